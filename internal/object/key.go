@@ -1,0 +1,41 @@
+package object
+
+import "strings"
+
+// Store keys are "bucket/key". The records of a multipart upload add a namespace byte in front and
+// a suffix behind, built from bytes that UTF-8 never contains, so they cannot collide with an
+// object, stay out of its listings, and are placed on the same servers as the object.
+const (
+	// UploadNamespace starts the key of every upload record.
+	UploadNamespace = "\xfe"
+	// PartNamespace starts the key of every uploaded part.
+	PartNamespace = "\xfd"
+	// SuffixSeparator sorts before every continuation of the object key, except one that starts
+	// with a NUL byte.
+	SuffixSeparator = "\x00\xff"
+
+	// MaxKeyLength bounds a store key: a bucket name, a 1,024-byte S3 key and a suffix.
+	MaxKeyLength = 1280
+)
+
+// FormatKey returns the store key of an S3 object.
+func FormatKey(bucket, key string) string { return bucket + "/" + key }
+
+// FormatUploadKey returns the store key of the record of one multipart upload to objectKey.
+func FormatUploadKey(objectKey, suffix string) string {
+	return UploadNamespace + objectKey + SuffixSeparator + suffix
+}
+
+// FormatPartKey returns the store key of one part of a multipart upload to objectKey.
+func FormatPartKey(objectKey, suffix string) string {
+	return PartNamespace + objectKey + SuffixSeparator + suffix
+}
+
+// GetPlacementKey returns the part of key that selects its partition.
+func GetPlacementKey(key string) string {
+	if !strings.HasPrefix(key, UploadNamespace) && !strings.HasPrefix(key, PartNamespace) {
+		return key
+	}
+	objectKey, _, _ := strings.Cut(key[1:], SuffixSeparator)
+	return objectKey
+}

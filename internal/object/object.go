@@ -1,0 +1,144 @@
+// Package object defines the boundary between the S3 front end and the proxy: a linearizable
+// store of whole objects. It knows neither HTTP nor fragments.
+package object
+
+import (
+	"errors"
+	"io"
+)
+
+// Every error of a Store matches one of these with errors.Is, or comes from a callback or a
+// reader that the caller supplied.
+var (
+	// ErrNotFound means that a quorum proved the key absent. A timeout never produces it.
+	ErrNotFound = errors.New("object not found")
+	// ErrUnavailable is a retryable refusal. A refused write may still take effect, once.
+	ErrUnavailable = errors.New("object unavailable")
+	// ErrOverloaded is a retryable refusal issued before any work was done.
+	ErrOverloaded = errors.New("proxy overloaded")
+	// ErrSourceChanged means that a source of Compose no longer has the requested version.
+	ErrSourceChanged = errors.New("source object changed")
+)
+
+// Info describes one version of an object. Its strings are opaque to the store.
+type Info struct {
+	// Version is unique per write.
+	Version [16]byte
+	Size    int64
+	// Checksum is the CRC64NVME of the bytes.
+	Checksum uint64
+	// Attributes is immutable for the life of the version (ETag, client checksums).
+	Attributes string
+	// Headers and Tags are the two metadata registers.
+	Headers string
+	Tags    string
+}
+
+// GetRequest asks for the current version of Key.
+type GetRequest struct {
+	Key string
+	// MetadataOnly reads no fragment bytes, and the result has no body.
+	MetadataOnly bool
+	// NeedsBody, if not nil, makes the read conditional: the result has no body when NeedsBody
+	// returns false for its Info. It may be called several times, on any goroutine, and must
+	// depend only on its argument.
+	NeedsBody func(Info) bool
+}
+
+// Body streams the bytes of a large object.
+type Body interface {
+	// WriteRange writes length verified bytes from offset to destination, in bounded memory.
+	// After an error the caller must abort its response, because the output is incomplete.
+	WriteRange(destination io.Writer, offset, length int64) error
+	// Close releases the version on the storage servers.
+	Close()
+}
+
+// Object is the result of a read. If it has a body, then either Body is not nil and the caller
+// must close it, or Bytes holds the whole verified object and must not be modified.
+type Object struct {
+	Info
+	Bytes []byte
+	Body  Body
+	// BackendRequests is the number of requests that the read has sent or shared. It is also
+	// set when Get returns an error.
+	BackendRequests int
+}
+
+// PutRequest writes a new version of Key.
+type PutRequest struct {
+	Key string
+	// Body must yield exactly Size bytes. Put reads no further.
+	Body    io.Reader
+	Size    int64
+	Headers string
+	Tags    string
+	// Finish is called once, after Size bytes were read and before anything becomes visible,
+	// with their CRC64NVME. It returns Info.Attributes; an error cancels the write.
+	Finish func(checksum uint64) (attributes string, err error)
+	// Part is set when the object is to be a source of Compose.
+	Part PartIdentity
+}
+
+// PartIdentity places an object in a later Compose. All sources of one Compose share UploadSeed.
+type PartIdentity struct {
+	UploadSeed uint64
+	// Number is at least 1 for a part, and 0 for an ordinary object.
+	Number int
+}
+
+// Source is one version of a part.
+type Source struct {
+	Key     string
+	Version [16]byte
+}
+
+// ComposeRequest writes a new version of Key that is the concatenation of Sources, which are in
+// ascending order of part number and have keys made by FormatPartKey for the same object.
+type ComposeRequest struct {
+	Key     string
+	Sources []Source
+	Headers string
+	Tags    string
+	// Finish has the meaning of PutRequest.Finish.
+	Finish func(checksum uint64) (attributes string, err error)
+}
+
+// ListRequest asks for live keys in byte order.
+type ListRequest struct {
+	Prefix string
+	// StartAfter excludes every key and common prefix that is not greater than it.
+	StartAfter string
+	// Delimiter, if not empty, folds the keys that contain it after Prefix into common prefixes.
+	Delimiter string
+	// Limit bounds the number of entries, common prefixes included.
+	Limit int
+}
+
+// ListEntry is a key with its Info (without Tags), or a common prefix.
+type ListEntry struct {
+	Key      string
+	IsPrefix bool
+	Info     Info
+}
+
+// ListPage is one page of a listing.
+type ListPage struct {
+	Entries   []ListEntry
+	Truncated bool
+}
+
+// Store is the object store as the S3 front end sees it. Every call ends by its own deadline.
+type Store interface {
+	Get(request GetRequest) (Object, error)
+	Put(request PutRequest) (Info, error)
+	Compose(request ComposeRequest) (Info, error)
+	// UpdateTags replaces the tags of the current version and moves no bytes.
+	UpdateTags(key, tags string) error
+	// UpdateHeaders replaces the headers of the current version with the result of update,
+	// which is called once and cancels the update by returning an error.
+	UpdateHeaders(key string, update func(Info) (headers string, err error)) (Info, error)
+	// Delete succeeds for a missing key too.
+	Delete(key string) error
+	List(request ListRequest) (ListPage, error)
+}

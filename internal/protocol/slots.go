@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// The erasure code and the quorums that follow from it.
+const (
+	// SlotCount is the number of servers in a partition, and of fragments in a version.
+	SlotCount = 14
+	// DataFragmentCount distinct fragment indexes rebuild a version.
+	DataFragmentCount = 10
+	// CommitQuorum servers hold a committed state or a newer one.
+	CommitQuorum = 10
+	// VoteQuorum voters intersect every CommitQuorum.
+	VoteQuorum = SlotCount - CommitQuorum + 1
+	// MaxStaleServers of a partition may have lost data and not yet caught up.
+	MaxStaleServers = 5
+	// MaxRequestsPerSlot bounds the requests of one read to one slot.
+	MaxRequestsPerSlot = 2
+	// MaxReadRequests bounds the requests of one read.
+	MaxReadRequests = MaxRequestsPerSlot * SlotCount
+)
+
+// Slot is a position in a partition, from 0 to SlotCount-1. It also names a fragment index,
+// because slot i is the home of fragment i.
+type Slot uint8
+
+// SlotSet is a set of slots or of fragment indexes.
+type SlotSet uint16
+
+// AllSlots contains every slot.
+const AllSlots SlotSet = 1<<SlotCount - 1
+
+// Contains reports whether slot is in the set.
+func (s SlotSet) Contains(slot Slot) bool { return s>>slot&1 != 0 }
+
+// Add puts slot in the set.
+func (s *SlotSet) Add(slot Slot) { *s |= 1 << slot }
+
+// Remove takes slot out of the set.
+func (s *SlotSet) Remove(slot Slot) { *s &^= 1 << slot }
+
+// Count returns the number of slots in the set.
+func (s SlotSet) Count() int { return bits.OnesCount16(uint16(s)) }
+
+// All yields the slots in ascending order.
+func (s SlotSet) All() iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		for ; s != 0; s &= s - 1 {
+			if !yield(Slot(bits.TrailingZeros16(uint16(s)))) {
+				return
+			}
+		}
+	}
+}
