@@ -1,0 +1,86 @@
+package clusterfile
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// Process describes one process of a cluster. It leads its own process group.
+type Process struct {
+	Role          string            `json:"role"`
+	ID            string            `json:"id"`
+	PID           int               `json:"pid"`
+	Address       string            `json:"address"`
+	DataDirectory string            `json:"data_directory,omitempty"`
+	Argv          []string          `json:"argv"`
+	Env           map[string]string `json:"env"`
+	// Rack is the failure domain of a storage server, if the launcher assigns one.
+	Rack string `json:"rack,omitempty"`
+	// LogFile receives the standard output and error. If empty, both are discarded.
+	LogFile string `json:"log_file,omitempty"`
+}
+
+// Start runs Argv with Env added to the environment, in a new process group,
+// and stores the new PID. The process outlives the caller. The caller must call
+// Wait on the returned command to reap it.
+func (p *Process) Start() (*exec.Cmd, error) {
+	if len(p.Argv) == 0 {
+		return nil, fmt.Errorf("start process %s: argv is empty", p.ID)
+	}
+	command := exec.Command(p.Argv[0], p.Argv[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Env = os.Environ()
+	for name, value := range p.Env {
+		command.Env = append(command.Env, name+"="+value)
+	}
+	if p.LogFile != "" {
+		logFile, err := openLogFile(p.LogFile)
+		if err != nil {
+			return nil, fmt.Errorf("start process %s: %w", p.ID, err)
+		}
+		defer logFile.Close()
+		command.Stdout, command.Stderr = logFile, logFile
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start process %s: %w", p.ID, err)
+	}
+	p.PID = command.Process.Pid
+	return command, nil
+}
+
+func openLogFile(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// SignalGroup sends signal to the process group. It refuses a PID below 2,
+// for which kill(2) would address the caller's group or every process.
+func (p *Process) SignalGroup(signal syscall.Signal) error {
+	if p.PID < 2 {
+		return fmt.Errorf("signal process %s: pid=%d is not a valid process group", p.ID, p.PID)
+	}
+	if err := syscall.Kill(-p.PID, signal); err != nil {
+		return fmt.Errorf("send %q to process %s (pid=%d): %w", signal, p.ID, p.PID, err)
+	}
+	return nil
+}
+
+// LookupFlag returns the value of a flag such as "--fault-file" in Argv, given
+// as either "--name value" or "--name=value".
+func (p *Process) LookupFlag(name string) (value string, found bool) {
+	for index, argument := range p.Argv {
+		if argument == name && index+1 < len(p.Argv) {
+			return p.Argv[index+1], true
+		}
+		if value, found := strings.CutPrefix(argument, name+"="); found {
+			return value, true
+		}
+	}
+	return "", false
+}
