@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+// heldSlot is a slot that a planned move could take from its holder.
+type heldSlot struct {
+	partition protocol.PartitionID
+	slot      protocol.Slot
+	overlap   overlap
+}
+
+// planBalanceMoves evens out each group. Every move lowers the total overlap, or keeps it and
+// lowers the imbalance, so the process terminates.
+func (p *planner) planBalanceMoves() {
+	heldSlots := make([][]heldSlot, len(p.members))
+	for _, partition := range p.listMovablePartitions() {
+		assignment := &p.Partitions[partition]
+		for slot := range protocol.AllSlots.All() {
+			id := assignment.Nodes[slot]
+			heldSlots[id] = append(heldSlots[id], heldSlot{partition, slot, p.getOverlap(assignment, slot, p.members[id])})
+		}
+	}
+	for _, g := range p.groups {
+		mean := g.getLoad(0)
+		// Moving only from above the mean to below it never moves a slot twice.
+		p.balanceGroup(g, heldSlots, func(source, destination *member) bool {
+			return source.getLoad(0) > mean && destination.getLoad(0) < mean
+		})
+		if slices.ContainsFunc(g.members, func(m *member) bool { return p.incomingCounts[m.ID] > 0 || p.down[m.ID] }) {
+			continue
+		}
+		// Failure domains can make the mean unreachable; then any improvement is accepted.
+		p.balanceGroup(g, heldSlots, func(_, _ *member) bool { return true })
+		p.improveSpread(g, heldSlots)
+	}
+}
+
+func (p *planner) canReceive(m *member) bool {
+	return !p.down[m.ID] && p.incomingCounts[m.ID] < maxIncomingSlots
+}
+
+// balanceGroup repeatedly moves a slot to the least loaded node from the most loaded one that can
+// give it a slot.
+func (p *planner) balanceGroup(g *group, heldSlots [][]heldSlot, isAllowed func(source, destination *member) bool) {
+	sources, destinations := slices.Clone(g.members), slices.Clone(g.members)
+	for len(destinations) > 0 {
+		destination := slices.MinFunc(destinations, func(a, b *member) int { return cmp.Compare(a.getLoad(0.5), b.getLoad(0.5)) })
+		slices.SortStableFunc(sources, func(a, b *member) int { return cmp.Compare(b.getLoad(-0.5), a.getLoad(-0.5)) })
+		moved := p.canReceive(destination) && slices.ContainsFunc(sources, func(source *member) bool {
+			return source.getLoad(-0.5) > destination.getLoad(0.5) && isAllowed(source, destination) &&
+				p.moveBestSlot(source, destination, heldSlots[source.ID], 0)
+		})
+		if !moved {
+			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return m == destination })
+		}
+	}
+}
+
+// improveSpread moves slots out of shared failure domains, to nodes that have room.
+func (p *planner) improveSpread(g *group, heldSlots [][]heldSlot) {
+	for _, destination := range g.members {
+		for _, source := range g.members {
+			if p.canReceive(destination) && destination.getLoad(0) < g.getLoad(0)*maxSpreadOverload && source != destination {
+				p.moveBestSlot(source, destination, heldSlots[source.ID], 1)
+			}
+		}
+	}
+}
+
+// moveBestSlot plans the move that lowers the overlap most, and by at least minimumGain. Among
+// equals it keeps the share of parity slots even. It reports whether there was such a move.
+func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot, minimumGain overlap) bool {
+	preferParity := source.getParitySurplus() > destination.getParitySurplus()
+	var best *heldSlot
+	bestScore := 2*minimumGain - 1
+	for index := range slots {
+		held := &slots[index]
+		if 2*held.overlap+1 <= bestScore || p.moving[held.partition] {
+			continue
+		}
+		score := 2 * (held.overlap - p.getOverlap(&p.Partitions[held.partition], held.slot, destination))
+		if isParity := held.slot >= protocol.DataFragmentCount; isParity == preferParity {
+			score++
+		}
+		if score > bestScore {
+			best, bestScore = held, score
+		}
+	}
+	if best != nil {
+		p.addMove(Move{Partition: best.partition, Slot: best.slot, Destination: destination.ID})
+	}
+	return best != nil
+}

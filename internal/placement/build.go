@@ -1,0 +1,152 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+const (
+	// DefaultPartitionCount gives each of 600 servers about 96 slots.
+	DefaultPartitionCount = 4096
+	// MaxPartitionCount bounds the size of the map.
+	MaxPartitionCount = 65536
+	// DefaultWeight is the weight of a node that specifies none.
+	DefaultWeight = 100
+	// maxInitialGroupSize bounds the peers of a node in a new cluster, and is also the number of
+	// nodes that rebuild a dead one. See journal/placement.md.
+	maxInitialGroupSize = 136
+)
+
+// BuildMap returns version 1 of a map, without a ClusterID. It numbers the nodes from 1 in the
+// given order. The result depends only on the arguments.
+func BuildMap(nodes []Node, partitionCount int) (*Map, error) {
+	if len(nodes) < protocol.SlotCount {
+		return nil, fmt.Errorf("node count %d is below the minimum of %d", len(nodes), protocol.SlotCount)
+	}
+	if partitionCount < 1 || partitionCount > MaxPartitionCount {
+		return nil, fmt.Errorf("partition count %d is outside the range 1 to %d", partitionCount, MaxPartitionCount)
+	}
+	m := &Map{Version: 1, Partitions: make([]protocol.Assignment, partitionCount)}
+	if err := m.appendNodes(nodes); err != nil {
+		return nil, err
+	}
+	groups := divideIntoGroups(newMembers(m.Nodes)[1:])
+	random := rand.New(rand.NewPCG(1, 1))
+	for partition := range m.Partitions {
+		selected := slices.MinFunc(groups, func(a, b *group) int {
+			return cmp.Compare(a.getLoad(protocol.SlotCount/2), b.getLoad(protocol.SlotCount/2))
+		})
+		selected.slotCount += protocol.SlotCount
+		m.Partitions[partition] = assignSlots(selectHolders(selected.members, random), random)
+	}
+	return m, nil
+}
+
+// AddNodes appends active nodes without slots, each to the group with the most slots per weight.
+func (m *Map) AddNodes(nodes []Node) error {
+	groups := newPlanner(m, nil).groups
+	firstIndex := len(m.Nodes)
+	if err := m.appendNodes(nodes); err != nil {
+		return err
+	}
+	for _, added := range sortByFailureDomain(newMembers(m.Nodes)[firstIndex+1:]) {
+		slices.MaxFunc(groups, func(a, b *group) int { return cmp.Compare(a.getLoad(0), b.getLoad(0)) }).add(added)
+	}
+	return nil
+}
+
+func (m *Map) appendNodes(nodes []Node) error {
+	for _, node := range nodes {
+		node.ID, node.State = protocol.NodeID(len(m.Nodes)+1), StateActive
+		node.Weight = cmp.Or(node.Weight, DefaultWeight)
+		if node.Name == "" {
+			return fmt.Errorf("node with address %q has no name", node.Address)
+		}
+		if _, _, err := net.SplitHostPort(node.Address); err != nil {
+			return fmt.Errorf("node %q: address %q is not HOST:PORT", node.Name, node.Address)
+		}
+		for _, other := range m.Nodes {
+			if other.State != StateRemoved && (other.Name == node.Name || other.Address == node.Address) {
+				return fmt.Errorf("node %q at %s repeats the name or address of node %q at %s", node.Name, node.Address, other.Name, other.Address)
+			}
+		}
+		m.Nodes = append(m.Nodes, node)
+	}
+	return nil
+}
+
+// group is the active nodes with one value of Node.Group.
+type group struct {
+	id        uint32
+	members   []*member
+	weight    float64
+	slotCount int
+}
+
+func (g *group) add(m *member) {
+	m.Group = g.id
+	g.members = append(g.members, m)
+	g.weight += float64(m.Weight)
+}
+
+func (g *group) getLoad(extraSlots float64) float64 {
+	return (float64(g.slotCount) + extraSlots) / g.weight
+}
+
+func sortByFailureDomain(members []*member) []*member {
+	slices.SortStableFunc(members, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.Host, b.Host))
+	})
+	return members
+}
+
+// divideIntoGroups distributes the members round-robin, so that every group has an equal part of
+// every failure domain.
+func divideIntoGroups(members []*member) []*group {
+	groups := make([]*group, (len(members)+maxInitialGroupSize-1)/maxInitialGroupSize)
+	for index := range groups {
+		groups[index] = &group{id: uint32(index)}
+	}
+	for index, m := range sortByFailureDomain(members) {
+		groups[index%len(groups)].add(m)
+	}
+	return groups
+}
+
+// selectHolders picks SlotCount candidates, by least overlap and then by least load.
+func selectHolders(candidates []*member, random *rand.Rand) []*member {
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	overlaps := make([]overlap, len(candidates))
+	holders := make([]*member, protocol.SlotCount)
+	for holderIndex := range holders {
+		best := 0
+		for index, candidate := range candidates {
+			if overlaps[index] < overlaps[best] ||
+				overlaps[index] == overlaps[best] && candidate.getLoad(0.5) < candidates[best].getLoad(0.5) {
+				best = index
+			}
+		}
+		holders[holderIndex] = candidates[best]
+		for index, candidate := range candidates {
+			overlaps[index] += candidate.getOverlap(candidates[best])
+		}
+	}
+	return holders
+}
+
+// assignSlots gives the parity slots, which serve fewer reads, to the holders that have the fewest.
+func assignSlots(holders []*member, random *rand.Rand) protocol.Assignment {
+	slices.SortStableFunc(holders, func(a, b *member) int { return cmp.Compare(b.getParitySurplus(), a.getParitySurplus()) })
+	random.Shuffle(protocol.DataFragmentCount, func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	assignment := protocol.Assignment{Epoch: 1}
+	for slot, holder := range holders {
+		assignment.Nodes[slot] = holder.ID
+		holder.countSlot(protocol.Slot(slot), 1)
+	}
+	return assignment
+}

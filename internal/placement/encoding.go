@@ -1,0 +1,180 @@
+package placement
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"ecstore/internal/protocol"
+)
+
+// An encoded map is the difference from a base map; a full map is the difference from an empty one.
+// Numbers are uvarints and strings have a length prefix:
+//
+//	format, base version, version, cluster ID, node count, partition count,
+//	count, changed nodes; count, changed partitions; count, all moves; CRC-32 (4 bytes)
+const formatVersion = 1
+
+// ErrBaseMismatch means that a delta was computed from another version than the given base.
+var ErrBaseMismatch = errors.New("map delta does not apply to this base version")
+
+// Encode returns the full encoding of m.
+func (m *Map) Encode() []byte { return m.EncodeDelta(&Map{}) }
+
+// EncodeDelta returns the changes from base, an earlier version of the same map, to m.
+func (m *Map) EncodeDelta(base *Map) []byte {
+	data := appendNumbers(nil, formatVersion, base.Version, m.Version)
+	data = appendStrings(data, m.ClusterID)
+	data = appendNumbers(data, uint64(len(m.Nodes)), uint64(len(m.Partitions)))
+	data = appendChanges(data, base.Nodes, m.Nodes, appendNode)
+	data = appendChanges(data, base.Partitions, m.Partitions, appendAssignment)
+	data = appendNumbers(data, uint64(len(m.Moves)))
+	for _, move := range m.Moves {
+		var copied uint64
+		if move.Copied {
+			copied = 1
+		}
+		data = appendNumbers(data, uint64(move.Partition), uint64(move.Slot), uint64(move.Destination), copied)
+	}
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func appendChanges[T comparable](data []byte, base, current []T, appendItem func([]byte, T) []byte) []byte {
+	var items []byte
+	var count uint64
+	for index, item := range current {
+		if index >= len(base) || base[index] != item {
+			items = appendItem(appendNumbers(items, uint64(index)), item)
+			count++
+		}
+	}
+	return append(appendNumbers(data, count), items...)
+}
+
+func appendNode(data []byte, node Node) []byte {
+	data = appendStrings(data, node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host)
+	return appendNumbers(data, uint64(node.Weight), uint64(node.State), uint64(node.Group))
+}
+
+func appendAssignment(data []byte, assignment protocol.Assignment) []byte {
+	data = appendNumbers(data, uint64(assignment.Epoch), uint64(assignment.Joining))
+	for _, id := range assignment.Nodes {
+		data = appendNumbers(data, uint64(id))
+	}
+	return data
+}
+
+func appendNumbers(data []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		data = binary.AppendUvarint(data, number)
+	}
+	return data
+}
+
+func appendStrings(data []byte, texts ...string) []byte {
+	for _, text := range texts {
+		data = append(appendNumbers(data, uint64(len(text))), text...)
+	}
+	return data
+}
+
+// Decode parses and validates the result of Encode.
+func Decode(data []byte) (*Map, error) { return ApplyDelta(&Map{}, data) }
+
+// ApplyDelta returns the map that results from base and the result of EncodeDelta.
+func ApplyDelta(base *Map, data []byte) (*Map, error) {
+	length := len(data) - crc32.Size
+	if length < 0 || crc32.ChecksumIEEE(data[:length]) != binary.LittleEndian.Uint32(data[length:]) {
+		return nil, fmt.Errorf("encoded map of %d bytes fails its checksum", len(data))
+	}
+	d := &decoder{data: data[:length]}
+	if format := d.readNumber(math.MaxUint64); format != formatVersion {
+		return nil, fmt.Errorf("map format %d is not supported: expected %d", format, formatVersion)
+	}
+	baseVersion := d.readNumber(math.MaxUint64)
+	m := &Map{Version: d.readNumber(math.MaxUint64), ClusterID: d.readString()}
+	if baseVersion != base.Version || (baseVersion != 0 && m.ClusterID != base.ClusterID) {
+		return nil, ErrBaseMismatch
+	}
+	m.Nodes = make([]Node, d.readNumber(uint64(len(base.Nodes)+length)))
+	m.Partitions = make([]protocol.Assignment, d.readNumber(uint64(len(base.Partitions)+length)))
+	copy(m.Nodes, base.Nodes)
+	copy(m.Partitions, base.Partitions)
+	readChanges(d, m.Nodes, d.readNode)
+	readChanges(d, m.Partitions, d.readAssignment)
+	for range d.readNumber(uint64(len(m.Partitions))) {
+		m.Moves = append(m.Moves, Move{
+			Partition:   protocol.PartitionID(d.readNumber(math.MaxUint32)),
+			Slot:        protocol.Slot(d.readNumber(math.MaxUint8)),
+			Destination: protocol.NodeID(d.readNumber(math.MaxUint32)),
+			Copied:      d.readNumber(1) == 1,
+		})
+	}
+	if d.failed || len(d.data) != 0 {
+		return nil, fmt.Errorf("encoded map version %d is malformed", m.Version)
+	}
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// decoder returns zero values after its first failure.
+type decoder struct {
+	data   []byte
+	failed bool
+}
+
+func (d *decoder) fail() { d.data, d.failed = nil, true }
+
+func (d *decoder) readNumber(maximum uint64) uint64 {
+	number, length := binary.Uvarint(d.data)
+	if length <= 0 || number > maximum {
+		d.fail()
+		return 0
+	}
+	d.data = d.data[length:]
+	return number
+}
+
+func (d *decoder) readString() string {
+	length := d.readNumber(math.MaxUint64)
+	if length > uint64(len(d.data)) {
+		d.fail()
+		return ""
+	}
+	text := string(d.data[:length])
+	d.data = d.data[length:]
+	return text
+}
+
+func readChanges[T any](d *decoder, items []T, readItem func(index uint64) T) {
+	for range d.readNumber(uint64(len(items))) {
+		index := d.readNumber(uint64(len(items) - 1))
+		items[index] = readItem(index)
+	}
+}
+
+func (d *decoder) readNode(index uint64) Node {
+	return Node{
+		ID:   protocol.NodeID(index + 1),
+		Name: d.readString(), Address: d.readString(), AdminAddress: d.readString(),
+		Zone: d.readString(), Rack: d.readString(), Host: d.readString(),
+		Weight: uint32(d.readNumber(math.MaxUint32)),
+		State:  NodeState(d.readNumber(math.MaxUint8)),
+		Group:  uint32(d.readNumber(math.MaxUint32)),
+	}
+}
+
+func (d *decoder) readAssignment(uint64) protocol.Assignment {
+	assignment := protocol.Assignment{
+		Epoch:   protocol.Epoch(d.readNumber(math.MaxUint32)),
+		Joining: protocol.SlotSet(d.readNumber(math.MaxUint16)),
+	}
+	for slot := range assignment.Nodes {
+		assignment.Nodes[slot] = protocol.NodeID(d.readNumber(math.MaxUint32))
+	}
+	return assignment
+}

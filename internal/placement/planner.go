@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+const (
+	// maxIncomingSlots bounds the planned moves and joining slots of one destination.
+	maxIncomingSlots = 8
+	// maxSpreadOverload bounds the load, relative to its group, that a node accepts in order to
+	// improve the spread. Without it the first node of a new rack would receive every partition.
+	maxSpreadOverload = 1.03
+)
+
+// planner changes a map. Its slot counts treat pending moves as complete.
+type planner struct {
+	*Map
+	down    map[protocol.NodeID]bool
+	members []*member
+	groups  []*group
+	// groupsByID has an entry, possibly without members, for the group of every node.
+	groupsByID map[uint32]*group
+	// incomingCounts is indexed by protocol.NodeID.
+	incomingCounts []int
+	moving         map[protocol.PartitionID]bool
+}
+
+func newPlanner(m *Map, down map[protocol.NodeID]bool) *planner {
+	p := &planner{Map: m, down: down}
+	p.countSlots()
+	return p
+}
+
+func (p *planner) countSlots() {
+	p.members = newMembers(p.Nodes)
+	p.incomingCounts = make([]int, len(p.members))
+	p.moving = make(map[protocol.PartitionID]bool)
+	for _, assignment := range p.Partitions {
+		for slot, id := range assignment.Nodes {
+			p.members[id].countSlot(protocol.Slot(slot), 1)
+		}
+		for slot := range assignment.Joining.All() {
+			p.incomingCounts[assignment.Nodes[slot]]++
+		}
+	}
+	for _, move := range p.Moves {
+		p.countMove(move)
+	}
+	p.groupsByID = make(map[uint32]*group)
+	for _, m := range p.members[1:] {
+		if p.groupsByID[m.Group] == nil {
+			p.groupsByID[m.Group] = &group{id: m.Group}
+		}
+		p.groupsByID[m.Group].slotCount += m.slotCount
+		if m.State == StateActive {
+			p.groupsByID[m.Group].add(m)
+		}
+	}
+	p.groups = slices.SortedFunc(maps.Values(p.groupsByID), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (p *planner) countMove(move Move) {
+	p.members[p.Partitions[move.Partition].Nodes[move.Slot]].countSlot(move.Slot, -1)
+	p.members[move.Destination].countSlot(move.Slot, 1)
+	p.incomingCounts[move.Destination]++
+	p.moving[move.Partition] = true
+}
+
+func (p *planner) addMove(move Move) {
+	p.Moves = append(p.Moves, move)
+	p.countMove(move)
+}
+
+// isHealthy reports whether all slots are complete and reachable, as a planned move requires.
+func (p *planner) isHealthy(assignment *protocol.Assignment) bool {
+	return assignment.Joining == 0 &&
+		!slices.ContainsFunc(assignment.Nodes[:], func(id protocol.NodeID) bool { return p.down[id] || p.isLost(id) })
+}
+
+func (p *planner) listMovablePartitions() []protocol.PartitionID {
+	var partitions []protocol.PartitionID
+	for partition := range protocol.PartitionID(len(p.Partitions)) {
+		if !p.moving[partition] && p.isHealthy(&p.Partitions[partition]) {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
+}
+
+// getOverlap returns the overlap that candidate would have as the holder of slot.
+func (p *planner) getOverlap(assignment *protocol.Assignment, slot protocol.Slot, candidate *member) overlap {
+	var total overlap
+	for other, id := range assignment.Nodes {
+		if protocol.Slot(other) != slot {
+			total += candidate.getOverlap(p.members[id])
+		}
+	}
+	return total
+}
+
+// selectReplacement returns the least loaded node that keeps the spread of the partition or, if
+// there is none, harms it least. It leaves the group of the holder only if that has no candidate.
+func (p *planner) selectReplacement(assignment *protocol.Assignment, slot protocol.Slot) *member {
+	holder := p.members[assignment.Nodes[slot]]
+	currentOverlap := p.getOverlap(assignment, slot, holder)
+	for _, candidates := range [][]*member{p.groupsByID[holder.Group].members, p.members[1:]} {
+		var best *member
+		bestOverlap := nodeOverlap
+		for _, candidate := range candidates {
+			if candidate.State != StateActive || p.down[candidate.ID] {
+				continue
+			}
+			candidateOverlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap)
+			if candidateOverlap < bestOverlap ||
+				best != nil && candidateOverlap == bestOverlap && candidate.getLoad(0.5) < best.getLoad(0.5) {
+				best, bestOverlap = candidate, candidateOverlap
+			}
+		}
+		if best != nil {
+			return best
+		}
+	}
+	return nil
+}
+
+func (p *planner) planDrainMoves() {
+	for _, partition := range p.listMovablePartitions() {
+		assignment := &p.Partitions[partition]
+		index := slices.IndexFunc(assignment.Nodes[:], func(id protocol.NodeID) bool { return p.members[id].State == StateDraining })
+		if index < 0 {
+			continue
+		}
+		destination := p.selectReplacement(assignment, protocol.Slot(index))
+		if destination != nil && p.incomingCounts[destination.ID] < maxIncomingSlots {
+			p.addMove(Move{Partition: partition, Slot: protocol.Slot(index), Destination: destination.ID})
+		}
+	}
+}
