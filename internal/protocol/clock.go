@@ -1,0 +1,63 @@
+package protocol
+
+import "time"
+
+// BootID is random, not 0, and new at every start of a storage server.
+type BootID uint64
+
+// Instant is a reading of one server's monotonic clock. It means nothing in another boot.
+type Instant struct {
+	Boot BootID
+	// Uptime is the time since that boot began.
+	Uptime time.Duration
+}
+
+// Timing holds the durations on which safety depends. All processes of a cluster share one Timing.
+type Timing struct {
+	// Deadline bounds an operation: after it the coordinator counts no reply, and servers refuse
+	// its markers, metadata and confirms.
+	Deadline time.Duration
+	// ReclaimAge is how long a tombstone is kept after all slots hold it.
+	ReclaimAge time.Duration
+}
+
+// DefaultTiming is the production Timing.
+var DefaultTiming = Timing{Deadline: 5 * time.Second, ReclaimAge: time.Hour}
+
+// driftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
+// driftDivisor.
+const driftDivisor = 100
+
+// GetReplyTimeout returns how long an operation waits for first replies.
+func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
+
+// GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of
+// every operation that has already begun.
+func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/driftDivisor }
+
+// GetGracePeriod returns how long a server keeps a retired fragment readable.
+func (t Timing) GetGracePeriod() time.Duration { return t.Deadline * 6 / 5 }
+
+// GetCacheExpiry returns how long a proxy keeps a cache entry that no read has validated.
+func (t Timing) GetCacheExpiry() time.Duration { return t.ReclaimAge - 2*t.Deadline }
+
+// PeerClock translates local deadlines into one server's clock. It keeps the sample that gives the
+// best lower bound on that clock, so a translated deadline never passes later than the real one.
+type PeerClock struct {
+	remote Instant
+	local  time.Duration
+}
+
+// Observe records that a reply stamped remote had arrived by the local monotonic time now.
+func (c *PeerClock) Observe(remote Instant, now time.Duration) {
+	if remote.Boot != c.remote.Boot || remote.Uptime > c.Translate(now).Uptime {
+		c.remote, c.local = remote, now
+	}
+}
+
+// Translate returns an instant that the server's clock has reached by the local time deadline.
+// Before the first sample it has boot 0, which every server refuses with a reply that is a sample.
+func (c *PeerClock) Translate(deadline time.Duration) Instant {
+	elapsed := deadline - c.local
+	return Instant{c.remote.Boot, c.remote.Uptime + elapsed - elapsed.Abs()/driftDivisor}
+}

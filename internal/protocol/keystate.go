@@ -1,0 +1,198 @@
+package protocol
+
+import "slices"
+
+// Location says where a store keeps a fragment. It is opaque to the protocol.
+type Location struct {
+	Segment uint64
+	Offset  uint32
+	Length  uint32
+}
+
+// Fragment is one stored fragment. It is durable while its version is that of the key's marker,
+// non-durable while Timestamp is zero, and superseded otherwise.
+type Fragment struct {
+	Version VersionID
+	Index   Slot
+	// Timestamp is the data timestamp of the version, once a commit or a confirm has told it.
+	Timestamp DataTimestamp
+	// Landed is when the last piece arrived.
+	Landed   Instant
+	Size     int64
+	Location Location
+}
+
+// KeyState is everything that one server stores about one key. The zero KeyState is no record.
+type KeyState struct {
+	State State
+	// Confirmed is the newest state known to have reached CommitQuorum servers. It can be ahead of
+	// State, on a server that missed a commit.
+	Confirmed StateID
+	// Complete says that all slots were seen to hold State, each with its home fragment.
+	Complete bool
+	// Abstention lowers the server's Standing for this key, which catch-up could not resolve.
+	Abstention Standing
+	// Fragments is in landing order, and excludes retired fragments.
+	Fragments []Fragment
+}
+
+// IsEmpty reports whether the record holds nothing worth storing.
+func (k *KeyState) IsEmpty() bool {
+	return k.State.Marker == nil && len(k.Fragments) == 0 && k.Abstention == StandingVoter
+}
+
+// NeedsRepair reports whether repair has work on this key. Every unconfirmed state needs repair.
+func (k *KeyState) NeedsRepair() bool {
+	if !k.Complete || k.Abstention != StandingVoter || !k.State.ID.Covers(&k.Confirmed) {
+		return !k.IsEmpty()
+	}
+	if k.State.IsLive() {
+		return len(k.Fragments) != 1
+	}
+	return len(k.Fragments) != 0
+}
+
+// IsReclaimable reports whether the record is a tombstone that only waits for the reclaim age.
+func (k *KeyState) IsReclaimable() bool {
+	return k.State.Marker != nil && k.State.Marker.Deleted && !k.NeedsRepair()
+}
+
+// GetHeld returns the indexes of version among Fragments.
+func (k *KeyState) GetHeld(version VersionID) (held SlotSet) {
+	for i := range k.Fragments {
+		if k.Fragments[i].Version == version {
+			held.Add(k.Fragments[i].Index)
+		}
+	}
+	return held
+}
+
+// MutationKind selects what a Mutation does.
+type MutationKind uint8
+
+const (
+	// MutationLand adds Fragment, replacing one with the same version and index.
+	MutationLand MutationKind = iota + 1
+	// MutationCommit merges State and Confirmed.
+	MutationCommit
+	// MutationConfirm merges Confirmed, and applies Complete. It needs no fsync.
+	MutationConfirm
+	// MutationDropFragment removes the fragment with the version and index of Fragment.
+	MutationDropFragment
+	// MutationAbstain sets Abstention. StandingVoter clears it.
+	MutationAbstain
+	// MutationForget removes the marker and its fragments if the state is still State.ID.
+	MutationForget
+)
+
+// Mutation is one change of a KeyState.
+type Mutation struct {
+	Kind      MutationKind
+	Fragment  Fragment
+	State     State
+	Confirmed StateID
+	Complete  bool
+	// Home is the server's slot, whose fragment survives Complete.
+	Home       Slot
+	Abstention Standing
+}
+
+// GetMutation returns the change that an admitted request asks of the server in slot home. For a
+// Land, the store still has to set the size and the location of the fragment.
+func (r *Request) GetMutation(home Slot, now Instant) Mutation {
+	switch r.Kind {
+	case RequestLand:
+		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}}
+	case RequestCommit:
+		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed}
+	case RequestConfirm:
+		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete, Home: home}
+	}
+	return Mutation{}
+}
+
+// Apply changes k, and reports whether it did. Fragments that leave the record are appended to
+// retired; the store keeps them readable for Timing.GetGracePeriod, but need not across a restart.
+func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed bool) {
+	retiredBefore := len(retired)
+	switch m.Kind {
+	case MutationLand:
+		retired = k.retire(retired, m.Fragment.isSameFragment)
+		k.Fragments = append(k.Fragments, m.Fragment)
+		k.recordTimestamp(k.State.ID.Version)
+		changed = true
+	case MutationCommit:
+		if changed = k.State.Merge(&m.State); changed {
+			k.Complete = false
+		}
+		changed = k.recordTimestamp(m.State.ID.Version) || changed
+		changed = k.Confirmed.Merge(&m.Confirmed) || changed
+	case MutationConfirm:
+		retired, changed = k.applyConfirm(m, retired)
+	case MutationDropFragment:
+		retired = k.retire(retired, m.Fragment.isSameFragment)
+		if len(retired) > retiredBefore && m.Fragment.Version == k.State.ID.Version.ID {
+			k.Complete = false
+		}
+	case MutationAbstain:
+		changed = k.Abstention != m.Abstention
+		k.Abstention = m.Abstention
+	case MutationForget:
+		if changed = k.State.Marker != nil && k.State.ID == m.State.ID; changed {
+			retired = k.retire(retired, k.isDurable)
+			k.State, k.Confirmed, k.Complete = State{}, StateID{}, false
+		}
+	}
+	retired = k.retire(retired, k.isObsolete)
+	return retired, changed || len(retired) > retiredBefore
+}
+
+func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, changed bool) {
+	if k.IsEmpty() {
+		return retired, false
+	}
+	changed = k.Confirmed.Merge(&m.Confirmed)
+	changed = k.recordTimestamp(m.Confirmed.Version) || changed
+	hasHome := !k.State.IsLive() || k.GetHeld(k.State.ID.Version.ID).Contains(m.Home)
+	if !m.Complete || m.Confirmed != k.State.ID || !hasHome {
+		return retired, changed
+	}
+	changed = changed || !k.Complete
+	k.Complete = true
+	// Handoff fragments go only now, when every home slot has its own: the version then survives
+	// four losses that nobody has noticed yet.
+	return k.retire(retired, func(f *Fragment) bool { return k.isDurable(f) && f.Index != m.Home }), changed
+}
+
+func (f *Fragment) isSameFragment(other *Fragment) bool {
+	return f.Version == other.Version && f.Index == other.Index
+}
+
+func (k *KeyState) isDurable(f *Fragment) bool { return f.Version == k.State.ID.Version.ID }
+
+// isObsolete reports whether f is superseded by a confirmed version, so that no read that starts
+// from now on can need it.
+func (k *KeyState) isObsolete(f *Fragment) bool {
+	return !f.Timestamp.IsZero() && !k.isDurable(f) && Version{f.Timestamp, f.Version}.Compare(k.Confirmed.Version) < 0
+}
+
+// recordTimestamp gives the fragments of version their data timestamp.
+func (k *KeyState) recordTimestamp(version Version) (changed bool) {
+	for i := range k.Fragments {
+		if f := &k.Fragments[i]; f.Version == version.ID && f.Timestamp != version.Timestamp {
+			f.Timestamp, changed = version.Timestamp, true
+		}
+	}
+	return changed
+}
+
+// retire moves the fragments that match to retired.
+func (k *KeyState) retire(retired []Fragment, matches func(*Fragment) bool) []Fragment {
+	for i := len(k.Fragments) - 1; i >= 0; i-- {
+		if matches(&k.Fragments[i]) {
+			retired = append(retired, k.Fragments[i])
+			k.Fragments = slices.Delete(k.Fragments, i, i+1)
+		}
+	}
+	return retired
+}

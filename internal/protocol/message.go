@@ -1,0 +1,164 @@
+package protocol
+
+// RequestKind selects what a Request does.
+type RequestKind uint8
+
+const (
+	// RequestRead reports the state of a key, and changes nothing.
+	RequestRead RequestKind = iota + 1
+	// RequestLand stores one fragment as non-durable.
+	RequestLand
+	// RequestCommit merges a state: the commit of a write, a metadata update or a write-back.
+	RequestCommit
+	// RequestConfirm is one-way and says that a state reached CommitQuorum servers.
+	RequestConfirm
+)
+
+// Request is a message about one key to one slot.
+type Request struct {
+	Kind      RequestKind
+	Partition PartitionID
+	Epoch     Epoch
+	Key       string
+	// Deadline is set by the driver, from its PeerClock, if NeedsDeadline.
+	Deadline Instant
+
+	// Describe (Read) asks for the marker, the metadata values and the inventory, except what the
+	// sender has as part of Known. Otherwise the reply identifies the state only.
+	Describe bool
+	Known    StateID
+
+	// Fetch (Read, Commit) asks for fragments.
+	Fetch Fetch
+
+	// Fragment (Land) identifies the fragment and carries its bytes.
+	Fragment Upload
+
+	// State (Commit) is the state to merge.
+	State State
+
+	// Confirmed (Confirm; optional for Commit) is a state that reached CommitQuorum servers.
+	Confirmed StateID
+	// Complete (Confirm) adds that all slots hold Confirmed, each with its home fragment.
+	Complete bool
+}
+
+// NeedsDeadline reports whether servers refuse the request once its operation has ended.
+func (r *Request) NeedsDeadline() bool { return r.Kind == RequestCommit || r.Kind == RequestConfirm }
+
+// FetchMode is the skip filter of a request. It names the one version to send, because a list of
+// versions to skip cannot keep up with a hot key.
+type FetchMode uint8
+
+const (
+	// FetchNothing skips every version.
+	FetchNothing FetchMode = iota
+	// FetchDurable asks for the version of the server's marker, unless that is Fetch.Version.
+	FetchDurable
+	// FetchTarget skips every version but Fetch.Version, which may be non-durable or superseded.
+	FetchTarget
+)
+
+// StreamID is random and unique per read.
+type StreamID uint64
+
+// Fetch selects the fragments of a reply.
+type Fetch struct {
+	Mode    FetchMode
+	Version VersionID
+	// Stream is set by the driver. A fragment too large for a reply is opened under this ID.
+	Stream StreamID
+}
+
+// Upload is the fragment of a Land request. The Operation sets Version and Index, and the driver
+// the rest. A large fragment arrives as consecutive pieces, and is stored once the last one has.
+type Upload struct {
+	Version VersionID
+	Index   Slot
+	// Offset is the position of Data in the fragment.
+	Offset int64
+	Data   []byte
+	// More is set on every piece but the last.
+	More bool
+	// Sources, instead of Data, makes the fragment the concatenation of the server's fragments with
+	// the same Index of these versions.
+	Sources []Source
+}
+
+// Source is one version of another key in the same partition.
+type Source struct {
+	Key     string
+	Version VersionID
+}
+
+// Status is the outcome of a request on one server.
+type Status uint8
+
+const (
+	// StatusOK means that the request was executed and its change is on disk.
+	StatusOK Status = iota
+	// StatusExpired means that Request.Deadline has passed or belongs to another boot.
+	StatusExpired
+	// StatusStaleEpoch refuses a change from an older epoch. The reply has the Assignment.
+	StatusStaleEpoch
+	// StatusNotHolder means that the server holds no slot of the partition.
+	StatusNotHolder
+	// StatusOverloaded means that a bounded queue was full.
+	StatusOverloaded
+	// StatusFailed means that the disk could not execute the request.
+	StatusFailed
+)
+
+// Standing says how much a server's report about a key counts. A larger value counts for less.
+type Standing uint8
+
+const (
+	// StandingVoter has caught up, so its report that nothing newer exists is a vote.
+	StandingVoter Standing = iota
+	// StandingStale has restarted, possibly with an old disk. It is one of the CommitQuorum
+	// servers of any kind that replace VoteQuorum voters.
+	StandingStale
+	// StandingEmpty has an empty disk or a new slot. Only what it holds counts.
+	StandingEmpty
+	// StandingJoining has a new slot whose epoch is not yet adopted. It counts for nothing.
+	StandingJoining
+)
+
+// Reply answers a Request. Fields from State on are meaningful only with StatusOK.
+type Reply struct {
+	Status Status
+	// Clock is the server's clock, read no later than the reply was sent.
+	Clock Instant
+	Epoch Epoch
+	// Assignment is set when the request carried an older epoch.
+	Assignment *Assignment
+
+	// State has no marker and no values unless the request had Describe.
+	State     State
+	Confirmed StateID
+	Standing  Standing
+	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition.
+	Reclaimed DataTimestamp
+	// Held is the set of indexes of the durable version that the server holds.
+	Held SlotSet
+	// Inventory lists non-durable and superseded fragments.
+	Inventory []InventoryEntry
+
+	// Fragments all belong to FragmentVersion.
+	FragmentVersion VersionID
+	Fragments       []FragmentData
+}
+
+// InventoryEntry names one fragment that a server holds.
+type InventoryEntry struct {
+	Version VersionID
+	Index   Slot
+}
+
+// FragmentData is one fetched fragment.
+type FragmentData struct {
+	Index Slot
+	// Data is the whole fragment, or empty if the server opened it as Fetch.Stream. It is valid
+	// only while the reply is being handled.
+	Data []byte
+}

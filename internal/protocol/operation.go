@@ -1,0 +1,141 @@
+package protocol
+
+import "errors"
+
+// The ways in which an Operation fails. All but ErrNotFound are retryable.
+var (
+	ErrNotFound     = errors.New("key not found")
+	ErrNoQuorum     = errors.New("too few servers replied to establish the current state")
+	ErrUncommitted  = errors.New("the current state could not be committed")
+	ErrFewFragments = errors.New("too few fragments of the current version are reachable")
+	ErrNotLanded    = errors.New("too few servers stored a fragment")
+	ErrDeadline     = errors.New("the deadline passed")
+)
+
+// Tag tells the requests of one Operation to one slot apart.
+type Tag uint8
+
+// Sender is the network as an Operation sees it.
+type Sender interface {
+	// Send transmits request, which it must not retain, and must not call back into the Operation.
+	// If it returns true, the driver later calls HandleReply or HandleError with the same slot and
+	// tag at most once, except for a confirm. It returns false if nothing was sent.
+	Send(slot Slot, tag Tag, request *Request) bool
+}
+
+// Timer is a time event of an Operation.
+type Timer uint8
+
+const (
+	// TimerHedge fires repeatedly, whenever replies have taken longer than a healthy server needs.
+	TimerHedge Timer = iota
+	// TimerReplyTimeout fires once, after Timing.GetReplyTimeout.
+	TimerReplyTimeout
+	// TimerDeadline fires once, after Timing.Deadline. The driver reads its clock after it
+	// receives a reply and, if the deadline has passed, delivers this event instead.
+	TimerDeadline
+)
+
+// Operation coordinates the slots of one partition. The driver serializes all calls, and makes
+// none after IsFinished.
+type Operation interface {
+	Start()
+	// HandleReply must not retain reply or its slices, except State and Assignment.
+	HandleReply(slot Slot, tag Tag, reply *Reply)
+	// HandleError reports that a request will get no reply.
+	HandleError(slot Slot, tag Tag)
+	HandleTimer(timer Timer)
+	// IsDone reports whether the result is final.
+	IsDone() bool
+	// IsFinished reports whether the background work after the result has ended too.
+	IsFinished() bool
+	// Err returns the failure of a done Operation, or nil.
+	Err() error
+}
+
+// Route is what every Operation needs to reach its slots.
+type Route struct {
+	Key        string
+	Partition  PartitionID
+	Assignment Assignment
+	Sender     Sender
+	// Slow holds the slots that are known to lag or to be down. They are asked last.
+	Slow SlotSet
+	// NonVoters holds the slots that recently replied as non-voters. They are asked after voters.
+	NonVoters SlotSet
+	// Rotation spreads the choice among equal slots. With 0, data slots come first.
+	Rotation Slot
+}
+
+// exchange is the part of an Operation that sends requests, follows epochs and holds the result.
+type exchange struct {
+	Route
+	// request is reused for every send.
+	request Request
+	// replaced holds the slots whose server lost them in an epoch newer than the initial one. The
+	// Sender still reaches the old servers, so these slots are unusable.
+	replaced SlotSet
+	done     bool
+	err      error
+}
+
+// IsDone implements Operation.
+func (e *exchange) IsDone() bool { return e.done }
+
+// Err implements Operation.
+func (e *exchange) Err() error { return e.err }
+
+// finish records the first result.
+func (e *exchange) finish(err error) {
+	if !e.done {
+		e.done, e.err = true, err
+	}
+}
+
+// prepareRequest resets the reusable request.
+func (e *exchange) prepareRequest(kind RequestKind) *Request {
+	e.request = Request{Kind: kind, Partition: e.Partition, Epoch: e.Assignment.Epoch, Key: e.Key}
+	return &e.request
+}
+
+// sendRequest sends the prepared request.
+func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
+	return !e.replaced.Contains(slot) && e.Sender.Send(slot, tag, &e.request)
+}
+
+// screenReply adopts a newer epoch from reply, and returns how much the reply counts. Evidence from
+// replaced slots must be discarded afterwards, because a write in the new epoch can miss them.
+func (e *exchange) screenReply(slot Slot, reply *Reply) (standing Standing, usable bool) {
+	if next := reply.Assignment; next != nil && next.Epoch > e.Assignment.Epoch {
+		for s := range Slot(SlotCount) {
+			// A joining slot may have left and come back to the same server in between.
+			if next.Nodes[s] != e.Assignment.Nodes[s] || next.Joining.Contains(s) && next.Epoch > e.Assignment.Epoch+1 {
+				e.replaced.Add(s)
+			}
+		}
+		e.Assignment = *next
+	}
+	standing = reply.Standing
+	if reply.Epoch < e.Assignment.Epoch && e.Assignment.Joining.Contains(slot) {
+		// The server may speak for an earlier tenure of the slot.
+		standing = StandingJoining
+	}
+	return standing, reply.Status == StatusOK && !e.replaced.Contains(slot)
+}
+
+// chooseSlots returns up to count of the candidates: voters first, and slow slots last.
+func (e *exchange) chooseSlots(candidates SlotSet, count int) (chosen SlotSet) {
+	for _, class := range [...]SlotSet{candidates &^ e.Slow &^ e.NonVoters, candidates &^ e.Slow & e.NonVoters, candidates & e.Slow} {
+		for offset := Slot(0); offset < SlotCount && class != 0 && count > 0; offset++ {
+			if slot := (e.Rotation + offset) % SlotCount; class.Contains(slot) {
+				chosen.Add(slot)
+				count--
+			}
+		}
+	}
+	return chosen
+}
+
+// isRetryable reports whether a refused change can succeed when it is sent again, now that the
+// refusal has told the driver the server's clock and the Operation the server's epoch.
+func isRetryable(status Status) bool { return status == StatusExpired || status == StatusStaleEpoch }

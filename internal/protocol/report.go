@@ -1,0 +1,49 @@
+package protocol
+
+// The inventory lists the newest fragments. A slot list accounts for those that it omits, but only
+// within the boot that stored them, so fragments of earlier boots have a far larger allowance.
+const (
+	maxInventoryOfThisBoot = 8
+	// MaxInventory bounds Reply.Inventory.
+	MaxInventory = 256
+)
+
+// Report completes a reply that Partition.BeginReply began, except for its fragments. k must hold
+// only changes that are on disk, and confirms.
+func (k *KeyState) Report(request *Request, reply *Reply) {
+	reply.State.ID = k.State.ID
+	reply.Confirmed = k.Confirmed
+	reply.Standing = max(reply.Standing, k.Abstention)
+	reply.Held = k.GetHeld(k.State.ID.Version.ID)
+	if !request.Describe {
+		return
+	}
+	reply.State = k.State
+	reply.State.replaceKnown(&request.Known, &State{})
+	thisBootCount := 0
+	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
+		f := &k.Fragments[i]
+		if k.isDurable(f) {
+			continue
+		}
+		if f.Landed.Boot == reply.Clock.Boot {
+			if thisBootCount++; thisBootCount > maxInventoryOfThisBoot {
+				continue
+			}
+		}
+		reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
+	}
+}
+
+// SelectVersion applies the skip filter. If it returns true, the reply gets every fragment of that
+// version that the server can read, retired ones included.
+func (k *KeyState) SelectVersion(fetch *Fetch) (VersionID, bool) {
+	switch fetch.Mode {
+	case FetchDurable:
+		durable := k.State.ID.Version.ID
+		return durable, k.State.IsLive() && durable != fetch.Version
+	case FetchTarget:
+		return fetch.Version, true
+	}
+	return VersionID{}, false
+}

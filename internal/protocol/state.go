@@ -1,0 +1,149 @@
+package protocol
+
+import "bytes"
+
+// VersionID is random, unique per write, and carries no order.
+type VersionID [16]byte
+
+// Version is a VersionID with its position in the history of the key. The zero Version stands for
+// a key without a marker, and is older than every other.
+type Version struct {
+	Timestamp DataTimestamp
+	ID        VersionID
+}
+
+// IsZero reports whether v stands for a key without a marker.
+func (v Version) IsZero() bool { return v.Timestamp.IsZero() }
+
+// Compare orders versions by data timestamp, and ties by ID.
+func (v Version) Compare(other Version) int {
+	if order := v.Timestamp.Compare(other.Timestamp); order != 0 || v.ID == other.ID {
+		return order
+	}
+	return bytes.Compare(v.ID[:], other.ID[:])
+}
+
+// Register names one of the two metadata registers of a version.
+type Register uint8
+
+// The registers are merged separately, so an update of one never undoes an update of the other.
+const (
+	RegisterHeaders Register = iota
+	RegisterTags
+	RegisterCount
+)
+
+// StateID identifies a State. IDs form a lattice: a newer version is above every state of an older
+// one, and within one version each register is ordered by itself.
+type StateID struct {
+	Version  Version
+	Metadata [RegisterCount]MetadataTimestamp
+}
+
+// compareRegister totally orders IDs by version, then by one register.
+func (id *StateID) compareRegister(other *StateID, register Register) int {
+	if order := id.Version.Compare(other.Version); order != 0 {
+		return order
+	}
+	return id.Metadata[register].Compare(other.Metadata[register])
+}
+
+// Covers reports whether id is other or newer than other in every respect.
+func (id *StateID) Covers(other *StateID) bool {
+	if order := id.Version.Compare(other.Version); order != 0 {
+		return order > 0
+	}
+	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
+		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0
+}
+
+// Merge raises id to the least ID that covers both, and reports whether id changed.
+func (id *StateID) Merge(other *StateID) bool {
+	if id.Covers(other) {
+		return false
+	}
+	if id.Version != other.Version {
+		*id = *other
+		return true
+	}
+	for register, timestamp := range other.Metadata {
+		if timestamp.Compare(id.Metadata[register]) > 0 {
+			id.Metadata[register] = timestamp
+		}
+	}
+	return true
+}
+
+// Holder is one entry of a marker's slot list.
+type Holder struct {
+	Slot Slot
+	// Boot is the boot in which Slot acknowledged the fragment, or 0 if none had at the commit.
+	Boot BootID
+}
+
+// PartRun describes Count consecutively numbered parts of Size bytes each.
+type PartRun struct {
+	FirstNumber uint32
+	Count       uint32
+	Size        int64
+}
+
+// Marker is the immutable description of a version. Markers are shared by pointer.
+type Marker struct {
+	// Deleted makes the marker a tombstone, which has no other field and no fragments.
+	Deleted bool
+	Size    int64
+	// Checksum is the CRC64NVME of the object.
+	Checksum uint64
+	// Seed binds the checksums inside the fragments to this object.
+	Seed uint64
+	// Parts is empty for an object that was encoded as one part with the number 0.
+	Parts []PartRun
+	// Attributes is opaque to the protocol.
+	Attributes string
+	// Holders is the slot list, by fragment index.
+	Holders [SlotCount]Holder
+}
+
+// State is a version with one value for each of its registers. The zero State is an absent key.
+type State struct {
+	ID     StateID
+	Marker *Marker
+	Values [RegisterCount]string
+}
+
+// IsLive reports whether the state is an object, rather than absent or deleted.
+func (s *State) IsLive() bool { return s.Marker != nil && !s.Marker.Deleted }
+
+// Merge raises s to the least state that covers both, and reports whether s changed. It is
+// commutative and idempotent, so reordered and duplicated commits converge.
+func (s *State) Merge(other *State) bool {
+	before := s.ID
+	if !s.ID.Merge(&other.ID) {
+		return false
+	}
+	if s.ID.Version != before.Version {
+		*s = *other
+		return true
+	}
+	for register, timestamp := range s.ID.Metadata {
+		if timestamp != before.Metadata[register] {
+			s.Values[register] = other.Values[register]
+		}
+	}
+	return true
+}
+
+// replaceKnown overwrites the marker and the values that s shares with known by those of source.
+// With an empty source it omits them from a reply, and with known itself it restores them.
+func (s *State) replaceKnown(known *StateID, source *State) {
+	if s.ID.Version != known.Version {
+		return
+	}
+	s.Marker = source.Marker
+	for register, timestamp := range s.ID.Metadata {
+		if timestamp == known.Metadata[register] {
+			s.Values[register] = source.Values[register]
+		}
+	}
+}

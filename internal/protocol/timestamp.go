@@ -1,0 +1,60 @@
+package protocol
+
+import "cmp"
+
+// DataTimestamp orders the versions of one key. Its field differs in name from those of
+// MetadataTimestamp, so the compiler rejects a conversion between the two.
+type DataTimestamp struct{ dataNanos uint64 }
+
+// NewDataTimestamp restores a timestamp from its encoding.
+func NewDataTimestamp(nanos uint64) DataTimestamp { return DataTimestamp{nanos} }
+
+// Nanos returns the encoding of the timestamp.
+func (t DataTimestamp) Nanos() uint64 { return t.dataNanos }
+
+// IsZero reports whether the timestamp is unset.
+func (t DataTimestamp) IsZero() bool { return t.dataNanos == 0 }
+
+// Compare returns -1, 0 or +1 as t is older than, equal to or newer than other.
+func (t DataTimestamp) Compare(other DataTimestamp) int {
+	return cmp.Compare(t.dataNanos, other.dataNanos)
+}
+
+// Max returns the newer of the two timestamps.
+func (t DataTimestamp) Max(other DataTimestamp) DataTimestamp {
+	return DataTimestamp{max(t.dataNanos, other.dataNanos)}
+}
+
+// advance returns a timestamp above t, and not below the wall clock.
+func (t DataTimestamp) advance(wallNanos uint64) DataTimestamp {
+	return DataTimestamp{max(t.dataNanos+1, wallNanos)}
+}
+
+// MetadataTimestamp orders the values of one register of one version. The values written by the
+// PUT have the zero timestamp.
+type MetadataTimestamp struct {
+	metadataNanos uint64
+	// writer is unique per update and breaks ties.
+	writer uint64
+}
+
+// NewMetadataTimestamp restores a timestamp from its encoding.
+func NewMetadataTimestamp(nanos, writer uint64) MetadataTimestamp {
+	return MetadataTimestamp{nanos, writer}
+}
+
+// Parts returns the encoding of the timestamp.
+func (t MetadataTimestamp) Parts() (nanos, writer uint64) { return t.metadataNanos, t.writer }
+
+// Compare returns -1, 0 or +1 as t is older than, equal to or newer than other.
+func (t MetadataTimestamp) Compare(other MetadataTimestamp) int {
+	if t.metadataNanos != other.metadataNanos {
+		return cmp.Compare(t.metadataNanos, other.metadataNanos)
+	}
+	return cmp.Compare(t.writer, other.writer)
+}
+
+// advance returns a timestamp above t, and not below the wall clock.
+func (t MetadataTimestamp) advance(wallNanos, writer uint64) MetadataTimestamp {
+	return MetadataTimestamp{max(t.metadataNanos+1, wallNanos), writer}
+}
