@@ -1,0 +1,165 @@
+package rpc
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ecstore/internal/fault"
+	"ecstore/internal/security"
+)
+
+const (
+	defaultStallTimeout = 10 * time.Second
+	// ticksPerStallTimeout sets the watchdog period, and so the precision of all timeouts.
+	ticksPerStallTimeout = 5
+)
+
+// ClientConfig configures a Client. Zero limits and timeouts select the defaults.
+type ClientConfig struct {
+	// Name identifies this process to servers. It is truncated to 255 bytes.
+	Name string
+	// Credentials is required.
+	Credentials *security.Credentials
+	// Faults may be nil.
+	Faults *fault.Injector
+	// MaxQueuedBytes limits the unsent bytes per peer and lane. Default: 64 MiB.
+	MaxQueuedBytes int
+	// MaxOutstandingCalls limits the unanswered calls per peer and lane. Default: 32,768.
+	MaxOutstandingCalls int
+	// StallTimeout closes a connection that has outstanding calls and receives
+	// no byte. Default: 10 s.
+	StallTimeout time.Duration
+	// CallTimeout fails a call that stays unanswered while other replies
+	// arrive. Default: 60 s.
+	CallTimeout time.Duration
+	// IdleTimeout closes an unused connection. Default: 60 s.
+	IdleTimeout time.Duration
+}
+
+// Client owns the outbound connections of a process. It is safe for concurrent use.
+type Client struct {
+	config   ClientConfig
+	flushers flusherPool
+	stop     chan struct{}
+	// goroutines counts everything that may invoke a Receiver.
+	goroutines sync.WaitGroup
+
+	mutex       sync.RWMutex
+	peers       map[peerKey]*Peer
+	connections map[*clientConnection]struct{}
+	hasWatchdog bool
+	isClosed    bool
+}
+
+type peerKey struct {
+	id      uint32
+	address string
+}
+
+// NewClient returns a Client without connections.
+func NewClient(config ClientConfig) *Client {
+	if config.Credentials == nil {
+		panic("rpc: ClientConfig.Credentials is nil")
+	}
+	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 64<<20)
+	config.MaxOutstandingCalls = cmp.Or(config.MaxOutstandingCalls, 32768)
+	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	config.CallTimeout = cmp.Or(config.CallTimeout, time.Minute)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	stop := make(chan struct{})
+	return &Client{
+		config:      config,
+		flushers:    flusherPool{stop: stop},
+		stop:        stop,
+		peers:       map[peerKey]*Peer{},
+		connections: map[*clientConnection]struct{}{},
+	}
+}
+
+// GetPeer returns the handle for node id at address, without connecting. Equal
+// arguments return the same Peer; callers on a hot path should retain it.
+func (c *Client) GetPeer(id uint32, address string) *Peer {
+	key := peerKey{id, address}
+	c.mutex.RLock()
+	peer := c.peers[key]
+	c.mutex.RUnlock()
+	if peer != nil {
+		return peer
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.peers[key] == nil {
+		c.peers[key] = &Peer{client: c, id: id, address: address, flusher: c.flushers.assignFlusher()}
+	}
+	return c.peers[key]
+}
+
+// Close discards unsent messages, fails all outstanding calls with ErrClosed
+// and waits for their receivers. A Receiver must not call it.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	if !c.isClosed {
+		c.isClosed = true
+		close(c.stop)
+	}
+	connections := slices.Collect(maps.Keys(c.connections))
+	c.mutex.Unlock()
+	for _, connection := range connections {
+		connection.closeLink(ErrClosed)
+	}
+	c.goroutines.Wait()
+}
+
+// replaceConnection starts a connection for lane, unless another goroutine has
+// already replaced previous, which is nil or closed.
+func (c *Client) replaceConnection(peer *Peer, lane Lane, previous *clientConnection) (*clientConnection, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, ErrClosed
+	}
+	if current := peer.connections[lane].Load(); current != previous {
+		return current, nil
+	}
+	connection := &clientConnection{peer: peer, config: &c.config}
+	connection.initializeLink(lane, peer.flusher, c.config.StallTimeout)
+	peer.connections[lane].Store(connection)
+	c.connections[connection] = struct{}{}
+	c.goroutines.Go(func() {
+		connection.runConnection()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.connections, connection)
+	})
+	if !c.hasWatchdog {
+		c.hasWatchdog = true
+		c.goroutines.Go(c.runWatchdog)
+	}
+	return connection, nil
+}
+
+// runWatchdog enforces the timeouts while any connection exists. They are
+// counted in ticks, so a pause of this process does not expire them.
+func (c *Client) runWatchdog() {
+	period := c.config.StallTimeout / ticksPerStallTimeout
+	for {
+		select {
+		case <-time.After(period):
+		case <-c.stop:
+			return
+		}
+		c.mutex.Lock()
+		connections := slices.Collect(maps.Keys(c.connections))
+		c.hasWatchdog = len(connections) > 0
+		c.mutex.Unlock()
+		if len(connections) == 0 {
+			return
+		}
+		for _, connection := range connections {
+			connection.enforceTimeouts(period)
+		}
+	}
+}

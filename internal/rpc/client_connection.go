@@ -1,0 +1,210 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/buffer"
+)
+
+const (
+	// dialBackoff is how long calls fail immediately after a failed dial.
+	dialBackoff = 50 * time.Millisecond
+	// dialTimeout precedes the kernel's second SYN retransmission, which keeps
+	// the delay after a network heals at about one second.
+	dialTimeout = 2 * time.Second
+)
+
+var (
+	errIdle           = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
+	errReplyTooLarge  = fmt.Errorf("%w: the server discarded the reply", ErrMessageTooLarge)
+	errReplyQueueFull = fmt.Errorf("%w: the server discarded the reply", ErrQueueFull)
+)
+
+// clientConnection is one connection of one lane, from dial to close. Whoever
+// removes a call from calls, under link.mutex, invokes its receiver.
+type clientConnection struct {
+	link
+	peer   *Peer
+	config *ClientConfig
+	// silentSince is the readClock value of the last received byte or the
+	// first outstanding call, whichever is later; 0 without outstanding calls.
+	// It changes under link.mutex.
+	silentSince atomic.Int64
+	// redialTime is the readClock value at which the dial back-off ends.
+	redialTime atomic.Int64
+
+	// link.mutex protects the remaining fields.
+	calls callTable
+	// blocker is inactive until the handshake supplies the server's name.
+	blocker blocker
+	// tick counts watchdog periods; the other two are values of it.
+	tick            int
+	silentSinceTick int
+	lastUseTick     int
+}
+
+// enqueueMessage takes ownership of draft unless it returns an error.
+func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, token uint32) error {
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return context.Cause(c.lifetime)
+	}
+	if c.queuedSize.Load() >= int64(c.config.MaxQueuedBytes) || (receiver != nil && c.calls.countCalls() >= c.config.MaxOutstandingCalls) {
+		c.mutex.Unlock()
+		return ErrQueueFull
+	}
+	c.lastUseTick = c.tick
+	kind, callID := kindNotification, uint64(0)
+	if receiver != nil {
+		if c.calls.countCalls() == 0 {
+			c.restartSilenceLocked()
+		}
+		kind, callID = kindRequest, c.calls.addCall(receiver, token, c.tick)
+	}
+	if c.blocker.shouldDropOutbound() {
+		c.mutex.Unlock()
+		buffer.Put(draft.data)
+		return nil
+	}
+	c.enqueueLocked(draft.finishFrame(kind, callID))
+	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
+		c.deferFlushAndUnlock()
+	} else {
+		c.scheduleFlushAndUnlock()
+	}
+	return nil
+}
+
+func (c *clientConnection) restartSilenceLocked() {
+	c.silentSince.Store(int64(readClock()))
+	c.silentSinceTick = c.tick
+}
+
+// runConnection connects, delivers replies until the link closes, and then
+// fails the remaining calls.
+func (c *clientConnection) runConnection() {
+	if err := c.connectSocket(); err != nil {
+		c.redialTime.Store(int64(readClock() + dialBackoff))
+		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.peer.id, c.peer.address, err))
+	} else {
+		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, c.receiveReplies())))
+	}
+	c.mutex.Lock()
+	calls := c.calls.takeCallsBefore(math.MaxInt)
+	c.calls = callTable{}
+	c.silentSince.Store(0)
+	c.mutex.Unlock()
+	failCalls(calls, context.Cause(c.lifetime))
+}
+
+func (c *clientConnection) connectSocket() error {
+	// StallTimeout and IdleTimeout make TCP keep-alive redundant.
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.peer.address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.lifetime, func() { tcp.Close() })
+	socket, err := newSocket(tcp)
+	if err != nil {
+		return err
+	}
+	tcp.SetDeadline(time.Now().Add(c.config.StallTimeout))
+	serverName, err := runClientHandshake(socket, c.config.Credentials, hello{c.lane, c.peer.id, c.config.Name})
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	c.socket = socket
+	c.blocker.initializeBlocker(&c.link, c.config.Faults, serverName)
+	if c.blocker.shouldDropOutbound() {
+		c.queue = nil
+		c.queuedSize.Store(0)
+	}
+	c.flushAndUnlock()
+	return nil
+}
+
+func (c *clientConnection) receiveReplies() error {
+	for {
+		if err := c.socket.receiveBytes(); err != nil {
+			return err
+		}
+		isDropped := c.blocker.shouldDropInbound()
+		if !isDropped {
+			c.recordProgress()
+		}
+		for {
+			reply, ok, err := c.socket.reader.takeFrame()
+			if ok && !isDropped {
+				err = c.deliverReply(reply)
+			}
+			if err != nil {
+				return err
+			}
+			if !ok {
+				break
+			}
+		}
+	}
+}
+
+func (c *clientConnection) recordProgress() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastUseTick = c.tick
+	if c.calls.countCalls() > 0 {
+		c.restartSilenceLocked()
+	}
+}
+
+func (c *clientConnection) deliverReply(reply frame) error {
+	var callError error
+	switch reply.kind {
+	case kindReply:
+	case kindReplyTooLarge:
+		callError = errReplyTooLarge
+	case kindReplyQueueFull:
+		callError = errReplyQueueFull
+	default:
+		return fmt.Errorf("%w: server sent frame kind=%d", ErrProtocol, reply.kind)
+	}
+	c.mutex.Lock()
+	call, ok := c.calls.takeCall(reply.callID)
+	if c.calls.countCalls() == 0 {
+		c.silentSince.Store(0)
+	}
+	c.mutex.Unlock()
+	if ok {
+		call.receiver.Receive(call.token, reply.payload, callError)
+	}
+	return nil
+}
+
+// enforceTimeouts runs once per watchdog period.
+func (c *clientConnection) enforceTimeouts(period time.Duration) {
+	c.mutex.Lock()
+	c.tick++
+	hasCalls := c.calls.countCalls() > 0
+	switch {
+	case hasCalls && c.tick-c.silentSinceTick > ticksPerStallTimeout:
+		c.closeAndUnlock(fmt.Errorf("%w: no byte from node_id=%d address=%s within %v", ErrTimeout, c.peer.id, c.peer.address, c.config.StallTimeout))
+	case !hasCalls && c.queuedSize.Load() == 0 && c.tick-c.lastUseTick > 1+int(c.config.IdleTimeout/period):
+		c.closeAndUnlock(errIdle)
+	default:
+		expired := c.calls.takeCallsBefore(c.tick - 1 - int(c.config.CallTimeout/period))
+		if c.calls.countCalls() == 0 {
+			c.silentSince.Store(0)
+		}
+		c.mutex.Unlock()
+		if len(expired) > 0 {
+			failCalls(expired, fmt.Errorf("%w: no reply from node_id=%d within %v", ErrTimeout, c.peer.id, c.config.CallTimeout))
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"ecstore/internal/buffer"
+)
+
+// Frame header layout. The checksum covers the payload and then the rest of
+// the header, so that the payload is checksummed before the lock that assigns
+// the call id is taken.
+const (
+	sizeOffset     = 0 // 24 bits
+	kindOffset     = 3
+	callIDOffset   = 4
+	checksumOffset = 12
+	headerSize     = 16
+)
+
+type frameKind uint8
+
+const (
+	kindRequest frameKind = iota + 1
+	kindNotification
+	kindReply
+	// The following kinds have no payload and replace a reply that the server discarded.
+	kindReplyTooLarge
+	kindReplyQueueFull
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// frame is a decoded message. payload aliases the read buffer.
+type frame struct {
+	kind    frameKind
+	callID  uint64
+	payload []byte
+}
+
+// draftFrame is an encoded payload in a pooled buffer, after an unwritten header.
+type draftFrame struct {
+	data            []byte
+	payloadChecksum uint32
+}
+
+// encodeDraft runs encoder, which may be nil, in a buffer of at least capacity bytes.
+func encodeDraft(encoder Encoder, capacity int) (draftFrame, error) {
+	initial := buffer.Get(capacity)[:headerSize]
+	if encoder == nil {
+		return draftFrame{data: initial}, nil
+	}
+	data := encoder.AppendTo(initial)
+	if &data[0] != &initial[0] {
+		buffer.Put(initial)
+	}
+	if size := len(data) - headerSize; size > MaxMessageSize {
+		return draftFrame{}, fmt.Errorf("%w: size=%d exceeds limit=%d", ErrMessageTooLarge, size, MaxMessageSize)
+	}
+	return draftFrame{data, crc32.Checksum(data[headerSize:], castagnoliTable)}, nil
+}
+
+// finishFrame writes the header and returns the complete frame.
+func (d draftFrame) finishFrame(kind frameKind, callID uint64) []byte {
+	binary.LittleEndian.PutUint32(d.data[sizeOffset:], uint32(len(d.data)-headerSize)|uint32(kind)<<24)
+	binary.LittleEndian.PutUint64(d.data[callIDOffset:], callID)
+	binary.LittleEndian.PutUint32(d.data[checksumOffset:], crc32.Update(d.payloadChecksum, castagnoliTable, d.data[:checksumOffset]))
+	return d.data
+}
+
+// decodeFrame decodes the frame at the start of data and returns its encoded
+// size. A size above len(data) means that the frame is incomplete and needs at
+// least that many bytes.
+func decodeFrame(data []byte) (decoded frame, size int, err error) {
+	if len(data) < headerSize {
+		return frame{}, headerSize, nil
+	}
+	payloadSize := int(binary.LittleEndian.Uint32(data[sizeOffset:]) & (1<<24 - 1))
+	kind := frameKind(data[kindOffset])
+	if payloadSize > MaxMessageSize || kind < kindRequest || kind > kindReplyQueueFull {
+		return frame{}, 0, fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, payloadSize)
+	}
+	size = headerSize + payloadSize
+	if len(data) < size {
+		return frame{}, size, nil
+	}
+	payload := data[headerSize:size:size]
+	actual := crc32.Update(crc32.Checksum(payload, castagnoliTable), castagnoliTable, data[:checksumOffset])
+	if expected := binary.LittleEndian.Uint32(data[checksumOffset:]); actual != expected {
+		return frame{}, 0, fmt.Errorf("%w: frame checksum=%08x, expected %08x", ErrProtocol, actual, expected)
+	}
+	return frame{kind, binary.LittleEndian.Uint64(data[callIDOffset:]), payload}, size, nil
+}

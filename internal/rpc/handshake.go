@@ -1,0 +1,190 @@
+package rpc
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"ecstore/internal/security"
+)
+
+// WireVersion is the version of the handshake and framing.
+const WireVersion = 1
+
+const (
+	maxNameSize      = 255
+	clientMACPurpose = "rpc client hello"
+	serverMACPurpose = "rpc server hello"
+)
+
+var wireMagic = [4]byte{'E', 'C', 'S', 'R'}
+
+// greeting is the server's first message, always in plaintext.
+type greeting struct {
+	Magic      [4]byte
+	MinVersion uint16
+	MaxVersion uint16
+	UsesTLS    bool
+	Nonce      [16]byte
+}
+
+// helloHeader starts a hello. NameSize bytes of name and a MAC follow it.
+type helloHeader struct {
+	Version  uint16
+	Lane     Lane
+	NodeID   uint32
+	Nonce    [16]byte
+	NameSize uint8
+}
+
+// hello identifies one side. NodeID is the server's id: the expected one in
+// the client's hello, the actual one in the server's.
+type hello struct {
+	lane   Lane
+	nodeID uint32
+	name   string
+}
+
+// handshake is one side's state. Each MAC covers the transcript of all earlier
+// messages, including the other side's nonce, so it cannot be replayed.
+type handshake struct {
+	stream      net.Conn
+	credentials *security.Credentials
+	transcript  []byte
+}
+
+// runClientHandshake authenticates both sides and returns the server's name.
+func runClientHandshake(s *socket, credentials *security.Credentials, local hello) (string, error) {
+	h := handshake{stream: s.tcp, credentials: credentials}
+	var offer greeting
+	err := h.readValue(&offer)
+	if err != nil {
+		return "", fmt.Errorf("read greeting: %w", err)
+	}
+	if err := offer.validateOffer(s.tcp.RemoteAddr()); err != nil {
+		return "", err
+	}
+	if offer.UsesTLS {
+		if h.stream, err = s.startTLS(tls.Client, credentials.NewClientTLSConfig()); err != nil {
+			return "", classifyTLSError(err)
+		}
+	}
+	if err := h.writeHello(local, clientMACPurpose); err != nil {
+		return "", err
+	}
+	remote, err := h.readHello(serverMACPurpose)
+	if err != nil {
+		return "", err
+	}
+	if remote.nodeID != local.nodeID {
+		return "", fmt.Errorf("%w: server has node_id=%d, expected %d", ErrWrongNode, remote.nodeID, local.nodeID)
+	}
+	return remote.name, s.finishHandshake()
+}
+
+// runServerHandshake authenticates both sides and returns the client's hello.
+func runServerHandshake(s *socket, config *ServerConfig, usesTLS bool) (hello, error) {
+	offer := greeting{Magic: wireMagic, MinVersion: WireVersion, MaxVersion: WireVersion, UsesTLS: usesTLS}
+	rand.Read(offer.Nonce[:])
+	h := handshake{stream: s.tcp, credentials: config.Credentials, transcript: appendValue(nil, offer)}
+	_, err := s.tcp.Write(h.transcript)
+	if err == nil && usesTLS {
+		h.stream, err = s.startTLS(tls.Server, config.Credentials.NewServerTLSConfig())
+	}
+	if err != nil {
+		return hello{}, err
+	}
+	remote, err := h.readHello(clientMACPurpose)
+	if err == errSecretMismatch {
+		// An all-zero hello fails the client's MAC check, which tells it the
+		// cause without giving it a MAC under the cluster secret.
+		h.stream.Write(make([]byte, binary.Size(helloHeader{})+security.MACSize))
+	}
+	if err != nil {
+		return hello{}, err
+	}
+	if err := h.writeHello(hello{remote.lane, config.NodeID, config.Name}, serverMACPurpose); err != nil {
+		return hello{}, err
+	}
+	if remote.nodeID != config.NodeID {
+		return hello{}, fmt.Errorf("%w: client expected node_id=%d, server has %d", ErrWrongNode, remote.nodeID, config.NodeID)
+	}
+	return remote, s.finishHandshake()
+}
+
+func (g greeting) validateOffer(serverAddress net.Addr) error {
+	switch {
+	case g.Magic != wireMagic:
+		return fmt.Errorf("%w: greeting starts with %q, expected %q", ErrProtocol, g.Magic[:], wireMagic[:])
+	case WireVersion < g.MinVersion || WireVersion > g.MaxVersion:
+		return fmt.Errorf("%w: server supports wire versions %d to %d, client requires %d", ErrProtocol, g.MinVersion, g.MaxVersion, WireVersion)
+	case !g.UsesTLS && !isLoopback(serverAddress):
+		return fmt.Errorf("%w: server offers no TLS on non-loopback address %s", ErrAuthentication, serverAddress)
+	}
+	return nil
+}
+
+func (h *handshake) writeHello(local hello, purpose string) error {
+	name := local.name[:min(len(local.name), maxNameSize)]
+	header := helloHeader{Version: WireVersion, Lane: local.lane, NodeID: local.nodeID, NameSize: uint8(len(name))}
+	rand.Read(header.Nonce[:])
+	start := len(h.transcript)
+	h.transcript = append(appendValue(h.transcript, header), name...)
+	h.transcript = append(h.transcript, h.credentials.ComputeMAC(purpose, h.transcript)...)
+	_, err := h.stream.Write(h.transcript[start:])
+	return err
+}
+
+var errSecretMismatch = fmt.Errorf("%w: cluster secrets differ", ErrAuthentication)
+
+func (h *handshake) readHello(purpose string) (hello, error) {
+	var header helloHeader
+	if err := h.readValue(&header); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	trailer := make([]byte, int(header.NameSize)+security.MACSize)
+	if err := h.readValue(trailer); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	if !h.credentials.VerifyMAC(purpose, h.transcript[:len(h.transcript)-security.MACSize], trailer[header.NameSize:]) {
+		return hello{}, errSecretMismatch
+	}
+	if header.Version != WireVersion || header.Lane >= laneCount {
+		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version=%d and lane below %d",
+			ErrProtocol, header.Version, header.Lane, WireVersion, laneCount)
+	}
+	return hello{header.Lane, header.NodeID, string(trailer[:header.NameSize])}, nil
+}
+
+// readValue reads a fixed-size value and adds its bytes to the transcript.
+func (h *handshake) readValue(value any) error {
+	encoded := make([]byte, binary.Size(value))
+	if _, err := io.ReadFull(h.stream, encoded); err != nil {
+		return err
+	}
+	h.transcript = append(h.transcript, encoded...)
+	_, err := binary.Decode(encoded, binary.LittleEndian, value)
+	return err
+}
+
+func appendValue[T greeting | helloHeader](destination []byte, value T) []byte {
+	// Append fails only for types without a fixed size.
+	destination, _ = binary.Append(destination, binary.LittleEndian, value)
+	return destination
+}
+
+func classifyTLSError(err error) error {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return fmt.Errorf("%w: %w", errSecretMismatch, err)
+	}
+	return err
+}
+
+func isLoopback(address net.Addr) bool {
+	tcpAddress, ok := address.(*net.TCPAddr)
+	return ok && tcpAddress.IP.IsLoopback()
+}

@@ -1,0 +1,245 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/buffer"
+)
+
+const (
+	minDraftCapacity = 16 << 10
+	maxDraftCapacity = 2 << 20
+	// A frame of at least minAttachSize bytes is queued without a copy.
+	minAttachSize = 32 << 10
+	// The first chunk is small because a client may have 1,000 links with one frame each.
+	firstChunkSize = 4 << 10
+	nextChunkSize  = 32 << 10
+	// A queue above maxSweepSize gets its own goroutine, so that copying it to
+	// the kernel does not delay the flusher's other links.
+	maxSweepSize = 256 << 10
+)
+
+// link is the part of a connection that clients and servers share: the send
+// queue and the shutdown state.
+type link struct {
+	lane         Lane
+	flusher      *flusher
+	writeTimeout time.Duration
+	// lifetime ends when the link is closed; its cause is the reason.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	// draftCapacity tracks the largest frame, so that encoders rarely reallocate.
+	draftCapacity atomic.Int32
+	// queuedSize is the length of queue plus batch. It changes under mutex.
+	queuedSize atomic.Int64
+
+	mutex sync.Mutex
+	// drained signals a decrease of queuedSize, or isClosed.
+	drained sync.Cond
+	// socket is nil until the handshake completes, and constant afterwards.
+	socket     *socket
+	isClosed   bool
+	queue      [][]byte
+	frameCount int
+	// isScheduled and isDeferred record membership in the flusher's two lists.
+	isScheduled bool
+	isDeferred  bool
+	// isWriting grants one goroutine the batch fields and the socket's write side.
+	isWriting bool
+	// needsFlush records a flush request that arrived while isWriting was set.
+	needsFlush bool
+
+	// batch[batchIndex][batchOffset:] is the next data to write.
+	batch       [][]byte
+	batchIndex  int
+	batchOffset int
+	batchSize   int64
+}
+
+func (l *link) initializeLink(lane Lane, flusher *flusher, writeTimeout time.Duration) {
+	l.lane, l.flusher, l.writeTimeout = lane, flusher, writeTimeout
+	l.lifetime, l.endLifetime = context.WithCancelCause(context.Background())
+	l.drained.L = &l.mutex
+	l.draftCapacity.Store(minDraftCapacity)
+}
+
+func (l *link) encodeDraft(encoder Encoder) (draftFrame, error) {
+	capacity := int(l.draftCapacity.Load())
+	draft, err := encodeDraft(encoder, capacity)
+	if len(draft.data) > capacity {
+		l.draftCapacity.Store(int32(min(len(draft.data), maxDraftCapacity)))
+	}
+	return draft, err
+}
+
+// enqueueLocked takes ownership of data, a pooled buffer of complete frames.
+func (l *link) enqueueLocked(data []byte) {
+	l.queuedSize.Add(int64(len(data)))
+	l.frameCount++
+	// The capacity condition keeps memory proportional to queuedSize.
+	if len(data) >= minAttachSize && 4*len(data) >= cap(data) {
+		l.queue = append(l.queue, data)
+		return
+	}
+	last := len(l.queue) - 1
+	if last < 0 {
+		l.queue = append(l.queue, buffer.Get(max(firstChunkSize, len(data)))[:0])
+		last++
+	} else if cap(l.queue[last])-len(l.queue[last]) < len(data) {
+		l.queue = append(l.queue, buffer.Get(max(nextChunkSize, len(data)))[:0])
+		last++
+	}
+	l.queue[last] = append(l.queue[last], data...)
+	buffer.Put(data)
+}
+
+// scheduleFlushAndUnlock arranges for the queue to be written soon.
+func (l *link) scheduleFlushAndUnlock() {
+	if l.lane != LaneInteractive {
+		l.startWriterAndUnlock()
+		return
+	}
+	wasScheduled := l.isScheduled
+	l.isScheduled = true
+	l.mutex.Unlock()
+	if !wasScheduled {
+		l.flusher.scheduleLink(l)
+	}
+}
+
+// deferFlushAndUnlock arranges for the queue to be written after
+// deferredFlushDelay, unless other traffic flushes it earlier.
+func (l *link) deferFlushAndUnlock() {
+	isNeeded := !l.isDeferred && !l.isScheduled && len(l.queue) > 0
+	l.isDeferred = l.isDeferred || isNeeded
+	l.mutex.Unlock()
+	if isNeeded {
+		l.flusher.deferLink(l)
+	}
+}
+
+// flushScheduled is the flusher's entry point. It returns the number of frames flushed.
+func (l *link) flushScheduled() (frameCount int) {
+	l.mutex.Lock()
+	l.isScheduled = false
+	frameCount = l.frameCount
+	if l.queuedSize.Load() > maxSweepSize {
+		l.startWriterAndUnlock()
+	} else {
+		l.flushAndUnlock()
+	}
+	return frameCount
+}
+
+// flushAndUnlock writes the queue on the calling goroutine without blocking.
+// A new goroutine writes whatever the socket does not accept.
+func (l *link) flushAndUnlock() {
+	hasBatch := l.takeBatchLocked()
+	l.mutex.Unlock()
+	if !hasBatch || !l.encryptBatch() {
+		return
+	}
+	if !l.writeBatch(0) {
+		go l.runWriter()
+	} else if l.finishBatch() {
+		go l.encryptAndRunWriter()
+	}
+}
+
+func (l *link) startWriterAndUnlock() {
+	hasBatch := l.takeBatchLocked()
+	l.mutex.Unlock()
+	if hasBatch {
+		go l.encryptAndRunWriter()
+	}
+}
+
+func (l *link) encryptAndRunWriter() {
+	if l.encryptBatch() {
+		l.runWriter()
+	}
+}
+
+// runWriter writes the current batch, which is already encrypted, and every
+// batch that is requested meanwhile.
+func (l *link) runWriter() {
+	for l.writeBatch(l.writeTimeout) && l.finishBatch() && l.encryptBatch() {
+	}
+}
+
+// takeBatchLocked moves the queue to the batch and reports whether the caller
+// has become the writer.
+func (l *link) takeBatchLocked() bool {
+	l.needsFlush = l.isWriting
+	if l.isWriting || l.isClosed || l.socket == nil || len(l.queue) == 0 {
+		return false
+	}
+	l.isWriting = true
+	l.batch, l.queue = l.queue, l.batch[:0]
+	l.batchIndex, l.batchSize, l.frameCount = 0, l.queuedSize.Load(), 0
+	return true
+}
+
+// finishBatch reports whether the caller remains the writer, with a new batch.
+func (l *link) finishBatch() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queuedSize.Add(-l.batchSize)
+	l.drained.Broadcast()
+	l.isWriting = false
+	return l.needsFlush && l.takeBatchLocked()
+}
+
+func (l *link) encryptBatch() (ok bool) {
+	err := l.socket.encryptChunks(l.batch)
+	if err != nil {
+		l.closeLink(wrapConnectionError(err))
+	}
+	return err == nil
+}
+
+// writeBatch reports whether it wrote the whole batch. An error closes the link.
+func (l *link) writeBatch(timeout time.Duration) (isComplete bool) {
+	for l.batchIndex < len(l.batch) {
+		count, err := l.socket.writeChunks(l.batch[l.batchIndex:], l.batchOffset, timeout)
+		if err != nil {
+			l.closeLink(wrapConnectionError(err))
+		}
+		if count == 0 {
+			return false
+		}
+		l.batchOffset += count
+		for l.batchIndex < len(l.batch) && l.batchOffset >= len(l.batch[l.batchIndex]) {
+			l.batchOffset -= len(l.batch[l.batchIndex])
+			buffer.Put(l.batch[l.batchIndex])
+			l.batch[l.batchIndex] = nil
+			l.batchIndex++
+		}
+	}
+	return true
+}
+
+// closeLink closes the link. The cause of the first call is retained.
+func (l *link) closeLink(cause error) {
+	l.mutex.Lock()
+	l.closeAndUnlock(cause)
+}
+
+func (l *link) closeAndUnlock(cause error) {
+	socket := l.socket
+	l.isClosed, l.queue = true, nil
+	l.endLifetime(cause)
+	l.drained.Broadcast()
+	l.mutex.Unlock()
+	if socket != nil {
+		socket.tcp.Close()
+	}
+}
+
+func wrapConnectionError(err error) error {
+	return fmt.Errorf("%w: %w", ErrConnectionLost, err)
+}

@@ -1,0 +1,7 @@
+package rpc
+
+type pacer struct{}
+
+func (p *pacer) waitForSweep()                         {}
+func (p *pacer) recordSweep(linkCount, frameCount int) {}
+func (p *pacer) closeTimer()                           {}

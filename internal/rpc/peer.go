@@ -1,0 +1,112 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/buffer"
+)
+
+// Peer is a Client's handle for one server. It is safe for concurrent use.
+type Peer struct {
+	client      *Client
+	id          uint32
+	address     string
+	flusher     *flusher
+	connections [laneCount]atomic.Pointer[clientConnection]
+}
+
+// ID returns the node id that the server must have.
+func (p *Peer) ID() uint32 { return p.id }
+
+// Address returns the address of the server.
+func (p *Peer) Address() string { return p.address }
+
+// Call queues a request, connecting if necessary. It never blocks and never
+// invokes receiver itself. If it returns nil, receiver gets token exactly once;
+// otherwise the request is not sent and receiver is not invoked.
+func (p *Peer) Call(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
+	if receiver == nil {
+		panic("rpc: receiver is nil")
+	}
+	return p.sendMessage(lane, encoder, receiver, token)
+}
+
+// Notify queues a one-way message, which is lost if the connection fails. It
+// is sent with the lane's next request, or after about 1 ms. It never blocks.
+func (p *Peer) Notify(lane Lane, encoder Encoder) error {
+	return p.sendMessage(lane, encoder, nil, 0)
+}
+
+// GetOldestCallAge returns how long lane has had outstanding calls without
+// receiving any byte, or 0 if it has none. now must come from time.Now.
+func (p *Peer) GetOldestCallAge(lane Lane, now time.Time) time.Duration {
+	connection := p.connections[lane].Load()
+	if connection == nil {
+		return 0
+	}
+	since := time.Duration(connection.silentSince.Load())
+	if since == 0 {
+		return 0
+	}
+	return max(0, now.Sub(clockOrigin)-since)
+}
+
+// Exchange is a blocking Call for code outside the hot path. It returns a copy
+// of the reply, or ctx's error if ctx ends first.
+func (p *Peer) Exchange(ctx context.Context, lane Lane, encoder Encoder) ([]byte, error) {
+	type outcome struct {
+		payload []byte
+		err     error
+	}
+	outcomes := make(chan outcome, 1)
+	receiver := ReceiverFunc(func(_ uint32, payload []byte, err error) {
+		outcomes <- outcome{append([]byte(nil), payload...), err}
+	})
+	if err := p.Call(lane, encoder, receiver, 0); err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-outcomes:
+		return result.payload, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// sendMessage sends a request, or a notification if receiver is nil.
+func (p *Peer) sendMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
+	connection, err := p.getConnection(lane)
+	if err != nil {
+		return err
+	}
+	draft, err := connection.encodeDraft(encoder)
+	if err != nil {
+		return err
+	}
+	err = connection.enqueueMessage(draft, receiver, token)
+	if err == errIdle {
+		// The watchdog closed the connection after getConnection returned it.
+		if connection, err = p.getConnection(lane); err == nil {
+			err = connection.enqueueMessage(draft, receiver, token)
+		}
+	}
+	if err != nil {
+		buffer.Put(draft.data)
+	}
+	return err
+}
+
+func (p *Peer) getConnection(lane Lane) (*clientConnection, error) {
+	connection := p.connections[lane].Load()
+	if connection != nil {
+		if connection.lifetime.Err() == nil {
+			return connection, nil
+		}
+		if readClock() < time.Duration(connection.redialTime.Load()) {
+			return nil, context.Cause(connection.lifetime)
+		}
+	}
+	return p.client.replaceConnection(p, lane, connection)
+}

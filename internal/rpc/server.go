@@ -1,0 +1,172 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ecstore/internal/fault"
+	"ecstore/internal/security"
+)
+
+const (
+	// maxConcurrentHandshakes bounds the resources of unauthenticated connections.
+	maxConcurrentHandshakes = 1024
+	acceptRetryDelay        = 50 * time.Millisecond
+	// keepAliveIdle exceeds the clients' default IdleTimeout, so only a
+	// connection whose client has disappeared is probed.
+	keepAliveIdle = 2 * time.Minute
+)
+
+// ServerConfig configures a Server. Zero limits and timeouts select the defaults.
+type ServerConfig struct {
+	// NodeID is the id that clients must expect.
+	NodeID uint32
+	// Name identifies this process in the fault settings of clients. It is
+	// truncated to 255 bytes. Default: "storage-" followed by NodeID.
+	Name string
+	// Credentials is required.
+	Credentials *security.Credentials
+	// Faults may be nil.
+	Faults *fault.Injector
+	// RequireTLS enables TLS on loopback listeners too; all others always use
+	// it. It is off by default because loopback traffic never leaves the host
+	// and TLS costs CPU (journal/rpc-batching.md). Enable it to test or measure
+	// the production path on one host.
+	RequireTLS bool
+	// MaxQueuedBytes limits the unsent replies per connection. Further replies
+	// are discarded and their calls fail with ErrQueueFull. Default: 128 MiB.
+	MaxQueuedBytes int
+	// StallTimeout closes a connection whose client does not complete the
+	// handshake or accepts no byte of a pending reply. Default: 10 s.
+	StallTimeout time.Duration
+}
+
+// Server accepts connections and passes their messages to a Handler.
+type Server struct {
+	config         ServerConfig
+	handler        Handler
+	flushers       flusherPool
+	lifetime       context.Context
+	endLifetime    context.CancelFunc
+	handshakeSlots chan struct{}
+	logLimiter     rate.Sometimes
+
+	// mutex orders additions to goroutines before the Wait in Close.
+	mutex      sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+// NewServer returns a Server without listeners.
+func NewServer(config ServerConfig, handler Handler) *Server {
+	if config.Credentials == nil {
+		panic("rpc: ServerConfig.Credentials is nil")
+	}
+	config.Name = cmp.Or(config.Name, fmt.Sprintf("storage-%d", config.NodeID))
+	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 128<<20)
+	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	return &Server{
+		config:         config,
+		handler:        handler,
+		flushers:       flusherPool{stop: lifetime.Done()},
+		lifetime:       lifetime,
+		endLifetime:    endLifetime,
+		handshakeSlots: make(chan struct{}, maxConcurrentHandshakes),
+		logLimiter:     rate.Sometimes{Interval: 5 * time.Second},
+	}
+}
+
+// Serve accepts connections from a TCP listener, which it closes on return.
+// It returns nil after Close, and an error if the listener is closed otherwise.
+func (s *Server) Serve(listener net.Listener) error {
+	if !s.registerGoroutine() {
+		listener.Close()
+		return nil
+	}
+	defer s.goroutines.Done()
+	defer listener.Close()
+	defer context.AfterFunc(s.lifetime, func() { listener.Close() })()
+	usesTLS := s.config.RequireTLS || !isLoopback(listener.Addr())
+	for {
+		tcp, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.handshakeSlots <- struct{}{}
+			s.goroutines.Go(func() { s.serveConnection(tcp, usesTLS) })
+		case s.lifetime.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// Errors such as EMFILE end when other connections close.
+			s.logWarning("RPC accept failed", listener.Addr(), err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close closes all listeners and connections, discards unsent replies and
+// waits for running Handle calls to return. A Handler must not call it.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.endLifetime()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) registerGoroutine() (isOpen bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lifetime.Err() != nil {
+		return false
+	}
+	s.goroutines.Add(1)
+	return true
+}
+
+func (s *Server) serveConnection(tcp net.Conn, usesTLS bool) {
+	defer tcp.Close()
+	connection, err := s.acceptConnection(tcp, usesTLS)
+	<-s.handshakeSlots
+	if err == nil {
+		defer context.AfterFunc(s.lifetime, func() { connection.closeLink(ErrClosed) })()
+		err = connection.receiveRequests()
+		connection.closeLink(err)
+	}
+	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrAuthentication) || errors.Is(err, ErrWrongNode) {
+		s.logWarning("RPC connection rejected", tcp.RemoteAddr(), err)
+	}
+}
+
+func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection, error) {
+	defer context.AfterFunc(s.lifetime, func() { tcp.Close() })()
+	if tcp, ok := tcp.(*net.TCPConn); ok {
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle})
+	}
+	socket, err := newSocket(tcp)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrProtocol, err)
+	}
+	tcp.SetDeadline(time.Now().Add(s.config.StallTimeout))
+	client, err := runServerHandshake(socket, &s.config, usesTLS)
+	if err != nil {
+		return nil, err
+	}
+	connection := &serverConnection{server: s, clientName: client.name}
+	connection.initializeLink(client.lane, s.flushers.assignFlusher(), s.config.StallTimeout)
+	connection.socket = socket
+	connection.blocker.initializeBlocker(&connection.link, s.config.Faults, client.name)
+	return connection, nil
+}
+
+func (s *Server) logWarning(message string, address net.Addr, err error) {
+	s.logLimiter.Do(func() { slog.Warn(message, "address", address.String(), "error", err) })
+}
