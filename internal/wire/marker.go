@@ -1,0 +1,103 @@
+package wire
+
+import "ecstore/internal/protocol"
+
+// The first byte of a marker.
+const (
+	markerAbsent = iota
+	markerTombstone
+	markerLive
+)
+
+// maxObjectSize keeps every offset computation far from overflow.
+const maxObjectSize = 1 << 56
+
+// AppendMarker appends marker, which may be nil.
+func AppendMarker(buffer []byte, marker *protocol.Marker) []byte {
+	if marker == nil {
+		return append(buffer, markerAbsent)
+	}
+	if marker.Deleted {
+		return append(buffer, markerTombstone)
+	}
+	buffer = AppendUvarint(append(buffer, markerLive), uint64(marker.Size))
+	buffer = AppendUint64(AppendUint64(buffer, marker.Checksum), marker.Seed)
+	buffer = AppendUvarint(buffer, uint64(len(marker.Parts)))
+	for _, run := range marker.Parts {
+		buffer = AppendUvarint(buffer, uint64(run.FirstNumber))
+		buffer = AppendUvarint(buffer, uint64(run.Count))
+		buffer = AppendUvarint(buffer, uint64(run.Size))
+	}
+	return appendHolders(AppendString(buffer, marker.Attributes), &marker.Holders)
+}
+
+// ReadMarker reverses AppendMarker. The sizes of the parts of the result add up to its size.
+func (r *Reader) ReadMarker() *protocol.Marker {
+	switch r.readEnum("marker_form", markerLive) {
+	case markerAbsent:
+		return nil
+	case markerTombstone:
+		return &protocol.Marker{Deleted: true}
+	}
+	marker := &protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize))}
+	marker.Checksum, marker.Seed = r.ReadUint64(), r.ReadUint64()
+	marker.Parts = r.readParts(marker.Size)
+	marker.Attributes = r.ReadString(MaxValueLength)
+	r.readHolders(&marker.Holders)
+	return marker
+}
+
+func (r *Reader) readParts(objectSize int64) []protocol.PartRun {
+	runCount := r.ReadCount("part_run_count", MaxParts)
+	if runCount == 0 {
+		return nil
+	}
+	runs := make([]protocol.PartRun, runCount)
+	remainingBytes, remainingParts := uint64(objectSize), uint64(MaxParts)
+	for i := range runs {
+		firstNumber, count := r.ReadUvarint32(), r.ReadBounded("part_count", remainingParts)
+		if count == 0 {
+			r.Fail("part_count=0 in run %d", i)
+			return nil
+		}
+		size := r.ReadBounded("part_size", remainingBytes/count)
+		runs[i] = protocol.PartRun{FirstNumber: firstNumber, Count: uint32(count), Size: int64(size)}
+		remainingBytes, remainingParts = remainingBytes-count*size, remainingParts-count
+	}
+	if remainingBytes != 0 {
+		r.Fail("parts omit %d bytes of object_size=%d", remainingBytes, objectSize)
+	}
+	return runs
+}
+
+// appendHolders omits zero entries, and the slot of a fragment that is in its home slot.
+func appendHolders(buffer []byte, holders *[protocol.SlotCount]protocol.Holder) []byte {
+	var present, handedOff protocol.SlotSet
+	for index := range protocol.Slot(protocol.SlotCount) {
+		if holders[index] != (protocol.Holder{}) {
+			present.Add(index)
+			if holders[index].Slot != index {
+				handedOff.Add(index)
+			}
+		}
+	}
+	buffer = AppendSlotSet(AppendSlotSet(buffer, present), handedOff)
+	for index := range present.All() {
+		if handedOff.Contains(index) {
+			buffer = append(buffer, byte(holders[index].Slot))
+		}
+		buffer = AppendUint64(buffer, uint64(holders[index].Boot))
+	}
+	return buffer
+}
+
+func (r *Reader) readHolders(holders *[protocol.SlotCount]protocol.Holder) {
+	present, handedOff := r.ReadSlotSet(), r.ReadSlotSet()
+	for index := range present.All() {
+		slot := index
+		if handedOff.Contains(index) {
+			slot = r.ReadSlot()
+		}
+		holders[index] = protocol.Holder{Slot: slot, Boot: protocol.BootID(r.ReadUint64())}
+	}
+}

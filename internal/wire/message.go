@@ -1,0 +1,59 @@
+// Package wire is the binary encoding of the messages between proxies and storage servers, and of
+// the protocol values that the store keeps on disk. docs/wire-format.md describes the bytes.
+//
+// Append functions extend a buffer and cannot fail. Decoders check every length, count and slot, so
+// a decoded value is safe to pass to package protocol.
+package wire
+
+import "errors"
+
+// MessageType is the first byte of every message.
+type MessageType uint8
+
+// The values are part of the format.
+const (
+	MessageRequest MessageType = iota + 1
+	MessageReply
+	MessagePing
+	MessagePingReply
+	MessageStreamWindow
+	MessageStreamData
+	MessageStreamClose
+	MessageScan
+	MessageScanReply
+	// FirstRepairMessage and all higher values belong to package repair.
+	FirstRepairMessage MessageType = 64
+)
+
+// Limits that decoders enforce.
+const (
+	// MaxKeyLength covers a bucket prefix, an S3 key and the suffix of a part.
+	MaxKeyLength = 4096
+	// MaxValueLength bounds Marker.Attributes and each metadata register.
+	MaxValueLength = 1 << 20
+	// MaxParts bounds the parts of a marker and the sources of a Land.
+	MaxParts = 10000
+	// MaxInlineFragment is one chunk with its checksum. A larger fragment is read as a stream.
+	MaxInlineFragment = 65540
+)
+
+// ErrMalformed matches every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// GetMessageType returns the type of payload, or 0 if payload is empty.
+func GetMessageType(payload []byte) MessageType {
+	if len(payload) == 0 {
+		return 0
+	}
+	return MessageType(payload[0])
+}
+
+// packFlags sets bit i if flags[i] is true.
+func packFlags(flags ...bool) (packed byte) {
+	for i, flag := range flags {
+		if flag {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}

@@ -1,0 +1,78 @@
+package wire
+
+import "ecstore/internal/protocol"
+
+// The optional sections of a reply, in the order of their encoding.
+const (
+	replyHasAssignment = 1 << iota
+	replyHasReclaimed
+	replyHasInventory
+	replyHasFragments
+	replyAllFlags = replyHasFragments<<1 - 1
+)
+
+// AppendReply appends reply. A refusal ends after its assignment.
+func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
+	flags := packFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0)
+	buffer = append(buffer, byte(MessageReply), byte(reply.Status), flags)
+	buffer = AppendUvarint(AppendInstant(buffer, reply.Clock), uint64(reply.Epoch))
+	if flags&replyHasAssignment != 0 {
+		buffer = AppendAssignment(buffer, reply.Assignment)
+	}
+	if reply.Status != protocol.StatusOK {
+		return buffer
+	}
+	buffer = AppendConfirmed(AppendState(buffer, &reply.State), &reply.Confirmed, &reply.State.ID)
+	buffer = AppendSlotSet(append(buffer, byte(reply.Standing)), reply.Held)
+	if flags&replyHasReclaimed != 0 {
+		buffer = AppendDataTimestamp(buffer, reply.Reclaimed)
+	}
+	if flags&replyHasInventory != 0 {
+		buffer = AppendUvarint(buffer, uint64(len(reply.Inventory)))
+		for _, entry := range reply.Inventory {
+			buffer = append(AppendVersionID(buffer, entry.Version), byte(entry.Index))
+		}
+	}
+	if flags&replyHasFragments != 0 {
+		buffer = appendRelativeVersion(buffer, reply.FragmentVersion, reply.State.ID.Version.ID)
+		buffer = AppendUvarint(buffer, uint64(len(reply.Fragments)))
+		for _, fragment := range reply.Fragments {
+			buffer = AppendBytes(append(buffer, byte(fragment.Index)), fragment.Data)
+		}
+	}
+	return buffer
+}
+
+// DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
+// aliases payload. It allocates only for a marker, register values and an assignment.
+func DecodeReply(payload []byte, reply *protocol.Reply) error {
+	r := NewMessageReader(payload, MessageReply)
+	*reply = protocol.Reply{Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
+	reply.Status = r.ReadStatus()
+	flags := r.readEnum("reply_flags", replyAllFlags)
+	reply.Clock, reply.Epoch = r.ReadInstant(), protocol.Epoch(r.ReadUvarint32())
+	if flags&replyHasAssignment != 0 {
+		reply.Assignment = new(r.ReadAssignment())
+	}
+	if reply.Status != protocol.StatusOK {
+		return r.Finish()
+	}
+	reply.State = r.ReadState()
+	reply.Confirmed = r.ReadConfirmed(&reply.State.ID)
+	reply.Standing, reply.Held = r.ReadStanding(), r.ReadSlotSet()
+	if flags&replyHasReclaimed != 0 {
+		reply.Reclaimed = r.ReadDataTimestamp()
+	}
+	if flags&replyHasInventory != 0 {
+		for range r.ReadCount("inventory_count", protocol.MaxInventory) {
+			reply.Inventory = append(reply.Inventory, protocol.InventoryEntry{Version: r.ReadVersionID(), Index: r.ReadSlot()})
+		}
+	}
+	if flags&replyHasFragments != 0 {
+		reply.FragmentVersion = r.readRelativeVersion(reply.State.ID.Version.ID)
+		for range r.ReadCount("fragment_count", protocol.SlotCount) {
+			reply.Fragments = append(reply.Fragments, protocol.FragmentData{Index: r.ReadSlot(), Data: r.ReadBytes(MaxInlineFragment)})
+		}
+	}
+	return r.Finish()
+}

@@ -1,0 +1,120 @@
+package wire
+
+import (
+	"math"
+
+	"ecstore/internal/protocol"
+)
+
+// AppendRequest appends the fields of request that belong to its kind.
+func AppendRequest(buffer []byte, request *protocol.Request) []byte {
+	buffer = append(buffer, byte(MessageRequest), byte(request.Kind))
+	buffer = AppendUvarint(buffer, uint64(request.Partition))
+	buffer = AppendUvarint(buffer, uint64(request.Epoch))
+	buffer = AppendString(buffer, request.Key)
+	switch request.Kind {
+	case protocol.RequestRead:
+		buffer = AppendStateID(AppendBool(buffer, request.Describe), &request.Known)
+		buffer = appendFetch(buffer, &request.Fetch, request.Known.Version.ID)
+	case protocol.RequestLand:
+		buffer = appendUpload(buffer, &request.Fragment)
+	case protocol.RequestCommit:
+		buffer = AppendState(AppendInstant(buffer, request.Deadline), &request.State)
+		buffer = AppendConfirmed(buffer, &request.Confirmed, &request.State.ID)
+		buffer = appendFetch(buffer, &request.Fetch, request.State.ID.Version.ID)
+	case protocol.RequestConfirm:
+		buffer = AppendStateID(AppendInstant(buffer, request.Deadline), &request.Confirmed)
+		buffer = AppendBool(buffer, request.Complete)
+	}
+	return buffer
+}
+
+// DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.
+func DecodeRequest(payload []byte, request *protocol.Request) error {
+	key, err := DecodeRequestWithoutKey(payload, request)
+	request.Key = string(key)
+	return err
+}
+
+// DecodeRequestWithoutKey is DecodeRequest, except that it leaves request.Key empty and returns the
+// key as a part of payload. It does not allocate for a read.
+func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []byte, err error) {
+	r := NewMessageReader(payload, MessageRequest)
+	*request = protocol.Request{}
+	request.Kind = protocol.RequestKind(r.ReadUint8())
+	request.Partition = protocol.PartitionID(r.ReadUvarint32())
+	request.Epoch = protocol.Epoch(r.ReadUvarint32())
+	key = r.ReadBytes(MaxKeyLength)
+	switch request.Kind {
+	case protocol.RequestRead:
+		request.Describe, request.Known = r.ReadBool(), r.ReadStateID()
+		request.Fetch = r.readFetch(request.Known.Version.ID)
+	case protocol.RequestLand:
+		r.readUpload(&request.Fragment)
+	case protocol.RequestCommit:
+		request.Deadline, request.State = r.ReadInstant(), r.ReadState()
+		request.Confirmed = r.ReadConfirmed(&request.State.ID)
+		request.Fetch = r.readFetch(request.State.ID.Version.ID)
+		if request.State.Marker == nil || request.State.ID.Version.IsZero() {
+			r.Fail("commit has no marker or no data timestamp")
+		}
+	case protocol.RequestConfirm:
+		request.Deadline, request.Confirmed, request.Complete = r.ReadInstant(), r.ReadStateID(), r.ReadBool()
+	default:
+		r.Fail("request_kind=%d is unknown", request.Kind)
+	}
+	return key, r.Finish()
+}
+
+// appendFetch omits a version that equals reference, which the request already carries.
+func appendFetch(buffer []byte, fetch *protocol.Fetch, reference protocol.VersionID) []byte {
+	buffer = append(buffer, byte(fetch.Mode))
+	if fetch.Mode == protocol.FetchNothing {
+		return buffer
+	}
+	return AppendUint64(appendRelativeVersion(buffer, fetch.Version, reference), uint64(fetch.Stream))
+}
+
+func (r *Reader) readFetch(reference protocol.VersionID) (fetch protocol.Fetch) {
+	fetch.Mode = protocol.FetchMode(r.readEnum("fetch_mode", uint8(protocol.FetchTarget)))
+	if fetch.Mode != protocol.FetchNothing {
+		fetch.Version, fetch.Stream = r.readRelativeVersion(reference), protocol.StreamID(r.ReadUint64())
+	}
+	return fetch
+}
+
+func appendRelativeVersion(buffer []byte, version, reference protocol.VersionID) []byte {
+	if version == reference {
+		return AppendBool(buffer, false)
+	}
+	return AppendVersionID(AppendBool(buffer, true), version)
+}
+
+func (r *Reader) readRelativeVersion(reference protocol.VersionID) protocol.VersionID {
+	if r.ReadBool() {
+		return r.ReadVersionID()
+	}
+	return reference
+}
+
+func appendUpload(buffer []byte, upload *protocol.Upload) []byte {
+	buffer = append(AppendVersionID(buffer, upload.Version), byte(upload.Index))
+	buffer = AppendBool(AppendUvarint(buffer, uint64(upload.Offset)), upload.More)
+	buffer = AppendUvarint(buffer, uint64(len(upload.Sources)))
+	for _, source := range upload.Sources {
+		buffer = AppendVersionID(AppendString(buffer, source.Key), source.Version)
+	}
+	return AppendBytes(buffer, upload.Data)
+}
+
+func (r *Reader) readUpload(upload *protocol.Upload) {
+	upload.Version, upload.Index = r.ReadVersionID(), r.ReadSlot()
+	upload.Offset, upload.More = int64(r.ReadBounded("upload_offset", maxObjectSize)), r.ReadBool()
+	for range r.ReadCount("source_count", MaxParts) {
+		upload.Sources = append(upload.Sources, protocol.Source{Key: r.ReadString(MaxKeyLength), Version: r.ReadVersionID()})
+	}
+	upload.Data = r.ReadBytes(math.MaxInt32)
+	if len(upload.Sources) > 0 && (len(upload.Data) > 0 || upload.Offset > 0 || upload.More) {
+		r.Fail("land has both sources and a piece")
+	}
+}
