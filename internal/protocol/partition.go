@@ -21,7 +21,8 @@ func (p *Partition) Admit(request *Request, now Instant) Status {
 	switch {
 	case p == nil || !p.IsHolder:
 		return StatusNotHolder
-	case request.Kind != RequestRead && request.Epoch < p.Assignment.Epoch:
+	case request.Kind != RequestRead && !request.Fragment.More && request.Epoch < p.Assignment.Epoch:
+		// Only its last piece makes a fragment count, so a long upload outlives an epoch.
 		return StatusStaleEpoch
 	case request.NeedsDeadline() && (request.Deadline.Boot != now.Boot || request.Deadline.Uptime < now.Uptime):
 		return StatusExpired

@@ -45,11 +45,14 @@ func (s *SlotSet) Remove(slot Slot) { *s &^= 1 << slot }
 // Count returns the number of slots in the set.
 func (s SlotSet) Count() int { return bits.OnesCount16(uint16(s)) }
 
+// GetLowest returns the lowest slot of a set that is not empty.
+func (s SlotSet) GetLowest() Slot { return Slot(bits.TrailingZeros16(uint16(s))) }
+
 // All yields the slots in ascending order.
 func (s SlotSet) All() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
 		for ; s != 0; s &= s - 1 {
-			if !yield(Slot(bits.TrailingZeros16(uint16(s)))) {
+			if !yield(s.GetLowest()) {
 				return
 			}
 		}

@@ -1,0 +1,111 @@
+package protocol
+
+// maxResends bounds how often a refused change goes to one slot again: once for the server's clock
+// and once for its epoch.
+const maxResends = 2
+
+// committer is the second and third step of every change: it sends a state to all slots, succeeds
+// when CommitQuorum of them hold it or a newer one, and then confirms.
+type committer struct {
+	exchange
+	state      State
+	committing bool
+	resends    [SlotCount]uint8
+	// complete is the subset of holders that have the version itself and their home fragment.
+	commitPending, holders, complete SlotSet
+	confirmSent, finished            bool
+}
+
+// Result returns the state that a successful change committed.
+func (c *committer) Result() *State { return &c.state }
+
+// IsFinished implements Operation.
+func (c *committer) IsFinished() bool { return c.finished }
+
+// end finishes the operation with err, unless it has already reported a result.
+func (c *committer) end(err error) {
+	c.finish(err)
+	c.finished = true
+}
+
+func (c *committer) startCommit(state State) {
+	c.state, c.committing, c.resends = state, true, [SlotCount]uint8{}
+	c.sendCommits(AllSlots)
+	c.advanceCommit()
+}
+
+func (c *committer) sendCommits(slots SlotSet) {
+	c.prepareRequest(RequestCommit).State = c.state
+	for slot := range slots.All() {
+		if c.sendRequest(slot, tagCommit) {
+			c.commitPending.Add(slot)
+		}
+	}
+}
+
+// mayResend uses up one of the slot's resends if status calls for it.
+func (c *committer) mayResend(slot Slot, status Status) bool {
+	if !isRetryable(status) || c.resends[slot] == maxResends {
+		return false
+	}
+	c.resends[slot]++
+	return true
+}
+
+// handleCommitReply takes every reply after startCommit, including late ones of the first step.
+func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
+	standing, usable := c.screenReply(slot, reply)
+	if tag == tagCommit {
+		c.commitPending.Remove(slot)
+		if usable && standing != StandingJoining && reply.State.ID.Covers(&c.state.ID) {
+			c.holders.Add(slot)
+			if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
+				c.complete.Add(slot)
+			}
+		} else if c.mayResend(slot, reply.Status) {
+			c.sendCommits(1 << slot)
+		}
+	}
+	c.holders &^= c.replaced
+	c.complete &^= c.replaced
+	c.advanceCommit()
+}
+
+func (c *committer) handleCommitError(slot Slot, tag Tag) {
+	if tag == tagCommit {
+		c.commitPending.Remove(slot)
+		c.advanceCommit()
+	}
+}
+
+func (c *committer) handleCommitTimer(timer Timer) {
+	if timer == TimerDeadline {
+		c.end(ErrDeadline)
+		return
+	}
+	c.Slow |= c.commitPending
+	c.advanceCommit()
+}
+
+func (c *committer) advanceCommit() {
+	if c.holders.Count() >= CommitQuorum {
+		c.finish(nil)
+	}
+	if !c.done {
+		if (c.holders | c.commitPending).Count() < CommitQuorum {
+			c.end(ErrUncommitted)
+		}
+		return
+	}
+	// Waiting for the healthy slots lets one confirm say both "committed" and "complete".
+	isComplete := c.complete == AllSlots
+	if isComplete || !c.confirmSent && c.commitPending&^c.Slow == 0 {
+		request := c.prepareRequest(RequestConfirm)
+		request.Confirmed, request.Complete = c.state.ID, isComplete
+		for slot := range AllSlots.All() {
+			c.sendRequest(slot, tagConfirm)
+		}
+		c.confirmSent = true
+	}
+	c.finished = c.commitPending == 0
+}

@@ -1,0 +1,75 @@
+package protocol
+
+// tombstone is the marker of every delete.
+var tombstone = &Marker{Deleted: true}
+
+// Delete commits a tombstone above every acknowledged version. It needs votes only, so it also
+// removes an object that can no longer be rebuilt.
+type Delete struct {
+	committer
+	votes
+	version   VersionID
+	wallNanos uint64
+	pending   SlotSet
+	timedOut  bool
+}
+
+// Init prepares d, which may have been used before, for Start.
+func (d *Delete) Init(route Route, version VersionID, wallNanos uint64) {
+	*d = Delete{version: version, wallNanos: wallNanos}
+	d.Route = route
+}
+
+// Start implements Operation.
+func (d *Delete) Start() {
+	d.prepareRequest(RequestRead)
+	for slot := range AllSlots.All() {
+		if d.sendRequest(slot, tagFirst) {
+			d.pending.Add(slot)
+		}
+	}
+	d.advanceQuery()
+}
+
+// HandleReply implements Operation.
+func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	if d.committing {
+		d.handleCommitReply(slot, tag, reply)
+		return
+	}
+	d.pending.Remove(slot)
+	if standing, usable := d.screenReply(slot, reply); usable {
+		d.recordVote(slot, standing, reply)
+	}
+	d.discardVotes(d.replaced)
+	d.advanceQuery()
+}
+
+// HandleError implements Operation.
+func (d *Delete) HandleError(slot Slot, tag Tag) {
+	if d.committing {
+		d.handleCommitError(slot, tag)
+		return
+	}
+	d.pending.Remove(slot)
+	d.advanceQuery()
+}
+
+// HandleTimer implements Operation.
+func (d *Delete) HandleTimer(timer Timer) {
+	if d.committing || timer == TimerDeadline {
+		d.handleCommitTimer(timer)
+		return
+	}
+	d.timedOut = d.timedOut || timer == TimerReplyTimeout
+	d.advanceQuery()
+}
+
+func (d *Delete) advanceQuery() {
+	if d.hasQuorum(d.pending == 0 || d.timedOut) {
+		version := Version{d.highest.advance(d.wallNanos), d.version}
+		d.startCommit(State{ID: StateID{Version: version}, Marker: tombstone})
+	} else if d.pending == 0 {
+		d.end(ErrNoQuorum)
+	}
+}

@@ -1,0 +1,242 @@
+package protocol
+
+import "slices"
+
+// The tags of all Operations in this file and its neighbours. A land has tagLand plus its index.
+const (
+	tagFirst Tag = iota
+	tagSecond
+	tagCommit
+	tagConfirm
+	tagLand Tag = 16
+)
+
+// FragmentSink keeps the bytes of a Read, which itself only counts indexes.
+type FragmentSink interface {
+	// NeedsBytes reports whether returning the live state takes fragments. It does not if the
+	// bytes are cached, or if the client's condition makes the body unnecessary.
+	NeedsBytes(state *State) bool
+	// AcceptFragment verifies and copies one fragment of state's version, and reports whether it
+	// is intact. It is not called again for an index that it has accepted.
+	AcceptFragment(slot Slot, state *State, fragment *FragmentData) bool
+}
+
+// ReadOptions configures a Read.
+type ReadOptions struct {
+	// Sink is nil for a read of metadata only.
+	Sink FragmentSink
+	// Known is a committed state of the key that the coordinator has kept, or the zero State.
+	Known State
+	// KnownBytes says that Sink has the bytes of Known.
+	KnownBytes bool
+	// Conditional says that the bytes are probably not needed, so first requests ask for none.
+	Conditional bool
+	// SpareVotes is the number of voters asked beyond VoteQuorum, so that a slow one costs nothing.
+	SpareVotes int
+	// versionOnly accepts any register values of a current, committed version.
+	versionOnly bool
+}
+
+// candidate is a version that some first reply reported.
+type candidate struct {
+	version Version
+	// reporter is a slot whose first reply has the marker of the version.
+	reporter Slot
+	// received holds the verified indexes.
+	received SlotSet
+	// fetched holds the slots whose second request asked for this version's bytes, and delivered
+	// the slots that have sent what they hold of it.
+	fetched, delivered SlotSet
+}
+
+// Read finds a state that is current, committed and, for a GET, rebuildable. It sends each slot at
+// most a first request, whose reply is the slot's vote, and a second one for a single target.
+type Read struct {
+	exchange
+	evidence
+	options ReadOptions
+
+	// candidates is in ascending order of version.
+	candidates      []candidate
+	candidateBuffer [3]candidate
+
+	// A slot in failed gave an error, to either request, and is not asked again.
+	firstSent, firstPending, secondSent, secondPending, failed SlotSet
+	requestCount                                               int
+	hedged, timedOut                                           bool
+
+	// target is the version of the second requests, once hasTarget.
+	target    Version
+	hasTarget bool
+
+	result State
+}
+
+// Init prepares r, which may have been used before, for Start.
+func (r *Read) Init(route Route, options ReadOptions) {
+	inventory := r.inventory[:0]
+	*r = Read{options: options}
+	r.Route, r.inventory, r.confirmed = route, inventory, options.Known.ID
+	r.candidates = r.candidateBuffer[:0]
+}
+
+// Result returns the state that a successful Read chose. It is not live for an absent key.
+func (r *Read) Result() *State { return &r.result }
+
+// GetRequestCount returns the number of requests sent so far.
+func (r *Read) GetRequestCount() int { return r.requestCount }
+
+// GetSpareSlots returns the slots that may still get one request, to resume a stream.
+func (r *Read) GetSpareSlots() SlotSet { return AllSlots &^ r.secondSent &^ r.replaced }
+
+// IsFinished implements Operation.
+func (r *Read) IsFinished() bool { return r.done }
+
+// Start implements Operation.
+func (r *Read) Start() {
+	count := VoteQuorum + r.options.SpareVotes
+	if r.options.Sink != nil && !r.options.KnownBytes && !r.options.Conditional {
+		count = DataFragmentCount
+	}
+	if !r.sendFirstRequests(r.chooseSlots(AllSlots, count), nil) {
+		r.advance()
+	}
+}
+
+// HandleReply implements Operation.
+func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	standing, usable := r.screenReply(slot, reply)
+	r.discardVotes(r.replaced)
+	r.failed |= r.replaced
+	if tag == tagFirst {
+		reply.State.replaceKnown(&r.options.Known.ID, &r.options.Known)
+		usable = usable && (reply.State.Marker != nil) != reply.State.ID.Version.IsZero()
+	}
+	if !usable || standing == StandingJoining {
+		r.HandleError(slot, tag)
+		return
+	}
+	r.clearPending(slot)
+	r.Slow.Remove(slot)
+	r.recordReply(slot, standing, reply)
+	if tag == tagFirst {
+		r.addCandidate(slot)
+	}
+	r.receiveFragments(slot, reply)
+	r.advance()
+}
+
+// HandleError implements Operation.
+func (r *Read) HandleError(slot Slot, _ Tag) {
+	r.clearPending(slot)
+	r.failed.Add(slot)
+	r.advance()
+}
+
+// HandleTimer implements Operation.
+func (r *Read) HandleTimer(timer Timer) {
+	if timer == TimerDeadline {
+		r.finish(ErrDeadline)
+		return
+	}
+	r.hedged = true
+	r.timedOut = r.timedOut || timer == TimerReplyTimeout
+	r.Slow |= r.firstPending | r.secondPending
+	r.advance()
+}
+
+// clearPending relies on a slot never having both of its requests outstanding.
+func (r *Read) clearPending(slot Slot) {
+	r.firstPending.Remove(slot)
+	r.secondPending.Remove(slot)
+}
+
+func (r *Read) addCandidate(slot Slot) {
+	version := r.first[slot].ID.Version
+	position, found := slices.BinarySearchFunc(r.candidates, version, func(c candidate, version Version) int {
+		return c.version.Compare(version)
+	})
+	if !found {
+		r.candidates = slices.Insert(r.candidates, position, candidate{version: version, reporter: slot})
+	}
+}
+
+func (r *Read) receiveFragments(slot Slot, reply *Reply) {
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		if c.fetched.Contains(slot) {
+			c.delivered.Add(slot)
+		}
+		state := &r.first[c.reporter]
+		if len(reply.Fragments) == 0 || c.version.ID != reply.FragmentVersion || !state.IsLive() || r.options.Sink == nil {
+			continue
+		}
+		c.delivered.Add(slot)
+		for f := range reply.Fragments {
+			fragment := &reply.Fragments[f]
+			if !c.received.Contains(fragment.Index) && r.options.Sink.AcceptFragment(slot, state, fragment) {
+				c.received.Add(fragment.Index)
+			}
+		}
+	}
+}
+
+// sendFirstRequests reports whether every request was sent. If preferred is not nil, it is a committed
+// state, whose bytes are more useful than those of each server's own durable version.
+func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
+	if slots == 0 {
+		return true
+	}
+	request := r.prepareRequest(RequestRead)
+	request.Describe, request.Known = true, r.options.Known.ID
+	switch {
+	case r.options.Sink == nil:
+	case preferred != nil:
+		request.Fetch = Fetch{Mode: FetchTarget, Version: preferred.ID.Version.ID}
+	case r.options.KnownBytes:
+		request.Fetch = Fetch{Mode: FetchDurable, Version: r.options.Known.ID.Version.ID}
+	case !r.options.Conditional:
+		request.Fetch.Mode = FetchDurable
+	}
+	r.firstSent |= slots
+	for slot := range slots.All() {
+		r.sendCounted(slot, tagFirst, &r.firstPending)
+	}
+	return r.failed&slots == 0
+}
+
+// sendSecondRequests asks every slot that can help the target and has not been asked twice. It
+// reports whether every request was sent.
+func (r *Read) sendSecondRequests(target *assessment) bool {
+	r.target, r.hasTarget = target.state.ID.Version, true
+	var fetch, writeBack SlotSet
+	if target.needsBytes {
+		fetch = ^target.delivered
+	}
+	if !target.committed && target.mayWriteBack {
+		writeBack = ^r.findHolders(&target.state.ID)
+	}
+	slots := (fetch | writeBack) & r.replied &^ r.failed &^ r.secondSent
+	r.secondSent |= slots
+	target.fetched |= slots & fetch
+	for slot := range slots.All() {
+		request := r.prepareRequest(RequestRead)
+		if writeBack.Contains(slot) {
+			request.Kind, request.State = RequestCommit, target.state
+		}
+		if fetch.Contains(slot) {
+			request.Fetch = Fetch{Mode: FetchTarget, Version: r.target.ID}
+		}
+		r.sendCounted(slot, tagSecond, &r.secondPending)
+	}
+	return r.failed&slots == 0
+}
+
+func (r *Read) sendCounted(slot Slot, tag Tag, pending *SlotSet) {
+	if r.sendRequest(slot, tag) {
+		pending.Add(slot)
+		r.requestCount++
+	} else {
+		r.failed.Add(slot)
+	}
+}

@@ -1,0 +1,216 @@
+package protocol
+
+// assessment is what the evidence says about the oldest current state of one candidate.
+type assessment struct {
+	*candidate
+	state State
+	// needsBytes says that the state cannot be returned without more fragments.
+	needsBytes   bool
+	committed    bool
+	mayWriteBack bool
+	// counted holds the indexes that are received, or known to be on slots that can still be asked.
+	counted SlotSet
+}
+
+// isAttainable reports whether one round of second requests makes the state returnable.
+func (a *assessment) isAttainable() bool {
+	return (a.committed || a.mayWriteBack) && (!a.needsBytes || a.counted.Count() >= DataFragmentCount)
+}
+
+// isBetterTarget compares a with an older attainable state. A committed state needs no fsync.
+func (a *assessment) isBetterTarget(older *assessment) bool {
+	return a.committed && (!older.committed || a.received.Count() > older.received.Count())
+}
+
+// readPlan is the outcome of looking at all candidates.
+type readPlan struct {
+	// oldest is the oldest current state, if hasCurrent.
+	oldest     assessment
+	hasCurrent bool
+	// target is an attainable state, if hasTarget.
+	target    assessment
+	hasTarget bool
+}
+
+// advance returns the result if the evidence allows one, and otherwise sends what can bring it
+// closer. It fails the read once nothing is outstanding.
+func (r *Read) advance() {
+	for !r.done {
+		var plan readPlan
+		if r.buildPlan(&plan); r.done {
+			return
+		}
+		firstSent := r.firstSent
+		if !r.extendFirstRound(&plan) || !r.startSecondRound(&plan) {
+			continue // A send failed at once, which changes the plan.
+		}
+		switch {
+		case r.firstPending|r.secondPending != 0:
+			return
+		case firstSent != r.firstSent:
+		case !plan.hasCurrent:
+			r.finish(ErrNoQuorum)
+		case plan.oldest.committed:
+			r.finish(ErrFewFragments)
+		default:
+			r.finish(ErrUncommitted)
+		}
+	}
+}
+
+func (r *Read) getUnasked() SlotSet { return AllSlots &^ r.firstSent &^ r.failed }
+
+// isExhausted reports whether no more first replies can be expected.
+func (r *Read) isExhausted() bool {
+	return r.getUnasked() == 0 && (r.firstPending == 0 || r.timedOut)
+}
+
+// buildPlan assesses the current candidates, oldest first, and finishes the read with the first one
+// that meets all conditions.
+func (r *Read) buildPlan(plan *readPlan) {
+	exhausted := r.isExhausted()
+	if !r.hasQuorum(exhausted) {
+		return
+	}
+	floors := [RegisterCount]*State{r.findFloor(RegisterHeaders, exhausted), r.findFloor(RegisterTags, exhausted)}
+	keepsTarget := false
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		if c.version.Compare(floors[0].ID.Version) < 0 || r.findReporters(c.version) == 0 || r.mayBeReclaimed(c.version) {
+			continue
+		}
+		a := assessment{candidate: c, state: r.assembleState(c.version, &floors)}
+		if r.assess(&a); a.committed && !a.needsBytes {
+			r.result = a.state
+			r.finish(nil)
+			return
+		}
+		if !plan.hasCurrent {
+			plan.oldest, plan.hasCurrent = a, true
+		}
+		// Second requests stay with one target, because two targets would split their budget.
+		isTarget := r.hasTarget && c.version == r.target
+		if a.isAttainable() && !keepsTarget && (isTarget || !plan.hasTarget || a.isBetterTarget(&plan.target)) {
+			plan.target, plan.hasTarget, keepsTarget = a, true, isTarget
+		}
+	}
+}
+
+func (r *Read) assess(a *assessment) {
+	if r.options.versionOnly {
+		a.committed = r.isCommitted(&StateID{Version: a.version})
+	} else {
+		a.committed = r.isCommitted(&a.state.ID)
+	}
+	a.needsBytes = r.lacksBytes(a.candidate, &a.state)
+	if a.committed && !a.needsBytes {
+		return
+	}
+	if a.state.IsLive() {
+		a.counted = r.countObtainable(a.candidate, &a.state)
+	}
+	a.mayWriteBack = r.mayWriteBack(&a.state, a.counted)
+}
+
+func (r *Read) lacksBytes(c *candidate, state *State) bool {
+	return r.options.Sink != nil && state.IsLive() && c.received.Count() < DataFragmentCount && r.options.Sink.NeedsBytes(state)
+}
+
+// countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
+func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
+	return c.received | r.countIndexes(AllSlots&^r.failed&^c.delivered, state)
+}
+
+// extendFirstRound sends more first requests if the outstanding ones cannot suffice, and reports
+// whether every request was sent.
+func (r *Read) extendFirstRound(plan *readPlan) bool {
+	unasked := r.getUnasked()
+	if unasked == 0 {
+		return true
+	}
+	expected := r.firstPending &^ r.Slow
+	shortfall := r.findShortfall(plan) - expected.Count()
+	healthy := unasked &^ r.Slow
+	var slots SlotSet
+	switch {
+	case r.hedged:
+		slots = unasked
+	case shortfall > 0 && healthy != 0 && r.isUnanimous():
+		slots = r.chooseSlots(healthy, shortfall)
+	case shortfall > 0 && healthy != 0:
+		// With all replies in hand, the oldest current state is always committed: it is the fifth
+		// oldest of 14. Asking everybody is therefore quicker than a write-back and its fsync.
+		slots = healthy
+	case expected != 0 || r.secondPending != 0:
+	case !plan.hasTarget || !r.canAdvance(&plan.target):
+		slots = unasked
+	}
+	var preferred *State
+	if plan.hasCurrent && plan.oldest.committed && plan.oldest.needsBytes {
+		preferred = &plan.oldest.state
+	}
+	return r.sendFirstRequests(slots, preferred)
+}
+
+// canAdvance reports whether the slots that have replied suffice to commit target.
+func (r *Read) canAdvance(target *assessment) bool {
+	fresh := r.replied &^ r.failed &^ r.secondSent
+	return fresh != 0 && (target.committed || (fresh|r.findHolders(&target.state.ID)).Count() >= CommitQuorum)
+}
+
+// findShortfall returns the least number of further first replies that the read needs.
+func (r *Read) findShortfall(plan *readPlan) int {
+	if plan.hasTarget && plan.target.committed {
+		return 0
+	}
+	if plan.hasCurrent {
+		shortfall := 0
+		if !plan.oldest.committed {
+			shortfall = CommitQuorum - r.findHolders(&plan.oldest.state.ID).Count()
+		}
+		if plan.oldest.needsBytes {
+			shortfall = max(shortfall, DataFragmentCount-plan.oldest.counted.Count())
+		}
+		return shortfall
+	}
+	shortfall := max(VoteQuorum-r.voters.Count(), 1)
+	// Fragments are requested as soon as one reply shows that the cached version is outdated.
+	if len(r.candidates) == 1 {
+		if c := &r.candidates[0]; !r.options.Conditional && r.lacksBytes(c, &r.first[c.reporter]) {
+			shortfall = max(shortfall, DataFragmentCount-r.countObtainable(c, &r.first[c.reporter]).Count())
+		}
+	}
+	return shortfall
+}
+
+func (r *Read) isUnanimous() bool {
+	if len(r.candidates) != 1 {
+		return len(r.candidates) == 0
+	}
+	id := &r.first[r.candidates[0].reporter].ID
+	for slot := range r.replied.All() {
+		if r.first[slot].ID != *id {
+			return false
+		}
+	}
+	return true
+}
+
+// startSecondRound sends second requests unless prompt first replies can make them unnecessary, and
+// reports whether every request was sent.
+func (r *Read) startSecondRound(plan *readPlan) bool {
+	expected := (r.firstPending &^ r.Slow).Count()
+	switch {
+	case plan.hasTarget && plan.target.committed:
+		if plan.target.received.Count()+expected >= DataFragmentCount {
+			return true
+		}
+		return r.sendSecondRequests(&plan.target)
+	case plan.hasTarget && expected == 0:
+		return r.sendSecondRequests(&plan.target)
+	case !plan.hasTarget && plan.hasCurrent && r.isExhausted():
+		// Inventories are bounded and fragments land late, so asking can still find enough.
+		return r.sendSecondRequests(&plan.oldest)
+	}
+	return true
+}

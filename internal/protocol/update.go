@@ -1,0 +1,105 @@
+package protocol
+
+// UpdateOptions configures an Update.
+type UpdateOptions struct {
+	Register Register
+	// Value is the new value, unless ComputeValue is set.
+	Value string
+	// ComputeValue derives the new value from the current version. Its error fails the Update.
+	ComputeValue func(current *State) (string, error)
+	// Known and SpareVotes have their meanings of ReadOptions.
+	Known      State
+	SpareVotes int
+	WallNanos  uint64
+	// Writer is random and unique per update.
+	Writer uint64
+}
+
+// Update replaces one metadata register of the current version. It moves no fragment bytes.
+type Update struct {
+	committer
+	read    Read
+	options UpdateOptions
+}
+
+// Init prepares u, which may have been used before, for Start.
+func (u *Update) Init(route Route, options UpdateOptions) {
+	u.committer, u.options = committer{}, options
+	u.read.Init(route, ReadOptions{Known: options.Known, SpareVotes: options.SpareVotes, versionOnly: true})
+}
+
+// Start implements Operation.
+func (u *Update) Start() {
+	u.read.Start()
+	u.advanceResolve()
+}
+
+// HandleReply implements Operation.
+func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	if u.committing {
+		u.handleCommitReply(slot, tag, reply)
+		return
+	}
+	u.read.HandleReply(slot, tag, reply)
+	u.advanceResolve()
+}
+
+// HandleError implements Operation.
+func (u *Update) HandleError(slot Slot, tag Tag) {
+	if u.committing {
+		u.handleCommitError(slot, tag)
+		return
+	}
+	u.read.HandleError(slot, tag)
+	u.advanceResolve()
+}
+
+// HandleTimer implements Operation.
+func (u *Update) HandleTimer(timer Timer) {
+	if u.committing {
+		u.handleCommitTimer(timer)
+		return
+	}
+	u.read.HandleTimer(timer)
+	u.advanceResolve()
+}
+
+// advanceResolve starts the commit once the read has found a committed version, which the
+// write-back rule always allows to be sent again.
+func (u *Update) advanceResolve() {
+	if !u.read.done {
+		return
+	}
+	state, err := u.buildState()
+	if err != nil {
+		u.end(err)
+		return
+	}
+	u.Route, u.replaced = u.read.Route, u.read.replaced
+	u.startCommit(state)
+}
+
+func (u *Update) buildState() (State, error) {
+	state := u.read.result
+	if u.read.err != nil {
+		return state, u.read.err
+	}
+	if !state.IsLive() {
+		return state, ErrNotFound
+	}
+	// Every acknowledged update of this version is among the votes, so the merge is above them all.
+	for slot := range u.read.findReporters(state.ID.Version).All() {
+		state.Merge(&u.read.first[slot])
+	}
+	value := u.options.Value
+	if u.options.ComputeValue != nil {
+		var err error
+		if value, err = u.options.ComputeValue(&state); err != nil {
+			return state, err
+		}
+	}
+	register := u.options.Register
+	state.ID.Metadata[register] = state.ID.Metadata[register].advance(u.options.WallNanos, u.options.Writer)
+	state.Values[register] = value
+	return state, nil
+}

@@ -1,0 +1,118 @@
+package protocol
+
+// votes holds the first reply of each slot and decides which states are current: not older than
+// any write that was acknowledged before the operation began.
+type votes struct {
+	first [SlotCount]State
+	// replied is the set of valid entries of first. witnesses is its subset of voters and of
+	// servers that restarted with a disk, and voters a subset of that.
+	replied, witnesses, voters SlotSet
+	// highest is the highest data timestamp in any reply, reclaimed tombstones included.
+	highest DataTimestamp
+	// absentReclaimed is the highest Reply.Reclaimed among the servers without a marker.
+	absentReclaimed DataTimestamp
+}
+
+// recordVote keeps reply if it is the first from slot.
+func (v *votes) recordVote(slot Slot, standing Standing, reply *Reply) {
+	v.highest = v.highest.Max(reply.State.ID.Version.Timestamp).Max(reply.Reclaimed)
+	if v.replied.Contains(slot) || standing == StandingJoining {
+		return
+	}
+	v.first[slot] = reply.State
+	v.replied.Add(slot)
+	if standing <= StandingStale {
+		v.witnesses.Add(slot)
+	}
+	if standing == StandingVoter {
+		v.voters.Add(slot)
+	}
+	if reply.State.ID.Version.IsZero() {
+		v.absentReclaimed = v.absentReclaimed.Max(reply.Reclaimed)
+	}
+}
+
+func (v *votes) discardVotes(slots SlotSet) {
+	v.replied &^= slots
+	v.witnesses &^= slots
+	v.voters &^= slots
+}
+
+// HasCurrentQuorum reports whether the replies of these slots include every committed state.
+// Voters intersect each commit quorum. When exhausted says that no more first replies can come,
+// CommitQuorum witnesses do too, as long as at most MaxStaleServers have lost data.
+func HasCurrentQuorum(voters, witnesses SlotSet, exhausted bool) bool {
+	return voters.Count() >= VoteQuorum || exhausted && witnesses.Count() >= CommitQuorum
+}
+
+func (v *votes) hasQuorum(exhausted bool) bool {
+	return HasCurrentQuorum(v.voters, v.witnesses, exhausted)
+}
+
+// findFloor returns the reply with the oldest current value of register, or nil without a quorum.
+// Every state at or above it is current too.
+func (v *votes) findFloor(register Register, exhausted bool) *State {
+	floor := v.selectOldest(v.voters, VoteQuorum, register)
+	if !exhausted {
+		return floor
+	}
+	fallback := v.selectOldest(v.witnesses, CommitQuorum, register)
+	if floor == nil || fallback != nil && fallback.ID.compareRegister(&floor.ID, register) < 0 {
+		return fallback
+	}
+	return floor
+}
+
+// selectOldest returns the rank-th oldest first reply among slots, or nil if there are fewer.
+func (v *votes) selectOldest(slots SlotSet, rank int, register Register) *State {
+	if slots.Count() < rank {
+		return nil
+	}
+	var sorted [SlotCount]*State
+	count := 0
+	for slot := range slots.All() {
+		state, position := &v.first[slot], count
+		for ; position > 0 && sorted[position-1].ID.compareRegister(&state.ID, register) > 0; position-- {
+			sorted[position] = sorted[position-1]
+		}
+		sorted[position] = state
+		count++
+	}
+	return sorted[rank-1]
+}
+
+// findReporters returns the slots whose first reply has version.
+func (v *votes) findReporters(version Version) (reporters SlotSet) {
+	for slot := range v.replied.All() {
+		if v.first[slot].ID.Version == version {
+			reporters.Add(slot)
+		}
+	}
+	return reporters
+}
+
+// mayBeReclaimed reports whether version may have been deleted by a tombstone that is gone. That is
+// so when it could stem from restored old disks alone, and a server without a marker has reclaimed
+// a tombstone at least as new. Such a version is newer than every reply, yet not current.
+func (v *votes) mayBeReclaimed(version Version) bool {
+	if version.IsZero() || v.absentReclaimed.Compare(version.Timestamp) < 0 {
+		return false
+	}
+	reporters := v.findReporters(version)
+	return reporters&v.voters == 0 && reporters.Count() <= MaxStaleServers
+}
+
+// assembleState returns the oldest current state of version, which must be reported and at or above
+// the floors. The oldest is the one most likely to be committed.
+func (v *votes) assembleState(version Version, floors *[RegisterCount]*State) State {
+	state := State{ID: StateID{Version: version}}
+	for register := range RegisterCount {
+		source := floors[register]
+		if source.ID.Version != version {
+			source = v.selectOldest(v.findReporters(version), 1, register)
+		}
+		state.Marker = source.Marker
+		state.ID.Metadata[register], state.Values[register] = source.ID.Metadata[register], source.Values[register]
+	}
+	return state
+}

@@ -1,0 +1,186 @@
+package protocol
+
+// WriteOptions configures a Write.
+type WriteOptions struct {
+	Version VersionID
+	// Marker passes to the Write, which fills in its slot list.
+	Marker *Marker
+	Values [RegisterCount]string
+	// WallNanos is the coordinator's wall clock. Order does not depend on it.
+	WallNanos uint64
+	// LandOnly ends the Write after the first step. It places the first piece of a large object.
+	LandOnly bool
+	// Placements, if not nil, says where the earlier pieces of a large object went. The last piece
+	// follows them, and cannot be handed off.
+	Placements *Placements
+}
+
+// Write lands the fragments of a new version, then commits its marker.
+type Write struct {
+	committer
+	votes
+	options WriteOptions
+
+	// These hold fragment indexes by slot. landed and outstanding are subsets of sent.
+	sent, outstanding, landed Placements
+	boots                     [SlotCount]BootID
+	failed                    SlotSet
+	timedOut                  bool
+}
+
+// Init prepares w, which may have been used before, for Start.
+func (w *Write) Init(route Route, options WriteOptions) {
+	*w = Write{options: options}
+	w.Route = route
+}
+
+// GetPlacements returns the fragments that have landed or still may.
+func (w *Write) GetPlacements() Placements {
+	placements := w.sent
+	for slot := range w.failed.All() {
+		placements[slot] = 0
+	}
+	return placements
+}
+
+// Start implements Operation.
+func (w *Write) Start() {
+	for slot := range AllSlots.All() {
+		indexes := SlotSet(1) << slot
+		if w.options.Placements != nil {
+			indexes = w.options.Placements[slot]
+		}
+		for index := range indexes.All() {
+			w.sendFragment(slot, index)
+		}
+	}
+	w.advanceLanding()
+}
+
+func (w *Write) sendFragment(slot, index Slot) {
+	w.prepareRequest(RequestLand).Fragment = Upload{Version: w.options.Version, Index: index}
+	w.sent[slot].Add(index)
+	if w.sendRequest(slot, tagLand+Tag(index)) {
+		w.outstanding[slot].Add(index)
+	} else {
+		w.failed.Add(slot)
+	}
+}
+
+// HandleReply implements Operation.
+func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	if w.committing {
+		w.handleCommitReply(slot, tag, reply)
+		return
+	}
+	index := Slot(tag - tagLand)
+	w.outstanding[slot].Remove(index)
+	standing, usable := w.screenReply(slot, reply)
+	switch {
+	case usable && standing != StandingJoining:
+		w.recordVote(slot, standing, reply)
+		if w.boots[slot] != reply.Clock.Boot {
+			// The server may have restarted without what it acknowledged before.
+			w.boots[slot], w.landed[slot] = reply.Clock.Boot, 0
+		}
+		w.landed[slot].Add(index)
+		w.Slow.Remove(slot)
+	case w.mayResend(slot, reply.Status):
+		w.sendFragment(slot, index)
+	default:
+		w.failed.Add(slot)
+	}
+	w.discardVotes(w.replaced)
+	w.failed |= w.replaced
+	for replaced := range w.replaced.All() {
+		w.landed[replaced] = 0
+	}
+	w.advanceLanding()
+}
+
+// HandleError implements Operation.
+func (w *Write) HandleError(slot Slot, tag Tag) {
+	if w.committing {
+		w.handleCommitError(slot, tag)
+		return
+	}
+	w.outstanding[slot].Remove(Slot(tag - tagLand))
+	w.failed.Add(slot)
+	w.advanceLanding()
+}
+
+// HandleTimer implements Operation.
+func (w *Write) HandleTimer(timer Timer) {
+	if w.committing || timer == TimerDeadline {
+		w.handleCommitTimer(timer)
+		return
+	}
+	w.timedOut = w.timedOut || timer == TimerReplyTimeout
+	w.Slow |= w.findWaiting()
+	w.advanceLanding()
+}
+
+// findWaiting returns the slots that owe a reply.
+func (w *Write) findWaiting() (waiting SlotSet) {
+	for slot, indexes := range &w.outstanding {
+		if indexes != 0 {
+			waiting.Add(Slot(slot))
+		}
+	}
+	return waiting
+}
+
+func (w *Write) advanceLanding() {
+	isSafe := w.landed.SurvivesTwoLosses()
+	if !isSafe && w.options.Placements == nil {
+		w.handOffFragments()
+	}
+	waiting := w.findWaiting()
+	switch {
+	case isSafe && w.options.LandOnly:
+		w.end(nil)
+	case isSafe && w.hasQuorum(waiting == 0 || w.timedOut):
+		w.startCommit(w.buildState())
+	case isSafe && waiting == 0:
+		w.end(ErrNoQuorum)
+	case waiting == 0 || w.failed.Count() > SlotCount-CommitQuorum:
+		w.end(ErrNotLanded)
+	}
+}
+
+// handOffFragments sends the fragments of slow and failed slots to other slots, one to each, unless
+// the healthy slots suffice. It waits while more slots are suspect than handoffs can make up for,
+// which also keeps a cluster that is slow as a whole from getting extra load.
+func (w *Write) handOffFragments() {
+	for {
+		suspects := w.Slow | w.failed
+		expected := w.landed
+		var hosts SlotSet
+		for slot := range (AllSlots &^ suspects).All() {
+			expected[slot] |= w.outstanding[slot]
+			if w.sent[slot].Count() == 1 {
+				hosts.Add(slot)
+			}
+		}
+		missing := AllSlots &^ expected.findUnion(AllSlots)
+		if missing == 0 || missing.Count() > SlotCount-CommitQuorum || hosts == 0 || expected.SurvivesTwoLosses() {
+			return
+		}
+		// The version ID is random, so it spreads handoffs over the hosts.
+		w.Rotation = Slot(w.options.Version[0] % SlotCount)
+		w.sendFragment(w.chooseSlots(hosts, 1).GetLowest(), missing.GetLowest())
+	}
+}
+
+func (w *Write) buildState() State {
+	marker := w.options.Marker
+	for slot, indexes := range &w.landed {
+		for index := range indexes.All() {
+			if marker.Holders[index].Boot == 0 || index == Slot(slot) {
+				marker.Holders[index] = Holder{Slot(slot), w.boots[slot]}
+			}
+		}
+	}
+	version := Version{w.highest.advance(w.options.WallNanos), w.options.Version}
+	return State{ID: StateID{Version: version}, Marker: marker, Values: w.options.Values}
+}
