@@ -1,0 +1,79 @@
+package erasure
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"ecstore/internal/protocol"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// hashInteger feeds the low byteCount bytes of value, little-endian, to a CRC32C register. A slice
+// passed to package crc32 would escape to the heap.
+func hashInteger(state uint32, value uint64, byteCount int) uint32 {
+	for range byteCount {
+		state = castagnoli[byte(state)^byte(value)] ^ state>>8
+		value >>= 8
+	}
+	return state
+}
+
+func hashIdentity(seed uint64, partNumber uint32, stripeNumber uint64) uint32 {
+	state := hashInteger(^uint32(0), seed, 8)
+	return hashInteger(hashInteger(state, uint64(partNumber), 4), stripeNumber, 8)
+}
+
+// computeChecksum returns the CRC32C of seed, part number, stripe number, index and chunk.
+func (s *Stripe) computeChecksum(index protocol.Slot, chunk []byte) uint32 {
+	return crc32.Update(^hashInteger(s.identityState, uint64(index), 1), castagnoli, chunk)
+}
+
+func (s *Stripe) writeChecksum(index protocol.Slot, stored []byte) {
+	binary.LittleEndian.PutUint32(stored[s.ChunkLength:], s.computeChecksum(index, stored[:s.ChunkLength]))
+}
+
+// VerifyChunk reports whether stored is exactly this stripe's chunk of fragment index, followed by
+// its checksum.
+func (s *Stripe) VerifyChunk(index protocol.Slot, stored []byte) bool {
+	return len(stored) == s.GetStoredLength() &&
+		binary.LittleEndian.Uint32(stored[s.ChunkLength:]) == s.computeChecksum(index, stored[:s.ChunkLength])
+}
+
+// VerifyFragment reports whether fragment is the whole, intact fragment index.
+func (l *Layout) VerifyFragment(index protocol.Slot, fragment []byte) bool {
+	if int64(len(fragment)) != l.GetFragmentSize() {
+		return false
+	}
+	for stripe := range l.Stripes() {
+		if !stripe.VerifyChunk(index, fragment[stripe.FragmentOffset:][:stripe.GetStoredLength()]) {
+			return false
+		}
+	}
+	return true
+}
+
+// nvmePolynomial is that of CRC64NVME in reflected form, where bit 63 is the coefficient of x^0.
+const nvmePolynomial = 0x9a6c9329ac4bc9b5
+
+// multiplyPolynomials returns a*b modulo nvmePolynomial.
+func multiplyPolynomials(a, b uint64) (product uint64) {
+	for ; a != 0; a <<= 1 {
+		product ^= b & -(a >> 63)
+		b = b>>1 ^ nvmePolynomial&-(b&1)
+	}
+	return product
+}
+
+// CombineChecksums returns the CRC64NVME of the concatenation of two byte strings, given the
+// CRC64NVME of each and the size of the second. The checksum of no bytes is 0.
+func CombineChecksums(first, second uint64, secondSize int64) uint64 {
+	// Appending one byte multiplies the first checksum by x^8.
+	for factor := uint64(1) << (63 - 8); secondSize > 0; secondSize >>= 1 {
+		if secondSize&1 != 0 {
+			first = multiplyPolynomials(first, factor)
+		}
+		factor = multiplyPolynomials(factor, factor)
+	}
+	return first ^ second
+}
