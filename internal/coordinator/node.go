@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/wire"
+)
+
+// condition is a set of hints about a server. Hints affect only which servers are asked first.
+type condition uint32
+
+const (
+	// conditionSlowReads is cleared by a prompt ping, since reads avoid the server.
+	conditionSlowReads condition = 1 << iota
+	// conditionSlowWrites is cleared by a prompt write, since writes go to every slot.
+	conditionSlowWrites
+	conditionDown
+	conditionNonVoter
+
+	conditionsToProbe = conditionSlowReads | conditionDown | conditionNonVoter
+)
+
+const (
+	// A suspect server is probed after minProbeInterval. The interval doubles while probes find it
+	// unwell, or it falls behind again at once, as a server with a slow disk and a quick network does.
+	minProbeInterval = 4 * time.Millisecond
+	maxProbeInterval = 128 * time.Millisecond
+	// clockSampleInterval keeps the allowance for drift near a millisecond.
+	clockSampleInterval = 100 * time.Millisecond
+)
+
+// Node is one storage server, with its clock and what is known of its health.
+type Node struct {
+	Peer    *rpc.Peer
+	cluster *Cluster
+
+	conditions atomic.Uint32
+	clock      atomic.Pointer[clockSample]
+
+	// probing admits one probe at a time, and guards probeSent and probeInterval.
+	probing       atomic.Bool
+	nextProbe     atomic.Int64
+	probeSent     time.Duration
+	probeInterval time.Duration
+}
+
+// clockSample is an immutable PeerClock.
+type clockSample struct {
+	protocol.PeerClock
+	boot     protocol.BootID
+	observed time.Duration
+}
+
+var pingMessage = rpc.Bytes(wire.AppendPing(nil))
+
+func newNode(cluster *Cluster, peer *rpc.Peer) *Node {
+	node := &Node{Peer: peer, cluster: cluster}
+	node.clock.Store(&clockSample{})
+	return node
+}
+
+// IsSlow reports whether the server lags or is down.
+func (n *Node) IsSlow() bool {
+	return n.checkConditions(getUptime())&(conditionSlowReads|conditionDown) != 0
+}
+
+// IsDown reports whether the last contact with the server failed.
+func (n *Node) IsDown() bool { return n.checkConditions(getUptime())&conditionDown != 0 }
+
+// checkConditions returns the hints, and starts a probe if one is due. Probes ride on traffic, so
+// an idle process sends none.
+func (n *Node) checkConditions(now time.Duration) condition {
+	conditions := condition(n.conditions.Load())
+	if conditions&conditionsToProbe != 0 && int64(now) >= n.nextProbe.Load() && n.probing.CompareAndSwap(false, true) {
+		if now-n.probeSent > 2*n.probeInterval+minProbeInterval {
+			n.probeInterval = 0
+		}
+		n.probeSent = now
+		if err := n.Peer.Call(rpc.LaneInteractive, &pingMessage, (*probeReceiver)(n), 0); err != nil {
+			(*probeReceiver)(n).Receive(0, nil, err)
+		}
+	}
+	return conditions
+}
+
+// setConditions writes only on a change, so that the cache line stays shared.
+func (n *Node) setConditions(conditions condition, present bool) {
+	switch current := condition(n.conditions.Load()) & conditions; {
+	case present && current != conditions:
+		n.conditions.Or(uint32(conditions))
+	case !present && current != 0:
+		n.conditions.And(^uint32(conditions))
+	}
+}
+
+// observeClock takes a sample if the last one is old, is of another boot, or led to a refusal.
+func (n *Node) observeClock(remote protocol.Instant, now time.Duration, wasRefused bool) {
+	if last := n.clock.Load(); wasRefused || last.boot != remote.Boot || now-last.observed > clockSampleInterval {
+		next := &clockSample{last.PeerClock, remote.Boot, now}
+		next.Observe(remote, now)
+		n.clock.Store(next)
+	}
+}
+
+// probeReceiver is a Node as the receiver of its pings.
+type probeReceiver Node
+
+// Receive implements rpc.Receiver.
+func (p *probeReceiver) Receive(_ uint32, payload []byte, err error) {
+	n, now := (*Node)(p), getUptime()
+	var reply wire.PingReply
+	if err == nil {
+		reply, err = wire.DecodePingReply(payload)
+	}
+	n.setConditions(conditionDown, err != nil)
+	if err == nil {
+		n.observeClock(reply.Clock, now, false)
+		n.setConditions(conditionNonVoter, !reply.IsVoter)
+		n.setConditions(conditionSlowReads, now-n.probeSent > n.cluster.getHedgeDelay(classRead))
+	}
+	n.probeInterval = min(max(2*n.probeInterval, minProbeInterval), maxProbeInterval)
+	n.probeSent = now
+	n.nextProbe.Store(int64(now + n.probeInterval))
+	n.probing.Store(false)
+}

@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// Purpose says which kind of slowness an operation avoids.
+type Purpose uint8
+
+const (
+	// PurposeRead is for operations that choose which slots to ask.
+	PurposeRead Purpose = iota
+	// PurposeWrite is for operations that hand fragments off.
+	PurposeWrite
+)
+
+// Prepare binds an unused or recycled Run to the partition of key, and returns the Route for the
+// Operation that it will execute.
+func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpose) protocol.Route {
+	v, now := cluster.getView(), getUptime()
+	partition := v.clusterMap.GetPartition(key)
+	assignment := cluster.findAssignment(v.clusterMap, partition)
+	route := protocol.Route{Key: key, Partition: partition, Assignment: *assignment, Sender: r, NonVoters: assignment.Joining}
+	r.cluster, r.lane, r.partition, r.joining = cluster, lane, partition, assignment.Joining
+
+	slowness := conditionSlowReads
+	if purpose == PurposeWrite {
+		slowness = conditionSlowWrites
+	}
+	var down, slow, slowWrites protocol.SlotSet
+	for slot := range protocol.AllSlots.All() {
+		r.Nodes[slot] = cluster.findNode(v, assignment.Nodes[slot])
+		conditions := conditionDown
+		if node := r.Nodes[slot]; node != nil {
+			conditions = node.checkConditions(now)
+		}
+		if conditions == 0 {
+			continue
+		}
+		if conditions&conditionDown != 0 {
+			down.Add(slot)
+		}
+		if conditions&slowness != 0 {
+			slow.Add(slot)
+		}
+		if conditions&conditionSlowWrites != 0 {
+			slowWrites.Add(slot)
+		}
+		if conditions&conditionNonVoter != 0 {
+			route.NonVoters.Add(slot)
+		}
+	}
+	// No operation can avoid more slots than the code has parity. When more look slow, the load is
+	// high everywhere, and only the stronger hints are kept.
+	for _, route.Slow = range [...]protocol.SlotSet{down | slow, down | slow&slowWrites, down} {
+		if route.Slow.Count() <= protocol.SlotCount-protocol.CommitQuorum {
+			break
+		}
+	}
+	return route
+}
