@@ -119,6 +119,29 @@ func (m *Map) CountSlots() []int {
 	return counts
 }
 
+// CountJoiningSlots returns the number of joining slots in all partitions.
+func (m *Map) CountJoiningSlots() int {
+	count := 0
+	for partition := range m.Partitions {
+		count += m.Partitions[partition].Joining.Count()
+	}
+	return count
+}
+
+// GetMaxRelativeLoad returns the highest ratio of an active node's slots to its share by weight.
+// It is well above 1 when failure domains of unequal size prevent an even placement.
+func (m *Map) GetMaxRelativeLoad() float64 {
+	slotCounts := m.CountSlots()
+	var totalWeight, maxLoad float64
+	for _, node := range m.Nodes {
+		if node.State == StateActive {
+			totalWeight += float64(node.Weight)
+			maxLoad = max(maxLoad, float64(slotCounts[node.ID])/float64(node.Weight))
+		}
+	}
+	return maxLoad * totalWeight / float64(len(m.Partitions)*protocol.SlotCount)
+}
+
 // Clone returns a copy that shares no mutable memory with m.
 func (m *Map) Clone() *Map {
 	return &Map{

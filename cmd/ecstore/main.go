@@ -1,0 +1,48 @@
+// Command ecstore runs every role of the object store, a local cluster, and the operator commands.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "ecstore:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "ecstore",
+		Short:         "An S3-compatible, erasure-coded object store",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(newControlCommand())
+	root.AddCommand(newDevCommand())
+	root.AddCommand(newInitCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			info, _ := debug.ReadBuildInfo()
+			fmt.Fprintln(command.OutOrStdout(), "ecstore", info.Main.Version, info.GoVersion)
+		},
+	}
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"ecstore/internal/admin"
+	"ecstore/internal/control"
+	"ecstore/internal/dirlock"
+	"ecstore/internal/fault"
+	"ecstore/internal/placement"
+	"ecstore/internal/security"
+)
+
+// process holds the flags and services that the control, storage and proxy roles share.
+type process struct {
+	name          string
+	directory     string
+	listenAddress string
+	adminAddress  string
+	secretFile    string
+	logLevel      slog.Level
+	credentials   *security.Credentials
+	metrics       *prometheus.Registry
+
+	// Only storage servers and proxies have the following.
+	controlEndpoints []string
+	faultFile        string
+	// faults is nil without --fault-file.
+	faults  *fault.Injector
+	control *control.Client
+
+	handlers atomic.Pointer[adminHandlers]
+}
+
+// adminHandlers answer /readyz and /status.
+type adminHandlers struct {
+	checkReady func() error
+	getStatus  func() any
+}
+
+// serveFunc runs a role until ctx ends, at SIGINT or SIGTERM. It calls process.setAdminHandlers
+// once it accepts requests.
+type serveFunc func(ctx context.Context, p *process) error
+
+// newDataPathCommand returns the command of a storage server or proxy, to which the caller adds its
+// own flags. serve starts once the process has a cluster map, and with withCatalog also a catalog.
+func newDataPathCommand(use, short string, withCatalog bool, serve serveFunc) *cobra.Command {
+	p := new(process)
+	command := p.newCommand(use, short, func(ctx context.Context, p *process) (err error) {
+		if p.faultFile != "" && !isLoopback(p.listenAddress) {
+			return fmt.Errorf("--fault-file requires a loopback IP address in --listen, which is %q", p.listenAddress)
+		}
+		if p.faults, err = fault.OpenInjector(p.faultFile); err != nil {
+			return err
+		}
+		defer p.faults.Close()
+		access := control.Access{Endpoints: p.controlEndpoints, TLS: p.credentials.NewClientTLSConfig()}
+		if p.control, err = control.Connect(ctx, control.ClientOptions{Access: access, Directory: p.directory, WithCatalog: withCatalog}); err != nil {
+			return err
+		}
+		defer p.control.Close()
+		return p.serveWithAdmin(ctx, func() uint64 { return p.control.GetMap().Version }, serve)
+	})
+	command.Flags().StringSliceVar(&p.controlEndpoints, "control", nil, "HOST:PORT of each control member, comma-separated")
+	command.Flags().StringVar(&p.faultFile, "fault-file", "", "file of faults to inject, reloaded on SIGUSR1 (tests on loopback only)")
+	markFlagsRequired(command, "control")
+	return command
+}
+
+// newCommand returns a command that sets up logging, the directory, credentials and metrics.
+func (p *process) newCommand(use, short string, serve serveFunc) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		handler := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.logLevel})
+		slog.SetDefault(slog.New(handler).With("process", p.name))
+		if p.credentials, err = security.LoadCredentials(p.secretFile); err != nil {
+			return err
+		}
+		lock, err := dirlock.Acquire(p.directory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		p.metrics = prometheus.NewRegistry()
+		p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		if err := serve(command.Context(), p); !errors.Is(err, context.Canceled) || command.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	flags := command.Flags()
+	flags.StringVar(&p.name, "name", "", "name of this process; for a storage server, its name in the cluster map")
+	flags.StringVar(&p.directory, "dir", "", "data directory")
+	flags.StringVar(&p.listenAddress, "listen", "", "HOST:PORT on which to serve requests")
+	flags.StringVar(&p.adminAddress, "admin-address", "", "HOST:PORT for health checks, metrics and profiles (not authenticated)")
+	flags.StringVar(&p.secretFile, "secret-file", "", "file that holds the cluster secret")
+	flags.TextVar(&p.logLevel, "log-level", slog.LevelInfo, "`level` of logging: debug, info, warn or error")
+	markFlagsRequired(command, "name", "dir", "listen", "admin-address", "secret-file")
+	return command
+}
+
+// serveWithAdmin runs the admin server for as long as serve runs.
+func (p *process) serveWithAdmin(ctx context.Context, getMapVersion func() uint64, serve serveFunc) error {
+	listener, err := net.Listen("tcp", p.adminAddress)
+	if err != nil {
+		return fmt.Errorf("--admin-address: %w", err)
+	}
+	p.setAdminHandlers(func() error { return errors.New("starting") }, func() any { return nil })
+	p.metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "ecstore_map_version", Help: "Version of the cluster map in use."},
+		func() float64 { return float64(getMapVersion()) }))
+	server := admin.Start(listener, admin.Options{
+		Name:          p.name,
+		Metrics:       p.metrics,
+		GetMapVersion: getMapVersion,
+		CheckReady:    func() error { return p.handlers.Load().checkReady() },
+		GetStatus:     func() any { return p.handlers.Load().getStatus() },
+	})
+	defer server.Close()
+	slog.Info("starting", "listen", p.listenAddress, "admin_address", p.adminAddress)
+	return serve(ctx, p)
+}
+
+// setAdminHandlers supplies /readyz and /status. Before the call, the process is not ready.
+func (p *process) setAdminHandlers(checkReady func() error, getStatus func() any) {
+	p.handlers.Store(&adminHandlers{checkReady, getStatus})
+}
+
+// waitForOwnNode returns the entry of a storage server in the map, once an operator has added it.
+func (p *process) waitForOwnNode(ctx context.Context) (placement.Node, error) {
+	changes, unsubscribe := p.control.Subscribe()
+	defer unsubscribe()
+	for {
+		if node := p.control.GetMap().FindNode(p.name); node != nil {
+			return *node, nil
+		}
+		slog.Warn("waiting for `ecstore node add`: the cluster map has no node with this name")
+		select {
+		case <-changes:
+		case <-ctx.Done():
+			return placement.Node{}, ctx.Err()
+		}
+	}
+}
+
+func isLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && net.ParseIP(host).IsLoopback()
+}

@@ -1,0 +1,101 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/placement"
+)
+
+// resumeVersionIncrement makes the map after a restore newer than any that an unreachable process
+// may have cached, so that the process replaces its map instead of uploading it.
+const resumeVersionIncrement = 1 << 24
+
+// Backup writes the map, the settings and the catalog of one revision to a file with mode 0600.
+func (o *Operator) Backup(ctx context.Context, path string) error {
+	response, err := o.commit(ctx, nil, clientv3.OpGet(mapKey), clientv3.OpGet(watchedPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	mapEntries := response.Responses[0].GetResponseRange().Kvs
+	if len(mapEntries) == 0 {
+		return ErrNotInitialized
+	}
+	s := newState()
+	if s.clusterMap, err = placement.Decode(mapEntries[0].Value); err != nil {
+		return err
+	}
+	for _, entry := range response.Responses[1].GetResponseRange().Kvs {
+		if err := s.applyKey(entry.Key, entry.Value, entry.ModRevision); err != nil {
+			return err
+		}
+	}
+	return writeSnapshot(path, s)
+}
+
+// Restore loads a backup, or the cache file of a proxy, into an empty control plane. The servers
+// may have adopted newer epochs than the file has, so membership stays paused while they upload
+// their maps (see Client.reconcileMap). No node can claim a first start afterwards.
+func (o *Operator) Restore(ctx context.Context, path string) error {
+	s, err := readSnapshot(path)
+	if err != nil {
+		return err
+	}
+	if len(s.accessKeys)+len(s.buckets) == 0 {
+		return fmt.Errorf("%s has no buckets or access keys: expected a backup or the cache file of a proxy", path)
+	}
+	var operations []clientv3.Op
+	for name, bucket := range s.buckets {
+		operations = append(operations, clientv3.OpPut(bucketPrefix+name, encodeJSON(bucket)))
+	}
+	for id, key := range s.accessKeys {
+		operations = append(operations, clientv3.OpPut(accessKeyPrefix+id, encodeJSON(key)))
+	}
+	// Clients ignore the catalog until there is a map, so it can be written in parts.
+	for batch := range slices.Chunk(operations, 64) {
+		if err := o.commitIfUninitialized(ctx, batch); err != nil {
+			return err
+		}
+	}
+	s.settings.MembershipPaused = true
+	return o.createCluster(ctx, s.clusterMap, s.settings)
+}
+
+// ResumeMembership ends the pause after Restore. Unless force is set, every server that holds a
+// slot must confirm that it uses the map in etcd, which proves that none has a newer epoch.
+func (o *Operator) ResumeMembership(ctx context.Context, force bool) error {
+	settings, err := o.readSettings(ctx)
+	if err != nil {
+		return err
+	}
+	if !settings.MembershipPaused {
+		return errors.New("membership changes are not paused")
+	}
+	settings.MembershipPaused = false
+	_, err = o.updateMap(ctx, func(m *placement.Map) error {
+		if err := checkMapVersions(ctx, m); err != nil && !force {
+			return err
+		}
+		m.Version += resumeVersionIncrement
+		return nil
+	}, clientv3.OpPut(settingsKey, encodeJSON(settings)))
+	return err
+}
+
+func checkMapVersions(ctx context.Context, m *placement.Map) error {
+	versions, slotCounts := probeNodes(ctx, m), m.CountSlots()
+	var unconfirmed []string
+	for _, node := range m.Nodes {
+		if slotCounts[node.ID] > 0 && versions[node.ID] != m.Version {
+			unconfirmed = append(unconfirmed, node.Name)
+		}
+	}
+	if len(unconfirmed) > 0 {
+		return fmt.Errorf("%d servers are down or do not use map version %d yet: %v", len(unconfirmed), m.Version, unconfirmed[:min(len(unconfirmed), 20)])
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/placement"
+)
+
+const (
+	// CacheFileName is the file in ClientOptions.Directory that holds the last known state.
+	CacheFileName = "control-cache.json"
+	// cacheFallbackTimeout is how long Connect waits for etcd when it has a cached state.
+	cacheFallbackTimeout = time.Second
+	// cacheIntervalPerNode spaces the writes of the cache file, whose size grows with the cluster.
+	cacheIntervalPerNode = 10 * time.Millisecond
+)
+
+// ClientOptions configures Connect.
+type ClientOptions struct {
+	Access
+	// Directory exists and receives the cache file.
+	Directory string
+	// WithCatalog replicates buckets and access keys, which the catalog.Catalog methods require.
+	WithCatalog bool
+}
+
+// Client is a replica of the cluster state that keeps working while the control plane is down.
+// It is safe for concurrent use.
+type Client struct {
+	database
+	options ClientOptions
+	// state is nil only inside Connect. Only the synchronization goroutine stores it.
+	state           atomic.Pointer[state]
+	refreshRequests chan struct{}
+	barrier         catalogBarrier
+
+	subscriberMutex sync.Mutex
+	subscribers     map[chan struct{}]struct{}
+
+	// lifetime ends at Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Connect returns once the client has a cluster map, from etcd or else from the cache file. With
+// neither, it waits until ctx ends.
+func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
+	db, err := dialDatabase(options.Access)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{database: db, options: options, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	var fallback <-chan time.Time
+	cached, err := readSnapshot(c.getCachePath())
+	if err == nil {
+		c.state.Store(cached)
+		fallback = time.After(cacheFallbackTimeout)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ignoring the control cache", "error", err)
+	}
+	changes, unsubscribe := c.Subscribe()
+	mismatches := make(chan error, 1)
+	c.goroutines.Go(func() { c.synchronize(mismatches) })
+	select {
+	case <-changes:
+		c.writeCache()
+	case <-fallback:
+		slog.Warn("starting from the control cache", "map_version", cached.clusterMap.Version)
+	case err := <-mismatches:
+		return nil, errors.Join(err, c.Close())
+	case <-ctx.Done():
+		return nil, errors.Join(ctx.Err(), c.Close())
+	}
+	c.goroutines.Go(func() {
+		defer unsubscribe()
+		c.maintainCache(changes)
+	})
+	return c, nil
+}
+
+// Close saves the cache file and disconnects.
+func (c *Client) Close() error {
+	c.cancel()
+	c.goroutines.Wait()
+	return c.etcd.Close()
+}
+
+// GetMap returns the newest known map, with one atomic load. Its Version never decreases.
+func (c *Client) GetMap() *placement.Map { return c.state.Load().clusterMap }
+
+// GetSettings returns the newest known settings.
+func (c *Client) GetSettings() Settings { return c.state.Load().settings }
+
+// Subscribe returns a channel that receives a value after the map, the settings or the catalog may
+// have changed. Changes coalesce, so a subscriber can miss intermediate versions.
+func (c *Client) Subscribe() (changes <-chan struct{}, unsubscribe func()) {
+	channel := make(chan struct{}, 1)
+	c.subscriberMutex.Lock()
+	defer c.subscriberMutex.Unlock()
+	c.subscribers[channel] = struct{}{}
+	return channel, func() {
+		c.subscriberMutex.Lock()
+		defer c.subscriberMutex.Unlock()
+		delete(c.subscribers, channel)
+	}
+}
+
+// RequestRefresh tells the client that a peer has shown a newer epoch, so that it verifies its
+// watch. It never blocks and may be called on every such reply.
+func (c *Client) RequestRefresh() { notify(c.refreshRequests) }
+
+func (c *Client) publishState(next *state) {
+	c.state.Store(next)
+	c.subscriberMutex.Lock()
+	defer c.subscriberMutex.Unlock()
+	for channel := range c.subscribers {
+		notify(channel)
+	}
+}
+
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) getCachePath() string { return filepath.Join(c.options.Directory, CacheFileName) }
+
+// writeCache only logs a failure: a server with a full disk must keep following the map.
+func (c *Client) writeCache() {
+	if err := writeSnapshot(c.getCachePath(), c.state.Load()); err != nil {
+		slog.Warn("cannot write the control cache", "error", err)
+	}
+}
+
+func (c *Client) maintainCache(changes <-chan struct{}) {
+	for {
+		select {
+		case <-changes:
+			c.writeCache()
+			sleep(c.lifetime, time.Duration(len(c.GetMap().Nodes))*cacheIntervalPerNode)
+		case <-c.lifetime.Done():
+			if len(changes) > 0 {
+				c.writeCache()
+			}
+			return
+		}
+	}
+}

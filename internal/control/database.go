@@ -1,0 +1,191 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"ecstore/internal/placement"
+)
+
+const (
+	// maxValueSize exceeds the full encoding of a map with placement.MaxPartitionCount partitions,
+	// twice: a transaction holds the map and its delta.
+	maxValueSize = 10 << 20
+	// maxUpdateAttempts bounds the retries of a read-modify-write that loses to other writers.
+	maxUpdateAttempts = 100
+)
+
+// Access tells a process how to reach the control plane.
+type Access struct {
+	// Endpoints are the HOST:PORT client addresses of the members.
+	Endpoints []string
+	TLS       *tls.Config
+}
+
+// database holds the etcd operations that Client, Operator and the controller share.
+type database struct {
+	etcd *clientv3.Client
+}
+
+// dialDatabase does not wait for a connection.
+func dialDatabase(access Access) (database, error) {
+	retry := backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.5, MaxDelay: 10 * time.Second}
+	etcd, err := clientv3.New(clientv3.Config{
+		Endpoints:            access.Endpoints,
+		TLS:                  access.TLS,
+		DialKeepAliveTime:    time.Minute,
+		DialKeepAliveTimeout: 20 * time.Second,
+		MaxCallSendMsgSize:   maxValueSize,
+		Logger:               zap.NewNop(),
+		DialOptions: []grpc.DialOption{
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
+			grpc.WithNoProxy(),
+		},
+	})
+	if err != nil {
+		return database{}, fmt.Errorf("connect to control plane %v: %w", access.Endpoints, err)
+	}
+	return database{etcd}, nil
+}
+
+// commit runs operations as one linearizable transaction if all conditions hold.
+func (d database) commit(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := d.etcd.Txn(ctx).If(conditions...).Then(operations...).Commit()
+	if err != nil {
+		return nil, d.wrapError(err)
+	}
+	return response, nil
+}
+
+// readKeys is a linearizable read.
+func (d database) readKeys(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := d.etcd.Get(ctx, key, options...)
+	if err != nil {
+		return nil, d.wrapError(err)
+	}
+	return response, nil
+}
+
+func (d database) wrapError(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("control plane %v is unreachable, has no quorum or has another secret: %w", d.etcd.Endpoints(), err)
+	}
+	return fmt.Errorf("control plane %v: %w", d.etcd.Endpoints(), err)
+}
+
+// readValue returns the value of key and its revision, or errMissing.
+func (d database) readValue(ctx context.Context, key string, errMissing error) ([]byte, int64, error) {
+	response, err := d.readKeys(ctx, key)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(response.Kvs) == 0 {
+		return nil, 0, errMissing
+	}
+	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
+}
+
+// updateValue commits the operations that change derives from the value of key, provided that the
+// value is still current, and retries otherwise. It returns the revision of the commit.
+func (d database) updateValue(ctx context.Context, key string, errMissing error, change func([]byte) ([]clientv3.Op, error)) (int64, error) {
+	for range maxUpdateAttempts {
+		value, revision, err := d.readValue(ctx, key, errMissing)
+		if err != nil {
+			return 0, err
+		}
+		operations, err := change(value)
+		if err != nil || len(operations) == 0 {
+			return revision, err
+		}
+		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, revision)}, operations...)
+		if err != nil {
+			return 0, err
+		}
+		if response.Succeeded {
+			return response.Header.Revision, nil
+		}
+	}
+	return 0, fmt.Errorf("update of %s conflicted with other writers %d times", key, maxUpdateAttempts)
+}
+
+// updateMap applies change to a copy of the current map and publishes the result, if it differs,
+// atomically with extraOperations. It returns the resulting map.
+func (d database) updateMap(ctx context.Context, change func(*placement.Map) error, extraOperations ...clientv3.Op) (*placement.Map, error) {
+	var next *placement.Map
+	_, err := d.updateValue(ctx, mapKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
+		current, err := placement.Decode(value)
+		if err != nil {
+			return nil, err
+		}
+		next = current.Clone()
+		if err := change(next); err != nil {
+			return nil, err
+		}
+		if next.Version == current.Version && next.HasSameContent(current) {
+			return extraOperations, nil
+		}
+		next.Version++
+		return append(putMap(current, next), extraOperations...), next.Validate()
+	})
+	return next, err
+}
+
+func (d database) readMap(ctx context.Context) (*placement.Map, error) {
+	value, _, err := d.readValue(ctx, mapKey, ErrNotInitialized)
+	if err != nil {
+		return nil, err
+	}
+	return placement.Decode(value)
+}
+
+func (d database) readSettings(ctx context.Context) (*Settings, error) {
+	value, _, err := d.readValue(ctx, settingsKey, ErrNotInitialized)
+	if err != nil {
+		return nil, err
+	}
+	return decodeJSON[Settings]([]byte(settingsKey), value)
+}
+
+// touchCatalog must be part of every transaction that changes a bucket or an access key.
+func touchCatalog() clientv3.Op { return clientv3.OpPut(catalogRevisionKey, "") }
+
+// createCatalogEntry stores value under a new key and returns the revision, or errExists.
+func (d database) createCatalogEntry(ctx context.Context, key string, value any, errExists error) (int64, error) {
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, 0)}, clientv3.OpPut(key, encodeJSON(value)), touchCatalog())
+	if err != nil {
+		return 0, err
+	}
+	if !response.Succeeded {
+		return 0, errExists
+	}
+	return response.Header.Revision, nil
+}
+
+// deleteCatalogEntry deletes key and returns the revision, or errMissing.
+func (d database) deleteCatalogEntry(ctx context.Context, key string, errMissing error) (int64, error) {
+	return d.updateValue(ctx, key, errMissing, func([]byte) ([]clientv3.Op, error) {
+		return []clientv3.Op{clientv3.OpDelete(key), touchCatalog()}, nil
+	})
+}
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

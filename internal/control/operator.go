@@ -1,0 +1,175 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/catalog"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// Operator performs administrative operations directly on etcd.
+type Operator struct {
+	database
+}
+
+// NewOperator returns without waiting for a connection.
+func NewOperator(access Access) (*Operator, error) {
+	db, err := dialDatabase(access)
+	if err != nil {
+		return nil, err
+	}
+	return &Operator{db}, nil
+}
+
+// Close disconnects.
+func (o *Operator) Close() error { return o.etcd.Close() }
+
+// GenerateAccessKey returns a random key with full access.
+func GenerateAccessKey(description string) catalog.AccessKey {
+	return catalog.AccessKey{
+		ID:          "EC" + rand.Text()[:18],
+		Secret:      (rand.Text() + rand.Text())[:40],
+		Description: description,
+		Created:     time.Now().UTC().Truncate(time.Second),
+	}
+}
+
+// Initialize creates a cluster with its first access key, or returns ErrAlreadyInitialized.
+func (o *Operator) Initialize(ctx context.Context, nodes []placement.Node, partitionCount int, key catalog.AccessKey) (*placement.Map, error) {
+	m, err := placement.BuildMap(nodes, partitionCount)
+	if err = errors.Join(err, validateAdminAddresses(nodes)); err != nil {
+		return nil, err
+	}
+	m.ClusterID = rand.Text()
+	return m, o.createCluster(ctx, m, DefaultSettings,
+		clientv3.OpPut(initialNodeCountKey, encodeJSON(len(nodes))),
+		clientv3.OpPut(accessKeyPrefix+key.ID, encodeJSON(key)))
+}
+
+// createCluster commits operations and the first map, provided that there is no map yet.
+func (o *Operator) createCluster(ctx context.Context, m *placement.Map, settings Settings, operations ...clientv3.Op) error {
+	operations = append(operations, clientv3.OpPut(settingsKey, encodeJSON(settings)), touchCatalog())
+	return o.commitIfUninitialized(ctx, append(operations, putMap(m, m)...))
+}
+
+func (o *Operator) commitIfUninitialized(ctx context.Context, operations []clientv3.Op) error {
+	response, err := o.commit(ctx, []clientv3.Cmp{hasRevision(mapKey, 0)}, operations...)
+	if err == nil && !response.Succeeded {
+		return ErrAlreadyInitialized
+	}
+	return err
+}
+
+// validateAdminAddresses requires the address at which the controller probes a node.
+func validateAdminAddresses(nodes []placement.Node) error {
+	for _, node := range nodes {
+		if _, _, err := net.SplitHostPort(node.AdminAddress); err != nil {
+			return fmt.Errorf("node %q: admin address %q is not HOST:PORT", node.Name, node.AdminAddress)
+		}
+	}
+	return nil
+}
+
+// ReadMap returns the current map.
+func (o *Operator) ReadMap(ctx context.Context) (*placement.Map, error) { return o.readMap(ctx) }
+
+// ReadSettings returns the current settings.
+func (o *Operator) ReadSettings(ctx context.Context) (*Settings, error) { return o.readSettings(ctx) }
+
+// UpdateSettings applies update atomically and returns the result.
+func (o *Operator) UpdateSettings(ctx context.Context, update func(*Settings)) (settings *Settings, err error) {
+	_, err = o.updateValue(ctx, settingsKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
+		if settings, err = decodeJSON[Settings]([]byte(settingsKey), value); err != nil {
+			return nil, err
+		}
+		update(settings)
+		return []clientv3.Op{clientv3.OpPut(settingsKey, encodeJSON(settings))}, nil
+	})
+	return settings, err
+}
+
+// NodeChanges is one atomic change of the node list. The controller then moves the slots.
+type NodeChanges struct {
+	Add []placement.Node
+	// Drain names nodes whose slots are copied away before they are removed.
+	Drain []string
+	// Remove names nodes whose slots are rebuilt elsewhere at once, without their help.
+	Remove []string
+}
+
+// ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service.
+func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*placement.Map, error) {
+	settings, err := o.readSettings(ctx)
+	if err = errors.Join(err, validateAdminAddresses(changes.Add)); err != nil {
+		return nil, err
+	}
+	if settings.MembershipPaused {
+		return nil, errMembershipPaused
+	}
+	return o.updateMap(ctx, func(m *placement.Map) error {
+		err := errors.Join(setNodeStates(m, changes.Drain, placement.StateDraining), setNodeStates(m, changes.Remove, placement.StateRemoved))
+		if err = errors.Join(err, m.AddNodes(changes.Add)); err != nil {
+			return err
+		}
+		remainingCount := 0
+		for _, node := range m.Nodes {
+			if node.State == placement.StateActive {
+				remainingCount++
+			}
+		}
+		if remainingCount < protocol.SlotCount && len(changes.Drain)+len(changes.Remove) > len(changes.Add) {
+			return fmt.Errorf("%d active nodes would remain and a partition needs %d: add a node first", remainingCount, protocol.SlotCount)
+		}
+		return nil
+	})
+}
+
+func setNodeStates(m *placement.Map, names []string, state placement.NodeState) error {
+	for _, name := range names {
+		node := m.FindNode(name)
+		if node == nil || node.State == placement.StateRemoved {
+			return fmt.Errorf("node %q does not exist or is already removed", name)
+		}
+		if node.State == placement.StateDead {
+			node.State = placement.StateRemoved
+		} else {
+			node.State = state
+		}
+	}
+	return nil
+}
+
+// CreateAccessKey stores a new key.
+func (o *Operator) CreateAccessKey(ctx context.Context, key catalog.AccessKey) error {
+	_, err := o.createCatalogEntry(ctx, accessKeyPrefix+key.ID, key, fmt.Errorf("access key %q already exists", key.ID))
+	return err
+}
+
+// ListAccessKeys returns all keys, ordered by ID.
+func (o *Operator) ListAccessKeys(ctx context.Context) ([]*catalog.AccessKey, error) {
+	response, err := o.readKeys(ctx, accessKeyPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]*catalog.AccessKey, len(response.Kvs))
+	for index, entry := range response.Kvs {
+		if keys[index], err = decodeJSON[catalog.AccessKey](entry.Key, entry.Value); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// RevokeAccessKey deletes a key. Each proxy refuses it once its watch has delivered the change.
+func (o *Operator) RevokeAccessKey(ctx context.Context, id string) error {
+	_, err := o.deleteCatalogEntry(ctx, accessKeyPrefix+id, fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id))
+	return err
+}

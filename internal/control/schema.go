@@ -1,0 +1,116 @@
+// Package control is the control plane: an embedded etcd member (Server), the controller that
+// changes membership, the replica of the cluster state in every other process (Client), and the
+// administrative operations (Operator). No read or write of an object waits for it.
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// The etcd keys. Storage servers watch clusterPrefix and proxies watchedPrefix, so neither receives
+// the full map when it changes.
+const (
+	watchedPrefix = "/v1/watched/"
+
+	clusterPrefix = watchedPrefix + "cluster/"
+	// mapDeltaKey holds the last change of mapKey, and is written in the same transaction.
+	mapDeltaKey = clusterPrefix + "map-delta"
+	// mapVersionKey holds a mapIdentity, and is written in the same transaction.
+	mapVersionKey = clusterPrefix + "map-version"
+	settingsKey   = clusterPrefix + "settings"
+
+	catalogPrefix   = watchedPrefix + "catalog/"
+	bucketPrefix    = catalogPrefix + "buckets/"
+	accessKeyPrefix = catalogPrefix + "keys/"
+	// catalogRevisionKey is written in every transaction that changes the catalog.
+	catalogRevisionKey = catalogPrefix + "revision"
+
+	mapKey = "/v1/map"
+	// initialNodeCountKey is absent in a restored control plane.
+	initialNodeCountKey = "/v1/initial-node-count"
+	firstStartPrefix    = "/v1/first-start/"
+	reportPrefix        = "/v1/reports/"
+)
+
+// requestTimeout bounds one etcd request.
+const requestTimeout = 5 * time.Second
+
+// Errors about the life cycle of a cluster.
+var (
+	ErrNotInitialized     = errors.New("the control plane has no cluster map: run `ecstore init` or `ecstore control restore`")
+	ErrAlreadyInitialized = errors.New("the control plane already has a cluster map")
+	errClusterMismatch    = errors.New("the directory belongs to another cluster")
+	errMembershipPaused   = errors.New("membership changes are paused after a restore: run `ecstore control resume`")
+)
+
+// Settings are the cluster-wide values that an operator can change at run time.
+type Settings struct {
+	// RepairBytesPerSecond bounds the repair traffic of each server. 0 turns pacing off.
+	RepairBytesPerSecond int64 `json:"repair_bytes_per_second"`
+	// ScrubGeneration increases when an operator requests a scrub of every server.
+	ScrubGeneration uint64 `json:"scrub_generation"`
+	// DeadServerTimeout is how long a server may be down before it is replaced. 0 means forever.
+	DeadServerTimeout time.Duration `json:"dead_server_timeout"`
+	// MembershipPaused is set from a restore until Operator.ResumeMembership.
+	MembershipPaused bool `json:"membership_paused"`
+}
+
+// DefaultSettings are the settings of a new cluster.
+var DefaultSettings = Settings{RepairBytesPerSecond: 64 << 20, DeadServerTimeout: 15 * time.Minute}
+
+type mapIdentity struct {
+	ClusterID string `json:"cluster_id"`
+	Version   uint64 `json:"version"`
+}
+
+// PartitionEpoch names a partition at the epoch in which a server finished its work on it.
+type PartitionEpoch struct {
+	Partition protocol.PartitionID `json:"partition"`
+	Epoch     protocol.Epoch       `json:"epoch"`
+}
+
+// report is a message from a storage server to the controller, which deletes it.
+type report struct {
+	Node   protocol.NodeID  `json:"node"`
+	Joined []PartitionEpoch `json:"joined,omitempty"`
+	Copied []PartitionEpoch `json:"copied,omitempty"`
+}
+
+// encodeJSON encodes the plain structs of this package, which cannot fail.
+func encodeJSON(value any) string {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return string(data)
+}
+
+func decodeJSON[T any](key, data []byte) (*T, error) {
+	value := new(T)
+	if err := json.Unmarshal(data, value); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", key, err)
+	}
+	return value, nil
+}
+
+// putMap returns the operations that replace base with next.
+func putMap(base, next *placement.Map) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpPut(mapKey, string(next.Encode())),
+		clientv3.OpPut(mapDeltaKey, string(next.EncodeDelta(base))),
+		clientv3.OpPut(mapVersionKey, encodeJSON(mapIdentity{next.ClusterID, next.Version})),
+	}
+}
+
+// hasRevision compares the last modification of key. Revision 0 means that key does not exist.
+func hasRevision(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}

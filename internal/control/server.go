@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/security"
+)
+
+// ServerOptions configures one member of the control plane.
+type ServerOptions struct {
+	Name      string
+	Directory string
+	// Address is the IP:PORT for clients, and PeerAddress the one for other members.
+	Address     string
+	PeerAddress string
+	// Members lists NAME=PEER_ADDRESS of all members. Empty means this member alone. Members and
+	// Join matter only while Directory is empty.
+	Members []string
+	// Join adds this member to a running control plane, after Operator.AddMember.
+	Join        bool
+	Credentials *security.Credentials
+}
+
+// ServerStatus is the /status document of a member. Only the leader fills in more than HasQuorum.
+type ServerStatus struct {
+	HasQuorum    bool   `json:"has_quorum"`
+	Leader       bool   `json:"leader"`
+	MapVersion   uint64 `json:"map_version"`
+	DownNodes    int    `json:"down_nodes"`
+	JoiningSlots int    `json:"joining_slots"`
+	PendingMoves int    `json:"pending_moves"`
+	// ReplacementSuspended is set while too many servers are down to replace any automatically.
+	ReplacementSuspended bool `json:"replacement_suspended"`
+}
+
+// Server is one etcd member, which also runs the controller while it leads.
+type Server struct {
+	etcd *embed.Etcd
+	// leaderStatus is nil unless the controller is running.
+	leaderStatus atomic.Pointer[ServerStatus]
+}
+
+// StartServer binds the addresses and returns without waiting for a quorum. The caller must call Run.
+func StartServer(options ServerOptions) (*Server, error) {
+	config, err := newEtcdConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
+	}
+	return &Server{etcd: etcd}, nil
+}
+
+func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
+	files, err := options.Credentials.WriteTLSFiles(filepath.Join(options.Directory, "tls"))
+	if err != nil {
+		return nil, err
+	}
+	config := embed.NewConfig()
+	config.Name = options.Name
+	config.Dir = filepath.Join(options.Directory, "etcd")
+	config.ListenClientUrls = []url.URL{{Scheme: "https", Host: options.Address}}
+	config.ListenPeerUrls = []url.URL{{Scheme: "https", Host: options.PeerAddress}}
+	config.AdvertiseClientUrls, config.AdvertisePeerUrls = config.ListenClientUrls, config.ListenPeerUrls
+	if config.InitialCluster, err = formatInitialCluster(options); err != nil {
+		return nil, err
+	}
+	if options.Join {
+		config.ClusterState = embed.ClusterStateFlagExisting
+	}
+	config.ClientTLSInfo = transport.TLSInfo{
+		CertFile: files.CertFile, KeyFile: files.KeyFile, TrustedCAFile: files.TrustedCAFile,
+		ClientCertAuth: true, ServerName: security.ServerName, SkipClientSANVerify: true,
+	}
+	config.PeerTLSInfo = config.ClientTLSInfo
+	config.TlsMinVersion = "TLS1.3"
+	config.EnableGRPCGateway = false
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
+	config.MaxRequestBytes = maxValueSize
+	config.MaxTxnOps = 2 * maxReportsPerStep
+	// A log entry can hold a whole map, so etcd's defaults would keep gigabytes in memory.
+	config.SnapshotCount, config.SnapshotCatchUpEntries = 500, 200
+	config.LogLevel = "error"
+	return config, nil
+}
+
+func formatInitialCluster(options ServerOptions) (string, error) {
+	members := options.Members
+	if len(members) == 0 {
+		members = []string{options.Name + "=" + options.PeerAddress}
+	}
+	if count := len(members); !options.Join && count != 1 && count != 3 && count != 5 {
+		return "", fmt.Errorf("the control plane has %d members: expected 1, 3 or 5", count)
+	}
+	entries := make([]string, len(members))
+	for index, member := range members {
+		name, address, _ := strings.Cut(member, "=")
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return "", fmt.Errorf("member %q is not NAME=HOST:PORT", member)
+		}
+		entries[index] = name + "=" + peerScheme + address
+	}
+	return strings.Join(entries, ","), nil
+}
+
+// Run serves until ctx ends or etcd fails, and then stops the member.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.etcd.Close()
+	// Close alone blocks while a member is waiting for its first quorum.
+	defer s.etcd.Server.Stop()
+	for {
+		leaderChanged := s.etcd.Server.LeaderChangedNotify()
+		stopController := func() {}
+		if s.etcd.Server.Leader() == s.etcd.Server.MemberID() {
+			stopController = s.startController(ctx)
+		}
+		var err error
+		select {
+		case <-leaderChanged:
+		case <-ctx.Done():
+		case err = <-s.etcd.Err():
+		case <-s.etcd.Server.StopNotify():
+			err = errors.New("etcd stopped: this member may have been removed from the control plane")
+		}
+		stopController()
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) startController(ctx context.Context) (stop func()) {
+	slog.Info("leading the control plane")
+	ctx, cancel := context.WithCancel(ctx)
+	client := v3client.New(s.etcd.Server)
+	done := make(chan struct{})
+	s.leaderStatus.Store(&ServerStatus{Leader: true})
+	go func() {
+		defer close(done)
+		(&controller{database: database{client}, observe: s.recordStatus}).run(ctx)
+	}()
+	return func() {
+		cancel()
+		<-done
+		client.Close()
+		s.leaderStatus.Store(nil)
+	}
+}
+
+func (s *Server) recordStatus(m *placement.Map, l *liveness) {
+	status := &ServerStatus{
+		Leader: true, MapVersion: m.Version, JoiningSlots: m.CountJoiningSlots(), PendingMoves: len(m.Moves),
+		ReplacementSuspended: l.suspended,
+	}
+	for id := range l.downSince {
+		if m.GetNode(id).State != placement.StateRemoved {
+			status.DownNodes++
+		}
+	}
+	s.leaderStatus.Store(status)
+}
+
+// GetStatus returns the current status of the member.
+func (s *Server) GetStatus() ServerStatus {
+	var status ServerStatus
+	if leaderStatus := s.leaderStatus.Load(); leaderStatus != nil {
+		status = *leaderStatus
+	}
+	select {
+	case <-s.etcd.Server.ReadyNotify():
+		status.HasQuorum = s.etcd.Server.Leader() != 0
+	default:
+	}
+	return status
+}

@@ -1,0 +1,62 @@
+package control
+
+import (
+	"maps"
+	"strings"
+
+	"ecstore/internal/catalog"
+	"ecstore/internal/placement"
+)
+
+// state is the replicated cluster state. A published state is immutable.
+type state struct {
+	clusterMap *placement.Map
+	settings   Settings
+	buckets    map[string]*catalog.Bucket
+	accessKeys map[string]*catalog.AccessKey
+	// catalogRevision is the etcd revision of the last catalog change, or 0 in a cached state.
+	catalogRevision int64
+}
+
+func newState() *state {
+	return &state{buckets: map[string]*catalog.Bucket{}, accessKeys: map[string]*catalog.AccessKey{}}
+}
+
+func (s *state) clone() *state {
+	next := *s
+	next.buckets, next.accessKeys = maps.Clone(s.buckets), maps.Clone(s.accessKeys)
+	return &next
+}
+
+// applyKey records the change of one etcd key other than the map. A deleted key has no value.
+func (s *state) applyKey(key, value []byte, revision int64) error {
+	if name, found := strings.CutPrefix(string(key), bucketPrefix); found {
+		return applyEntry(s.buckets, name, value)
+	}
+	if id, found := strings.CutPrefix(string(key), accessKeyPrefix); found {
+		return applyEntry(s.accessKeys, id, value)
+	}
+	switch string(key) {
+	case catalogRevisionKey:
+		s.catalogRevision = revision
+	case settingsKey:
+		settings, err := decodeJSON[Settings](key, value)
+		if err != nil {
+			return err
+		}
+		s.settings = *settings
+	}
+	return nil
+}
+
+func applyEntry[T any](entries map[string]*T, name string, value []byte) error {
+	if len(value) == 0 {
+		delete(entries, name)
+		return nil
+	}
+	entry, err := decodeJSON[T]([]byte(name), value)
+	if err == nil {
+		entries[name] = entry
+	}
+	return err
+}
