@@ -48,6 +48,8 @@ func dialDatabase(access Access) (database, error) {
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
 			grpc.WithNoProxy(),
+			// gRPC verifies the certificate against the authority, and ignores TLS.ServerName.
+			grpc.WithAuthority(access.TLS.ServerName),
 		},
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"ecstore/internal/placement"
 	"ecstore/internal/security"
@@ -48,7 +51,8 @@ type ServerStatus struct {
 
 // Server is one etcd member, which also runs the controller while it leads.
 type Server struct {
-	etcd *embed.Etcd
+	etcd         *embed.Etcd
+	etcdLogLevel zap.AtomicLevel
 	// leaderStatus is nil unless the controller is running.
 	leaderStatus atomic.Pointer[ServerStatus]
 }
@@ -59,11 +63,14 @@ func StartServer(options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
+	logCore := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, logLevel)
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
-	return &Server{etcd: etcd}, nil
+	return &Server{etcd: etcd, etcdLogLevel: logLevel}, nil
 }
 
 func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
@@ -120,9 +127,7 @@ func formatInitialCluster(options ServerOptions) (string, error) {
 
 // Run serves until ctx ends or etcd fails, and then stops the member.
 func (s *Server) Run(ctx context.Context) error {
-	defer s.etcd.Close()
-	// Close alone blocks while a member is waiting for its first quorum.
-	defer s.etcd.Server.Stop()
+	defer s.stop()
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()
 		stopController := func() {}
@@ -142,6 +147,15 @@ func (s *Server) Run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (s *Server) stop() {
+	// etcd logs the closing of its own listeners as errors.
+	s.etcdLogLevel.SetLevel(zap.PanicLevel)
+	// Close alone blocks while a member waits for its first quorum, or transfers the leadership to a
+	// member that is stopping too. An election costs a second, off the data path.
+	s.etcd.Server.HardStop()
+	s.etcd.Close()
 }
 
 func (s *Server) startController(ctx context.Context) (stop func()) {

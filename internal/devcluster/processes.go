@@ -33,7 +33,9 @@ const (
 // CountPorts returns how many ports a cluster of nodeCount storage servers uses from its base port.
 func CountPorts(nodeCount int) int { return storageOffset + 2*nodeCount }
 
-func (c *Config) formatAddress(offset int) string { return "127.0.0.1:" + strconv.Itoa(c.BasePort+offset) }
+func (c *Config) formatAddress(offset int) string {
+	return "127.0.0.1:" + strconv.Itoa(c.BasePort+offset)
+}
 
 func (c *Config) getExecutablePath() string { return filepath.Join(c.Directory, "ecstore") }
 
