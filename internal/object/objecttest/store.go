@@ -1,0 +1,244 @@
+// Package objecttest provides an in-memory object.Store for tests and benchmarks.
+package objecttest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/btree"
+	"github.com/minio/crc64nvme"
+
+	"ecstore/internal/object"
+)
+
+// StreamThreshold is the largest object that Get returns in Object.Bytes.
+const StreamThreshold = 1 << 20
+
+type record struct {
+	info object.Info
+	data []byte
+	part object.PartIdentity
+}
+
+// Store is a linearizable in-memory object.Store.
+type Store struct {
+	// InjectError, if not nil, runs before each call with the method name ("Get", "WriteRange"
+	// and so on), and its error fails the call. WriteRange fails halfway. Set it before use.
+	InjectError func(method, key string) error
+
+	mutex         sync.RWMutex
+	records       map[string]record
+	keys          *btree.BTreeG[string]
+	versionCount  atomic.Uint64
+	openBodyCount atomic.Int64
+}
+
+// NewStore returns an empty Store.
+func NewStore() *Store {
+	return &Store{records: map[string]record{}, keys: btree.NewOrderedG[string](32)}
+}
+
+// CountOpenBodies returns the number of bodies that Get returned and that are not closed yet.
+func (s *Store) CountOpenBodies() int { return int(s.openBodyCount.Load()) }
+
+// CountKeys returns the number of keys in all namespaces.
+func (s *Store) CountKeys() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.records)
+}
+
+func (s *Store) getInjectedError(method, key string) error {
+	if s.InjectError == nil {
+		return nil
+	}
+	return s.InjectError(method, key)
+}
+
+func (s *Store) getRecord(key string) (record, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stored, found := s.records[key]
+	return stored, found
+}
+
+// Get implements object.Store. It always reports one backend request.
+func (s *Store) Get(request object.GetRequest) (object.Object, error) {
+	result := object.Object{BackendRequests: 1}
+	if err := s.getInjectedError("Get", request.Key); err != nil {
+		return result, err
+	}
+	stored, found := s.getRecord(request.Key)
+	if !found {
+		return result, object.ErrNotFound
+	}
+	result.Info = stored.info
+	switch {
+	case request.MetadataOnly, request.NeedsBody != nil && !request.NeedsBody(stored.info):
+	case len(stored.data) > StreamThreshold:
+		s.openBodyCount.Add(1)
+		result.Body = &body{store: s, key: request.Key, data: stored.data}
+	default:
+		result.Bytes = stored.data
+	}
+	return result, nil
+}
+
+type body struct {
+	store *Store
+	key   string
+	data  []byte
+}
+
+func (b *body) WriteRange(destination io.Writer, offset, length int64) error {
+	injected := b.store.getInjectedError("WriteRange", b.key)
+	if injected != nil {
+		length /= 2
+	}
+	for remaining := b.data[offset : offset+length]; len(remaining) > 0; {
+		count, err := destination.Write(remaining[:min(len(remaining), StreamThreshold)])
+		if err != nil {
+			return err
+		}
+		remaining = remaining[count:]
+	}
+	return injected
+}
+
+func (b *body) Close() { b.store.openBodyCount.Add(-1) }
+
+// Put implements object.Store.
+func (s *Store) Put(request object.PutRequest) (object.Info, error) {
+	if err := s.getInjectedError("Put", request.Key); err != nil {
+		return object.Info{}, err
+	}
+	data := make([]byte, request.Size)
+	if _, err := io.ReadFull(request.Body, data); err != nil {
+		return object.Info{}, fmt.Errorf("read body: %w", err)
+	}
+	return s.commitRecord(request, data)
+}
+
+func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Info, error) {
+	if len(request.Key) > object.MaxKeyLength {
+		return object.Info{}, fmt.Errorf("key length %d exceeds %d", len(request.Key), object.MaxKeyLength)
+	}
+	info := object.Info{
+		Size: int64(len(data)), Checksum: crc64nvme.Checksum(data), Headers: request.Headers, Tags: request.Tags,
+	}
+	binary.BigEndian.PutUint64(info.Version[:], s.versionCount.Add(1))
+	var err error
+	if info.Attributes, err = request.Finish(info.Checksum); err != nil {
+		return object.Info{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.records[request.Key]; !found {
+		s.keys.ReplaceOrInsert(request.Key)
+	}
+	s.records[request.Key] = record{info: info, data: data, part: request.Part}
+	return info, nil
+}
+
+// Compose implements object.Store, and checks the preconditions of object.ComposeRequest.
+func (s *Store) Compose(request object.ComposeRequest) (object.Info, error) {
+	if err := s.getInjectedError("Compose", request.Key); err != nil {
+		return object.Info{}, err
+	}
+	var parts [][]byte
+	var previous object.PartIdentity
+	for index, source := range request.Sources {
+		stored, found := s.getRecord(source.Key)
+		if !found || stored.info.Version != source.Version {
+			return object.Info{}, object.ErrSourceChanged
+		}
+		if object.GetPlacementKey(source.Key) != request.Key || stored.part.Number <= previous.Number ||
+			index > 0 && stored.part.UploadSeed != previous.UploadSeed {
+			return object.Info{}, fmt.Errorf("source %q with identity %+v cannot follow %+v", source.Key, stored.part, previous)
+		}
+		parts, previous = append(parts, stored.data), stored.part
+	}
+	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, Finish: request.Finish}
+	return s.commitRecord(put, bytes.Join(parts, nil))
+}
+
+func (s *Store) updateInfo(method, key string, update func(*object.Info) error) (object.Info, error) {
+	if err := s.getInjectedError(method, key); err != nil {
+		return object.Info{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored, found := s.records[key]
+	if !found {
+		return object.Info{}, object.ErrNotFound
+	}
+	if err := update(&stored.info); err != nil {
+		return object.Info{}, err
+	}
+	s.records[key] = stored
+	return stored.info, nil
+}
+
+// UpdateTags implements object.Store.
+func (s *Store) UpdateTags(key, tags string) error {
+	_, err := s.updateInfo("UpdateTags", key, func(info *object.Info) error {
+		info.Tags = tags
+		return nil
+	})
+	return err
+}
+
+// UpdateHeaders implements object.Store.
+func (s *Store) UpdateHeaders(key string, update func(object.Info) (string, error)) (object.Info, error) {
+	return s.updateInfo("UpdateHeaders", key, func(info *object.Info) (err error) {
+		info.Headers, err = update(*info)
+		return err
+	})
+}
+
+// Delete implements object.Store.
+func (s *Store) Delete(key string) error {
+	if err := s.getInjectedError("Delete", key); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.records, key)
+	s.keys.Delete(key)
+	return nil
+}
+
+// List implements object.Store.
+func (s *Store) List(request object.ListRequest) (object.ListPage, error) {
+	var page object.ListPage
+	if err := s.getInjectedError("List", request.Prefix); err != nil {
+		return page, err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	previous := request.StartAfter
+	s.keys.AscendGreaterOrEqual(max(request.Prefix, request.StartAfter), func(key string) bool {
+		suffix, matches := strings.CutPrefix(key, request.Prefix)
+		if !matches {
+			return false
+		}
+		entry := object.ListEntry{Key: key, Info: s.records[key].info}
+		entry.Info.Tags = ""
+		if name, _, found := strings.Cut(suffix, request.Delimiter); found && request.Delimiter != "" {
+			entry = object.ListEntry{Key: request.Prefix + name + request.Delimiter, IsPrefix: true}
+		}
+		if entry.Key <= previous {
+			return true
+		}
+		if page.Truncated = len(page.Entries) == request.Limit; !page.Truncated {
+			page.Entries, previous = append(page.Entries, entry), entry.Key
+		}
+		return !page.Truncated
+	})
+	return page, nil
+}

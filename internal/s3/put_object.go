@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"crypto/md5"
+	"net/http"
+
+	"ecstore/internal/object"
+	"ecstore/internal/s3/checksum"
+	"ecstore/internal/s3/metadata"
+	"ecstore/internal/s3/s3err"
+)
+
+// maxPutSize bounds one PutObject, UploadPart or copy.
+const maxPutSize = 5 << 30
+
+func (s *Server) putObject(r *request) error {
+	headers, tags, err := r.extractRegisters()
+	if err != nil {
+		return err
+	}
+	body, err := r.openUpload()
+	if err != nil {
+		return err
+	}
+	attributes, err := s.storePayload(body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
+	if err != nil {
+		return err
+	}
+	r.EndHeader(attributes.AppendETag(r.BeginHeader("ETag")))
+	r.addChecksumHeaders(&attributes)
+	return r.sendStatus(http.StatusOK)
+}
+
+// extractRegisters returns the headers and the encoded tags that the request gives a new object.
+func (r *request) extractRegisters() (metadata.Headers, string, error) {
+	headers, err := metadata.ExtractHeaders(r.Headers, r.now)
+	if err != nil {
+		return headers, "", err
+	}
+	tags, err := metadata.ParseTaggingHeader(r.Headers.Get("x-amz-tagging"))
+	return headers, tags, err
+}
+
+// openUpload opens a body of object data, whose size must be declared.
+func (r *request) openUpload() (*payload, error) {
+	body, err := r.openPayload()
+	if err != nil {
+		return nil, err
+	}
+	if _, hasLength := r.Headers.Lookup("content-length"); body.chunked == nil && (body.size < 0 || !hasLength) {
+		return nil, s3err.MissingContentLength.Errorf("the Content-Length header is required")
+	}
+	return body, nil
+}
+
+// storePayload completes put with body, and stores it only if body passes every check.
+func (s *Server) storePayload(body *payload, put object.PutRequest) (metadata.Attributes, error) {
+	if body.size > maxPutSize {
+		return metadata.Attributes{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
+			body.size, int64(maxPutSize))
+	}
+	body.md5Hash = md5.New()
+	put.Body, put.Size = body, body.size
+	put.Finish = func(crc uint64) (string, error) {
+		attributes, err := body.finish(crc)
+		return attributes.Encode(), err
+	}
+	info, err := s.config.Store.Put(put)
+	if err != nil {
+		return metadata.Attributes{}, err
+	}
+	return metadata.DecodeAttributes(info.Attributes)
+}
+
+func (r *request) addChecksumHeaders(attributes *metadata.Attributes) {
+	if algorithm := attributes.Checksum.Algorithm; algorithm != checksum.None {
+		r.AddHeader(algorithm.GetHeaderName(), attributes.FormatChecksum())
+		r.AddHeader("x-amz-checksum-type", attributes.GetChecksumType())
+	}
+}

@@ -1,0 +1,134 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"ecstore/internal/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/s3/httpserver"
+	"ecstore/internal/s3/s3err"
+	"ecstore/internal/s3/sigv4"
+	"ecstore/internal/s3/uri"
+)
+
+const (
+	maxKeyLength = 1024
+	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+)
+
+// request is the state of one S3 request. It is pooled, so nothing may refer to it after its
+// handler has returned.
+type request struct {
+	*httpserver.Exchange
+	id        uint64
+	now       time.Time
+	operation *operation
+
+	// path is the decoded path; bucketName and key are empty above their level.
+	path, bucketName, key string
+	query                 uri.Query
+
+	signature sigv4.Signature
+	// accessKey is nil for an anonymous request.
+	accessKey *catalog.AccessKey
+	// bucket is not nil in the handler of an operation on an existing bucket.
+	bucket *catalog.Bucket
+}
+
+// parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.
+func (r *request) parseTarget(domains []string) (err error) {
+	if r.path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.path, "/") {
+		return s3err.InvalidURI.Errorf("path %.64q is not an absolute, percent-encoded path", r.RawPath)
+	}
+	if r.query, err = uri.AppendQuery(r.query, r.RawQuery); err != nil {
+		return s3err.InvalidURI.Errorf("invalid query: %v", err)
+	}
+	if r.bucketName = getHostBucket(r.Headers, domains); r.bucketName != "" {
+		r.key = r.path[1:]
+	} else if r.bucketName, r.key, _ = strings.Cut(r.path[1:], "/"); r.bucketName == "" && r.path != "/" {
+		return s3err.InvalidBucketName.Errorf("the bucket name is empty")
+	}
+	return validateKey(r.key)
+}
+
+// getHostBucket returns the bucket of a virtual-hosted request, or "". The longest domain wins.
+func getHostBucket(headers httpserver.Headers, domains []string) string {
+	if len(domains) == 0 {
+		return ""
+	}
+	host, _, _ := strings.Cut(strings.ToLower(headers.Get("host")), ":")
+	bucketName := ""
+	for _, domain := range domains {
+		prefix, found := strings.CutSuffix(host, strings.ToLower(domain))
+		if found && prefix == "" {
+			return ""
+		}
+		if name, isSubdomain := strings.CutSuffix(prefix, "."); found && isSubdomain && (bucketName == "" || len(name) < len(bucketName)) {
+			bucketName = name
+		}
+	}
+	return bucketName
+}
+
+// validateKey keeps keys out of the namespaces and suffixes of object.FormatUploadKey, which
+// consist of bytes that UTF-8 never contains, and refuses NUL, which would sort before a suffix.
+func validateKey(key string) error {
+	if len(key) > maxKeyLength {
+		return s3err.KeyTooLongError.Errorf("key length %d exceeds the limit of %d bytes", len(key), maxKeyLength)
+	}
+	if !utf8.ValidString(key) || strings.IndexByte(key, 0) >= 0 {
+		return s3err.InvalidURI.Errorf("key %.64q is not UTF-8 or contains NUL", key)
+	}
+	return nil
+}
+
+func (r *request) getStoreKey() string { return object.FormatKey(r.bucketName, r.key) }
+
+func (r *request) appendID(buffer []byte) []byte {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], r.id)
+	return hex.AppendEncode(buffer, id[:])
+}
+
+// getLogAttributes omits the query, which can contain a signature.
+func (r *request) getLogAttributes() []any {
+	return []any{
+		"request_id", string(r.appendID(nil)), "operation", r.operation.name, "bucket", r.bucketName, "key", r.key,
+		"status", r.Status, "remote_address", r.RemoteAddress, "access_key_id", r.signature.AccessKeyID,
+	}
+}
+
+// sendDocument answers 200 with document as an XML element called rootName.
+func (r *request) sendDocument(rootName string, document any) error {
+	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
+}
+
+func (r *request) sendXML(status int, root xml.Name, document any) error {
+	body := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
+		return fmt.Errorf("encode %s: %w", root.Local, err)
+	}
+	r.AddHeaderLines("Content-Type: application/xml\r\n")
+	r.Send(status, body.Bytes())
+	return nil
+}
+
+// sendStatus answers without a body.
+func (r *request) sendStatus(status int) error {
+	r.Send(status, nil)
+	return nil
+}
+
+// formatXMLTime returns a timestamp in the form of XML documents.
+func formatXMLTime(timestamp time.Time) string {
+	return timestamp.UTC().Format("2006-01-02T15:04:05.000Z")
+}
