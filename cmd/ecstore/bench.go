@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ecstore/internal/bench"
+	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/report"
+	"ecstore/internal/bench/workload"
+	"ecstore/internal/clusterfile"
+)
+
+type benchOptions struct {
+	config        bench.Config
+	endpointList  clusterfile.Cluster
+	workloadName  string
+	jsonPath      string
+	printTimeline bool
+}
+
+func newBenchCommand() *cobra.Command {
+	options := &benchOptions{config: bench.NewDefaultConfig()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Generate load, optionally inject faults, and check every answer",
+		Example: `  ecstore bench --cluster DIR --workload tiles --rate 10000 --duration 60s
+  ecstore bench --cluster DIR --workload contended --clients 64 --json result.json
+  ecstore bench --cluster DIR --capacity --rate 20000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
+	}
+	command.Flags().SortFlags = false
+	options.addTargetFlags(command.Flags())
+	options.addLoadFlags(command.Flags())
+	command.Flags().StringVar(&options.workloadName, "workload", "tiles", "one of "+strings.Join(workload.Names, ", ")+"; the flags down to --seed override its values")
+	addWorkloadFlags(command.Flags(), new(workload.Workload))
+	options.addOutputFlags(command.Flags())
+	command.MarkFlagsOneRequired("cluster", "endpoint")
+	command.MarkFlagsMutuallyExclusive("cluster", "endpoint")
+	command.MarkFlagsMutuallyExclusive("rate", "clients")
+	for _, datasetFlag := range []string{"bucket", "key-prefix", "keys", "size", "large-keys", "large-size"} {
+		command.MarkFlagsMutuallyExclusive("resume-history", datasetFlag)
+	}
+	return command
+}
+
+func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.config.ClusterPath, "cluster", "", "cluster.json, or the directory that contains it")
+	flags.StringSliceVar(&o.endpointList.Endpoints, "endpoint", nil, "endpoint URLs, instead of --cluster")
+	flags.StringVar(&o.endpointList.AccessKey, "access-key", "", "access key for --endpoint (default $AWS_ACCESS_KEY_ID)")
+	flags.StringVar(&o.endpointList.SecretKey, "secret-key", "", "secret key for --endpoint (default $AWS_SECRET_ACCESS_KEY)")
+	flags.StringVar(&o.endpointList.Region, "region", "us-east-1", "region for --endpoint")
+	flags.StringVar(&o.endpointList.API, "api", clusterfile.APIS3, "API of --endpoint: s3 or swift")
+	flags.StringVar(&o.endpointList.AuthToken, "auth-token", "", "Swift token for --endpoint")
+	flags.StringVar(&o.endpointList.System, "system", client.SystemECStore, "system behind --endpoint; only ecstore must send the X-Ecstore headers")
+}
+
+func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
+	config := &o.config
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "open-loop operations per second; with --capacity, the first rate tried")
+	flags.IntVar(&config.ClientCount, "clients", 0, "run a closed loop with this many clients")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the measured load; 0 runs only the preload and the final read")
+	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "checked but unmeasured load before the measured load")
+	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "request timeout, restarted after each MiB of a body")
+	flags.IntVar(&config.MaxConnections, "max-connections", config.MaxConnections, "limit on the open loop's requests in flight")
+	flags.BoolVar(&config.SearchCapacity, "capacity", false, "search for the highest rate that meets the latency limits for --duration")
+	flags.DurationVar(&config.ProbeDuration, "probe-duration", config.ProbeDuration, "length of each probe of --capacity")
+	flags.BoolVar(&config.AllowRefusals, "allow-refusals", false, "pass despite refusals that no fault permits, as in an overload test")
+}
+
+func (o *benchOptions) addOutputFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.config.SaveHistoryPath, "save-history", "", "write the history to this file")
+	flags.StringVar(&o.config.ResumeHistoryPath, "resume-history", "", "continue and verify a saved history instead of preloading")
+	flags.DurationVar(&o.config.TimelineInterval, "interval", o.config.TimelineInterval, "resolution of the timeline")
+	flags.BoolVar(&o.printTimeline, "timeline", false, "print the timeline in the summary")
+	flags.StringVar(&o.jsonPath, "json", "", `write the report as JSON to this file, or to standard output for "-"`)
+}
+
+// addWorkloadFlags binds the override flags to target without changing it.
+func addWorkloadFlags(flags *pflag.FlagSet, target *workload.Workload) {
+	flags.StringVar(&target.Bucket, "bucket", target.Bucket, `bucket or container, created if missing (default "bench")`)
+	flags.StringVar(&target.KeyPrefix, "key-prefix", target.KeyPrefix, `key prefix, distinct for each concurrent generator (default "WORKLOAD/")`)
+	flags.IntVar(&target.KeyCount, "keys", target.KeyCount, "number of keys")
+	flags.String("size", "", "object size, such as 1GiB, or log-normal sizes: median=16KiB,sigma=0.8,min=1KiB,max=256KiB")
+	flags.String("mix", "", "operation weights, such as get=80,put=12,tag=20,delete=1,head=4")
+	flags.Float64Var(&target.ReadSkew, "read-skew", target.ReadSkew, "Zipf exponent of GET and HEAD; 0 is uniform")
+	flags.Float64Var(&target.WriteSkew, "write-skew", target.WriteSkew, "Zipf exponent of PUT and DELETE")
+	flags.Float64Var(&target.TagSkew, "tag-skew", target.TagSkew, "Zipf exponent of tag updates")
+	flags.Float64Var(&target.RangeFraction, "range-fraction", target.RangeFraction, "fraction of GETs that read a range")
+	flags.Var((*workload.ByteCount)(&target.RangeSize), "range-size", "length of a range")
+	flags.IntVar(&target.LargeKeyCount, "large-keys", target.LargeKeyCount, "number of additional keys that take the range reads")
+	flags.Var((*workload.ByteCount)(&target.LargeSize), "large-size", "object size of the large keys")
+	flags.Uint64Var(&target.Seed, "seed", target.Seed, "seed of the request sequence (default 1)")
+}
+
+// buildWorkload applies the flags that the user set to the named workload.
+func buildWorkload(name string, flags *pflag.FlagSet) (workload.Workload, error) {
+	result, err := workload.Lookup(name)
+	overrides := pflag.NewFlagSet("workload", pflag.ContinueOnError)
+	addWorkloadFlags(overrides, &result)
+	flags.Visit(func(flag *pflag.Flag) {
+		switch value := flag.Value.String(); {
+		case err != nil || overrides.Lookup(flag.Name) == nil:
+		case flag.Name == "size":
+			result.Sizes, err = workload.ParseSizes(value, result.Sizes)
+		case flag.Name == "mix":
+			result.Mix, err = workload.ParseMix(value)
+		default:
+			err = overrides.Set(flag.Name, value)
+		}
+	})
+	return result, err
+}
+
+func (o *benchOptions) loadCluster() (*clusterfile.Cluster, error) {
+	if o.config.ClusterPath != "" {
+		return clusterfile.Read(o.config.ClusterPath)
+	}
+	cluster := &o.endpointList
+	cluster.AccessKey = cmp.Or(cluster.AccessKey, os.Getenv("AWS_ACCESS_KEY_ID"))
+	cluster.SecretKey = cmp.Or(cluster.SecretKey, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	if cluster.API == clusterfile.APIS3 && (cluster.AccessKey == "" || cluster.SecretKey == "") {
+		return nil, errors.New("--endpoint needs --access-key and --secret-key, or their environment variables")
+	}
+	return cluster, nil
+}
+
+func (o *benchOptions) runBenchmark(command *cobra.Command) (err error) {
+	command.SilenceUsage = true
+	if o.config.Workload, err = buildWorkload(o.workloadName, command.Flags()); err != nil {
+		return err
+	}
+	if o.config.Cluster, err = o.loadCluster(); err != nil {
+		return err
+	}
+	o.config.Progress = command.ErrOrStderr()
+	ctx, stopSignals := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+	defer stopSignals()
+	result, err := bench.Run(ctx, o.config)
+	if result == nil {
+		return err
+	}
+	if len(result.Failures) > 0 {
+		err = errors.Join(err, fmt.Errorf("the run failed: %s", strings.Join(result.Failures, "; ")))
+	}
+	return errors.Join(err, o.writeReport(command, result))
+}
+
+func (o *benchOptions) writeReport(command *cobra.Command, result *report.Report) error {
+	if o.jsonPath == "-" {
+		return errors.Join(result.WriteText(command.ErrOrStderr(), o.printTimeline), result.WriteJSON(command.OutOrStdout()))
+	}
+	if err := result.WriteText(command.OutOrStdout(), o.printTimeline); err != nil || o.jsonPath == "" {
+		return err
+	}
+	file, err := os.Create(o.jsonPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(result.WriteJSON(file), file.Close())
+}

@@ -1,0 +1,96 @@
+// Package client is the load generator's HTTP/1.1 client for the S3 and Swift
+// APIs. It verifies every response byte and allocates nothing per request.
+package client
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"ecstore/internal/bench/history"
+	"ecstore/internal/bench/workload"
+	"ecstore/internal/clusterfile"
+)
+
+// SystemECStore is the cluster.json system whose reads must carry the X-Ecstore headers.
+const SystemECStore = "ecstore"
+
+// Client holds the connection pools that all sessions share.
+type Client struct {
+	cluster   *clusterfile.Cluster
+	dataset   *workload.Dataset
+	log       *history.Log
+	timeout   time.Duration
+	endpoints []*endpoint
+}
+
+// New returns a client that takes its times and write IDs from log. A request
+// fails when it moves less than 1 MiB within timeout without finishing.
+func New(cluster *clusterfile.Cluster, dataset *workload.Dataset, log *history.Log, timeout time.Duration) (*Client, error) {
+	if cluster.API != clusterfile.APIS3 && cluster.API != clusterfile.APISwift {
+		return nil, fmt.Errorf("api=%q must be %q or %q", cluster.API, clusterfile.APIS3, clusterfile.APISwift)
+	}
+	if count := len(cluster.Endpoints); count == 0 || count > math.MaxUint8+1 {
+		return nil, fmt.Errorf("endpoint_count=%d must be from 1 to %d", count, math.MaxUint8+1)
+	}
+	client := &Client{cluster: cluster, dataset: dataset, log: log, timeout: timeout}
+	for _, rawURL := range cluster.Endpoints {
+		parsed, err := parseEndpoint(rawURL)
+		if err != nil {
+			return nil, err
+		}
+		client.endpoints = append(client.endpoints, parsed)
+	}
+	return client, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	for _, endpoint := range c.endpoints {
+		for idle := endpoint.popIdle(); idle != nil; idle = endpoint.popIdle() {
+			idle.Close()
+		}
+	}
+}
+
+// connect returns a connection to the first endpoint, counting from
+// preferredIndex, that accepts one. Endpoints that failed recently come last.
+func (c *Client) connect(preferredIndex uint64, now time.Duration) (endpointIndex int, result *connection, err error) {
+	for _, includeAvoided := range [...]bool{false, true} {
+		for offset := range c.endpoints {
+			endpointIndex = int((preferredIndex + uint64(offset)) % uint64(len(c.endpoints)))
+			endpoint := c.endpoints[endpointIndex]
+			if !includeAvoided && int64(now) < endpoint.avoidUntil.Load() {
+				continue
+			}
+			if result, err = endpoint.acquireConnection(now); err == nil {
+				return endpointIndex, result, nil
+			}
+		}
+	}
+	return endpointIndex, nil, err
+}
+
+// CreateBucket creates the dataset's bucket or container unless it exists.
+func (c *Client) CreateBucket() error {
+	session := c.NewSession()
+	endpointIndex, connection, err := c.connect(0, c.log.Now())
+	if err != nil {
+		return fmt.Errorf("create bucket %s: %w", c.dataset.Bucket, err)
+	}
+	defer connection.Close()
+	endpoint := c.endpoints[endpointIndex]
+	session.begin(connection)
+	session.dialect.appendCreateBucket(&session.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
+	if _, err = connection.Write(session.message); err == nil {
+		err = session.header.Read(session.reader)
+	}
+	if status := session.header.StatusCode(); err == nil && status/100 != 2 && status != http.StatusConflict {
+		err = session.readStatusError()
+	}
+	if err != nil {
+		return fmt.Errorf("create bucket %s at %s: %w", c.dataset.Bucket, endpoint.host, err)
+	}
+	return nil
+}

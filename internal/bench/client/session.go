@@ -1,0 +1,168 @@
+package client
+
+import (
+	"bufio"
+	"crypto/md5"
+	"errors"
+	"hash"
+	"hash/crc32"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"ecstore/internal/bench/history"
+	"ecstore/internal/bench/workload"
+	"ecstore/internal/clusterfile"
+)
+
+const (
+	readBufferSize = 128 << 10
+	// progressQuantum is the number of body bytes that restarts the timeout.
+	progressQuantum = 1 << 20
+)
+
+// Session performs one request at a time and owns the buffers for it.
+type Session struct {
+	client  *Client
+	dialect dialect
+
+	connection *connection
+	reusable   bool // the response was read to its end
+	request    objectRequest
+	content    workload.Content
+	message    message
+	segments   net.Buffers
+	unsent     net.Buffers // a field, because a local would escape to the heap
+	bodyMD5    hash.Hash
+	digest     [md5.Size]byte
+	reader     *bufio.Reader
+	header     fasthttp.ResponseHeader
+	verifier   bodyVerifier
+}
+
+// NewSession returns a session for use by one goroutine.
+func (c *Client) NewSession() *Session {
+	session := &Session{client: c, bodyMD5: md5.New(), reader: bufio.NewReaderSize(nil, readBufferSize)}
+	if c.cluster.API == clusterfile.APISwift {
+		session.dialect = swiftDialect{c.cluster.AuthToken}
+	} else {
+		session.dialect = &s3Dialect{region: c.cluster.Region, accessKey: c.cluster.AccessKey, secretKey: c.cluster.SecretKey}
+	}
+	return session
+}
+
+// Execute performs request once, on the endpoint at preferredEndpoint modulo
+// the endpoint count if that accepts a connection. It overwrites operation with
+// the result, and returns the body bytes moved and the cause of any outcome
+// other than OK and NotFound.
+func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, operation *history.Operation) (int64, error) {
+	log := s.client.log
+	*operation = history.Operation{Start: log.Now(), Key: request.Key, Kind: request.Kind}
+	endpointIndex, connection, err := s.client.connect(preferredEndpoint, operation.Start)
+	operation.Endpoint = uint8(endpointIndex)
+	if err != nil {
+		operation.Outcome, operation.End = history.Unreachable, log.Now()
+		return 0, err
+	}
+	endpoint := s.client.endpoints[endpointIndex]
+	s.begin(connection)
+	s.encodeRequest(request, endpoint, operation)
+	bodySize, err := s.exchange(operation)
+	operation.End = log.Now()
+	if err != nil {
+		operation.Outcome = classifyError(err)
+	}
+	if s.reusable && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
+		endpoint.releaseConnection(connection, operation.End)
+	} else {
+		connection.Close()
+	}
+	return bodySize, err
+}
+
+func (s *Session) begin(connection *connection) {
+	s.connection, s.reusable, s.message = connection, false, s.message[:0]
+	s.reader.Reset(connection.Conn)
+	s.extendDeadline()
+}
+
+func (s *Session) extendDeadline() {
+	// This fails only on a closed connection, which the next read or write reports.
+	_ = s.connection.SetDeadline(time.Now().Add(s.client.timeout))
+}
+
+func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, operation *history.Operation) {
+	dataset := s.client.dataset
+	path := message(s.request.path[:0])
+	path.append(endpoint.basePath, "/", dataset.Bucket, "/")
+	s.request = objectRequest{Request: request, host: endpoint.host, path: dataset.AppendKeyName(path, request.Key)}
+	if request.Kind == history.Put || request.Kind == history.UpdateTags {
+		operation.TagID = s.client.log.NewWriteID()
+		s.request.writeID = operation.TagID
+	}
+	if request.Kind == history.Put {
+		operation.DataID = operation.TagID
+		s.content = dataset.GetContent(request.Key, operation.DataID)
+		s.request.size = s.content.Size
+	}
+	s.dialect.appendObjectRequest(&s.message, &s.request)
+}
+
+func (s *Session) exchange(operation *history.Operation) (int64, error) {
+	var sendErr error
+	if operation.Kind == history.Put {
+		sendErr = s.sendPut()
+		operation.ETagHash = crc32.ChecksumIEEE(s.bodyMD5.Sum(s.digest[:0]))
+	} else {
+		_, sendErr = s.connection.Write(s.message)
+	}
+	// A server that refuses an upload can answer and close before the body is sent.
+	if err := s.header.Read(s.reader); err != nil {
+		return 0, errors.Join(sendErr, err)
+	}
+	bodySize, err := s.readResponse(operation)
+	s.reusable = s.reusable && sendErr == nil
+	return bodySize, err
+}
+
+// sendPut streams the head and the body with vectored writes, and hashes the body.
+func (s *Session) sendPut() error {
+	s.bodyMD5.Reset()
+	s.segments = append(s.segments[:0], s.message)
+	for offset, flushedOffset := int64(0), int64(0); offset < s.content.Size; {
+		segment := s.content.GetSegment(offset)
+		s.bodyMD5.Write(segment)
+		s.segments = append(s.segments, segment)
+		offset += int64(len(segment))
+		if offset-flushedOffset < progressQuantum && offset < s.content.Size {
+			continue
+		}
+		s.unsent = s.segments
+		if _, err := s.unsent.WriteTo(s.connection.Conn); err != nil {
+			return err
+		}
+		s.segments, flushedOffset = s.segments[:0], offset
+		s.extendDeadline()
+	}
+	return nil
+}
+
+func classifyError(err error) history.Outcome {
+	if status, isStatus := errors.AsType[*StatusError](err); isStatus {
+		if status.StatusCode == http.StatusServiceUnavailable || status.StatusCode == http.StatusTooManyRequests {
+			return history.Refused
+		}
+		return history.UnexpectedStatus
+	}
+	switch {
+	case errors.Is(err, errWrongAnswer):
+		return history.WrongAnswer
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+		return history.Timeout
+	default:
+		return history.ConnectionLost
+	}
+}

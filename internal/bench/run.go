@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/history"
+	"ecstore/internal/bench/report"
+	"ecstore/internal/bench/usage"
+	"ecstore/internal/bench/workload"
+	"ecstore/internal/clusterfile"
+)
+
+// runner holds the state that the phases of one run share.
+type runner struct {
+	config  Config
+	log     *history.Log
+	client  *client.Client
+	sampler *workload.Sampler
+	errors  report.ErrorSampler
+	// sequenceBase is the sequence number of the next phase's first request.
+	sequenceBase uint64
+	bodyBytes    atomic.Int64
+}
+
+// Run performs the run that config describes. An error means that the run could
+// not be carried out; a defect of the store is in the report's Failures.
+// Cancelling ctx ends the load early, skips the final read and still checks
+// what was recorded.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	r, err := newRunner(config)
+	if err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	result := &report.Report{System: config.Cluster.System, Workload: r.config.Workload, Hardware: usage.DescribeHardware()}
+	if config.ResumeHistoryPath == "" {
+		if result.Preload, err = r.preload(ctx); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case config.SearchCapacity:
+		result.Capacity, result.Load = r.searchCapacity(ctx)
+	case config.Duration > 0:
+		r.warmUp(ctx, config.Rate)
+		result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
+	}
+	result.FinalRead = r.readAllKeys(ctx)
+	result.Interrupted = ctx.Err() != nil
+	if config.SaveHistoryPath != "" {
+		err = r.log.Save(config.SaveHistoryPath, &r.config.Workload.Dataset)
+	}
+	fmt.Fprintf(config.Progress, "check: %d operations\n", r.log.Len())
+	checkStart := time.Now()
+	result.Check = history.Check(r.log)
+	result.CheckSeconds = time.Since(checkStart).Seconds()
+	result.Errors = r.errors.ListSamples()
+	result.ListFailures(config.AllowRefusals)
+	return result, err
+}
+
+func newRunner(config Config) (*runner, error) {
+	r := &runner{config: config, log: history.NewLog()}
+	dataset := &r.config.Workload.Dataset
+	dataset.Nonce = rand.Uint64()
+	var err error
+	if config.ResumeHistoryPath != "" {
+		if r.log, err = history.Load(config.ResumeHistoryPath, dataset); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.config.validate(); err != nil {
+		return nil, err
+	}
+	r.sampler = workload.NewSampler(&r.config.Workload)
+	r.client, err = client.New(config.Cluster, dataset, r.log, config.Timeout)
+	return r, err
+}
+
+// execute performs one request and records it. A zero scheduledTime means now.
+func (r *runner) execute(session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) (history.Outcome, error) {
+	var operation history.Operation
+	bodySize, err := session.Execute(request, sequence, &operation)
+	r.bodyBytes.Add(bodySize)
+	r.record(&operation, scheduledTime, err)
+	return operation.Outcome, err
+}
+
+var errDropped = errors.New("every connection was busy for the whole timeout")
+
+// drop records a request that is already a timeout before it can be sent.
+func (r *runner) drop(request workload.Request, scheduledTime time.Duration) {
+	now := r.log.Now()
+	r.record(&history.Operation{Start: now, End: now, Key: request.Key, Kind: request.Kind, Outcome: history.Dropped}, scheduledTime, errDropped)
+}
+
+func (r *runner) record(operation *history.Operation, scheduledTime time.Duration, err error) {
+	if scheduledTime > 0 {
+		operation.LatenessMicroseconds = uint32((operation.Start - scheduledTime).Microseconds())
+	}
+	r.log.Append(operation)
+	if err != nil {
+		r.errors.AddError(*operation, err)
+	}
+}
+
+func (r *runner) warmUp(ctx context.Context, rate float64) {
+	if r.config.Warmup > 0 {
+		r.generateLoad(ctx, "warmup", rate, r.config.Warmup)
+	}
+}
+
+// measureLoad runs one load phase and summarizes it.
+func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Duration) *report.Load {
+	monitor := usage.StartMonitor(r.listProcesses)
+	firstIndex, ownCPUTime := r.log.Len(), usage.GetOwnCPUTime()
+	r.bodyBytes.Store(0)
+	phase := report.Phase{Start: r.log.Now(), Timeout: r.config.Timeout, TimelineInterval: r.config.TimelineInterval,
+		ClientCount: r.config.ClientCount}
+	if r.config.ClientCount == 0 {
+		phase.OfferedRate = rate
+	}
+	r.generateLoad(ctx, "load", rate, duration)
+	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
+	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
+	return report.SummarizeLoad(phase, r.log.IterateFrom(firstIndex))
+}
+
+// listProcesses reads the cluster file again, because a restart changes a PID.
+func (r *runner) listProcesses() []clusterfile.Process {
+	if r.config.ClusterPath != "" {
+		if cluster, err := clusterfile.Read(r.config.ClusterPath); err == nil {
+			return cluster.Processes
+		}
+	}
+	return r.config.Cluster.Processes
+}
