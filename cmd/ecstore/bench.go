@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -135,7 +133,6 @@ func (o *benchOptions) loadCluster() (*clusterfile.Cluster, error) {
 }
 
 func (o *benchOptions) runBenchmark(command *cobra.Command) (err error) {
-	command.SilenceUsage = true
 	if o.config.Workload, err = buildWorkload(o.workloadName, command.Flags()); err != nil {
 		return err
 	}
@@ -143,9 +140,7 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) (err error) {
 		return err
 	}
 	o.config.Progress = command.ErrOrStderr()
-	ctx, stopSignals := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
-	defer stopSignals()
-	result, err := bench.Run(ctx, o.config)
+	result, err := bench.Run(command.Context(), o.config)
 	if result == nil {
 		return err
 	}

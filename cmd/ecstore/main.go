@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newBenchCommand())
 	root.AddCommand(newControlCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
