@@ -2,14 +2,22 @@ package protocol
 
 import "errors"
 
-// The ways in which an Operation fails. All but ErrNotFound are retryable.
-var (
-	ErrNotFound     = errors.New("key not found")
-	ErrNoQuorum     = errors.New("too few servers replied to establish the current state")
-	ErrUncommitted  = errors.New("the current state could not be committed")
-	ErrFewFragments = errors.New("too few fragments of the current version are reachable")
-	ErrNotLanded    = errors.New("too few servers stored a fragment")
-	ErrDeadline     = errors.New("the deadline passed")
+// ErrNotFound fails an Update of a key that is absent or deleted.
+var ErrNotFound = errors.New("key not found")
+
+// Refusal is a retryable failure of an Operation.
+type Refusal string
+
+// Error implements error.
+func (r Refusal) Error() string { return string(r) }
+
+// The reasons for a refusal.
+const (
+	ErrNoQuorum     Refusal = "too few servers replied to establish the current state"
+	ErrUncommitted  Refusal = "the current state could not be committed"
+	ErrFewFragments Refusal = "too few fragments of the current version are reachable"
+	ErrNotLanded    Refusal = "too few servers stored a fragment"
+	ErrDeadline     Refusal = "the deadline passed"
 )
 
 // Tag tells the requests of one Operation to one slot apart.

@@ -86,6 +86,9 @@ func (r *Read) Result() *State { return &r.result }
 // GetRequestCount returns the number of requests sent so far.
 func (r *Read) GetRequestCount() int { return r.requestCount }
 
+// GetVersionCount returns the number of data versions that first replies reported.
+func (r *Read) GetVersionCount() int { return len(r.candidates) }
+
 // GetSpareSlots returns the slots that may still get one request, to resume a stream.
 func (r *Read) GetSpareSlots() SlotSet { return AllSlots &^ r.secondSent &^ r.replaced }
 

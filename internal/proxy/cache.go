@@ -1,0 +1,125 @@
+package proxy
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"ecstore/internal/protocol"
+)
+
+// entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
+const entryOverhead = 640
+
+// cache keeps committed states and the verified bytes of small objects. It never answers a read:
+// a quorum chooses the version every time, and the cache only saves fetching its fragments.
+type cache struct {
+	// entries is nil if the cache is off.
+	entries *otter.Cache[string, *cacheEntry]
+	expiry  time.Duration
+	started time.Time
+}
+
+// cacheEntry is one version of a key. Only its metadata changes in place.
+type cacheEntry struct {
+	state    atomic.Pointer[protocol.State]
+	bytes    []byte
+	hasBytes bool
+	// validated is the cache's age at the last read or write that returned this version.
+	validated atomic.Int64
+}
+
+func newCache(capacity int64, expiry time.Duration) *cache {
+	c := &cache{expiry: expiry, started: time.Now()}
+	if capacity > 0 {
+		c.entries = otter.Must(&otter.Options[string, *cacheEntry]{MaximumWeight: uint64(capacity), Weigher: weighEntry})
+	}
+	return c
+}
+
+func weighEntry(key string, entry *cacheEntry) uint32 {
+	state := entry.state.Load()
+	return uint32(entryOverhead + len(key) + cap(entry.bytes) + len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state))
+}
+
+func getMetadataSize(state *protocol.State) int {
+	return len(state.Values[protocol.RegisterHeaders]) + len(state.Values[protocol.RegisterTags])
+}
+
+// find returns the entry of key, or nil.
+func (c *cache) find(key string) *cacheEntry {
+	if c.entries == nil {
+		return nil
+	}
+	entry, _ := c.entries.GetIfPresent(key)
+	if entry == nil || time.Since(c.started)-time.Duration(entry.validated.Load()) > c.expiry {
+		return nil
+	}
+	return entry
+}
+
+// getState returns the zero State for a nil entry.
+func (e *cacheEntry) getState() protocol.State {
+	if e == nil {
+		return protocol.State{}
+	}
+	return *e.state.Load()
+}
+
+// hasBytesOf is false for a nil entry.
+func (e *cacheEntry) hasBytesOf(state *protocol.State) bool {
+	return e != nil && e.hasBytes && e.state.Load().ID.Version == state.ID.Version
+}
+
+// validate records that an operation, which began with entry, returned the committed state without
+// new bytes. entry may be nil.
+func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
+	if entry == nil || !state.IsLive() {
+		if entry != nil {
+			c.remove(key)
+		}
+		return
+	}
+	known := entry.state.Load()
+	if known.ID.Version != state.ID.Version {
+		return
+	}
+	if now := int64(time.Since(c.started)); now-entry.validated.Load() > int64(time.Second) {
+		entry.validated.Store(now)
+	}
+	if known.ID.Covers(&state.ID) {
+		return
+	}
+	merged := *known
+	merged.Merge(state)
+	if getMetadataSize(&merged) > getMetadataSize(known)+entryOverhead/8 {
+		c.insert(key, &merged, entry.bytes, entry.hasBytes) // The weight has to follow.
+	} else {
+		entry.state.CompareAndSwap(known, &merged)
+	}
+}
+
+// insert stores a committed, live state, unless a newer version is cached.
+func (c *cache) insert(key string, state *protocol.State, bytes []byte, hasBytes bool) {
+	if c.entries == nil {
+		return
+	}
+	entry, stateCopy := &cacheEntry{bytes: bytes, hasBytes: hasBytes}, *state
+	entry.state.Store(&stateCopy)
+	entry.validated.Store(int64(time.Since(c.started)))
+	// The key may alias a request buffer.
+	c.entries.Compute(strings.Clone(key), func(old *cacheEntry, found bool) (*cacheEntry, otter.ComputeOp) {
+		if found && old.state.Load().ID.Version.Compare(state.ID.Version) > 0 {
+			return old, otter.CancelOp
+		}
+		return entry, otter.WriteOp
+	})
+}
+
+func (c *cache) remove(key string) {
+	if c.entries != nil {
+		c.entries.Invalidate(key)
+	}
+}

@@ -1,0 +1,133 @@
+package proxy
+
+import (
+	"fmt"
+	"sync"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/transfer"
+)
+
+// readCall is the pooled state of one read.
+type readCall struct {
+	transfer.Sink
+	run       coordinator.Run
+	read      protocol.Read
+	entry     *cacheEntry
+	needsBody func(object.Info) bool
+}
+
+var readCalls = sync.Pool{New: func() any { return new(readCall) }}
+
+// Recycle implements coordinator.Recycler.
+func (c *readCall) Recycle() { readCalls.Put(c) }
+
+// NeedsBytes implements protocol.FragmentSink.
+func (c *readCall) NeedsBytes(state *protocol.State) bool {
+	return !c.entry.hasBytesOf(state) && c.isBodyRequired(state)
+}
+
+func (c *readCall) isBodyRequired(state *protocol.State) bool {
+	return c.needsBody == nil || c.needsBody(buildInfo(state))
+}
+
+// Get implements object.Store.
+func (p *Proxy) Get(request object.GetRequest) (object.Object, error) {
+	var result object.Object
+	_, err := p.readObject(&request, &result)
+	return result, err
+}
+
+// readObject fills in result, and returns the marker of its version.
+func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*protocol.Marker, error) {
+	if err := p.readAdmission.enter(); err != nil {
+		return nil, err
+	}
+	defer p.readAdmission.leave()
+	call := readCalls.Get().(*readCall)
+	defer call.release()
+	call.Reset()
+	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
+	call.run.Attacher, call.run.Recycler = call, call
+
+	options := protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
+	if !request.MetadataOnly {
+		options.Sink, options.KnownBytes = call, call.entry.hasBytesOf(&options.Known)
+	}
+	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
+	err := call.run.Execute(&call.read)
+	p.observeRead(call, result)
+
+	state := call.read.Result()
+	if err == nil {
+		p.cache.validate(request.Key, call.entry, state)
+		if !state.IsLive() {
+			err = protocol.ErrNotFound
+		}
+	}
+	if err == nil {
+		result.Info = buildInfo(state)
+		if !request.MetadataOnly && call.isBodyRequired(state) {
+			err = p.attachBody(request.Key, call, result)
+		}
+	}
+	if result.Body == nil && call.HasStreams() {
+		call.CloseStreams(call.getStreams())
+	}
+	return state.Marker, classifyError(err)
+}
+
+// release frees the buffers at once, although a slow server may hold on to the call much longer.
+func (c *readCall) release() {
+	c.Reset()
+	c.entry, c.needsBody = nil, nil
+	c.run.Release()
+}
+
+func (c *readCall) getStreams() *transfer.Streams {
+	return &transfer.Streams{
+		Nodes: c.run.Nodes, Route: c.read.Route, ControlLane: rpc.LaneInteractive, DataLane: rpc.LaneBulk,
+		Contacted: c.run.GetContacted(), Spare: c.read.GetSpareSlots(),
+	}
+}
+
+func (p *Proxy) observeRead(call *readCall, result *object.Object) {
+	result.BackendRequests = call.read.GetRequestCount()
+	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
+	if call.read.GetVersionCount() > 1 {
+		p.metrics.mixedReads.Inc()
+	}
+	if call.CorruptFragments > 0 {
+		p.metrics.corruptFragments.Add(float64(call.CorruptFragments))
+	}
+}
+
+func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) error {
+	state := call.read.Result()
+	if call.entry.hasBytesOf(state) {
+		p.metrics.cacheHits.Inc()
+		result.Bytes = call.entry.bytes
+		return nil
+	}
+	if !transfer.IsInline(state.Marker) {
+		if call.entry.getState().ID.Version != state.ID.Version {
+			p.cache.insert(key, state, nil, false)
+		}
+		download, err := call.OpenDownload(p.cluster, p.budget, call.getStreams(), state)
+		if err == nil {
+			result.Body = download
+		}
+		return err
+	}
+	data, err := call.DecodeObject(state)
+	if err != nil {
+		p.logger.Error("object failed verification", "key", key, "error", err)
+		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	p.cache.insert(key, state, data, true)
+	result.Bytes = data
+	return nil
+}

@@ -1,0 +1,29 @@
+package proxy
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ecstore/internal/protocol"
+)
+
+type metrics struct {
+	backendRequests                         prometheus.Histogram
+	mixedReads, cacheHits, corruptFragments prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		backendRequests: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "ecstore_proxy_read_backend_requests", Help: "Backend requests that a read sent to choose and open its version.",
+			Buckets: []float64{5, 6, 10, 14, 18, 22, protocol.MaxReadRequests},
+		}),
+		mixedReads:       newCounter("ecstore_proxy_mixed_version_reads_total", "Reads whose servers reported more than one data version."),
+		cacheHits:        newCounter("ecstore_proxy_cache_hits_total", "Reads that a quorum allowed to use cached bytes."),
+		corruptFragments: newCounter("ecstore_proxy_corrupt_fragments_total", "Fetched fragments that failed their checksums."),
+	}
+}

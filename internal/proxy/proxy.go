@@ -1,0 +1,90 @@
+// Package proxy implements object.Store on a cluster. It holds no state that correctness depends
+// on, so a cluster can have any number of proxies.
+package proxy
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/transfer"
+)
+
+// transferMemory bounds the buffers of all uploads and large downloads.
+const transferMemory = 192 << 20
+
+// spareVotes is the number of voters that a read asks beyond its quorum.
+const spareVotes = 0
+
+// Config configures a Proxy.
+type Config struct {
+	Cluster *coordinator.Cluster
+	// CacheBytes bounds the cache of verified objects. 0 turns it off.
+	CacheBytes int64
+	// Now is the wall clock. It makes timestamps meaningful, but their order does not depend on it.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Proxy implements object.Store.
+type Proxy struct {
+	cluster *coordinator.Cluster
+	now     func() time.Time
+	logger  *slog.Logger
+	cache   *cache
+	budget  *transfer.Budget
+	metrics *metrics
+
+	readAdmission, writeAdmission admission
+}
+
+var _ object.Store = (*Proxy)(nil)
+
+// New returns a Proxy.
+func New(config Config) *Proxy {
+	p := &Proxy{
+		cluster: config.Cluster, now: config.Now, logger: config.Logger,
+		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
+		budget:  transfer.NewBudget(transferMemory),
+		metrics: newMetrics(config.Registerer),
+	}
+	p.readAdmission.limit, p.writeAdmission.limit = maxConcurrentReads, maxConcurrentWrites
+	return p
+}
+
+func (p *Proxy) getWallNanos() uint64 { return uint64(max(p.now().UnixNano(), 0)) }
+
+func generateVersionID() (id protocol.VersionID) {
+	rand.Read(id[:])
+	return id
+}
+
+func buildInfo(state *protocol.State) object.Info {
+	return object.Info{
+		Version: state.ID.Version.ID, Size: state.Marker.Size, Checksum: state.Marker.Checksum, Attributes: state.Marker.Attributes,
+		Headers: state.Values[protocol.RegisterHeaders], Tags: state.Values[protocol.RegisterTags],
+	}
+}
+
+// classifyError converts the failures of package protocol to those of package object. Any other
+// error comes from the caller, and passes through.
+func classifyError(err error) error {
+	var refusal protocol.Refusal
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, protocol.ErrNotFound):
+		return object.ErrNotFound
+	case errors.As(err, &refusal):
+		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	return err
+}

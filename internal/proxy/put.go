@@ -1,0 +1,105 @@
+package proxy
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/erasure"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/transfer"
+)
+
+// writeCall is the pooled state of one write.
+type writeCall struct {
+	run     coordinator.Run
+	write   protocol.Write
+	encoder transfer.Encoder
+}
+
+var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
+
+// Recycle implements coordinator.Recycler.
+func (c *writeCall) Recycle() { writeCalls.Put(c) }
+
+// Put implements object.Store.
+func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
+	if err := p.writeAdmission.enter(); err != nil {
+		return object.Info{}, err
+	}
+	defer p.writeAdmission.leave()
+	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
+	if part := request.Part; part.Number > 0 {
+		marker.Seed = part.UploadSeed
+		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
+	}
+	call := writeCalls.Get().(*writeCall)
+	if err := call.encoder.Open(p.budget, erasure.NewLayout(marker), request.Body); err != nil {
+		return object.Info{}, err
+	}
+	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker}
+	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
+	if err := p.prepareWrite(call, &request, options); err != nil {
+		call.encoder.Close()
+		return object.Info{}, classifyError(err)
+	}
+	defer call.run.Release()
+	defer call.encoder.Close()
+	if err := call.run.Execute(&call.write); err != nil {
+		return object.Info{}, classifyError(err)
+	}
+	// A key that is being read here would otherwise cost its next read a second round.
+	if state := call.write.Result(); transfer.IsInline(marker) && p.cache.find(request.Key) != nil {
+		p.cache.insert(request.Key, state, bytes.Clone(call.encoder.GetLastStripe()), true)
+	}
+	return buildInfo(call.write.Result()), nil
+}
+
+// prepareWrite reads the whole body, lands all its pieces but the last, and sets up the Write that
+// lands the last one and commits. No server acknowledges a fragment before Finish accepts the body.
+func (p *Proxy) prepareWrite(call *writeCall, request *object.PutRequest, options protocol.WriteOptions) error {
+	encoder := &call.encoder
+	err := encoder.EncodePiece()
+	var pieceNodes *[protocol.SlotCount]*coordinator.Node
+	if err == nil && encoder.HasMore() {
+		options.Placements = new(protocol.Placements)
+		pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version)
+	}
+	if err != nil {
+		return err
+	}
+	options.Marker.Checksum = encoder.Checksum
+	if options.Marker.Attributes, err = request.Finish(encoder.Checksum); err != nil {
+		return err
+	}
+	lane := rpc.LaneBulk
+	if transfer.IsInline(options.Marker) {
+		lane = rpc.LaneInteractive
+	}
+	call.run.Attacher, call.run.Recycler = encoder, call
+	route := call.run.Prepare(p.cluster, request.Key, lane, coordinator.PurposeWrite)
+	for slot, node := range &call.run.Nodes {
+		if pieceNodes != nil && pieceNodes[slot] != node {
+			options.Placements[slot] = 0 // The slot moved during the upload.
+		}
+	}
+	options.WallNanos = p.getWallNanos()
+	call.write.Init(route, options)
+	return nil
+}
+
+// Delete implements object.Store.
+func (p *Proxy) Delete(key string) error {
+	if err := p.writeAdmission.enter(); err != nil {
+		return err
+	}
+	defer p.writeAdmission.leave()
+	run, operation := &coordinator.Run{}, &protocol.Delete{}
+	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getWallNanos())
+	err := run.Execute(operation)
+	p.cache.remove(key)
+	return classifyError(err)
+}

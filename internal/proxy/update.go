@@ -1,0 +1,56 @@
+package proxy
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// updateCall is the pooled state of one metadata update.
+type updateCall struct {
+	run    coordinator.Run
+	update protocol.Update
+}
+
+var updateCalls = sync.Pool{New: func() any { return new(updateCall) }}
+
+// Recycle implements coordinator.Recycler.
+func (c *updateCall) Recycle() { updateCalls.Put(c) }
+
+// UpdateTags implements object.Store.
+func (p *Proxy) UpdateTags(key, tags string) error {
+	_, err := p.updateRegister(key, protocol.UpdateOptions{Register: protocol.RegisterTags, Value: tags})
+	return err
+}
+
+// UpdateHeaders implements object.Store.
+func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, error)) (object.Info, error) {
+	return p.updateRegister(key, protocol.UpdateOptions{
+		Register:     protocol.RegisterHeaders,
+		ComputeValue: func(current *protocol.State) (string, error) { return update(buildInfo(current)) },
+	})
+}
+
+func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (object.Info, error) {
+	if err := p.writeAdmission.enter(); err != nil {
+		return object.Info{}, err
+	}
+	defer p.writeAdmission.leave()
+	entry := p.cache.find(key)
+	options.Known, options.SpareVotes = entry.getState(), spareVotes
+	options.WallNanos, options.Writer = p.getWallNanos(), rand.Uint64()
+
+	call := updateCalls.Get().(*updateCall)
+	defer call.run.Release()
+	call.run.Recycler = call
+	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead), options)
+	if err := call.run.Execute(&call.update); err != nil {
+		return object.Info{}, classifyError(err)
+	}
+	p.cache.validate(key, entry, call.update.Result())
+	return buildInfo(call.update.Result()), nil
+}
