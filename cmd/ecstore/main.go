@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newControlCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// The numbers of the promises. They repeat those of package protocol on purpose.
+const (
+	dataFragmentCount  = 10
+	commitQuorum       = 10
+	voteQuorum         = 5
+	maxRequestsPerSlot = 2
+	maxReadRequests    = 28
+	maxStaleServers    = 5
+)
+
+// Check names a property that every run must have.
+type Check string
+
+// The checks.
+const (
+	CheckLinearizability Check = "linearizability"
+	CheckBytes           Check = "bytes"
+	CheckBudget          Check = "budget"
+	CheckDurability      Check = "durability"
+	CheckRefusal         Check = "refusal"
+	CheckProgress        Check = "progress"
+	CheckConvergence     Check = "convergence"
+	CheckPanic           Check = "panic"
+)
+
+// Violation is a failed Check.
+type Violation struct {
+	Check Check
+	// At is the virtual time.
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s check failed at %v: %s", v.Check, v.At, v.Detail)
+}
+
+func (k *key) recordCommitted(version protocol.Version) {
+	if version.Compare(k.committed) > 0 {
+		k.committed = version
+	}
+}
+
+// checkBudget counts the requests of a read, and the rare branches that they show.
+func (r *clientRequest) checkBudget() {
+	var requestCounts [protocol.SlotCount]int
+	c, hasSecondRequest := r.cluster, false
+	for _, call := range r.driver.calls {
+		requestCounts[call.slot]++
+		hasSecondRequest = hasSecondRequest || requestCounts[call.slot] > 1
+	}
+	if slices.Max(requestCounts[:]) > maxRequestsPerSlot || len(r.driver.calls) > maxReadRequests {
+		c.fail(CheckBudget, "%v: request_count=%d, by slot %v", r, len(r.driver.calls), requestCounts)
+	}
+	c.counters.addIf(hasSecondRequest, "read: sent second requests")
+	c.counters.addIf(r.isCommitSent, "read: wrote a state back")
+	c.counters.addIf(len(r.driver.calls) == maxReadRequests, "read: used all 28 requests")
+}
+
+// checkTransfers requires that no server sends a read the same fragment twice.
+func (r *clientRequest) checkTransfers(slot protocol.Slot, reply *protocol.Reply) {
+	for _, fragment := range reply.Fragments {
+		t := transfer{getRequestID(reply.FragmentVersion), slot, fragment.Index}
+		if slices.Contains(r.transfers, t) {
+			r.cluster.fail(CheckBudget, "%v: slot %d sent index=%d of v%d twice", r, slot, t.index, t.data)
+		}
+		r.transfers = append(r.transfers, t)
+	}
+}
+
+// checkReadResult records what a read of a live state observed, and requires the marker and the
+// bytes of exactly that version.
+func (r *clientRequest) checkReadResult(state *protocol.State) {
+	c, version := r.cluster, state.ID.Version.ID
+	r.observedData = getRequestID(version)
+	for register, value := range state.Values {
+		var err error
+		if r.observedValues[register], err = strconv.Atoi(value); err != nil {
+			c.fail(CheckBytes, "%v: register %d has value=%q, which nobody wrote", r, register, value)
+		}
+	}
+	if state.Marker.Size != int64(r.observedData) {
+		c.fail(CheckBytes, "%v: v%d has the marker of v%d", r, r.observedData, state.Marker.Size)
+	}
+	if indexes := r.received[version]; r.needsFragments(version) && indexes.Count() < dataFragmentCount {
+		c.fail(CheckBytes, "%v: returned v%d with indexes=%s", r, r.observedData, formatSlots(indexes))
+	}
+	c.counters.addIf(r.kind == requestGet && !r.needsFragments(version), "read: returned cached bytes")
+	c.counters.addIf(len(r.received) > 1, "read: received fragments of several versions")
+}
+
+// checkLanding requires that an acknowledged PUT survives the loss of any two servers.
+func (r *clientRequest) checkLanding() {
+	hasHandoff := false
+	for first, landed := range r.acknowledgedLands {
+		hasHandoff = hasHandoff || landed&^(1<<first) != 0
+		for second := range first {
+			var remaining protocol.SlotSet
+			for slot, indexes := range r.acknowledgedLands {
+				if slot != first && slot != second {
+					remaining |= indexes
+				}
+			}
+			if remaining.Count() < dataFragmentCount {
+				r.cluster.fail(CheckDurability, "%v: the loss of slots %d and %d leaves indexes=%s", r, first, second, formatSlots(remaining))
+			}
+		}
+	}
+	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
+}
+
+// findStored returns the intact indexes of version on the slot holders other than excluded.
+func (c *cluster) findStored(k *key, version protocol.VersionID, excluded *server) (indexes protocol.SlotSet) {
+	for slot := range protocol.AllSlots.All() {
+		if s := c.getHolder(slot); s != excluded {
+			indexes |= c.findIntact(&s.records[k.index].KeyState, version)
+		}
+	}
+	return indexes
+}
+
+// checkRetirement requires that the protocol itself never makes the newest committed version
+// impossible to rebuild.
+func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment) {
+	dropped := c.findIntact(&protocol.KeyState{Fragments: retired}, k.committed.ID)
+	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || k.mayBeUnreadable {
+		return
+	}
+	c.counters.add("server: dropped a fragment of the committed version")
+	if remaining := c.findStored(k, k.committed.ID, nil); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
+		c.fail(CheckDurability, "%v dropped indexes=%s of committed %s v%d, which leaves indexes=%s",
+			s, formatSlots(dropped), k.name, getRequestID(k.committed.ID), formatSlots(remaining))
+	}
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// timing has the production deadline. The short reclaim age lets a run outlast it.
+var timing = protocol.Timing{Deadline: protocol.DefaultTiming.Deadline, ReclaimAge: 40 * time.Second}
+
+// cluster is the whole state of one run.
+type cluster struct {
+	config config
+	random *rand.Rand
+	now    time.Duration
+	queue  eventQueue
+
+	// servers is indexed by NodeID less one, and includes the spares.
+	servers []*server
+	proxies []*proxy
+	keys    []*key
+	// assignment is the control plane's.
+	assignment          protocol.Assignment
+	assignmentChangedAt time.Duration
+
+	// requests is indexed by request ID less one.
+	requests []*clientRequest
+	// payloads holds the bytes of every stored fragment, by Location.Offset.
+	payloads [][]byte
+	// sequence orders calls and returns within one virtual instant.
+	sequence int64
+
+	// intercept, if set, may take over the delivery of a message.
+	intercept func(m *message) bool
+	trace     io.Writer
+	counters  Counters
+	violation *Violation
+}
+
+// key is the simulator's global knowledge of one key.
+type key struct {
+	index   int
+	name    string
+	history []*clientRequest
+	// committed is the newest version that any coordinator has acted on as committed.
+	committed protocol.Version
+	// mayBeUnreadable says that faults destroyed more fragments than the protocol tolerates.
+	mayBeUnreadable bool
+}
+
+func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
+	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, assignmentChangedAt: -1}
+	c.assignment.Epoch = 1
+	for slot := range c.assignment.Nodes {
+		c.assignment.Nodes[slot] = protocol.NodeID(slot + 1)
+	}
+	for index := range config.keyCount {
+		c.keys = append(c.keys, &key{index: index, name: string(rune('a' + index))})
+	}
+	for index := range protocol.SlotCount + config.spareCount {
+		c.servers = append(c.servers, newServer(c, index))
+	}
+	for index := range config.proxyCount {
+		c.proxies = append(c.proxies, newProxy(c, index))
+	}
+	return c
+}
+
+func (c *cluster) getServer(node protocol.NodeID) *server { return c.servers[node-1] }
+
+// getHolder returns the server that the control plane has in slot.
+func (c *cluster) getHolder(slot protocol.Slot) *server { return c.getServer(c.assignment.Nodes[slot]) }
+
+// fail records the first violation, which ends the run.
+func (c *cluster) fail(check Check, format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = &Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, arguments...)}
+		c.log("VIOLATION %v", c.violation)
+	}
+}
+
+// log writes one line of the trace. Frequent callers test c.trace first, to avoid the allocations.
+func (c *cluster) log(format string, arguments ...any) {
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%11.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *cluster) drawChance(probability float64) bool {
+	return probability > 0 && c.random.Float64() < probability
+}
+
+func (c *cluster) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.random.Int64N(int64(high-low)+1))
+}
+
+// drawScale draws from a log-uniform distribution, in which every order of magnitude is as likely.
+func (c *cluster) drawScale(low, high time.Duration) time.Duration {
+	doublings := int(math.Log2(float64(high / low)))
+	base := high >> (1 + c.random.IntN(max(doublings, 1)))
+	return c.drawDuration(base, 2*base)
+}
+
+// drawSlots returns count distinct slots.
+func (c *cluster) drawSlots(count int) (slots protocol.SlotSet) {
+	for slots.Count() < count {
+		slots.Add(protocol.Slot(c.random.IntN(protocol.SlotCount)))
+	}
+	return slots
+}
+
+func drawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawWeighted returns an index with a probability in proportion to its weight, or -1 if all are 0.
+func drawWeighted(random *rand.Rand, weights []int) int {
+	total := 0
+	for _, weight := range weights {
+		total += weight
+	}
+	if total == 0 {
+		return -1
+	}
+	index, remainder := 0, random.IntN(total)
+	for ; remainder >= weights[index]; index++ {
+		remainder -= weights[index]
+	}
+	return index
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// config holds the parameters of one run.
+type config struct {
+	keyCount, proxyCount, spareCount, clientCount int
+	// A run is roundCount bursts of requestsPerRound requests, with idle periods in between.
+	roundCount, requestsPerRound int
+	maxThinkTime                 time.Duration
+	requestWeights               [requestKindCount]int
+
+	baseLatency, jitter, maxStragglerDelay   time.Duration
+	stragglerRate, lossRate, duplicationRate float64
+
+	fsyncDelay      time.Duration
+	queuesConfirms  bool
+	confirmLossRate float64
+
+	hedgeDelay, maxWallSkew, wallResolution time.Duration
+	hasDrift, rotatesSlots, cachesBytes     bool
+	spareVotes                              int
+	wrongHintRate, evictionRate             float64
+
+	faultWeights     []int
+	maxFaultsInRound int
+	interruptionRate float64
+	// exceedsTolerance lets faults destroy any number of fragments. Objects may then become
+	// unreadable, but no answer may be wrong.
+	exceedsTolerance bool
+}
+
+// drawConfig is swarm testing: each run enables a random subset of the requests and faults at
+// random intensities, because a uniform mix of everything rarely reaches a deep state.
+func drawConfig(random *rand.Rand) config {
+	const microsecond, millisecond = time.Microsecond, time.Millisecond
+	drawFlag := func() bool { return random.IntN(2) == 0 }
+	c := config{
+		keyCount:         drawOne(random, 1, 1, 1, 2, 3),
+		proxyCount:       drawOne(random, 2, 3, 4),
+		clientCount:      drawOne(random, 1, 2, 3, 5, 8),
+		roundCount:       drawOne(random, 2, 3, 4, 6),
+		requestsPerRound: drawOne(random, 3, 6, 12, 24),
+		maxThinkTime:     drawOne(random, 100*microsecond, 2*millisecond, 20*millisecond, 1500*millisecond),
+
+		baseLatency:       drawOne(random, 50*microsecond, 500*microsecond),
+		jitter:            drawOne(random, 50*microsecond, millisecond, 10*millisecond),
+		maxStragglerDelay: drawOne(random, 16*millisecond, 128*millisecond, 8*time.Second),
+		stragglerRate:     drawOne(random, 0, 0.02, 0.1, 0.3),
+		lossRate:          drawOne(random, 0, 0, 0, 0.01, 0.1),
+		duplicationRate:   drawOne(random, 0, 0, 0.05),
+
+		fsyncDelay:      drawOne(random, 100*microsecond, 2*millisecond, 20*millisecond),
+		queuesConfirms:  drawFlag(),
+		confirmLossRate: drawOne(random, 0.2, 1),
+
+		hedgeDelay:     drawOne(random, millisecond, 10*millisecond, 100*millisecond),
+		maxWallSkew:    drawOne(random, 0, 10*millisecond, 5*time.Minute),
+		wallResolution: drawOne(random, 1, time.Second),
+		hasDrift:       drawFlag(),
+		rotatesSlots:   drawFlag(),
+		cachesBytes:    drawFlag(),
+		spareVotes:     random.IntN(2),
+		wrongHintRate:  drawOne(random, 0, 0.2, 1),
+		evictionRate:   drawOne(random, 0, 0.3, 1),
+
+		maxFaultsInRound: drawOne(random, 0, 1, 2, 4, 8),
+		interruptionRate: drawOne(random, 0, 0.05, 0.2, 0.6),
+		exceedsTolerance: random.IntN(8) == 0,
+	}
+	for kind := range c.requestWeights {
+		c.requestWeights[kind] = drawOne(random, 0, 0, 1, 4)
+	}
+	c.requestWeights[requestPut] += 2
+	c.requestWeights[requestGet] += 3
+	for range faults {
+		c.faultWeights = append(c.faultWeights, drawOne(random, 0, 0, 1, 4))
+	}
+	return c
+}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// call is one backend request, with what the refusal check needs to know about its fate.
+type call struct {
+	driver  *driver
+	server  *server
+	slot    protocol.Slot
+	tag     protocol.Tag
+	request protocol.Request
+
+	sentAt, resolvedAt time.Duration
+	// isResolved says that the Operation got the reply or an error, and status is then the reply's
+	// or StatusFailed.
+	isResolved bool
+	status     protocol.Status
+}
+
+// driver runs one protocol.Operation in a process: it is the Operation's Sender and its timers.
+type driver struct {
+	owner       *process
+	incarnation uint32
+	name        string
+	key         *key
+	operation   protocol.Operation
+	nodes       [protocol.SlotCount]protocol.NodeID
+	// deadline is in the owner's clock.
+	deadline time.Duration
+	calls    []*call
+
+	// getPayload returns the bytes of a Land request.
+	getPayload func(upload *protocol.Upload) []byte
+	// onSend and onReply, if set, observe the traffic. onSend returns false to take over the message.
+	onSend  func(m *message) bool
+	onReply func(call *call, reply *protocol.Reply)
+	// onDone runs once, when the Operation has its result.
+	onDone func()
+}
+
+// newDriver returns a driver and the Route for its Operation.
+func newDriver(owner *process, name string, k *key, assignment protocol.Assignment) (*driver, protocol.Route) {
+	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, nodes: assignment.Nodes}
+	d.calls = make([]*call, 0, 2*protocol.SlotCount)
+	route := protocol.Route{Key: k.name, Assignment: assignment, Sender: d}
+	route.Slow, route.NonVoters = owner.getHints(owner.slow, &assignment), owner.getHints(owner.nonVoters, &assignment)
+	return d, route
+}
+
+func (d *driver) start(operation protocol.Operation) {
+	d.operation, d.deadline = operation, d.owner.getUptime()+timing.Deadline
+	operation.Start()
+	d.reportResult()
+	d.startTimers(d.owner.cluster.config.hedgeDelay, false)
+}
+
+// startTimers chains the hedges, at growing intervals, the reply timeout and the deadline, so that
+// an Operation has one pending event and leaves none behind for long.
+func (d *driver) startTimers(hedgeDelay time.Duration, hasTimedOut bool) {
+	if d.operation.IsFinished() {
+		return
+	}
+	timer, delay := protocol.TimerHedge, hedgeDelay
+	remaining := d.deadline - d.owner.getUptime()
+	if untilTimeout := remaining - timing.Deadline + timing.GetReplyTimeout(); !hasTimedOut && untilTimeout <= delay {
+		timer, delay = protocol.TimerReplyTimeout, untilTimeout
+	}
+	d.owner.startTimer(max(min(delay, remaining), 0), func() {
+		if d.admitEvent() {
+			d.markSlow()
+			d.operation.HandleTimer(timer)
+			d.reportResult()
+			d.startTimers(min(hedgeDelay*4, timing.Deadline/10), hasTimedOut || timer == protocol.TimerReplyTimeout)
+		}
+	})
+}
+
+// admitEvent reports whether the Operation takes another event. After the deadline it gets
+// TimerDeadline instead.
+func (d *driver) admitEvent() bool {
+	if d.operation.IsFinished() {
+		return false
+	}
+	if d.owner.getUptime() < d.deadline {
+		return true
+	}
+	d.operation.HandleTimer(protocol.TimerDeadline)
+	d.reportResult()
+	if !d.operation.IsFinished() {
+		d.owner.cluster.fail(CheckProgress, "%s is not finished after its deadline", d.name)
+	}
+	return false
+}
+
+func (d *driver) reportResult() {
+	if onDone := d.onDone; onDone != nil && d.operation.IsDone() {
+		d.onDone = nil
+		onDone()
+	}
+}
+
+func (d *driver) markSlow() {
+	for _, call := range d.calls {
+		if !call.isResolved {
+			d.owner.slow.put(&call.server.process, true)
+		}
+	}
+}
+
+// Send implements protocol.Sender.
+func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
+	c := d.owner.cluster
+	s := c.getServer(d.nodes[slot])
+	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now}
+	if request.NeedsDeadline() {
+		call.request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
+	}
+	if request.Kind == protocol.RequestLand {
+		call.request.Fragment.Data = d.getPayload(&request.Fragment)
+	}
+	d.key.recordCommitted(request.Confirmed.Version)
+	m := &message{from: d.owner, to: &s.process, call: call, deliver: func() { s.handleRequest(call) }}
+	if request.Kind != protocol.RequestConfirm {
+		d.calls, m.refuse = append(d.calls, call), call.refuse
+	}
+	if !s.isUp && !s.isSilent && c.drawChance(0.3) {
+		call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
+		c.log("%v -> %v not sent: %v", d.owner, s, call)
+		return false
+	}
+	if c.trace != nil {
+		c.log("%v -> %v %v", d.owner, s, call)
+	}
+	if d.onSend == nil || d.onSend(m) {
+		c.transmit(m)
+	}
+	return true
+}
+
+// refuse reports a failed connection to the sender of the call.
+func (call *call) refuse() {
+	if d := call.driver; d.owner.incarnation == d.incarnation {
+		d.owner.runWhenAwake(func() { d.handleReply(call, nil) })
+	}
+}
+
+// handleReply passes on the first outcome of call. reply is nil for an error.
+func (d *driver) handleReply(call *call, reply *protocol.Reply) {
+	c, owner := d.owner.cluster, d.owner
+	if call.isResolved || owner.incarnation != d.incarnation {
+		return
+	}
+	if c.trace != nil {
+		c.log("%v <- %v %s/%d %s", owner, call.server, d.name, call.tag, formatReply(reply))
+	}
+	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
+	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
+	if reply != nil {
+		call.status = reply.Status
+		owner.peerClocks[call.server.index].Observe(reply.Clock, owner.getUptime())
+		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)
+		if d.onReply != nil {
+			d.onReply(call, reply)
+		}
+	}
+	if !d.admitEvent() {
+		return
+	}
+	if reply == nil {
+		d.operation.HandleError(call.slot, call.tag)
+	} else {
+		d.operation.HandleReply(call.slot, call.tag, reply)
+	}
+	d.reportResult()
+}

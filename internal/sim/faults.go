@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// fault begins one disturbance and returns the function that ends it, or nil if it needs none.
+type fault struct {
+	name   string
+	inject func(c *cluster) (end func())
+}
+
+var faults = []fault{
+	{"fault: servers stopped", func(c *cluster) func() { return c.stopServers(c.drawGroup(), nil) }},
+	{"fault: most servers restarted", func(c *cluster) func() {
+		restart := c.stopServers(c.drawServers(6+c.random.IntN(9)), nil)
+		c.schedule(c.drawScale(time.Millisecond, time.Second), restart)
+		return nil
+	}},
+	{"fault: disks wiped", func(c *cluster) func() {
+		return c.stopServers(c.drawGroup(), func(s *server) { c.tryReplaceDisk(s, -1) })
+	}},
+	{"fault: old disks restored", func(c *cluster) func() {
+		at := c.drawDuration(0, c.now)
+		if len(c.requests) > 0 {
+			at = drawOne(c.random, at, drawOne(c.random, c.requests...).started)
+		}
+		return c.stopServers(c.drawGroup(), func(s *server) { c.tryReplaceDisk(s, at) })
+	}},
+	{"fault: servers lagged", func(c *cluster) func() {
+		lag := c.drawScale(2*time.Millisecond, 4*time.Second)
+		return c.toggleServers("lag "+lag.String(), func(s *server, isOn bool) {
+			if s.lag = 0; isOn {
+				s.lag = lag
+			}
+		})
+	}},
+	{"fault: disks full", func(c *cluster) func() {
+		return c.toggleServers("full disk", func(s *server, isOn bool) { s.isDiskFull = isOn })
+	}},
+	{"fault: links cut", (*cluster).cutLinks},
+	{"fault: servers paused", func(c *cluster) func() {
+		for _, s := range c.drawGroup() {
+			s.pause(c.drawPause())
+		}
+		return nil
+	}},
+	{"fault: fsyncs stalled", func(c *cluster) func() {
+		duration := c.drawPause()
+		for _, s := range c.drawGroup() {
+			c.log("%v stalls its fsyncs for %v", s, duration)
+			s.stalledUntil = c.now + duration
+		}
+		return nil
+	}},
+	{"fault: proxy paused", func(c *cluster) func() {
+		drawOne(c.random, c.proxies...).pause(c.drawPause())
+		return nil
+	}},
+	{"fault: proxy crashed", func(c *cluster) func() {
+		p := drawOne(c.random, c.proxies...)
+		p.crash()
+		p.restart()
+		return nil
+	}},
+	{"fault: wall clock stepped", func(c *cluster) func() {
+		drawOne(c.random, c.proxies...).wallSkew = c.drawDuration(-time.Hour, time.Hour)
+		return nil
+	}},
+	{"fault: fragments corrupted", func(c *cluster) func() {
+		k := drawOne(c.random, c.keys...)
+		for _, s := range c.drawGroup() {
+			if c.tryLoseFragments(s, func(other *key) *protocol.KeyState {
+				if other == k {
+					return new(protocol.KeyState)
+				}
+				return &s.records[other.index].KeyState
+			}) {
+				s.corruptFragments(k)
+			}
+		}
+		return nil
+	}},
+}
+
+// drawPause is as often near the deadline, or far beyond it, as it is short.
+func (c *cluster) drawPause() time.Duration {
+	return drawOne(c.random, c.drawScale(time.Millisecond, 4*time.Second), c.drawDuration(timing.Deadline/2, 5*timing.Deadline))
+}
+
+// drawGroup returns a few slot holders, most often as many as the code just tolerates.
+func (c *cluster) drawGroup() []*server {
+	return c.drawServers(drawOne(c.random, 1, 1, 2, 2, 3, 3, 4, 4, 5))
+}
+
+func (c *cluster) drawServers(count int) (servers []*server) {
+	for slot := range c.drawSlots(count).All() {
+		servers = append(servers, c.getHolder(slot))
+	}
+	return servers
+}
+
+// stopServers crashes servers, and calls whileStopped on each unless it is nil.
+func (c *cluster) stopServers(servers []*server, whileStopped func(*server)) (restart func()) {
+	isSilent := c.drawChance(0.3)
+	for _, s := range servers {
+		if s.crash(isSilent); whileStopped != nil {
+			whileStopped(s)
+		}
+	}
+	return func() {
+		for _, s := range servers {
+			s.restart()
+		}
+	}
+}
+
+func (c *cluster) toggleServers(name string, set func(s *server, isOn bool)) (end func()) {
+	servers := c.drawGroup()
+	setAll := func(isOn bool) {
+		c.log("%v %s: %t", servers, name, isOn)
+		for _, s := range servers {
+			set(s, isOn)
+		}
+	}
+	setAll(true)
+	return func() { setAll(false) }
+}
+
+// cutLinks separates a few servers from one proxy or from everybody, in one direction or both.
+func (c *cluster) cutLinks() func() {
+	peers := []*process{&drawOne(c.random, c.proxies...).process}
+	if c.drawChance(0.4) {
+		peers = c.getProcesses()
+	}
+	direction := drawOne(c.random, "in", "out", "both")
+	return c.toggleServers("cut "+direction, func(s *server, isOn bool) {
+		for _, peer := range peers {
+			if direction != "in" && peer != &s.process {
+				s.cutOff.put(peer, isOn)
+			}
+			if direction != "out" && peer != &s.process {
+				peer.cutOff.put(&s.process, isOn)
+			}
+		}
+	})
+}
+
+func (c *cluster) getProcesses() (processes []*process) {
+	for _, s := range c.servers {
+		processes = append(processes, &s.process)
+	}
+	for _, p := range c.proxies {
+		processes = append(processes, &p.process)
+	}
+	return processes
+}
+
+func (s *server) corruptFragments(k *key) {
+	c := s.cluster
+	c.log("%v has corrupt fragments of %s", s, k.name)
+	for _, f := range s.records[k.index].Fragments {
+		c.payloads[f.Location.Offset] = corruptPayload
+	}
+	s.faultAt = c.now
+}
+
+// tryReplaceDisk respects the limit on servers that have lost data and not yet caught up.
+func (c *cluster) tryReplaceDisk(s *server, at time.Duration) {
+	staleCount := 0
+	for _, other := range c.servers {
+		if other.hasLostData && other != s {
+			staleCount++
+		}
+	}
+	if staleCount < maxStaleServers && c.tryLoseFragments(s, func(k *key) *protocol.KeyState { return &s.records[k.index].findAt(at).KeyState }) {
+		s.replaceDisk(at)
+	}
+}
+
+// tryLoseFragments reports whether s may be left with getRemaining of each key, and if so accounts
+// for the loss. Each version that is or may yet become the current one must stay rebuildable,
+// unless the run exceeds the tolerance on purpose.
+func (c *cluster) tryLoseFragments(s *server, getRemaining func(*key) *protocol.KeyState) bool {
+	var affected []*clientRequest
+	for _, k := range c.keys {
+		state := &s.records[k.index].KeyState
+		for _, f := range state.Fragments {
+			put := c.requests[getRequestID(f.Version)-1]
+			isLanding := !put.isCommitSent && put.outcome == outcomePending
+			if !isLanding && (!put.isCommitSent || put.version.Compare(k.committed) < 0) {
+				continue
+			}
+			affected = append(affected, put)
+			if isLanding && put.lossCount < 2 || c.countDependable(k, f.Version, s, getRemaining(k)) >= dataFragmentCount {
+				continue
+			}
+			if !c.config.exceedsTolerance {
+				return false
+			}
+			k.mayBeUnreadable = true
+		}
+	}
+	for _, put := range affected {
+		put.lossCount++
+	}
+	return true
+}
+
+// countDependable counts the intact indexes of version if changed held remaining instead. Once
+// every home fragment has existed, the handoff fragments may go at any moment, and do not count.
+func (c *cluster) countDependable(k *key, version protocol.VersionID, changed *server, remaining *protocol.KeyState) int {
+	var indexes, homes protocol.SlotSet
+	hadAllHomes := true
+	for slot := range protocol.AllSlots.All() {
+		s := c.getHolder(slot)
+		r := s.records[k.index]
+		intact := c.findIntact(&r.KeyState, version)
+		if s == changed {
+			intact &= c.findIntact(remaining, version)
+		}
+		indexes, homes = indexes|intact, homes|intact&(1<<slot)
+		for r != nil && !r.GetHeld(version).Contains(slot) {
+			r = r.previous
+		}
+		hadAllHomes = hadAllHomes && r != nil
+	}
+	if hadAllHomes {
+		return homes.Count()
+	}
+	return indexes.Count()
+}

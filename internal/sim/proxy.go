@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// wallEpoch keeps skewed wall clocks positive.
+const wallEpoch = 24 * time.Hour
+
+// proxy coordinates client requests.
+type proxy struct {
+	process
+	wallSkew   time.Duration
+	assignment protocol.Assignment
+	// cache is indexed by key.
+	cache   []cacheEntry
+	pending []*clientRequest
+}
+
+// cacheEntry is a committed state, perhaps with its verified bytes.
+type cacheEntry struct {
+	state       protocol.State
+	hasBytes    bool
+	validatedAt time.Duration
+}
+
+// result is what the client Operations have in common.
+type result interface {
+	protocol.Operation
+	Result() *protocol.State
+}
+
+func newProxy(c *cluster, index int) *proxy {
+	p := &proxy{process: process{cluster: c, index: len(c.servers) + index, name: fmt.Sprint("p", index)}}
+	p.wallSkew = c.drawDuration(-c.config.maxWallSkew, c.config.maxWallSkew)
+	p.restart()
+	return p
+}
+
+func (p *proxy) restart() {
+	if !p.isUp {
+		p.boot()
+		p.assignment, p.cache = p.cluster.assignment, make([]cacheEntry, len(p.cluster.keys))
+	}
+}
+
+func (p *proxy) crash() {
+	p.cluster.log("%v crashes", p)
+	p.halt(true)
+	pending := p.pending
+	p.pending = nil
+	for _, r := range pending {
+		r.recordReturn(outcomeDisconnected)
+	}
+}
+
+func (p *proxy) getWallNanos() uint64 {
+	return uint64((wallEpoch + p.cluster.now + p.wallSkew).Truncate(p.cluster.config.wallResolution))
+}
+
+// startRequest requires that the proxy is up.
+func (p *proxy) startRequest(r *clientRequest) {
+	r.proxy, p.pending = p, append(p.pending, r)
+	p.runWhenAwake(func() {
+		d, route := newDriver(&p.process, "#"+strconv.Itoa(r.id), r.key, p.assignment)
+		p.perturbRoute(&route)
+		operation := p.buildOperation(r, route)
+		r.driver = d
+		d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
+		d.onSend = r.observeSend
+		d.onReply = r.observeReply
+		d.onDone = func() { p.endRequest(r, operation) }
+		r.recordCall()
+		d.start(operation)
+	})
+}
+
+// perturbRoute makes the hints of some requests wrong or absent.
+func (p *proxy) perturbRoute(route *protocol.Route) {
+	c := p.cluster
+	if c.drawChance(c.config.wrongHintRate) {
+		route.Slow, route.NonVoters = c.drawSlots(c.random.IntN(7)), c.drawSlots(c.random.IntN(4))
+	}
+	if c.config.rotatesSlots {
+		route.Rotation = protocol.Slot(c.random.IntN(protocol.SlotCount))
+	}
+}
+
+func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
+	c, value := p.cluster, strconv.Itoa(r.id)
+	entry := &p.cache[r.key.index]
+	if p.getUptime()-entry.validatedAt > timing.GetCacheExpiry() || c.drawChance(c.config.evictionRate) {
+		*entry = cacheEntry{}
+	}
+	if r.known = entry.state.ID; entry.hasBytes {
+		r.cachedData = getRequestID(entry.state.ID.Version.ID)
+	}
+	switch {
+	case r.kind == requestPut:
+		write := new(protocol.Write)
+		write.Init(route, protocol.WriteOptions{Version: c.drawVersionID(r.id), Marker: &protocol.Marker{Size: int64(r.id)},
+			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos()})
+		return write
+	case r.kind == requestDelete:
+		deletion := new(protocol.Delete)
+		deletion.Init(route, c.drawVersionID(r.id), p.getWallNanos())
+		return deletion
+	case r.kind.isUpdate():
+		update := new(protocol.Update)
+		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
+			SpareVotes: c.config.spareVotes, WallNanos: p.getWallNanos(), Writer: c.random.Uint64()})
+		return update
+	}
+	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
+	if r.kind != requestHead {
+		options.Sink, options.KnownBytes, options.Conditional = r, entry.hasBytes, r.kind == requestConditionalGet
+	}
+	read := new(protocol.Read)
+	read.Init(route, options)
+	return read
+}
+
+func (p *proxy) endRequest(r *clientRequest, operation result) {
+	p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == r })
+	r.err = operation.Err()
+	state, outcome := operation.Result(), outcomeSuccess
+	if r.kind.isRead() {
+		r.checkBudget()
+	}
+	switch {
+	case errors.Is(r.err, protocol.ErrNotFound):
+		r.recordReturn(outcomeNotFound)
+		return
+	case r.err != nil:
+		p.cluster.checkRefusal(r)
+		r.recordReturn(outcomeRefused)
+		return
+	case r.kind == requestPut:
+		r.checkLanding()
+	case r.kind.isRead() && !state.IsLive():
+		outcome = outcomeNotFound
+	case r.kind.isRead():
+		r.checkReadResult(state)
+	}
+	r.key.recordCommitted(state.ID.Version)
+	hasBytes := r.kind == requestPut || r.received[state.ID.Version.ID].Count() >= dataFragmentCount ||
+		r.cachedData == getRequestID(state.ID.Version.ID)
+	p.cache[r.key.index] = cacheEntry{*state, hasBytes && state.IsLive() && p.cluster.config.cachesBytes, p.getUptime()}
+	r.recordReturn(outcome)
+}
+
+// interruption lets a commit or a write-back reach some slots only. The proxy then crashes, or the
+// other messages are late by delay.
+type interruption struct {
+	reached protocol.SlotSet
+	delay   time.Duration
+}
+
+func (r *clientRequest) observeSend(m *message) bool {
+	c, request := r.cluster, &m.call.request
+	if request.Kind != protocol.RequestCommit {
+		return true
+	}
+	i := r.interruption
+	if !r.isCommitSent && i != nil && i.delay == 0 {
+		r.proxy.startTimer(0, r.proxy.crash)
+		c.schedule(c.drawScale(time.Millisecond, 100*time.Millisecond), r.proxy.restart)
+	}
+	if r.isCommitSent = true; r.kind == requestPut || r.kind == requestDelete {
+		r.version = request.State.ID.Version
+	}
+	if i == nil || i.reached.Contains(m.call.slot) {
+		return true
+	}
+	if i.delay > 0 {
+		c.schedule(i.delay, func() { c.transmit(m) })
+	}
+	return false
+}
+
+func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {
+	if call.request.Kind == protocol.RequestLand && reply.Status == protocol.StatusOK {
+		r.acknowledgedLands[call.slot].Add(call.request.Fragment.Index)
+	}
+	r.checkTransfers(call.slot, reply)
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// maxPromptLatency separates a server that is merely slow, which a request must put up with, from
+// one that counts as unreachable.
+const maxPromptLatency = 400 * time.Millisecond
+
+// The reasons for which a refusal is permitted.
+const (
+	reasonNoQuorum        = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
+	reasonFewServers      = "refusal: fewer than 10 servers are reachable"
+	reasonUnrebuildable   = "refusal: no current version can be rebuilt from the reachable servers"
+	reasonFaultInRead     = "refusal: a server failed between the two requests of a read"
+	reasonProxyPaused     = "refusal: the proxy was paused during the request"
+	reasonMembershipMoved = "refusal: the membership changed during the request"
+)
+
+// slotView is the true state of one reachable slot at one instant.
+type slotView struct {
+	*protocol.KeyState
+	standing protocol.Standing
+}
+
+// checkRefusal requires a reason for refusing r. A fault is no reason by itself: it only removes a
+// server from those that count as reachable, and the request must succeed if the others suffice at
+// every instant of it.
+func (c *cluster) checkRefusal(r *clientRequest) {
+	reachable, hasFailedMidway := c.findReachable(r)
+	reason := ""
+	for _, at := range c.findChangeTimes(r) {
+		if reason = c.findReason(r, c.buildViews(r, reachable, at)); reason != "" {
+			break
+		}
+	}
+	switch {
+	case reason != "":
+	case hasFailedMidway && (r.kind.isRead() || r.kind.isUpdate()):
+		reason = reasonFaultInRead
+	case r.proxy.pausedUntil > r.started:
+		reason = reasonProxyPaused
+	case c.assignmentChangedAt >= r.started:
+		reason = reasonMembershipMoved
+	default:
+		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
+		return
+	}
+	c.log("%v %s", r, reason)
+	c.counters.add(reason)
+}
+
+// findReachable returns the slots that ran throughout r and promptly executed all that it asked.
+// hasFailedMidway says that another slot failed after it had answered a first request.
+func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
+	var answered, failed protocol.SlotSet
+	for _, call := range r.driver.calls {
+		latency := c.now - call.sentAt
+		if call.isResolved {
+			latency = call.resolvedAt - call.sentAt
+		}
+		if latency > maxPromptLatency || call.status == protocol.StatusFailed {
+			failed.Add(call.slot)
+			hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && (!call.isResolved || call.status != protocol.StatusOK)
+		}
+		if call.isResolved && call.status == protocol.StatusOK {
+			answered.Add(call.slot)
+		}
+	}
+	for slot, node := range r.driver.nodes {
+		s := c.getServer(node)
+		switch slot := protocol.Slot(slot); {
+		case s.faultAt >= r.started:
+			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
+		case s.isUp && !failed.Contains(slot) && node == c.assignment.Nodes[slot]:
+			reachable.Add(slot)
+		}
+	}
+	return reachable, hasFailedMidway
+}
+
+// findChangeTimes returns the start of r, and each later time at which a server's state changed.
+func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
+	times := []time.Duration{r.started}
+	for _, s := range c.servers {
+		for record := s.records[r.key.index]; record != nil && record.since > r.started; record = record.previous {
+			times = append(times, record.since)
+		}
+		for _, record := range s.partitionHistory {
+			if record.since > r.started {
+				times = append(times, record.since)
+			}
+		}
+	}
+	return times
+}
+
+func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (views []slotView) {
+	for slot := range reachable.All() {
+		s := c.getHolder(slot)
+		partition, state := s.findPartitionAt(at), &s.records[r.key.index].findAt(at).KeyState
+		if partition != nil && partition.IsHolder && partition.Standing != protocol.StandingJoining {
+			views = append(views, slotView{state, max(partition.Standing, state.Abstention)})
+		}
+	}
+	return views
+}
+
+// findReason returns why r cannot succeed on views, or "" if it can.
+func (c *cluster) findReason(r *clientRequest, views []slotView) string {
+	switch {
+	case len(views) < commitQuorum && (!r.kind.isRead() || !c.canReadConfirmed(r, views)):
+		return reasonFewServers
+	case len(views) < commitQuorum:
+		return ""
+	case !hasVotes(views, func(*slotView) bool { return true }):
+		return reasonNoQuorum
+	case r.kind == requestPut || r.kind == requestDelete:
+		return ""
+	}
+	for i := range views {
+		if c.canReadVersion(r, views, &views[i].State) {
+			return ""
+		}
+	}
+	return reasonUnrebuildable
+}
+
+// hasVotes reports whether the views that satisfy isOlder prove that nothing newer is committed.
+func hasVotes(views []slotView, isOlder func(*slotView) bool) bool {
+	voterCount, diskCount := 0, 0
+	for i := range views {
+		if isOlder(&views[i]) && views[i].standing <= protocol.StandingStale {
+			if diskCount++; views[i].standing == protocol.StandingVoter {
+				voterCount++
+			}
+		}
+	}
+	return voterCount >= voteQuorum || diskCount >= commitQuorum
+}
+
+// canReadVersion reports whether a commit quorum of views can serve the version of state.
+func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *protocol.State) bool {
+	version := state.ID.Version
+	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
+		return false
+	}
+	if !state.IsLive() || c.canRebuild(views, version.ID) {
+		return true
+	}
+	holderCount, isConfirmed := 0, r.known.Version.Compare(version) >= 0
+	for _, v := range views {
+		if v.State.ID.Version.Compare(version) >= 0 {
+			holderCount++
+		}
+		isConfirmed = isConfirmed || v.Confirmed.Version.Compare(version) >= 0
+	}
+	return !r.needsFragments(version.ID) && (isConfirmed || holderCount >= commitQuorum)
+}
+
+// canReadConfirmed reports whether a current state can be served without a commit quorum.
+func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView) bool {
+	confirmed := r.known
+	for _, v := range views {
+		confirmed.Merge(&v.Confirmed)
+	}
+	for _, candidate := range views {
+		state := &candidate.State
+		if confirmed.Covers(&state.ID) && hasVotes(views, func(v *slotView) bool { return state.ID.Covers(&v.State.ID) }) &&
+			(!state.IsLive() || !r.needsFragments(state.ID.Version.ID) || c.canRebuild(views, state.ID.Version.ID)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool {
+	var indexes protocol.SlotSet
+	for _, v := range views {
+		indexes |= c.findIntact(v.KeyState, version)
+	}
+	return indexes.Count() >= dataFragmentCount
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+type requestKind int
+
+const (
+	requestPut requestKind = iota
+	requestDelete
+	requestUpdateTags
+	requestUpdateHeaders
+	requestGet
+	requestConditionalGet
+	requestHead
+	requestKindCount
+)
+
+func (k requestKind) String() string {
+	return [...]string{"PUT", "DELETE", "TAG", "HEADERS", "GET", "GET-IF", "HEAD"}[k]
+}
+
+func (k requestKind) isRead() bool { return k >= requestGet }
+
+func (k requestKind) isUpdate() bool { return k == requestUpdateTags || k == requestUpdateHeaders }
+
+func (k requestKind) getRegister() protocol.Register {
+	if k == requestUpdateTags {
+		return protocol.RegisterTags
+	}
+	return protocol.RegisterHeaders
+}
+
+type outcome int
+
+const (
+	outcomePending outcome = iota
+	outcomeSuccess
+	outcomeNotFound
+	outcomeRefused
+	// outcomeDisconnected means that the proxy crashed.
+	outcomeDisconnected
+)
+
+// clientRequest is one request of a client. Its ID is also the data or the value that it writes.
+type clientRequest struct {
+	decoder
+	id     int
+	kind   requestKind
+	key    *key
+	proxy  *proxy
+	driver *driver
+	// onEnd, if set, runs when the client has its outcome.
+	onEnd func()
+
+	// known is the proxy's cached state, and cachedData the version whose bytes it has, or 0.
+	known      protocol.StateID
+	cachedData int
+	// unchangedData is the version for which a conditional GET needs no body.
+	unchangedData int
+	// interruption, if set, stops the proxy in the middle of a commit.
+	interruption *interruption
+
+	started, ended               time.Duration
+	callSequence, returnSequence int64
+	outcome                      outcome
+	err                          error
+	observedData                 int
+	observedValues               [protocol.RegisterCount]int
+
+	// version is the one that a PUT or a DELETE has sent in a commit.
+	version      protocol.Version
+	isCommitSent bool
+	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT.
+	acknowledgedLands [protocol.SlotCount]protocol.SlotSet
+	// lossCount is the number of faults that have destroyed fragments of a PUT.
+	lossCount int
+	// transfers has every fragment that a read has received.
+	transfers []transfer
+}
+
+type transfer struct {
+	data        int
+	slot, index protocol.Slot
+}
+
+func (r *clientRequest) String() string {
+	return fmt.Sprintf("%v#%d %s via %v", r.kind, r.id, r.key.name, r.proxy)
+}
+
+// NeedsBytes implements protocol.FragmentSink.
+func (r *clientRequest) NeedsBytes(state *protocol.State) bool {
+	return r.needsFragments(state.ID.Version.ID)
+}
+
+func (r *clientRequest) needsFragments(version protocol.VersionID) bool {
+	data := getRequestID(version)
+	return (r.kind == requestGet || r.kind == requestConditionalGet) && data != r.cachedData && data != r.unchangedData
+}
+
+func (r *clientRequest) formatOutcome() string {
+	switch r.outcome {
+	case outcomePending:
+		return "pending"
+	case outcomeNotFound:
+		return "not found"
+	case outcomeRefused:
+		return "refused: " + r.err.Error()
+	case outcomeDisconnected:
+		return "disconnected"
+	}
+	if r.kind.isRead() {
+		return fmt.Sprintf("data=%d headers=%d tags=%d", r.observedData, r.observedValues[protocol.RegisterHeaders], r.observedValues[protocol.RegisterTags])
+	}
+	return "ok"
+}
+
+// newRequest returns a request that proxy.startRequest has yet to send.
+func (c *cluster) newRequest(kind requestKind, k *key) *clientRequest {
+	r := &clientRequest{decoder: decoder{cluster: c}, id: len(c.requests) + 1, kind: kind, key: k}
+	c.requests = append(c.requests, r)
+	return r
+}
+
+// recordCall and recordReturn delimit r in the history of its key.
+func (r *clientRequest) recordCall() {
+	c := r.cluster
+	c.sequence++
+	r.started, r.callSequence = c.now, c.sequence
+	r.key.history = append(r.key.history, r)
+	if c.trace != nil {
+		c.log("%v begins: known=%s cached=v%d", r, formatStateID(&r.known), r.cachedData)
+	}
+}
+
+func (r *clientRequest) recordReturn(outcome outcome) {
+	c := r.cluster
+	c.sequence++
+	r.outcome, r.ended, r.returnSequence = outcome, c.now, c.sequence
+	c.counters.add("client: requests")
+	if c.trace != nil {
+		c.log("%v ends: %s", r, r.formatOutcome())
+	}
+	if r.onEnd != nil {
+		r.onEnd()
+	}
+}
