@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newProxyCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -129,6 +129,7 @@ type ListPage struct {
 }
 
 // Store is the object store as the S3 front end sees it. Every call ends by its own deadline.
+// It retains the strings of a request, so they must not alias a reused buffer.
 type Store interface {
 	Get(request GetRequest) (Object, error)
 	Put(request PutRequest) (Info, error)

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,8 +108,7 @@ func (c *cache) insert(key string, state *protocol.State, bytes []byte, hasBytes
 	entry, stateCopy := &cacheEntry{bytes: bytes, hasBytes: hasBytes}, *state
 	entry.state.Store(&stateCopy)
 	entry.validated.Store(int64(time.Since(c.started)))
-	// The key may alias a request buffer.
-	c.entries.Compute(strings.Clone(key), func(old *cacheEntry, found bool) (*cacheEntry, otter.ComputeOp) {
+	c.entries.Compute(key, func(old *cacheEntry, found bool) (*cacheEntry, otter.ComputeOp) {
 		if found && old.state.Load().ID.Version.Compare(state.ID.Version) > 0 {
 			return old, otter.CancelOp
 		}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/rpc"
+	"ecstore/internal/s3"
+)
+
+const (
+	// proxyOverhead is the Go heap that a proxy may use beyond its cache.
+	proxyOverhead = 448 << 20
+	// A stalled server holds at most this much of a proxy's memory per lane.
+	proxyQueuedBytes      = 24 << 20
+	proxyOutstandingCalls = 16384
+
+	proxyShutdownTimeout = 10 * time.Second
+)
+
+type proxyFlags struct {
+	cacheSize                byteSize
+	certificateFile, keyFile string
+	s3                       s3.Config
+}
+
+func newProxyCommand() *cobra.Command {
+	options := proxyFlags{cacheSize: 1 << 30}
+	command := newDataPathCommand("proxy", "Run an S3 proxy", true, options.serveProxy)
+	flags := command.Flags()
+	flags.Var(&options.cacheSize, "cache-size", "memory for verified object bytes; 0 turns the cache off")
+	flags.StringVar(&options.certificateFile, "tls-certificate", "", "PEM certificate chain, to serve HTTPS")
+	flags.StringVar(&options.keyFile, "tls-key", "", "PEM private key of --tls-certificate")
+	flags.StringVar(&options.s3.Region, "region", s3.DefaultRegion, "region that clients sign for")
+	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
+	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return command
+}
+
+func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
+	debug.SetMemoryLimit(int64(f.cacheSize) + proxyOverhead)
+	config := f.s3
+	if f.certificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
+		if err != nil {
+			return fmt.Errorf("--tls-certificate and --tls-key: %w", err)
+		}
+		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	listener, err := net.Listen("tcp", p.listenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	client := rpc.NewClient(rpc.ClientConfig{
+		Name: p.name, Credentials: p.credentials, Faults: p.faults,
+		MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls,
+	})
+	defer client.Close()
+	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
+	config.Store = proxy.New(proxy.Config{
+		Cluster: cluster, CacheBytes: int64(f.cacheSize), Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
+	})
+	config.Catalog, config.Registerer = p.control, p.metrics
+	server := s3.NewServer(config)
+
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	p.setAdminHandlers(ctx.Err, func() any { return struct{}{} })
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.Background(), proxyShutdownTimeout)
+	defer cancel()
+	return server.Shutdown(shutdownCtx)
+}
