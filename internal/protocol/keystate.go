@@ -154,11 +154,13 @@ func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, 
 	changed = k.Confirmed.Merge(&m.Confirmed)
 	changed = k.recordTimestamp(m.Confirmed.Version) || changed
 	hasHome := !k.State.IsLive() || k.GetHeld(k.State.ID.Version.ID).Contains(m.Home)
-	if !m.Complete || m.Confirmed != k.State.ID || !hasHome {
+	if !m.Complete || m.Confirmed != k.State.ID {
 		return retired, changed
 	}
-	changed = changed || !k.Complete
-	k.Complete = true
+	changed = changed || k.Complete != hasHome
+	if k.Complete = hasHome; !hasHome {
+		return retired, changed
+	}
 	// Handoff fragments go only now, when every home slot has its own: the version then survives
 	// four losses that nobody has noticed yet.
 	return k.retire(retired, func(f *Fragment) bool { return k.isDurable(f) && f.Index != m.Home }), changed

@@ -10,6 +10,9 @@ type Partition struct {
 	Standing Standing
 	// Reclaimed is the highest timestamp of a tombstone reclaimed here or learned in catch-up.
 	Reclaimed DataTimestamp
+	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
+	// server's change feed.
+	ReclaimedSequence uint64
 }
 
 // Admit decides whether the server may execute request at the instant now. p is nil for a

@@ -1,0 +1,259 @@
+package protocol
+
+import "slices"
+
+// Catch-up gives a server back every committed state that it has acknowledged and lost. Some source
+// of a current quorum holds such a state. If the state is not complete there, it is in the source's
+// backlog. If it is, it either became so after the cursor, and is in the change feed, or before,
+// and then this server held it before it stored the cursor on the same disk.
+
+// sourceScan is the progress of scanning one peer.
+type sourceScan struct {
+	// boot is 0 before the first page.
+	boot BootID
+	// standing is the worst of all pages.
+	standing Standing
+	next     ScanResume
+	isDone   bool
+}
+
+// catchUpState is the progress of catch-up in one epoch.
+type catchUpState struct {
+	epoch Epoch
+	scans [SlotCount]sourceScan
+	// asked and failed belong to the present attempt. started outlives it, with the scans.
+	asked, failed, started SlotSet
+
+	missedTombstones bool
+	// oldRecords holds the local records from before catch-up, unless hasManyOldRecords.
+	oldRecords        []Record
+	hasManyOldRecords bool
+	// comparedSequence is how far the local records have been compared with the sources.
+	comparedSequence uint64
+}
+
+// continueCatchUp scans one page from each source, and makes the server a voter after the last.
+func (r *Recovery) continueCatchUp(p *Partition) (err error) {
+	c := &r.catchUp
+	if c.epoch != p.Assignment.Epoch {
+		*c = catchUpState{}
+		if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, MaxScanEntries); err != nil {
+			return err
+		}
+		if c.epoch = p.Assignment.Epoch; c.hasManyOldRecords {
+			c.oldRecords = nil
+		}
+	}
+	if wait := r.catchUpStart - r.host.Now().Uptime; wait > 0 {
+		r.progress.Wait = wait
+		return nil
+	}
+	sources, hasQuorum := c.selectSources(p)
+	if !hasQuorum {
+		return r.probeSources(p)
+	}
+	if pending := c.findPending(sources); pending != 0 {
+		return r.scanSources(p, pending)
+	}
+	if c.missedTombstones {
+		if more, err := r.compareOldRecords(p, sources); more || err != nil {
+			return err
+		}
+	}
+	if err := r.setStanding(p, StandingVoter); err != nil {
+		return err
+	}
+	*c = catchUpState{}
+	r.repair.adoptedSequence = r.host.GetPosition().Sequence
+	return nil
+}
+
+// selectSources returns the peers to scan to their end: VoteQuorum voters if there are that many.
+func (c *catchUpState) selectSources(p *Partition) (sources SlotSet, hasQuorum bool) {
+	var voters, witnesses SlotSet
+	// Starting behind the server's own slot spreads simultaneous catch-ups over the peers.
+	for offset := range Slot(SlotCount) {
+		slot := (p.Slot + offset) % SlotCount
+		if scan := &c.scans[slot]; c.started.Contains(slot) && (scan.isDone || !c.failed.Contains(slot)) {
+			if scan.standing == StandingVoter && voters.Count() < VoteQuorum {
+				voters.Add(slot)
+			}
+			if scan.standing <= StandingStale {
+				witnesses.Add(slot)
+			}
+		}
+	}
+	if HasCurrentQuorum(voters, 0, false) {
+		return voters, true
+	}
+	sources = witnesses
+	if p.Standing == StandingStale {
+		witnesses.Add(p.Slot)
+	}
+	return sources, HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == AllSlots)
+}
+
+func (c *catchUpState) findPending(sources SlotSet) (pending SlotSet) {
+	for slot := range sources.All() {
+		if !c.scans[slot].isDone {
+			pending.Add(slot)
+		}
+	}
+	return pending
+}
+
+// probeSources asks more peers for their standing: one more than a quorum at first, then all. When
+// nobody is left, the attempt fails, and the next keeps only the scans of voters.
+func (r *Recovery) probeSources(p *Partition) error {
+	c := &r.catchUp
+	slots := AllSlots &^ c.asked &^ (1 << p.Slot)
+	if slots == 0 {
+		for slot := range c.started.All() {
+			if c.scans[slot].standing != StandingVoter {
+				c.started.Remove(slot)
+			}
+		}
+		c.asked, c.failed = 0, 0
+		return ErrNoQuorum
+	}
+	if c.asked == 0 {
+		for offset := Slot(VoteQuorum + 2); offset < SlotCount; offset++ {
+			slots.Remove((p.Slot + offset) % SlotCount)
+		}
+	}
+	replies, err := r.probeSlots(p, slots)
+	if err != nil {
+		return err
+	}
+	c.asked |= slots
+	c.failed |= slots &^ replies.getReplied()
+	for slot := range replies.getReplied().All() {
+		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
+			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, standing: reply.Standing, next: ScanResume{Phase: ScanBacklog}}
+			if p.Standing == StandingStale {
+				c.scans[slot].next.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
+			}
+			c.started.Add(slot)
+		}
+	}
+	return nil
+}
+
+// scanSources fetches and applies the next page of each of slots.
+func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
+	c := &r.catchUp
+	var requests [SlotCount]ScanRequest
+	for slot := range slots.All() {
+		next := &c.scans[slot].next
+		requests[slot] = ScanRequest{Phase: next.Phase, AfterKey: next.AfterKey, Cursor: next.Cursor}
+	}
+	deadline := r.getLocalDeadline()
+	replies, err := r.scanSlots(p, slots, &requests)
+	if err != nil {
+		return err
+	}
+	var reclaimed DataTimestamp
+	for slot := range slots.All() {
+		if reply := replies[slot]; reply == nil || reply.Clock.Boot != c.scans[slot].boot {
+			replies[slot] = nil
+			c.failed.Add(slot)
+		} else if reply.MissedTombstones {
+			c.missedTombstones, reclaimed = true, reclaimed.Max(reply.Reclaimed)
+		}
+	}
+	if err := r.learnReclaimed(reclaimed); err != nil {
+		return err
+	}
+	if err := r.adoptEntries(p, &replies, deadline); err != nil {
+		return err
+	}
+	for slot := range replies.getReplied().All() {
+		scan, reply := &c.scans[slot], replies[slot]
+		scan.standing, scan.next, scan.isDone = max(scan.standing, reply.Standing), reply.Next, !reply.More
+	}
+	return nil
+}
+
+// adoptEntries makes the local state of each reported key current. A voter's confirmed state is
+// adopted as it is. Any other may be unrebuildable or long deleted, so a read decides.
+func (r *Recovery) adoptEntries(p *Partition, replies *scanReplies, deadline Instant) error {
+	var requests []Request
+	var unresolved []string
+	held := make(map[string]StateID)
+	for slot := range replies.getReplied().All() {
+		for i := range replies[slot].Entries {
+			entry := &replies[slot].Entries[i]
+			id, isLoaded := held[entry.Key]
+			if !isLoaded {
+				local, err := r.host.GetKey(entry.Key)
+				if err != nil {
+					return err
+				}
+				if id = local.State.ID; local.Complete && local.lacksFragment(p.Slot) {
+					// The record is from a tenure of another slot. This confirm reopens it.
+					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
+				}
+			}
+			switch {
+			case entry.Abstention == StandingVoter && id.Covers(&entry.State.ID):
+			case entry.isConfirmed() && replies[slot].Standing == StandingVoter:
+				requests = append(requests, r.newCommit(p, entry.Key, &entry.State, &entry.Confirmed, deadline))
+				id.Merge(&entry.State.ID)
+			default:
+				unresolved = append(unresolved, entry.Key)
+			}
+			held[entry.Key] = id
+			r.progress.ScannedEntries++
+		}
+	}
+	if err := r.host.Execute(requests); err != nil {
+		return err
+	}
+	slices.Sort(unresolved)
+	return r.resolveKeys(p, slices.Compact(unresolved))
+}
+
+// compareOldRecords finds, in one page of local records, the markers whose tombstones the sources
+// may have reclaimed.
+func (r *Recovery) compareOldRecords(p *Partition, sources SlotSet) (more bool, err error) {
+	c := &r.catchUp
+	records := c.oldRecords
+	if c.hasManyOldRecords {
+		if records, more, err = r.host.ListChanges(c.comparedSequence, MaxScanEntries); err != nil {
+			return false, err
+		}
+	}
+	var keys, suspects []string
+	for i := range records {
+		k := &records[i]
+		if k.State.Marker != nil && k.Abstention == StandingVoter && k.State.ID.Version.Timestamp.Compare(p.Reclaimed) <= 0 {
+			keys = append(keys, k.Key)
+		}
+	}
+	s, err := r.surveyKeys(p, sources, keys, nil)
+	if err != nil {
+		return false, err
+	}
+	for slot := range sources.All() {
+		if len(keys) > 0 && (!s.replied.Contains(slot) || s.clocks[slot].Boot != c.scans[slot].boot) {
+			c.scans[slot].isDone = false
+			c.failed.Add(slot)
+			return true, nil
+		}
+	}
+	for i, key := range keys {
+		for slot := range sources.All() {
+			if entry := &s.entries[slot][i]; entry.State.Marker == nil || entry.Abstention != StandingVoter {
+				suspects = append(suspects, key)
+				break
+			}
+		}
+	}
+	if err := r.resolveKeys(p, suspects); err != nil {
+		return false, err
+	}
+	if r.progress.ScannedEntries += len(keys); more {
+		c.comparedSequence = records[len(records)-1].Sequence
+	}
+	return more, nil
+}

@@ -1,0 +1,143 @@
+package protocol
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// Position is a point in one server's change feed. The zero Position is its beginning.
+type Position struct {
+	Boot     BootID
+	Sequence uint64
+}
+
+// Record is one key of a local listing.
+type Record struct {
+	Key string
+	// Sequence is that of the key's latest change. Every change, a confirm included, gets a new one.
+	Sequence uint64
+	KeyState
+}
+
+// Change is a Mutation of one key.
+type Change struct {
+	Key      string
+	Mutation Mutation
+}
+
+// LocalHost is one partition of one storage server, as recovery sees it. Unlike an Operation,
+// recovery is sequential code: the methods block, on a goroutine or on a simulator's coroutine.
+type LocalHost interface {
+	GetNodeID() NodeID
+	Now() Instant
+
+	// GetPartition returns the published view, or nil if the server has none.
+	GetPartition() *Partition
+	// UpdatePartition calls update with the published view, excluding other updates. A result that
+	// is a different pointer is made durable and then published.
+	UpdatePartition(update func(current *Partition) *Partition) error
+	// Barrier returns once every change admitted before the call is visible to GetKey and listings.
+	Barrier() error
+
+	// GetPosition returns the end of the change feed, which all partitions of the server share.
+	GetPosition() Position
+	// ResolvePosition returns the highest sequence on this disk that is known to precede position.
+	// That is less than position.Sequence if the server has lost changes since.
+	ResolvePosition(position Position) uint64
+
+	GetKey(key string) (KeyState, error)
+	// ListChanges returns up to limit records with a sequence above after, in sequence order. If
+	// more is false, they include every such record that existed when the call began.
+	ListChanges(after uint64, limit int) (records []Record, more bool, err error)
+	// ListBacklog returns up to limit NeedsRepair records above the key after, in key order.
+	ListBacklog(after string, limit int) (records []Record, more bool, err error)
+
+	// Execute admits and executes commits and confirms as if they came from a proxy, waits for all
+	// of them, and fails if any did not get StatusOK.
+	Execute(requests []Request) error
+	// IsRebuilding returns the latest Progress.Rebuilding of the partition, and true before the first.
+	IsRebuilding() bool
+}
+
+// Host adds what a Recovery needs beyond answering scans.
+type Host interface {
+	LocalHost
+
+	// Apply makes changes durable, those of one key in order, without admission.
+	Apply(changes []Change) error
+	// ListReclaimable returns up to limit IsReclaimable records with a sequence of at most highest.
+	ListReclaimable(highest uint64, limit int) (records []Record, more bool, err error)
+	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
+	FindSequence(age time.Duration) uint64
+	// DropPartition removes every key of the partition, and keeps its Partition.
+	DropPartition() error
+
+	// GetCursor returns the durable Position of peer (see MayAdvanceCursors), or the zero Position.
+	GetCursor(peer NodeID) Position
+	// GetMove returns the slot that a planned move assigns to this server, if there is one.
+	GetMove() (_ Slot, exists bool)
+
+	// Scan sends all calls at once, to this server too, and waits up to Timing.GetReplyTimeout.
+	Scan(calls []ScanCall)
+	// RunReads initializes reads[i] as a metadata-only Read of keys[i], and runs all to their end.
+	RunReads(assignment *Assignment, keys []string, reads []Read)
+	// RebuildFragments executes the rebuilds, starting them in order, and sets each Err.
+	RebuildFragments(assignment *Assignment, rebuilds []Rebuild)
+}
+
+// ScanCall is one request to AnswerScan on another server.
+type ScanCall struct {
+	Node    NodeID
+	Request ScanRequest
+	// Reply stays nil if none arrives.
+	Reply *ScanReply
+}
+
+// Rebuild stores one fragment of a committed version on this server, by a MutationLand. It copies
+// the fragment from a source that has Index, and otherwise decodes it. It lands only a fragment that
+// is whole and was computed from verified chunks of that version.
+type Rebuild struct {
+	Key     string
+	State   State
+	Index   Slot
+	Sources Placements
+	// Err wraps ErrFewFragments if the sources failed, and not if the local disk did.
+	Err error
+}
+
+// ChangeHistory gives changes an age on the server's monotonic clock, without a time per record.
+// Changes of earlier boots count as made at the first sample.
+type ChangeHistory struct {
+	samples []changeSample
+}
+
+// changeSample says that every change up to sequence had been made by uptime.
+type changeSample struct {
+	uptime   time.Duration
+	sequence uint64
+}
+
+// Record adds a sample, and forgets those that no age up to maxAge needs. sequence must have been
+// read before uptime.
+func (h *ChangeHistory) Record(sequence uint64, uptime, maxAge time.Duration) {
+	if count := len(h.samples); count == 0 || h.samples[count-1].sequence != sequence {
+		h.samples = append(h.samples, changeSample{uptime, sequence})
+	}
+	if expired := h.countSamples(uptime-maxAge) - 1; expired > 0 {
+		h.samples = slices.Delete(h.samples, 0, expired)
+	}
+}
+
+// FindSequence returns a sequence up to which every change had been made by uptime.
+func (h *ChangeHistory) FindSequence(uptime time.Duration) uint64 {
+	if count := h.countSamples(uptime); count > 0 {
+		return h.samples[count-1].sequence
+	}
+	return 0
+}
+
+// countSamples returns the number of samples taken by uptime.
+func (h *ChangeHistory) countSamples(uptime time.Duration) int {
+	return sort.Search(len(h.samples), func(i int) bool { return h.samples[i].uptime > uptime })
+}

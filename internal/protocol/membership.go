@@ -1,0 +1,117 @@
+package protocol
+
+import "iter"
+
+// NewFirstPartition returns the view of a server at its first start in a new cluster. An initial
+// holder has acknowledged nothing yet, so it has nothing to catch up on.
+func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
+	p := (*Partition)(nil).Adopt(self, assignment)
+	if p.Standing == StandingEmpty {
+		p.Standing = StandingVoter
+	}
+	return p
+}
+
+// Restart returns the view that a stored one becomes at a start. The disk may be an old one.
+func (p *Partition) Restart() *Partition {
+	restarted := *p
+	restarted.Standing = max(p.Standing, StandingStale)
+	return &restarted
+}
+
+// Adopt returns the view of the server self after it has seen next, or p itself if next is nothing
+// new. p is nil if the server has no record of the partition.
+func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
+	var adopted Partition
+	if p != nil {
+		adopted = *p
+	}
+	previous := adopted.Assignment
+	if next.Epoch <= previous.Epoch {
+		if next.Epoch < previous.Epoch || previous.Joining&^next.Joining == 0 {
+			return p
+		}
+		adopted.Assignment.Joining &= next.Joining
+		return &adopted
+	}
+	slot, isHolder := next.FindSlot(self)
+	keepsSlot := isHolder && adopted.IsHolder && slot == adopted.Slot
+	adopted.Assignment, adopted.IsHolder = *next, isHolder
+	switch {
+	case !isHolder:
+		// Slot keeps naming the slot whose fragments the server may still have.
+		adopted.Standing = StandingJoining
+	case next.Joining.Contains(slot) && (!keepsSlot || next.Epoch > previous.Epoch+1):
+		// Across a gap, the slot may have left the server and come back.
+		adopted.Slot, adopted.Standing = slot, StandingJoining
+	case !keepsSlot:
+		adopted.Slot, adopted.Standing = slot, StandingEmpty
+	}
+	return &adopted
+}
+
+// IsVoter reports whether the server holds a slot and has caught up. p may be nil.
+func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.Standing == StandingVoter }
+
+// MayAdvanceCursors reports whether a server with these partitions may store the Positions that
+// its peers have reported. A cursor promises that the disk which stores it has every state that
+// was complete on the peer at that Position. A stale partition may lack some; an empty or joining
+// one ignores cursors.
+func MayAdvanceCursors(partitions iter.Seq[*Partition]) bool {
+	for p := range partitions {
+		if p != nil && p.IsHolder && p.Standing == StandingStale {
+			return false
+		}
+	}
+	return true
+}
+
+// adoptAssignment durably adopts next, if it is news.
+func adoptAssignment(host LocalHost, next *Assignment) error {
+	if p := host.GetPartition(); p.Adopt(host.GetNodeID(), next) == p {
+		return nil
+	}
+	return host.UpdatePartition(func(p *Partition) *Partition { return p.Adopt(host.GetNodeID(), next) })
+}
+
+// join lets a new slot count once CommitQuorum unchanged slots have adopted its epoch. From then on
+// no write can commit in an older epoch, in which the previous holder would count instead.
+func (r *Recovery) join(p *Partition) error {
+	replies, err := r.probeSlots(p, AllSlots&^p.Assignment.Joining&^(1<<p.Slot))
+	if err != nil {
+		return err
+	}
+	if replies.getReplied().Count() < CommitQuorum {
+		return errEpochNotAdopted
+	}
+	if err := r.setStanding(p, StandingEmpty); err != nil {
+		return err
+	}
+	r.delayCatchUp()
+	return nil
+}
+
+// setStanding changes the standing, unless the epoch has changed since p was loaded.
+func (r *Recovery) setStanding(p *Partition, standing Standing) error {
+	return r.host.UpdatePartition(func(current *Partition) *Partition {
+		if current.Assignment.Epoch != p.Assignment.Epoch {
+			return current
+		}
+		updated := *current
+		updated.Standing = standing
+		return &updated
+	})
+}
+
+// releaseSlot drops the keys of a slot that the server no longer holds, once its new holder is
+// complete. The Partition stays, so that proxies with an old map learn the new Assignment.
+func (r *Recovery) releaseSlot(p *Partition) error {
+	if r.isDropped || p.Assignment.Joining.Contains(p.Slot) {
+		return nil
+	}
+	err := r.host.DropPartition()
+	r.isDropped, r.move = err == nil, moveState{}
+	// The server may have become a holder during the drop, and lost what it acknowledged since.
+	r.delayCatchUp()
+	return err
+}

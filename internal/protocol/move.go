@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// moveState is the progress of copying a slot from its holder in one epoch.
+type moveState struct {
+	epoch  Epoch
+	slot   Slot
+	boot   BootID
+	after  uint64
+	isDone bool
+}
+
+// copySlot copies one page of a planned move, straight from the slot's holder, which transfers a
+// tenth of what decoding would. The copy is only a head start: after the epoch changes, catch-up
+// and repair fetch whatever it skipped or missed.
+func (r *Recovery) copySlot(p *Partition, slot Slot) error {
+	if r.move.epoch != p.Assignment.Epoch || r.move.slot != slot {
+		r.move, r.isDropped = moveState{epoch: p.Assignment.Epoch, slot: slot}, false
+	}
+	if r.move.isDone {
+		return nil
+	}
+	var requests [SlotCount]ScanRequest
+	requests[slot] = ScanRequest{Phase: ScanChanges, Cursor: Position{r.move.boot, r.move.after}}
+	replies, err := r.scanSlots(p, 1<<slot, &requests)
+	if err != nil {
+		return err
+	}
+	reply := replies[slot]
+	if reply == nil {
+		return fmt.Errorf("copy slot %d from node %d: %w", slot, p.Assignment.Nodes[slot], ErrNoQuorum)
+	}
+	if err := r.copyEntries(p, slot, reply.Entries); err != nil {
+		return err
+	}
+	r.move.boot, r.move.after, r.move.isDone = reply.Next.Cursor.Boot, reply.Next.Cursor.Sequence, !reply.More
+	return nil
+}
+
+// copyEntries stores the confirmed entries, each marker after its fragment. A failure of the local
+// disk fails the page, so that the slot keeps its holder.
+func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) error {
+	var rebuilds []Rebuild
+	var changes []Change
+	for i := range entries {
+		entry := &entries[i]
+		if !entry.isConfirmed() {
+			continue
+		}
+		local, err := r.host.GetKey(entry.Key)
+		if err != nil {
+			return err
+		}
+		if entry.State.IsLive() && entry.Held.Contains(slot) && !local.GetHeld(entry.State.ID.Version.ID).Contains(slot) {
+			rebuild := Rebuild{Key: entry.Key, State: entry.State, Index: slot}
+			rebuild.Sources[slot].Add(slot)
+			rebuilds = append(rebuilds, rebuild)
+		}
+		changes = append(changes,
+			Change{entry.Key, Mutation{Kind: MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
+			Change{entry.Key, Mutation{Kind: MutationConfirm, Confirmed: entry.State.ID, Complete: entry.Complete, Home: slot}})
+	}
+	r.host.RebuildFragments(&p.Assignment, rebuilds)
+	for i := range rebuilds {
+		if err := rebuilds[i].Err; err != nil && !errors.Is(err, ErrFewFragments) {
+			return err
+		}
+	}
+	r.progress.ExaminedKeys += len(entries)
+	return r.host.Apply(changes)
+}

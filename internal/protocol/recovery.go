@@ -1,0 +1,152 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+)
+
+var (
+	errEpochChanged    = errors.New("the epoch of the partition changed")
+	errEpochNotAdopted = errors.New("too few unchanged slots have adopted the epoch")
+)
+
+// Progress is the outcome of one Recovery.Step.
+type Progress struct {
+	// Wait is the time until the next step is due.
+	Wait time.Duration
+	// Idle says that further steps do nothing until the Partition or the move changes, or until the
+	// partition has a key that needs repair or is reclaimable.
+	Idle bool
+	// Err is why the step ended early. The next step retries.
+	Err error
+
+	// Epoch is the epoch that Joined and Copied refer to.
+	Epoch Epoch
+	// Joined says that the slot is joining, and the server a voter with its fragments.
+	Joined bool
+	// Copied says that the planned move has been copied.
+	Copied bool
+	// Rebuilding says that the server has fragments to fetch, and will then settle those keys itself.
+	Rebuilding bool
+
+	// ScannedEntries counts the entries that catch-up compared, and ExaminedKeys the keys that were
+	// surveyed or copied.
+	ScannedEntries, ExaminedKeys int
+	// AbandonedFragments and ReclaimedTombstones count what was collected.
+	AbandonedFragments, ReclaimedTombstones int
+	// Backlog describes the keys that need repair, as of the latest pass.
+	Backlog BacklogSummary
+}
+
+// BacklogSummary describes the keys of one partition that need repair.
+type BacklogSummary struct {
+	AbstainingKeys int
+	// ByFragments counts the surveyed objects that are not complete, by their reachable indexes.
+	ByFragments [SlotCount + 1]int
+	// OldestNonDurable is the age of the oldest non-durable fragment, at most the server's uptime.
+	OldestNonDurable time.Duration
+	// LeastFragments is the least number of reachable indexes that the latest survey found for a
+	// fragment that this server had to rebuild, or 0. Partitions with less go first.
+	LeastFragments int
+}
+
+// Recovery is the background work of one server on one partition, during one boot: joining,
+// catch-up, repair, collection, and copying or dropping a slot. docs/recovery.md gives the rules.
+type Recovery struct {
+	host      Host
+	timing    Timing
+	partition PartitionID
+	progress  Progress
+
+	// catchUpStart is the uptime from which catch-up may scan.
+	catchUpStart time.Duration
+	// abstentionEnd is the uptime from which a read may end an abstention.
+	abstentionEnd time.Duration
+	retryDelay    time.Duration
+	isDropped     bool
+
+	catchUp catchUpState
+	repair  repairState
+	move    moveState
+}
+
+// NewRecovery returns the Recovery of a partition. Its steps must not overlap.
+func NewRecovery(host Host, timing Timing, partition PartitionID) *Recovery {
+	return &Recovery{host: host, timing: timing, partition: partition, catchUpStart: timing.GetDeadlineWait()}
+}
+
+// GetRecoveryInterval returns how often a server with a backlog looks at it, and samples its
+// ChangeHistory.
+func (t Timing) GetRecoveryInterval() time.Duration { return t.Deadline / 5 }
+
+// getSettleTime returns how long a server that has lost a marker must wait until no write-back of
+// that marker can still be executed, counted back from the end of a survey of up to one deadline.
+func (t Timing) getSettleTime() time.Duration { return 2 * t.GetDeadlineWait() }
+
+// Step does a bounded amount of work. Calling it before Progress.Wait has passed is harmless.
+func (r *Recovery) Step() Progress {
+	r.progress = Progress{}
+	// The move is loaded first, because it disappears when the server becomes the holder.
+	moveSlot, hasMove := r.host.GetMove()
+	p := r.host.GetPartition()
+	if !p.IsVoter() {
+		r.repair = repairState{}
+	}
+	var err error
+	switch {
+	case p == nil:
+		r.progress.Idle = true
+	case !p.IsHolder && hasMove:
+		err = r.copySlot(p, moveSlot)
+		r.progress.Copied, r.progress.Idle = r.move.isDone, r.move.isDone
+	case !p.IsHolder:
+		err = r.releaseSlot(p)
+		r.progress.Idle = err == nil
+	case p.Standing == StandingJoining:
+		err = r.join(p)
+	case p.Standing != StandingVoter:
+		err = r.continueCatchUp(p)
+	default:
+		if err = r.continueRepair(p); err == nil {
+			err = r.reclaimTombstones()
+		}
+		r.progress.Joined = r.repair.hasFragments && p.Assignment.Joining.Contains(p.Slot)
+	}
+	if p != nil {
+		r.progress.Epoch, r.isDropped = p.Assignment.Epoch, r.isDropped && !p.IsHolder
+	}
+	r.progress.Rebuilding, r.progress.Backlog = !r.repair.isSupplied, r.repair.summary
+	r.scheduleRetry(err)
+	return r.progress
+}
+
+// scheduleRetry backs off exponentially, up to a fraction of the deadline.
+func (r *Recovery) scheduleRetry(err error) {
+	if err == nil {
+		r.retryDelay = 0
+		return
+	}
+	interval := r.timing.GetRecoveryInterval()
+	r.retryDelay = min(max(2*r.retryDelay, interval/4), 2*interval)
+	r.progress.Err, r.progress.Wait, r.progress.Idle = err, r.retryDelay, false
+}
+
+// delayCatchUp makes catch-up start over, after every operation that has begun has ended.
+func (r *Recovery) delayCatchUp() {
+	r.catchUp, r.catchUpStart = catchUpState{}, r.host.Now().Uptime+r.timing.GetDeadlineWait()
+}
+
+// newCommit returns the request that spreads state, valid until deadline.
+func (r *Recovery) newCommit(p *Partition, key string, state *State, confirmed *StateID, deadline Instant) Request {
+	return Request{
+		Kind: RequestCommit, Partition: r.partition, Epoch: p.Assignment.Epoch, Key: key,
+		Deadline: deadline, State: *state, Confirmed: *confirmed,
+	}
+}
+
+// getLocalDeadline returns the deadline of an operation that begins now.
+func (r *Recovery) getLocalDeadline() Instant {
+	deadline := r.host.Now()
+	deadline.Uptime += r.timing.Deadline
+	return deadline
+}

@@ -1,0 +1,186 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// repairKeys brings the keys of records as close to complete as the reachable slots allow. A server
+// only ever writes fragments to its own disk, so the replacements of a dead server work in parallel.
+func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
+	keys := make([]string, len(records))
+	expired := make([][]Fragment, len(records))
+	now := r.host.Now()
+	for i, record := range records {
+		keys[i], expired[i] = record.Key, record.findExpiredFragments(now, r.timing)
+	}
+	r.progress.ExaminedKeys += len(keys)
+	s, err := r.surveyKeys(p, r.repair.peers.reachable, keys, nil)
+	if err != nil {
+		return err
+	}
+	if !s.replied.Contains(p.Slot) {
+		return ErrNoQuorum
+	}
+	findings := make([]*finding, len(keys))
+	for i := range keys {
+		findings[i] = s.getFinding(i)
+	}
+	if s.isSettled(p, r.timing) {
+		if err := r.dropAbandoned(findings, expired); err != nil {
+			return err
+		}
+	}
+	if err := r.writeBack(p, findings); err != nil {
+		return err
+	}
+	rebuildErr := r.rebuildFragments(p, findings)
+	r.summarizeFindings(p, findings)
+	return errors.Join(rebuildErr, r.confirmTargets(p, findings))
+}
+
+// dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
+func (r *Recovery) dropAbandoned(findings []*finding, expired [][]Fragment) error {
+	var changes []Change
+	for i, f := range findings {
+		for _, fragment := range expired[i] {
+			if f.isAbandoned(fragment.Version) {
+				changes = append(changes, Change{f.key, Mutation{Kind: MutationDropFragment, Fragment: fragment}})
+			}
+		}
+	}
+	r.progress.AbandonedFragments += len(changes)
+	return r.host.Apply(changes)
+}
+
+// writeBack sends each target to the slots that lack it, unless it cannot become committed.
+func (r *Recovery) writeBack(p *Partition, findings []*finding) error {
+	var changes slotChanges
+	var changed []int
+	for i, f := range findings {
+		lagging := f.replied &^ f.findHolders(&f.target.ID)
+		var confirmed StateID
+		if f.isTargetCommitted() {
+			confirmed = f.target.ID
+		} else if f.replied.Count() < CommitQuorum {
+			continue
+		}
+		for slot := range lagging.All() {
+			changes[slot] = append(changes[slot], r.newCommit(p, f.key, &f.target, &confirmed, f.survey.deadlines[slot]))
+		}
+		if lagging != 0 {
+			changed = append(changed, i)
+		}
+	}
+	return r.refreshFindings(p, findings, changed, &changes)
+}
+
+// refreshFindings executes changes, and then surveys the findings with the given indexes again.
+func (r *Recovery) refreshFindings(p *Partition, findings []*finding, indexes []int, changes *slotChanges) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	keys := make([]string, len(indexes))
+	for i, index := range indexes {
+		keys[i] = findings[index].key
+	}
+	s, err := r.surveyKeys(p, findings[indexes[0]].survey.replied, keys, changes)
+	if err != nil {
+		return err
+	}
+	for i, index := range indexes {
+		findings[index] = s.getFinding(i)
+	}
+	return nil
+}
+
+// rebuildFragments fetches what this server should hold, least redundancy first. It fails only if
+// the local disk or the epoch does.
+func (r *Recovery) rebuildFragments(p *Partition, findings []*finding) error {
+	slices.SortStableFunc(findings, func(a, b *finding) int { return cmp.Compare(a.countFragments(), b.countFragments()) })
+	var rebuilds []Rebuild
+	var candidates, rebuilt []int
+	for i, f := range findings {
+		if index, exists := r.selectRebuild(p, f); exists {
+			rebuilds = append(rebuilds, Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.placements})
+			candidates = append(candidates, i)
+		}
+	}
+	if len(rebuilds) == 0 {
+		return nil
+	}
+	r.repair.summary.LeastFragments = findings[candidates[0]].countFragments()
+	r.host.RebuildFragments(&p.Assignment, rebuilds)
+	var diskErr error
+	for i := range rebuilds {
+		if err := rebuilds[i].Err; err == nil {
+			rebuilt = append(rebuilt, candidates[i])
+		} else if !errors.Is(err, ErrFewFragments) {
+			diskErr = err
+		}
+	}
+	// Of several servers that rebuild one key, the last to finish finds it complete.
+	return errors.Join(diskErr, r.refreshFindings(p, findings, rebuilt, nil))
+}
+
+func (r *Recovery) selectRebuild(p *Partition, f *finding) (_ Slot, exists bool) {
+	if !f.target.IsLive() || !f.isTargetCommitted() || !f.replied.Contains(p.Slot) {
+		return 0, false
+	}
+	reachable := f.placements.findUnion(AllSlots)
+	canDecode := reachable.Count() >= DataFragmentCount
+	if !f.placements[p.Slot].Contains(p.Slot) {
+		return p.Slot, canDecode || reachable.Contains(p.Slot)
+	}
+	if !canDecode || !r.repair.peers.needsHandoffs {
+		return 0, false
+	}
+	return f.selectHandoff(p.Slot, r.getFirstSlot())
+}
+
+// confirmTargets tells the slots which targets are committed, and which are complete.
+func (r *Recovery) confirmTargets(p *Partition, findings []*finding) error {
+	var changes slotChanges
+	for _, f := range findings {
+		if !f.isTargetCommitted() {
+			continue
+		}
+		isComplete := f.isComplete()
+		for slot := range f.replied.All() {
+			entry := f.getEntry(slot)
+			hasHandoff := entry.Held.Count() > 1
+			if !entry.Confirmed.Covers(&f.target.ID) || isComplete && (!entry.Complete || hasHandoff) {
+				changes[slot] = append(changes[slot], r.newConfirm(p, f.key, &f.target.ID, isComplete, f.survey.deadlines[slot]))
+			}
+		}
+	}
+	_, err := r.surveyKeys(p, AllSlots, nil, &changes)
+	return err
+}
+
+func (r *Recovery) newConfirm(p *Partition, key string, confirmed *StateID, complete bool, deadline Instant) Request {
+	request := r.newCommit(p, key, &State{}, confirmed, deadline)
+	request.Kind, request.Complete = RequestConfirm, complete
+	return request
+}
+
+// summarizeFindings records in the pass what remains to be done.
+func (r *Recovery) summarizeFindings(p *Partition, findings []*finding) {
+	pass := &r.repair.pass
+	for _, f := range findings {
+		if !f.target.IsLive() || f.isComplete() {
+			continue
+		}
+		pass.summary.ByFragments[f.countFragments()]++
+		isLost := f.replied == AllSlots && f.countFragments() < DataFragmentCount
+		if f.isTargetCommitted() && !f.placements[p.Slot].Contains(p.Slot) && !isLost {
+			pass.failedRebuilds = true
+		}
+	}
+}
+
+// lacksFragment reports whether the record is an object without the fragment with index.
+func (k *KeyState) lacksFragment(index Slot) bool {
+	return k.State.IsLive() && !k.GetHeld(k.State.ID.Version.ID).Contains(index)
+}

@@ -1,0 +1,83 @@
+package protocol
+
+import "slices"
+
+// maxConcurrentReads bounds the reads that one Recovery runs at once.
+const maxConcurrentReads = 64
+
+// resolveKeys is catch-up for single keys: it adopts what a read returns. A key whose read fails
+// gets an abstention, so the server never has to adopt a marker that cannot be rebuilt in order to
+// vote on its other keys.
+func (r *Recovery) resolveKeys(p *Partition, keys []string) error {
+	for batch := range slices.Chunk(keys, maxConcurrentReads) {
+		if err := r.resolveBatch(p, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
+	// A marker that arrives after this point is not one that the reads can prove to be deleted.
+	locals := make([]KeyState, len(keys))
+	for i, key := range keys {
+		if locals[i], err = r.host.GetKey(key); err != nil {
+			return err
+		}
+	}
+	mayVote := r.host.Now().Uptime >= r.abstentionEnd
+	deadline := r.getLocalDeadline()
+	reads := make([]Read, len(keys))
+	r.host.RunReads(&p.Assignment, keys, reads)
+
+	var requests []Request
+	var changes []Change
+	var reclaimed DataTimestamp
+	dropsMarker := false
+	for i, key := range keys {
+		read, local := &reads[i], &locals[i]
+		abstention := max(p.Standing, local.Abstention)
+		switch result := read.Result(); {
+		case !read.IsDone() || read.Err() != nil:
+			changes = append(changes, newAbstention(key, abstention))
+			continue
+		case result.Marker != nil:
+			requests = append(requests, r.newCommit(p, key, result, &result.ID, deadline))
+		default:
+			reclaimed = reclaimed.Max(read.absentReclaimed)
+			if local.State.Marker != nil && local.State.ID.Version.Timestamp.Compare(read.absentReclaimed) <= 0 {
+				// To an operation in flight, dropping a marker is a loss of data like any other.
+				changes = append(changes, newAbstention(key, abstention), Change{key, Mutation{Kind: MutationForget, State: local.State}})
+				dropsMarker = true
+				continue
+			}
+		}
+		if mayVote && local.Abstention != StandingVoter {
+			changes = append(changes, newAbstention(key, StandingVoter))
+		}
+	}
+	if err := r.learnReclaimed(reclaimed); err != nil {
+		return err
+	}
+	if err := r.host.Execute(requests); err != nil {
+		return err
+	}
+	err = r.host.Apply(changes)
+	if dropsMarker {
+		r.abstentionEnd = r.host.Now().Uptime + r.timing.getSettleTime()
+	}
+	return err
+}
+
+func newAbstention(key string, standing Standing) Change {
+	return Change{key, Mutation{Kind: MutationAbstain, Abstention: standing}}
+}
+
+// learnReclaimed records that tombstones up to timestamp are gone, and that this server's change
+// feed may never have held them.
+func (r *Recovery) learnReclaimed(timestamp DataTimestamp) error {
+	if timestamp.IsZero() {
+		return nil
+	}
+	return r.raiseReclaimed(timestamp, r.host.GetPosition().Sequence+1)
+}
