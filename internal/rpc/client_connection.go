@@ -46,6 +46,7 @@ type clientConnection struct {
 	tick            int
 	silentSinceTick int
 	lastUseTick     int
+	awaitsReply     bool
 }
 
 // enqueueMessage takes ownership of draft unless it returns an error.
@@ -73,7 +74,9 @@ func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, t
 		return nil
 	}
 	c.enqueueLocked(draft.finishFrame(kind, callID))
-	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
+	isClocked := experimentReplyClocked && c.awaitsReply
+	c.awaitsReply = true
+	if (receiver == nil || isClocked) && c.queuedSize.Load() < maxSweepSize {
 		c.deferFlushAndUnlock()
 	} else {
 		c.scheduleFlushAndUnlock()
@@ -132,10 +135,7 @@ func (c *clientConnection) connectSocket() error {
 }
 
 func (c *clientConnection) receiveReplies() error {
-	for {
-		if err := c.socket.receiveBytes(); err != nil {
-			return err
-		}
+	return c.socket.receiveContinuously(func() error {
 		isDropped := c.blocker.shouldDropInbound()
 		if !isDropped {
 			c.recordProgress()
@@ -152,7 +152,13 @@ func (c *clientConnection) receiveReplies() error {
 				break
 			}
 		}
-	}
+		if experimentReplyClocked {
+			c.mutex.Lock()
+			c.awaitsReply = len(c.queue) > 0
+			c.flushAndUnlock()
+		}
+		return nil
+	})
 }
 
 func (c *clientConnection) recordProgress() {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -81,7 +82,16 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 		links, f.scheduled = f.scheduled, links[:0]
 		f.mutex.Unlock()
 		frameCount := 0
-		for _, l := range links {
+		remaining := links
+		for !experimentShards && len(remaining) > 2*linksPerFlusher {
+			go func(share []*link) {
+				for _, l := range share {
+					l.flushScheduled()
+				}
+			}(slices.Clone(remaining[:linksPerFlusher]))
+			remaining = remaining[linksPerFlusher:]
+		}
+		for _, l := range remaining {
 			frameCount += l.flushScheduled()
 		}
 		f.pacer.recordSweep(len(links), frameCount)
@@ -103,6 +113,11 @@ func (p *flusherPool) assignFlusher() *flusher {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := p.assignmentCount / linksPerFlusher % max(1, runtime.GOMAXPROCS(0)/2)
+	if experimentWriterPerConnection {
+		index = p.assignmentCount
+	} else if !experimentShards {
+		index = 0
+	}
 	p.assignmentCount++
 	for index >= len(p.flushers) {
 		f := &flusher{wakeup: make(chan struct{}, 1)}

@@ -99,6 +99,10 @@ func (l *link) enqueueLocked(data []byte) {
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
+	if experimentDirectWrite {
+		l.flushAndUnlock()
+		return
+	}
 	if l.lane != LaneInteractive {
 		l.startWriterAndUnlock()
 		return

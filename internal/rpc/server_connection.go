@@ -51,10 +51,7 @@ type serverConnection struct {
 }
 
 func (c *serverConnection) receiveRequests() error {
-	for {
-		if err := c.socket.receiveBytes(); err != nil {
-			return err
-		}
+	return c.socket.receiveContinuously(func() error {
 		if err := c.handleBufferedRequests(); err != nil {
 			return err
 		}
@@ -62,7 +59,8 @@ func (c *serverConnection) receiveRequests() error {
 			c.mutex.Lock()
 			c.flushAndUnlock()
 		}
-	}
+		return nil
+	})
 }
 
 func (c *serverConnection) handleBufferedRequests() error {
