@@ -98,8 +98,6 @@ func (q *delayQueue) releaseBatch(l *link, batch *delayedBatch) {
 	q.mutex.Unlock()
 	q.size.Add(-int64(len(batch.frames)))
 	l.mutex.Lock()
-	if !l.isClosed {
-		l.enqueueLocked(batch.frames)
-	}
+	l.enqueueLocked(batch.frames)
 	l.flushAndUnlock()
 }

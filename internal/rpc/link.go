@@ -78,6 +78,10 @@ func (l *link) encodeDraft(encoder Encoder) (draftFrame, error) {
 
 // enqueueLocked takes ownership of data, a pooled buffer of complete frames.
 func (l *link) enqueueLocked(data []byte) {
+	if l.isClosed {
+		buffer.Put(data)
+		return
+	}
 	l.queuedSize.Add(int64(len(data)))
 	l.frameCount++
 	// The capacity condition keeps memory proportional to queuedSize.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"ecstore/internal/buffer"
@@ -33,9 +34,61 @@ func (c Call) ClientName() string { return c.connection.clientName }
 // until that call returns. Reply does not run encoder if the message is
 // one-way or the connection is closed. The client ignores a second reply.
 func (c Call) Reply(encoder Encoder) {
-	if !c.IsOneWay() && c.connection.lifetime.Err() == nil {
-		c.connection.sendReply(c.id, encoder)
+	if !c.enqueueReplyAndLock(encoder) {
+		return
 	}
+	// The reader clears handledCallID before it reads queuedSize, and this
+	// goroutine has the opposite order, so at least one of them flushes.
+	if c.connection.handledCallID.Load() == c.id {
+		c.connection.mutex.Unlock()
+	} else {
+		c.connection.scheduleFlushAndUnlock()
+	}
+}
+
+// enqueueReplyAndLock reports whether it queued the reply. If so, it returns
+// with the connection's mutex held and the caller must arrange a flush.
+func (c Call) enqueueReplyAndLock(encoder Encoder) bool {
+	connection := c.connection
+	if c.IsOneWay() || connection.lifetime.Err() != nil || connection.blocker.shouldDropOutbound() {
+		return false
+	}
+	data := connection.encodeReply(c.id, encoder)
+	if delay := connection.server.config.Faults.GetReplyDelay(); delay > 0 {
+		connection.delayed.delayFrame(&connection.link, data, delay)
+		return false
+	}
+	connection.mutex.Lock()
+	connection.enqueueLocked(data)
+	return true
+}
+
+// ReplyBatch sends a burst of replies, such as those of a group commit, from
+// the calling goroutine, with one system call per connection and no goroutine
+// wake-up. The zero value is ready for use, by one goroutine at a time.
+type ReplyBatch struct {
+	connections []*serverConnection
+}
+
+// AddReply is like call.Reply, but the reply may be held until Flush.
+func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
+	if !call.enqueueReplyAndLock(encoder) {
+		return
+	}
+	call.connection.mutex.Unlock()
+	if !slices.Contains(b.connections, call.connection) {
+		b.connections = append(b.connections, call.connection)
+	}
+}
+
+// Flush sends the added replies without blocking, and empties the batch.
+func (b *ReplyBatch) Flush() {
+	for _, connection := range b.connections {
+		connection.mutex.Lock()
+		connection.flushAndUnlock()
+	}
+	clear(b.connections)
+	b.connections = b.connections[:0]
 }
 
 // serverConnection is an accepted, authenticated connection.
@@ -104,31 +157,6 @@ func (c *serverConnection) prepareForHandler() error {
 		c.drained.Wait()
 	}
 	return context.Cause(c.lifetime)
-}
-
-func (c *serverConnection) sendReply(callID uint64, encoder Encoder) {
-	if c.blocker.shouldDropOutbound() {
-		return
-	}
-	data := c.encodeReply(callID, encoder)
-	if delay := c.server.config.Faults.GetReplyDelay(); delay > 0 {
-		c.delayed.delayFrame(&c.link, data, delay)
-		return
-	}
-	c.mutex.Lock()
-	if c.isClosed {
-		c.mutex.Unlock()
-		buffer.Put(data)
-		return
-	}
-	c.enqueueLocked(data)
-	// The reader clears handledCallID before it reads queuedSize, and this
-	// goroutine has the opposite order, so at least one of them flushes.
-	if c.handledCallID.Load() == callID {
-		c.mutex.Unlock()
-	} else {
-		c.scheduleFlushAndUnlock()
-	}
 }
 
 // encodeReply returns the reply frame, or a frame that fails the call.

@@ -21,8 +21,6 @@ const (
 	minFanOut     = 5
 	maxFanOut     = 14
 	writeQuorum   = 11
-	writeFraction = 0.3
-	meanFanOut    = writeFraction*maxFanOut + (1-writeFraction)*(minFanOut+maxFanOut)/2
 	largeFraction = 0.15
 	largeSize     = 2560
 )
@@ -98,6 +96,7 @@ func (c *client) generateArrivals() time.Duration {
 		}()
 	}
 	runtime.LockOSThread()
+	meanFanOut := c.WriteFraction*maxFanOut + (1-c.WriteFraction)*(minFanOut+maxFanOut)/2
 	meanInterval := float64(time.Second) * meanFanOut * float64(c.ClientCount) / c.Rate
 	next := time.Now()
 	generateUntil := func(end time.Time) {
@@ -116,7 +115,7 @@ func (c *client) generateArrivals() time.Duration {
 
 func (w *worker) runOperation(arrival time.Time) {
 	c := w.client
-	isWrite := rand.Float64() < writeFraction
+	isWrite := rand.Float64() < c.WriteFraction
 	fanOut := minFanOut + rand.IntN(maxFanOut-minFanOut+1)
 	quorum := fanOut
 	if isWrite {

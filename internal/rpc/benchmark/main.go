@@ -31,6 +31,8 @@ type workload struct {
 	ServerCount    int
 	NodesPerServer int
 	Rate           float64
+	WriteFraction  float64
+	UsesReplyBatch bool
 	BulkSize       int
 	Concurrency    int
 	UsesTLS        bool
@@ -55,6 +57,8 @@ func main() {
 	flag.IntVar(&w.ServerCount, "servers", 14, "number of server processes")
 	flag.IntVar(&w.NodesPerServer, "nodes-per-server", 1, "RPC servers in each server process")
 	flag.Float64Var(&w.Rate, "rate", 1300000, "request/reply pairs per second, over all clients")
+	flag.Float64Var(&w.WriteFraction, "writes", 0.3, "fraction of operations whose replies follow a simulated group commit")
+	flag.BoolVar(&w.UsesReplyBatch, "reply-batch", false, "send the replies of a group commit through a ReplyBatch")
 	flag.IntVar(&w.Concurrency, "concurrency", 0, "if positive, run this many closed loops per client instead of -rate")
 	flag.IntVar(&w.BulkSize, "bulk-size", 0, "if positive, use the bulk lane with payloads of this size")
 	flag.BoolVar(&w.UsesTLS, "tls", false, "use TLS")

@@ -62,7 +62,8 @@ func (n *node) Handle(call rpc.Call, payload []byte) {
 	n.encoders.Put(encoder)
 }
 
-func (n *node) runCommits() {
+func (n *node) runCommits(usesReplyBatch bool) {
+	var batch rpc.ReplyBatch
 	var group []pendingWrite
 	for first := range n.writes {
 		group = append(group[:0], first)
@@ -72,8 +73,13 @@ func (n *node) runCommits() {
 		duration := syscall.NsecToTimespec(int64(commitDuration))
 		syscall.Nanosleep(&duration, nil)
 		for index := range group {
-			group[index].call.Reply(&group[index].reply)
+			if usesReplyBatch {
+				batch.AddReply(group[index].call, &group[index].reply)
+			} else {
+				group[index].call.Reply(&group[index].reply)
+			}
 		}
+		batch.Flush()
 	}
 }
 
@@ -85,7 +91,7 @@ func runServer(w workload, credentials *security.Credentials) (report, error) {
 		}
 		handler := &node{writes: make(chan pendingWrite, 4096), encoders: sync.Pool{New: func() any { return new(message) }}}
 		config := rpc.ServerConfig{NodeID: uint32(w.Index*w.NodesPerServer + index), Credentials: credentials, RequireTLS: w.UsesTLS}
-		go handler.runCommits()
+		go handler.runCommits(w.UsesReplyBatch)
 		go rpc.NewServer(config, handler).Serve(listener)
 	}
 	cpuTime := measureCPUTime(w)
