@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newProxyCommand())
+	root.AddCommand(newStorageCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

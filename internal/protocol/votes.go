@@ -21,14 +21,19 @@ func (v *votes) recordVote(slot Slot, standing Standing, reply *Reply) {
 	}
 	v.first[slot] = reply.State
 	v.replied.Add(slot)
-	if standing <= StandingStale {
-		v.witnesses.Add(slot)
-	}
-	if standing == StandingVoter {
-		v.voters.Add(slot)
-	}
+	standing.countVote(slot, &v.voters, &v.witnesses)
 	if reply.State.ID.Version.IsZero() {
 		v.absentReclaimed = v.absentReclaimed.Max(reply.Reclaimed)
+	}
+}
+
+// countVote adds slot to the sets in which a server of this standing counts.
+func (s Standing) countVote(slot Slot, voters, witnesses *SlotSet) {
+	if s <= StandingStale {
+		witnesses.Add(slot)
+	}
+	if s == StandingVoter {
+		voters.Add(slot)
 	}
 }
 

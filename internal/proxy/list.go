@@ -1,12 +1,9 @@
 package proxy
 
-import (
-	"errors"
-
-	"ecstore/internal/object"
-)
+import "ecstore/internal/object"
 
 // List implements object.Store.
-func (p *Proxy) List(object.ListRequest) (object.ListPage, error) {
-	return object.ListPage{}, errors.ErrUnsupported
+func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
+	page, err := p.lister.List(request)
+	return page, classifyError(err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ecstore/internal/coordinator"
+	"ecstore/internal/listing"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/transfer"
@@ -42,6 +43,7 @@ type Proxy struct {
 	cache   *cache
 	budget  *transfer.Budget
 	metrics *metrics
+	lister  *listing.Lister
 
 	readAdmission, writeAdmission admission
 }
@@ -57,6 +59,7 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer),
 	}
 	p.readAdmission.limit, p.writeAdmission.limit = maxConcurrentReads, maxConcurrentWrites
+	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }
 

@@ -19,8 +19,8 @@ const (
 	MessageStreamWindow
 	MessageStreamData
 	MessageStreamClose
-	MessageScan
-	MessageScanReply
+	MessageList
+	MessageListReply
 	// FirstRepairMessage and all higher values belong to package repair.
 	FirstRepairMessage MessageType = 64
 )

@@ -9,6 +9,8 @@ import (
 const (
 	// MaxWindowLength bounds StreamWindow.Length.
 	MaxWindowLength = 1 << 20
+	// StreamDataOverhead is the length of an encoded StreamData without its Data.
+	StreamDataOverhead = 2
 	// StreamIdleTimeout is how long a server keeps a stream that gets no window.
 	StreamIdleTimeout = 60 * time.Second
 )

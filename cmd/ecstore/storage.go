@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/storage"
+	"ecstore/internal/store"
+)
+
+var errIndexDamage = errors.New("the index is damaged")
+
+func newStorageCommand() *cobra.Command {
+	cacheSize, segmentSize := byteSize(256<<20), byteSize(32<<20)
+	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
+		node, err := p.waitForOwnNode(ctx)
+		if err != nil {
+			return err
+		}
+		options := store.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
+		for {
+			if err := serveStorageBoot(ctx, p, node, options); !errors.Is(err, errIndexDamage) {
+				return err
+			}
+			slog.Error("reopening the store to rebuild its index")
+			p.setAdminHandlers(func() error { return errIndexDamage }, func() any { return nil })
+		}
+	})
+	command.Flags().Var(&cacheSize, "cache-size", "memory for cached key records and index blocks")
+	command.Flags().Var(&segmentSize, "segment-size", "size of a log segment file")
+	return command
+}
+
+// serveStorageBoot opens the store and serves until ctx ends or the store has to be reopened.
+func serveStorageBoot(parent context.Context, p *process, node placement.Node, options store.Options) error {
+	ctx, endBoot := context.WithCancelCause(parent)
+	defer endBoot(nil)
+	options.OnIndexDamage = func(cause error) { endBoot(fmt.Errorf("%w: %w", errIndexDamage, cause)) }
+	clusterMap := p.control.GetMap()
+	server, err := storage.Open(storage.Config{
+		Identity:       storage.Identity{ClusterID: clusterMap.ClusterID, Node: node.ID},
+		PartitionCount: len(clusterMap.Partitions),
+		Store:          options,
+		Faults:         p.faults,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeErr := server.Close(); closeErr != nil {
+			slog.Error("closing the store failed; the next start replays its log", "error", closeErr)
+		}
+	}()
+	p.metrics.MustRegister(server)
+	defer p.metrics.Unregister(server)
+	if err := publishPartitions(ctx, p, node, server); err != nil {
+		return err
+	}
+
+	// The port opens last, so that clients get a quick refusal while the store recovers.
+	listener, err := net.Listen("tcp", p.listenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(node.ID), Name: p.name, Credentials: p.credentials, Faults: p.faults}, server)
+	defer transport.Close()
+	go func() { endBoot(transport.Serve(listener)) }()
+	p.setAdminHandlers(func() error { return nil }, func() any { return server.GetStatus() })
+	<-ctx.Done()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// publishPartitions gives the server its slots of the current map.
+func publishPartitions(ctx context.Context, p *process, node placement.Node, server *storage.Server) error {
+	standing := protocol.StandingStale
+	if recovery := server.GetStore().GetRecovery(); recovery.Damage != nil {
+		standing = protocol.StandingEmpty
+	} else if recovery.IsNew {
+		isFirstStart, err := p.control.ClaimFirstStart(ctx, node.ID)
+		if err != nil {
+			return err
+		}
+		if standing = protocol.StandingEmpty; isFirstStart {
+			standing = protocol.StandingVoter
+		}
+	}
+	for id, assignment := range p.control.GetMap().Partitions {
+		if slot, isHolder := assignment.FindSlot(node.ID); isHolder {
+			server.PublishPartition(protocol.PartitionID(id), &protocol.Partition{Assignment: assignment, IsHolder: true, Slot: slot, Standing: standing})
+		}
+	}
+	return nil
+}

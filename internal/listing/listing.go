@@ -1,0 +1,146 @@
+// Package listing builds the pages of a listing from the ordered indexes of all storage servers.
+// protocol.ListRound decides which keys are present; this package sizes and repeats the rounds.
+package listing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+const (
+	// maxRunningListings bounds the memory of replies, and the scans queued on each server.
+	maxRunningListings = 16
+	// maxPendingListings bounds the running and the waiting listings.
+	maxPendingListings = 1024
+	// maxConcurrentResolutions bounds the reads of undecided keys in one listing.
+	maxConcurrentResolutions = 32
+	// amplificationStep multiplies the servers' shares after each round that leaves the page short.
+	amplificationStep = 4
+	maxAmplification  = 1024
+)
+
+// Lister is safe for concurrent use.
+type Lister struct {
+	cluster      *coordinator.Cluster
+	readObject   func(object.GetRequest) (object.Object, error)
+	running      *semaphore.Weighted
+	pendingCount atomic.Int64
+}
+
+// NewLister returns a Lister that resolves undecided keys with readObject, an object.Store's Get.
+func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
+	return &Lister{cluster: cluster, readObject: readObject, running: semaphore.NewWeighted(maxRunningListings)}
+}
+
+// List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
+// truncated page has fewer entries than request.Limit only if the deadline passed, and at least one.
+func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), l.cluster.GetTiming().Deadline)
+	defer cancel()
+	defer l.pendingCount.Add(-1)
+	if l.pendingCount.Add(1) > maxPendingListings || l.running.Acquire(ctx, 1) != nil {
+		return object.ListPage{}, object.ErrOverloaded
+	}
+	defer l.running.Release(1)
+
+	// One entry beyond the limit proves that the page is truncated.
+	entries, err := l.collectEntries(ctx, request, request.Limit+1)
+	switch {
+	case len(entries) > request.Limit:
+		return object.ListPage{Entries: entries[:request.Limit], Truncated: true}, nil
+	case errors.Is(err, protocol.ErrDeadline) && len(entries) > 0:
+		return object.ListPage{Entries: entries, Truncated: true}, nil
+	case err != nil:
+		return object.ListPage{}, err
+	}
+	return object.ListPage{Entries: entries}, nil
+}
+
+// collectEntries returns the first count entries, or with an error those that are decided so far.
+func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest, count int) (entries []object.ListEntry, _ error) {
+	keys := protocol.KeyRange{Prefix: request.Prefix, Delimiter: request.Delimiter, Start: request.Prefix}
+	if len(request.Prefix) > object.MaxKeyLength {
+		return nil, nil
+	}
+	// No key is longer than object.MaxKeyLength, so neither of these changes the result.
+	keys.Delimiter = keys.Delimiter[:min(len(keys.Delimiter), object.MaxKeyLength+1)]
+	startAfter := request.StartAfter[:min(len(request.StartAfter), object.MaxKeyLength+1)]
+	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
+	for amplification := 1; hasKeys && len(entries) < count; amplification = min(amplification*amplificationStep, maxAmplification) {
+		if ctx.Err() != nil {
+			return entries, protocol.ErrDeadline
+		}
+		items, end, err := l.runRound(keys, count-len(entries), amplification)
+		if errors.Is(err, errStaleAssignment) {
+			continue
+		} else if err != nil {
+			return entries, err
+		}
+		present, err := l.resolveItems(ctx, items)
+		if err != nil {
+			return entries, err
+		}
+		entries = appendFolded(entries, present, &keys)
+		hasKeys = keys.Advance(end) && (len(entries) == 0 || keys.SkipEntry(entries[len(entries)-1].Key))
+	}
+	return entries, nil
+}
+
+// resolveItems returns the entry of each item, or nil if the item is absent.
+func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([]*object.ListEntry, error) {
+	present := make([]*object.ListEntry, len(items))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentResolutions)
+	for i, item := range items {
+		if entry := item.Entry; entry != nil {
+			present[i] = &object.ListEntry{Key: item.Key, Info: object.Info{
+				Version: entry.ID.Version.ID, Size: entry.Size, Checksum: entry.Checksum, Attributes: entry.Attributes, Headers: entry.Headers,
+			}}
+			continue
+		}
+		reads.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return protocol.ErrDeadline
+			}
+			present[i], err = l.readEntry(item.Key)
+			return err
+		})
+	}
+	return present, reads.Wait()
+}
+
+// readEntry returns nil for an absent key.
+func (l *Lister) readEntry(key string) (*object.ListEntry, error) {
+	result, err := l.readObject(object.GetRequest{Key: key, MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("resolving key %q of a listing: %w", key, err)
+	}
+	result.Tags = ""
+	return &object.ListEntry{Key: key, Info: result.Info}, nil
+}
+
+// appendFolded appends the entries that are not nil, each common prefix once.
+func appendFolded(entries []object.ListEntry, present []*object.ListEntry, keys *protocol.KeyRange) []object.ListEntry {
+	for _, entry := range present {
+		if entry == nil {
+			continue
+		}
+		if prefix, isFolded := keys.FindCommonPrefix(entry.Key); !isFolded {
+			entries = append(entries, *entry)
+		} else if len(entries) == 0 || entries[len(entries)-1].Key != prefix {
+			entries = append(entries, object.ListEntry{Key: prefix, IsPrefix: true})
+		}
+	}
+	return entries
+}

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"errors"
+
+	"ecstore/internal/buffer"
+	"ecstore/internal/protocol"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// readFragments moves the fragments of e.unread into the reply. An unreadable one is left out: the
+// report about the key is still a valid vote, and the coordinator has 13 other fragments.
+func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool) {
+	for len(e.unread) > 0 {
+		last := len(e.unread) - 1
+		fragment := &e.unread[last]
+		switch data, err := e.readFragment(fragment, mayBlock); {
+		case err == nil:
+			e.reply.Fragments = append(e.reply.Fragments, protocol.FragmentData{Index: fragment.Index, Data: data})
+		case errors.Is(err, store.ErrWouldBlock):
+			return protocol.StatusOK, false
+		case errors.Is(err, errTooManyStreams):
+			return protocol.StatusOverloaded, true
+		default:
+			e.omitFragment(fragment, err)
+		}
+		e.unread = e.unread[:last]
+	}
+	return protocol.StatusOK, true
+}
+
+// readFragment returns the bytes of a small fragment, and opens a large one as a stream.
+func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (data []byte, err error) {
+	s, key := e.server, e.request.Key
+	if fragment.Size > wire.MaxInlineFragment {
+		if !mayBlock {
+			return nil, store.ErrWouldBlock
+		}
+		reader, err := s.store.OpenFragment(key, fragment)
+		if err != nil {
+			return nil, err
+		}
+		return nil, s.streams.addFragment(e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
+	}
+	data = buffer.Get(int(fragment.Size) + len(key) + store.ReadOverheadBytes)[:0]
+	e.buffers = append(e.buffers, data)
+	if mayBlock {
+		return s.store.ReadFragment(data, key, fragment)
+	}
+	return s.store.TryReadFragment(data, key, fragment)
+}
+
+// omitFragment withdraws an unreadable fragment from the report. It drops a corrupt one, which makes
+// the key need repair. If that fails, the next read or scrub finds the fragment again.
+func (e *exchange) omitFragment(fragment *protocol.Fragment, cause error) {
+	s := e.server
+	if fragment.Version == e.reply.State.ID.Version.ID {
+		e.reply.Held.Remove(fragment.Index)
+	}
+	if errors.Is(cause, store.ErrCorrupt) {
+		s.metrics.corruptFragmentCount.Add(1)
+		drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: *fragment}
+		cause = errors.Join(cause, s.store.Submit(e.request.Key, e.request.Partition, &drop, nil, nil))
+	}
+	s.logWarning("omitted an unreadable fragment", e.request.Key, cause)
+}

@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"strings"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// A scan ends early at either limit, and says so in its End.
+const (
+	maxScanRecords    = 50_000
+	maxListReplyBytes = 2 << 20
+	// scanEntryOverhead bounds the encoding of an entry without its strings.
+	scanEntryOverhead = 128
+)
+
+// scan is one protocol.ListRequest in progress.
+type scan struct {
+	server  *Server
+	call    rpc.Call
+	request protocol.ListRequest
+	reply   protocol.ListReply
+}
+
+func (s *Server) handleList(call rpc.Call, payload []byte) error {
+	c := &scan{server: s, call: call}
+	if err := wire.DecodeListRequest(payload, &c.request); err != nil {
+		return err
+	}
+	if !s.scanWorkers.trySubmit(c) {
+		c.finish(protocol.StatusOverloaded)
+	}
+	return nil
+}
+
+// run implements task.
+func (c *scan) run() {
+	views := make(map[protocol.PartitionID]*protocol.Partition, len(c.request.Partitions))
+	for _, requested := range c.request.Partitions {
+		views[requested.Partition] = c.server.GetPartition(requested.Partition)
+	}
+	keys, err := c.server.store.NewKeyIterator(c.request.Start)
+	if err == nil {
+		c.collectEntries(keys, views)
+		err = keys.Close()
+	}
+	for _, requested := range c.request.Partitions {
+		if exception, exists := protocol.FindListException(requested, views[requested.Partition], c.server.GetPartition(requested.Partition)); exists {
+			c.reply.Exceptions = append(c.reply.Exceptions, exception)
+		}
+	}
+	c.finish(c.server.classifyError(c.request.Start, err))
+}
+
+// collectEntries sets the entries and the end of the reply.
+func (c *scan) collectEntries(keys *store.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
+	replyBytes := 0
+	for recordCount := 1; ; recordCount++ {
+		item, exists := keys.Next()
+		if !exists || !strings.HasPrefix(item.Key, c.request.Prefix) {
+			return
+		}
+		// The scan continues at next, or at the following key if next is empty.
+		var next protocol.Bound
+		if item.State.IsListed() && views[item.Partition] != nil {
+			entry := item.State.GetListEntry(item.Key)
+			c.reply.Entries = append(c.reply.Entries, entry)
+			replyBytes += scanEntryOverhead + len(entry.Key) + len(entry.Attributes) + len(entry.Headers)
+			if prefix, isFolded := c.request.FindCommonPrefix(item.Key); isFolded && entry.IsFinal() {
+				if next = protocol.GetPrefixEnd(prefix); next == "" {
+					return
+				}
+			}
+		}
+		if len(c.reply.Entries) == c.request.Limit || replyBytes > maxListReplyBytes || recordCount == maxScanRecords {
+			c.reply.End = max(next, protocol.GetKeyEnd(item.Key))
+			return
+		}
+		if next != "" {
+			keys.Seek(string(next))
+		}
+	}
+}
+
+func (c *scan) finish(status protocol.Status) {
+	if status != protocol.StatusOK {
+		c.reply = protocol.ListReply{Status: status}
+	}
+	c.server.metrics.countRequest(c.call.Lane(), classList, status)
+	c.call.Reply(c)
+}
+
+// AppendTo implements rpc.Encoder.
+func (c *scan) AppendTo(destination []byte) []byte {
+	return wire.AppendListReply(destination, &c.reply)
+}

@@ -1,0 +1,125 @@
+package storage
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ecstore/internal/admin"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// requestClass is a protocol.RequestKind, or one of the other counted messages.
+type requestClass uint8
+
+const (
+	classWindow = requestClass(protocol.RequestConfirm) + 1 + iota
+	classList
+	classCount
+)
+
+var (
+	classNames = [classCount]string{
+		protocol.RequestRead: "read", protocol.RequestLand: "land", protocol.RequestCommit: "commit",
+		protocol.RequestConfirm: "confirm", classWindow: "window", classList: "list",
+	}
+	statusNames = [...]string{
+		protocol.StatusOK: "ok", protocol.StatusExpired: "expired", protocol.StatusStaleEpoch: "stale_epoch",
+		protocol.StatusNotHolder: "not_holder", protocol.StatusOverloaded: "overloaded", protocol.StatusFailed: "failed",
+	}
+	requestsDescription = prometheus.NewDesc("ecstore_storage_requests_total", "Requests answered, by lane, kind and status.", []string{"lane", "kind", "status"}, nil)
+)
+
+// metrics costs a request one atomic addition, and a durable change one histogram sample.
+type metrics struct {
+	directory            string
+	requestCounts        [laneCount][classCount][len(statusNames)]atomic.Uint64
+	corruptFragmentCount atomic.Int64
+	commitSeconds        prometheus.Histogram
+}
+
+func (m *metrics) initialize(directory string) {
+	m.directory = directory
+	m.commitSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "ecstore_storage_commit_seconds",
+		Help:    "Time from the admission of a fragment or a marker until it is on disk.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+	})
+}
+
+func (m *metrics) countRequest(lane rpc.Lane, class requestClass, status protocol.Status) {
+	m.requestCounts[lane][class][status].Add(1)
+}
+
+// GetClientRequestCount returns the number of requests answered outside the repair lane since Open.
+// The difference between two calls measures the client load.
+func (s *Server) GetClientRequestCount() (count uint64) {
+	for lane := range rpc.LaneRepair {
+		for class := range classCount {
+			for status := range statusNames {
+				count += s.metrics.requestCounts[lane][class][status].Load()
+			}
+		}
+	}
+	return count
+}
+
+// GetStatus returns the /status document, to which the caller adds the fields of package repair.
+func (s *Server) GetStatus() admin.StorageStatus {
+	stats := s.store.GetStats()
+	status := admin.StorageStatus{UnsettledKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes}
+	status.Partitions, status.VoterPartitions = s.partitions.getCounts()
+	return status
+}
+
+// Describe implements prometheus.Collector.
+func (s *Server) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(s, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (s *Server) Collect(samples chan<- prometheus.Metric) {
+	s.metrics.collectRequests(samples)
+	samples <- s.metrics.commitSeconds
+	emit := func(valueType prometheus.ValueType, name string, value int64, help string) {
+		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("ecstore_storage_"+name, help, nil, nil), valueType, float64(value))
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	stats := s.store.GetStats()
+	held, voting := s.partitions.getCounts()
+	emit(gauge, "partitions", int64(held), "Partitions in which the server holds a slot.")
+	emit(gauge, "voter_partitions", int64(voting), "Partitions in which the server has caught up.")
+	emit(gauge, "keys", stats.KeyCount, "Key records, tombstones included.")
+	emit(gauge, "unsettled_keys", stats.NeedsRepairCount, "Keys that repair has to examine or rebuild.")
+	emit(gauge, "live_bytes", stats.LiveBytes, "Bytes of referenced fragments.")
+	emit(gauge, "disk_bytes", stats.DiskBytes, "Bytes of segments and index.")
+	emit(gauge, "cache_bytes", stats.CacheBytes, "Bytes of cached key records.")
+	emit(gauge, "queued_bytes", stats.QueuedBytes, "Bytes that wait for a group commit.")
+	emit(gauge, "open_streams", int64(s.streams.countStreams()), "Reads that have a large fragment open.")
+	emit(counter, "group_commits_total", stats.CommitCount, "Group commits.")
+	emit(counter, "failed_group_commits_total", stats.FailedCommitCount, "Group commits that the disk failed.")
+	emit(counter, "committed_records_total", stats.CommitRecordCount, "Log records written.")
+	emit(counter, "committed_bytes_total", stats.CommitBytes, "Log bytes written.")
+	emit(counter, "compacted_bytes_total", stats.CompactedBytes, "Bytes copied by compaction.")
+	emit(counter, "cache_misses_total", stats.CacheMissCount, "Key records read from the index.")
+	emit(counter, "corrupt_fragments_total", s.metrics.corruptFragmentCount.Load(), "Reads that found a corrupt fragment.")
+	if usage, err := vfs.Default.GetDiskUsage(s.metrics.directory); err == nil {
+		emit(gauge, "capacity_bytes", int64(usage.TotalBytes), "Size of the file system of the data directory.")
+		emit(gauge, "available_bytes", int64(usage.AvailBytes), "Free space in the file system of the data directory.")
+	}
+}
+
+// collectRequests omits refusals that never happened, to keep 1,000 servers cheap to scrape.
+func (m *metrics) collectRequests(samples chan<- prometheus.Metric) {
+	for lane := range laneCount {
+		for class := requestClass(protocol.RequestRead); class < classCount; class++ {
+			for status, statusName := range statusNames {
+				if count := m.requestCounts[lane][class][status].Load(); count > 0 || protocol.Status(status) == protocol.StatusOK {
+					samples <- prometheus.MustNewConstMetric(requestsDescription, prometheus.CounterValue, float64(count), lane.String(), classNames[class], statusName)
+				}
+			}
+		}
+	}
+}

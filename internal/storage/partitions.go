@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"sync/atomic"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/store"
+)
+
+// partitionTable holds the published views. Readers take no lock.
+type partitionTable struct {
+	views []atomic.Pointer[protocol.Partition]
+	// counts has the number of held partitions in its high half and of voting ones in its low half,
+	// so that one load returns a consistent pair.
+	counts atomic.Int64
+}
+
+func (t *partitionTable) initialize(partitionCount int) {
+	t.views = make([]atomic.Pointer[protocol.Partition], partitionCount)
+}
+
+func (t *partitionTable) getCounts() (held, voting int) {
+	counts := t.counts.Load()
+	return int(counts >> 32), int(uint32(counts))
+}
+
+// getCountsTerm returns what view contributes to partitionTable.counts.
+func getCountsTerm(view *protocol.Partition) int64 {
+	switch {
+	case view == nil || !view.IsHolder:
+		return 0
+	case view.Standing == protocol.StandingVoter:
+		return 1<<32 + 1
+	}
+	return 1 << 32
+}
+
+// GetPartition returns the published view of a partition, or nil. It must not be modified.
+func (s *Server) GetPartition(id protocol.PartitionID) *protocol.Partition {
+	if int(id) >= len(s.partitions.views) {
+		return nil
+	}
+	return s.partitions.views[id].Load()
+}
+
+// PublishPartition replaces the view of a partition by a new, immutable value, or by nil. When it
+// returns, every change admitted under an earlier view has been submitted to the store, so a later
+// Barrier or Store.PutRecord completes after it. A store.Completion must not call it.
+func (s *Server) PublishPartition(id protocol.PartitionID, view *protocol.Partition) {
+	s.admission.Lock()
+	defer s.admission.Unlock()
+	previous := s.partitions.views[id].Swap(view)
+	s.partitions.counts.Add(getCountsTerm(view) - getCountsTerm(previous))
+}
+
+// Barrier returns once every change that was admitted before the call has been applied or has failed.
+func (s *Server) Barrier() error {
+	waiter := store.NewWaiter()
+	s.admission.Lock()
+	err := s.store.Barrier(waiter)
+	s.admission.Unlock()
+	return waiter.Wait(err)
+}

@@ -1,0 +1,204 @@
+package storage
+
+import (
+	"sync"
+	"time"
+	"unsafe"
+
+	"ecstore/internal/buffer"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// exchange is one protocol.Request in progress. One goroutine owns it at a time: the connection's
+// reader, the store's committer or a worker. finish returns it to the pool.
+type exchange struct {
+	server  *Server
+	call    rpc.Call
+	request protocol.Request
+	// keyBytes backs request.Key, which therefore is valid only until finish.
+	keyBytes []byte
+	mutation protocol.Mutation
+	// view is the partition view that was loaded before the key's state.
+	view *protocol.Partition
+	// admitted is the uptime at which a change was admitted.
+	admitted time.Duration
+
+	reply protocol.Reply
+	// hasReport says that reply is complete except for the bytes of unread.
+	hasReport bool
+	unread    []protocol.Fragment
+	// buffers holds the pooled memory behind reply.Fragments.
+	buffers [][]byte
+	// visitState is reportState, bound once so that no request allocates a method value.
+	visitState func(*protocol.KeyState)
+}
+
+var exchanges sync.Pool
+
+func (s *Server) newExchange(call rpc.Call) *exchange {
+	e, isReused := exchanges.Get().(*exchange)
+	if !isReused {
+		e = new(exchange)
+		e.visitState = e.reportState
+	}
+	e.server, e.call, e.hasReport = s, call, false
+	return e
+}
+
+func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
+	e := s.newExchange(call)
+	key, err := wire.DecodeRequestWithoutKey(payload, &e.request)
+	if err != nil {
+		return err
+	}
+	e.keyBytes = append(e.keyBytes[:0], key...)
+	e.request.Key = unsafe.String(unsafe.SliceData(e.keyBytes), len(key))
+	if e.request.Kind == protocol.RequestRead {
+		e.advance(false)
+	} else if status := e.submitChange(); status != protocol.StatusOK {
+		e.refuse(status)
+	}
+	return nil
+}
+
+// submitChange admits a change and orders it in the store as one step with respect to
+// PublishPartition and Barrier. With StatusOK, e belongs to the store, and may be finished already.
+func (e *exchange) submitChange() protocol.Status {
+	s := e.server
+	s.admission.RLock()
+	defer s.admission.RUnlock()
+	now := s.Now()
+	e.view, e.admitted = s.GetPartition(e.request.Partition), now.Uptime
+	if status := e.view.Admit(&e.request, now); status != protocol.StatusOK {
+		return status
+	}
+	e.mutation = e.request.GetMutation(e.view.Slot, now)
+	if err := s.store.Submit(e.request.Key, e.request.Partition, &e.mutation, &e.request.Fragment, e); err != nil {
+		return s.classifyError(e.request.Key, err)
+	}
+	return protocol.StatusOK
+}
+
+// Complete implements store.Completion.
+func (e *exchange) Complete(state *protocol.KeyState, err error) store.Flusher {
+	if err != nil {
+		e.refuse(e.server.classifyError(e.request.Key, err))
+		return nil
+	}
+	if e.call.IsOneWay() {
+		e.reply.Status = protocol.StatusOK
+		e.finish()
+		return nil
+	}
+	// A piece with More has no state, which advance then looks up.
+	if state != nil {
+		e.reportState(state)
+		e.server.metrics.commitSeconds.Observe((e.reply.Clock.Uptime - e.admitted).Seconds())
+	}
+	e.advance(false)
+	return nil
+}
+
+// run implements task.
+func (e *exchange) run() { e.advance(true) }
+
+// advance completes the reply and sends it. Without mayBlock, it hands e to a worker at the first
+// step that needs the disk.
+func (e *exchange) advance(mayBlock bool) {
+	status, isDone := e.buildReport(mayBlock)
+	if isDone && status == protocol.StatusOK {
+		status, isDone = e.readFragments(mayBlock)
+	}
+	switch {
+	case !isDone:
+		if !e.server.workers[e.call.Lane()].trySubmit(e) {
+			e.refuse(protocol.StatusOverloaded)
+		}
+	case status != protocol.StatusOK:
+		e.refuse(status)
+	default:
+		e.finish()
+	}
+}
+
+// buildReport reads the key's state, again whenever a new view was published in between. A change
+// that gets here without a report has been applied, and is reported as a read would be.
+func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
+	s := e.server
+	for !e.hasReport {
+		e.view = s.GetPartition(e.request.Partition)
+		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK {
+			return status, true
+		}
+		if !mayBlock {
+			if !s.store.TryView(e.request.Key, e.visitState) {
+				return protocol.StatusOK, false
+			}
+		} else if err := s.store.View(e.request.Key, e.visitState); err != nil {
+			return s.classifyError(e.request.Key, err), true
+		}
+	}
+	return protocol.StatusOK, true
+}
+
+// reportRequest stands for any read in Admit, which checks neither its epoch nor a deadline.
+var reportRequest = protocol.Request{Kind: protocol.RequestRead}
+
+// reportState fills in the reply from state, which does not change during the call. The report
+// stands only if e.view is still the published view: see protocol.Partition.BeginReply.
+func (e *exchange) reportState(state *protocol.KeyState) {
+	s := e.server
+	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
+	state.Report(&e.request, &e.reply)
+	e.unread = e.unread[:0]
+	if version, isSelected := state.SelectVersion(&e.request.Fetch); isSelected {
+		e.reply.FragmentVersion = version
+		e.unread = s.store.AppendFragments(e.unread, e.request.Key, state, version)
+	}
+	e.hasReport = s.GetPartition(e.request.Partition) == e.view
+}
+
+func (e *exchange) refuse(status protocol.Status) {
+	e.server.GetPartition(e.request.Partition).BeginReply(&e.reply, e.request.Epoch, status, e.server.Now())
+	e.finish()
+}
+
+// finish counts the request, sends the reply and recycles e.
+func (e *exchange) finish() {
+	e.server.metrics.countRequest(e.call.Lane(), requestClass(e.request.Kind), e.reply.Status)
+	e.call.Reply(e)
+	for _, data := range e.buffers {
+		buffer.Put(data)
+	}
+	clear(e.buffers)
+	clear(e.reply.Fragments)
+	e.buffers, e.call, e.request.Fragment = e.buffers[:0], rpc.Call{}, protocol.Upload{}
+	exchanges.Put(e)
+}
+
+// AppendTo implements rpc.Encoder.
+func (e *exchange) AppendTo(destination []byte) []byte {
+	fragmentBytes := 0
+	for _, fragment := range e.reply.Fragments {
+		fragmentBytes += len(fragment.Data)
+	}
+	if fragmentBytes > 0 {
+		destination = reserveCapacity(destination, fragmentBytes+typicalReportBytes)
+	}
+	return wire.AppendReply(destination, &e.reply)
+}
+
+// typicalReportBytes covers a reply without its fragments, unless the metadata is unusually large.
+const typicalReportBytes = 512
+
+// reserveCapacity is slices.Grow with pooled memory, for an rpc.Encoder. The transport recycles both
+// destination and the result.
+func reserveCapacity(destination []byte, extraBytes int) []byte {
+	if cap(destination)-len(destination) >= extraBytes {
+		return destination
+	}
+	return append(buffer.Get(len(destination) + extraBytes)[:0], destination...)
+}

@@ -1,0 +1,172 @@
+// Package storage is the storage server: it answers RPC messages from a store. Every decision comes
+// from package protocol, and package repair decides the content of the partition views.
+//
+// A message is handled on its connection's reader goroutine as far as that needs no I/O. Changes
+// continue in the store's group commit, and reads of the disk in bounded worker pools.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ecstore/internal/fault"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// Config configures a Server.
+type Config struct {
+	Identity Identity
+	// PartitionCount is that of the cluster map.
+	PartitionCount int
+	// Store configures the store. Open sets its Boot, and its InjectFault if Faults is not nil.
+	Store  store.Options
+	Faults *fault.Injector
+}
+
+// Server is an rpc.Handler. It holds no partition until PublishPartition gives it one.
+type Server struct {
+	store   *store.Store
+	boot    protocol.BootID
+	started time.Time
+
+	partitions partitionTable
+	// admission is held shared from the admission of a change until the store has ordered it, and
+	// exclusively to publish a view or to begin a barrier.
+	admission sync.RWMutex
+
+	// workers is indexed by rpc.Lane.
+	workers     [laneCount]*workerPool
+	scanWorkers *workerPool
+	streams     *streamTable
+	handlers    [256]rpc.Handler
+	metrics     metrics
+	logLimiter  rate.Sometimes
+}
+
+const laneCount = rpc.LaneRepair + 1
+
+// Open opens the store, begins a new boot, and refuses a directory with another identity.
+func Open(config Config) (*Server, error) {
+	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
+	config.Store.Boot = s.boot
+	if config.Faults != nil {
+		config.Store.InjectFault = func(operation store.FileOperation) error { return getInjectedError(config.Faults, operation) }
+	}
+	var err error
+	if s.store, err = store.Open(config.Store); err != nil {
+		return nil, err
+	}
+	if err := claimStore(s.store, config.Identity); err != nil {
+		return nil, errors.Join(fmt.Errorf("directory %s: %w", config.Store.Directory, err), s.store.Close())
+	}
+	s.partitions.initialize(config.PartitionCount)
+	s.workers[rpc.LaneInteractive] = newWorkerPool(64, 4096)
+	s.workers[rpc.LaneBulk] = newWorkerPool(16, 1024)
+	s.workers[rpc.LaneRepair] = newWorkerPool(4, 1024)
+	// A scan is bound by CPU, so scans get at most half the processors.
+	s.scanWorkers = newWorkerPool(max(runtime.GOMAXPROCS(0)/2, 1), 256)
+	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
+	s.metrics.initialize(config.Store.Directory)
+	return s, nil
+}
+
+func getInjectedError(faults *fault.Injector, operation store.FileOperation) error {
+	switch {
+	case operation == store.FileWrite && faults.IsDiskFull():
+		return syscall.ENOSPC
+	case operation == store.FileSync && faults.HasSyncError():
+		return syscall.EIO
+	}
+	return nil
+}
+
+// Close waits for running work and closes the store. The rpc.Server must have been closed.
+func (s *Server) Close() error {
+	for _, pool := range append(s.workers[:], s.scanWorkers) {
+		pool.close()
+	}
+	s.streams.closeAll()
+	return s.store.Close()
+}
+
+// GetStore returns the server's store.
+func (s *Server) GetStore() *store.Store { return s.store }
+
+// Now reads the server's clock.
+func (s *Server) Now() protocol.Instant {
+	return protocol.Instant{Boot: s.boot, Uptime: time.Since(s.started)}
+}
+
+// RegisterHandler routes a message type from wire.FirstRepairMessage on to handler, which gets the
+// whole payload on the reader goroutine. It must be called before the server gets a message.
+func (s *Server) RegisterHandler(messageType wire.MessageType, handler rpc.Handler) {
+	if messageType < wire.FirstRepairMessage || s.handlers[messageType] != nil {
+		panic(fmt.Sprintf("storage: message_type=%d is reserved or already has a handler", messageType))
+	}
+	s.handlers[messageType] = handler
+}
+
+// Handle implements rpc.Handler.
+func (s *Server) Handle(call rpc.Call, payload []byte) {
+	var err error
+	switch messageType := wire.GetMessageType(payload); messageType {
+	case wire.MessageRequest:
+		err = s.handleRequest(call, payload)
+	case wire.MessagePing:
+		call.Reply((*pingEncoder)(s))
+	case wire.MessageStreamWindow:
+		err = s.handleStreamWindow(call, payload)
+	case wire.MessageStreamClose:
+		err = s.handleStreamClose(payload)
+	case wire.MessageList:
+		err = s.handleList(call, payload)
+	default:
+		if handler := s.handlers[messageType]; handler != nil {
+			handler.Handle(call, payload)
+		} else {
+			err = fmt.Errorf("message_type=%d is unknown", messageType)
+		}
+	}
+	if err != nil {
+		s.logWarning("rejected a message from "+call.ClientName(), "", err)
+		// A caller that expects another type of reply fails to decode this one, which ends its call too.
+		call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusFailed, Clock: s.Now()})))
+	}
+}
+
+// pingEncoder is a Server as the encoder of its ping replies.
+type pingEncoder Server
+
+// AppendTo implements rpc.Encoder.
+func (p *pingEncoder) AppendTo(destination []byte) []byte {
+	held, voting := p.partitions.getCounts()
+	return wire.AppendPingReply(destination, wire.PingReply{Clock: (*Server)(p).Now(), IsVoter: voting == held})
+}
+
+// classifyError converts an error of the store to a status.
+func (s *Server) classifyError(key string, err error) protocol.Status {
+	switch {
+	case err == nil:
+		return protocol.StatusOK
+	case errors.Is(err, store.ErrOverloaded), errors.Is(err, errTooManyStreams):
+		return protocol.StatusOverloaded
+	}
+	s.logWarning("request failed", key, err)
+	return protocol.StatusFailed
+}
+
+// logWarning writes at most one line a second, because a failed disk fails every request.
+func (s *Server) logWarning(message, key string, err error) {
+	s.logLimiter.Do(func() { slog.Warn(message, "key", key, "error", err) })
+}

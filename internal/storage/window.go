@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"fmt"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// windowRead is one wire.StreamWindow in progress. It holds a reference to stream until finish.
+type windowRead struct {
+	server *Server
+	call   rpc.Call
+	window wire.StreamWindow
+	stream *stream
+	reader *store.FragmentReader
+	status protocol.Status
+}
+
+func (s *Server) handleStreamWindow(call rpc.Call, payload []byte) error {
+	window, err := wire.DecodeStreamWindow(payload)
+	if err != nil {
+		return err
+	}
+	w := &windowRead{server: s, call: call, window: window}
+	w.stream, w.reader = s.streams.acquireReader(window.Stream, fragmentID{window.Version, window.Index})
+	switch {
+	case w.reader == nil:
+		w.finish(protocol.StatusExpired)
+	case window.Length == 0:
+		w.finish(protocol.StatusOK)
+	case !s.workers[max(call.Lane(), rpc.LaneBulk)].trySubmit(w):
+		w.finish(protocol.StatusOverloaded)
+	}
+	return nil
+}
+
+func (s *Server) handleStreamClose(payload []byte) error {
+	id, err := wire.DecodeStreamClose(payload)
+	if err == nil {
+		s.streams.closeStream(id)
+	}
+	return err
+}
+
+// run implements task.
+func (w *windowRead) run() { w.finish(protocol.StatusOK) }
+
+func (w *windowRead) finish(status protocol.Status) {
+	w.status = status
+	w.call.Reply(w)
+	w.server.metrics.countRequest(w.call.Lane(), classWindow, w.status)
+	if w.stream != nil {
+		w.server.streams.releaseStream(w.stream)
+	}
+}
+
+// AppendTo implements rpc.Encoder. It reads the window directly into the transport's frame.
+func (w *windowRead) AppendTo(destination []byte) []byte {
+	if w.status == protocol.StatusOK && w.window.Length > 0 {
+		frame := wire.AppendStreamData(reserveCapacity(destination, wire.StreamDataOverhead+w.window.Length), wire.StreamData{})
+		data := frame[len(frame) : len(frame)+w.window.Length]
+		length, err := w.reader.ReadAt(data, w.window.Offset)
+		if length == len(data) {
+			return frame[:len(frame)+length]
+		}
+		w.status = w.server.classifyError("", fmt.Errorf("window offset=%d length=%d of fragment_size=%d: %w", w.window.Offset, len(data), w.reader.Size(), err))
+	}
+	return wire.AppendStreamData(destination, wire.StreamData{Status: w.status})
+}
