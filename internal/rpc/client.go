@@ -13,6 +13,8 @@ import (
 
 const (
 	defaultStallTimeout = 10 * time.Second
+	// notificationDelay is how long a one-way message waits for a request to share its write.
+	notificationDelay = time.Millisecond
 	// ticksPerStallTimeout sets the watchdog period, and so the precision of all timeouts.
 	ticksPerStallTimeout = 5
 )
@@ -72,7 +74,7 @@ func NewClient(config ClientConfig) *Client {
 	stop := make(chan struct{})
 	return &Client{
 		config:      config,
-		flushers:    flusherPool{stop: stop},
+		flushers:    flusherPool{stop: stop, deferDelay: notificationDelay},
 		stop:        stop,
 		peers:       map[peerKey]*Peer{},
 		connections: map[*clientConnection]struct{}{},

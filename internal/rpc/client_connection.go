@@ -46,7 +46,6 @@ type clientConnection struct {
 	tick            int
 	silentSinceTick int
 	lastUseTick     int
-	awaitsReply     bool
 }
 
 // enqueueMessage takes ownership of draft unless it returns an error.
@@ -74,9 +73,7 @@ func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, t
 		return nil
 	}
 	c.enqueueLocked(draft.finishFrame(kind, callID))
-	isClocked := experimentReplyClocked && c.awaitsReply
-	c.awaitsReply = true
-	if (receiver == nil || isClocked) && c.queuedSize.Load() < maxSweepSize {
+	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
 		c.deferFlushAndUnlock()
 	} else {
 		c.scheduleFlushAndUnlock()
@@ -97,6 +94,8 @@ func (c *clientConnection) runConnection() {
 		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.peer.id, c.peer.address, err))
 	} else {
 		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, c.receiveReplies())))
+		// The Peer retains this connection until the next call on its lane.
+		c.socket.reader = frameReader{}
 	}
 	c.mutex.Lock()
 	calls := c.calls.takeCallsBefore(math.MaxInt)
@@ -135,7 +134,10 @@ func (c *clientConnection) connectSocket() error {
 }
 
 func (c *clientConnection) receiveReplies() error {
-	return c.socket.receiveContinuously(func() error {
+	for {
+		if err := c.socket.receiveBytes(); err != nil {
+			return err
+		}
 		isDropped := c.blocker.shouldDropInbound()
 		if !isDropped {
 			c.recordProgress()
@@ -152,13 +154,7 @@ func (c *clientConnection) receiveReplies() error {
 				break
 			}
 		}
-		if experimentReplyClocked {
-			c.mutex.Lock()
-			c.awaitsReply = len(c.queue) > 0
-			c.flushAndUnlock()
-		}
-		return nil
-	})
+	}
 }
 
 func (c *clientConnection) recordProgress() {

@@ -2,18 +2,13 @@ package rpc
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 )
 
-const (
-	// deferredFlushDelay is how long a deferred frame waits for other traffic.
-	deferredFlushDelay = time.Millisecond
-	// linksPerFlusher exceeds the 14 servers of an object, so that one wake-up
-	// serves a whole fan-out in a small cluster.
-	linksPerFlusher = 16
-)
+// linksPerFlusher exceeds the 14 servers of an object, so that one wake-up
+// serves a whole fan-out in a small cluster.
+const linksPerFlusher = 16
 
 // flusher is a goroutine that writes the queues of many links with
 // non-blocking system calls. Frames that arrive between two sweeps share a
@@ -21,6 +16,8 @@ const (
 type flusher struct {
 	wakeup chan struct{}
 	pacer  pacer
+	// deferDelay is how long a deferred link waits for other traffic to flush it.
+	deferDelay time.Duration
 
 	mutex      sync.Mutex
 	scheduled  []*link
@@ -46,9 +43,9 @@ func (f *flusher) deferLink(l *link) {
 	defer f.mutex.Unlock()
 	f.deferred = append(f.deferred, l)
 	if f.deferTimer == nil {
-		f.deferTimer = time.AfterFunc(deferredFlushDelay, f.scheduleDeferredLinks)
+		f.deferTimer = time.AfterFunc(f.deferDelay, f.scheduleDeferredLinks)
 	} else if len(f.deferred) == 1 {
-		f.deferTimer.Reset(deferredFlushDelay)
+		f.deferTimer.Reset(f.deferDelay)
 	}
 }
 
@@ -81,27 +78,17 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 		f.mutex.Lock()
 		links, f.scheduled = f.scheduled, links[:0]
 		f.mutex.Unlock()
-		frameCount := 0
-		remaining := links
-		for !experimentShards && len(remaining) > 2*linksPerFlusher {
-			go func(share []*link) {
-				for _, l := range share {
-					l.flushScheduled()
-				}
-			}(slices.Clone(remaining[:linksPerFlusher]))
-			remaining = remaining[linksPerFlusher:]
+		for _, l := range links {
+			f.pacer.recordWrite(l, l.flushScheduled())
 		}
-		for _, l := range remaining {
-			frameCount += l.flushScheduled()
-		}
-		f.pacer.recordSweep(len(links), frameCount)
 		clear(links)
 	}
 }
 
 // flusherPool starts flushers on demand, at most one per two processors.
 type flusherPool struct {
-	stop <-chan struct{}
+	stop       <-chan struct{}
+	deferDelay time.Duration
 
 	mutex           sync.Mutex
 	flushers        []*flusher
@@ -113,14 +100,9 @@ func (p *flusherPool) assignFlusher() *flusher {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := p.assignmentCount / linksPerFlusher % max(1, runtime.GOMAXPROCS(0)/2)
-	if experimentWriterPerConnection {
-		index = p.assignmentCount
-	} else if !experimentShards {
-		index = 0
-	}
 	p.assignmentCount++
 	for index >= len(p.flushers) {
-		f := &flusher{wakeup: make(chan struct{}, 1)}
+		f := &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}

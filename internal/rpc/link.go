@@ -103,10 +103,6 @@ func (l *link) enqueueLocked(data []byte) {
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
-	if experimentDirectWrite {
-		l.flushAndUnlock()
-		return
-	}
 	if l.lane != LaneInteractive {
 		l.startWriterAndUnlock()
 		return
@@ -119,8 +115,8 @@ func (l *link) scheduleFlushAndUnlock() {
 	}
 }
 
-// deferFlushAndUnlock arranges for the queue to be written after
-// deferredFlushDelay, unless other traffic flushes it earlier.
+// deferFlushAndUnlock arranges for the queue to be written after the flusher's
+// deferDelay, unless other traffic flushes it earlier.
 func (l *link) deferFlushAndUnlock() {
 	isNeeded := !l.isDeferred && !l.isScheduled && len(l.queue) > 0
 	l.isDeferred = l.isDeferred || isNeeded

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"os"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -11,55 +9,102 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The experiment switches select the designs that journal/rpc-batching.md compares.
-var (
-	experimentWriterPerConnection = hasExperiment("writer")
-	experimentDirectWrite         = hasExperiment("direct")
-	experimentReplyClocked        = hasExperiment("clocked")
-	experimentOrdinarySyscalls    = hasExperiment("syscall")
-	experimentSkipEAGAIN          = hasExperiment("skipread")
-	experimentGoTimer             = hasExperiment("gotimer")
-	experimentNanosleep           = hasExperiment("nanosleep")
-	experimentShards              = hasExperiment("shards")
-	experimentInterval, _         = strconv.Atoi(os.Getenv("RPC_INTERVAL_US"))
+const (
+	// pacingWindow is the period over which the frame rate is measured.
+	pacingWindow = 10 * time.Millisecond
+	// The sweep interval grows by intervalPerFrame for each frame that the
+	// average active link sends per pacingWindow: 200 µs at 10,000 frames/s.
+	intervalPerFrame = 2 * time.Microsecond
+	minSweepInterval = 150 * time.Microsecond
+	maxSweepInterval = 800 * time.Microsecond
+	// minFramesPerWrite exempts sequential callers at any rate. They send
+	// nothing while they wait, so a delay would not enlarge their batches.
+	minFramesPerWrite = 1.25
 )
 
-func hasExperiment(name string) bool { return strings.Contains(os.Getenv("RPC_DESIGN"), name) }
-
+// pacer sets a minimum interval between the sweeps of a busy flusher. A write
+// costs both sides a thread wake-up whatever its size, so under load a short
+// delay saves much CPU. At low load the interval is 0. Only the flusher's
+// goroutine uses a pacer. journal/rpc-batching.md has the measurements.
 type pacer struct {
-	timer      *os.File
-	descriptor uintptr
-	lastSweep  time.Duration
-	expiration [8]byte
+	interval      time.Duration
+	lastSweepTime time.Duration
+
+	windowStartTime time.Duration
+	activeLinks     map[*link]struct{}
+	frameCount      int
+	writeCount      int
+
+	// timer is a timerfd, because Go timers have a resolution of 1 ms when
+	// the process has no runnable goroutine.
+	timer           *os.File
+	timerDescriptor uintptr
+	expirationCount [8]byte
 }
 
+// waitForSweep returns when the next sweep may start.
 func (p *pacer) waitForSweep() {
-	if experimentInterval == 0 {
-		return
-	}
-	if delay := p.lastSweep + time.Duration(experimentInterval)*time.Microsecond - readClock(); delay > 0 {
+	now := readClock()
+	p.updateInterval(now)
+	if delay := p.lastSweepTime + p.interval - now; delay > 0 {
 		p.sleepFor(delay)
+		now = readClock()
 	}
-	p.lastSweep = readClock()
+	p.lastSweepTime = now
 }
 
-func (p *pacer) sleepFor(delay time.Duration) {
-	if experimentGoTimer {
-		time.Sleep(delay)
+func (p *pacer) recordWrite(l *link, frameCount int) {
+	if frameCount == 0 {
 		return
+	}
+	if p.activeLinks == nil {
+		p.activeLinks = map[*link]struct{}{}
+	}
+	p.activeLinks[l] = struct{}{}
+	p.frameCount += frameCount
+	p.writeCount++
+}
+
+func (p *pacer) updateInterval(now time.Duration) {
+	elapsed := now - p.windowStartTime
+	if elapsed < pacingWindow {
+		return
+	}
+	p.interval = computeSweepInterval(elapsed, len(p.activeLinks), p.frameCount, p.writeCount)
+	p.windowStartTime, p.frameCount, p.writeCount = now, 0, 0
+	clear(p.activeLinks)
+}
+
+func computeSweepInterval(elapsed time.Duration, linkCount, frameCount, writeCount int) time.Duration {
+	if float64(frameCount) <= minFramesPerWrite*float64(writeCount) {
+		return 0
+	}
+	framesPerLink := float64(frameCount) / float64(linkCount) * float64(pacingWindow) / float64(elapsed)
+	interval := time.Duration(framesPerLink * float64(intervalPerFrame))
+	if interval < minSweepInterval {
+		return 0
+	}
+	return min(interval, maxSweepInterval)
+}
+
+// sleepFor returns early on any error, which costs only batching.
+func (p *pacer) sleepFor(delay time.Duration) {
+	if p.timer == nil {
+		descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+		if err != nil {
+			return
+		}
+		p.timerDescriptor, p.timer = uintptr(descriptor), os.NewFile(uintptr(descriptor), "timerfd")
 	}
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-	if experimentNanosleep {
-		unix.Nanosleep(&setting.Value, nil)
-		return
+	_, _, errno := syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, p.timerDescriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno == 0 {
+		p.timer.Read(p.expirationCount[:])
 	}
-	if p.timer == nil {
-		descriptor, _ := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-		p.descriptor, p.timer = uintptr(descriptor), os.NewFile(uintptr(descriptor), "timerfd")
-	}
-	syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, p.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	p.timer.Read(p.expiration[:])
 }
 
-func (p *pacer) recordSweep(linkCount, frameCount int) {}
-func (p *pacer) closeTimer()                           { p.timer.Close() }
+func (p *pacer) closeTimer() {
+	if p.timer != nil {
+		p.timer.Close()
+	}
+}

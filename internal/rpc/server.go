@@ -76,7 +76,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	return &Server{
 		config:         config,
 		handler:        handler,
-		flushers:       flusherPool{stop: lifetime.Done()},
+		flushers:       flusherPool{stop: lifetime.Done(), deferDelay: blockedHandlerFlushDelay},
 		lifetime:       lifetime,
 		endLifetime:    endLifetime,
 		handshakeSlots: make(chan struct{}, maxConcurrentHandshakes),

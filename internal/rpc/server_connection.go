@@ -5,13 +5,22 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"ecstore/internal/buffer"
 )
 
-// readPauseSize is the size of unsent replies at which a connection stops
-// handling requests, which passes back-pressure to a client that reads slowly.
-const readPauseSize = 4 << 20
+const (
+	// readPauseSize is the size of unsent replies at which a connection stops
+	// handling requests, which passes back-pressure to a client that reads slowly.
+	readPauseSize = 4 << 20
+	// maxReplyHoldTime limits how long the reader accumulates inline replies.
+	// It is checked between Handle calls.
+	maxReplyHoldTime = time.Millisecond
+	// blockedHandlerFlushDelay is the same limit while a Handle call blocks. It
+	// needs a timer, which wakes a thread at this period on a busy server.
+	blockedHandlerFlushDelay = 10 * time.Millisecond
+)
 
 // Call identifies a received message. It may be copied and retained.
 type Call struct {
@@ -101,10 +110,16 @@ type serverConnection struct {
 	// handledCallID is the call inside Handle, or 0. The reader goroutine
 	// flushes the reply to that call.
 	handledCallID atomic.Uint64
+	// holdStartTime is the readClock value of the reader's last read or flush.
+	holdStartTime time.Duration
 }
 
 func (c *serverConnection) receiveRequests() error {
-	return c.socket.receiveContinuously(func() error {
+	for {
+		if err := c.socket.receiveBytes(); err != nil {
+			return err
+		}
+		c.holdStartTime = readClock()
 		if err := c.handleBufferedRequests(); err != nil {
 			return err
 		}
@@ -112,8 +127,7 @@ func (c *serverConnection) receiveRequests() error {
 			c.mutex.Lock()
 			c.flushAndUnlock()
 		}
-		return nil
-	})
+	}
 }
 
 func (c *serverConnection) handleBufferedRequests() error {
@@ -145,11 +159,13 @@ func (c *serverConnection) prepareForHandler() error {
 	if queuedSize == 0 {
 		return nil
 	}
+	now := readClock()
 	c.mutex.Lock()
-	if queuedSize < maxSweepSize {
+	if queuedSize < maxSweepSize && now-c.holdStartTime < maxReplyHoldTime {
 		c.deferFlushAndUnlock()
 		return nil
 	}
+	c.holdStartTime = now
 	c.flushAndUnlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

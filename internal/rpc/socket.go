@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -43,7 +42,6 @@ type socket struct {
 	writeCount    int
 	writeError    syscall.Errno
 	hasDeadline   bool
-	message       syscall.Msghdr
 }
 
 func newSocket(tcp net.Conn) (*socket, error) {
@@ -100,7 +98,7 @@ func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
 
 // readRaw may be called only within tryRead, which keeps the descriptor open.
 func (s *socket) readRaw(destination []byte) (int, error) {
-	count, _, errno := invokeSyscall(syscall.SYS_RECVFROM, s.readDescriptor,
+	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, s.readDescriptor,
 		uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)), 0, 0, 0)
 	switch {
 	case errno != 0:
@@ -168,8 +166,8 @@ func (s *socket) writeChunks(chunks [][]byte, offset int, timeout time.Duration)
 }
 
 func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
-	s.message = syscall.Msghdr{Iov: &s.writeVector[0], Iovlen: uint64(len(s.writeVector))}
-	count, _, errno := invokeSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&s.message)), syscall.MSG_NOSIGNAL, 0, 0, 0)
+	message := syscall.Msghdr{Iov: &s.writeVector[0], Iovlen: uint64(len(s.writeVector))}
+	count, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), syscall.MSG_NOSIGNAL)
 	s.writeCount, s.writeError = int(count), errno
 	if errno != syscall.EAGAIN || s.writeTimeout == 0 {
 		return true
@@ -216,43 +214,4 @@ func (b *tlsBridge) takeRecords() []byte {
 	records := b.records
 	b.records = nil
 	return records
-}
-
-func invokeSyscall(number, a, b, c, d, e, f uintptr) (uintptr, uintptr, syscall.Errno) {
-	if experimentOrdinarySyscalls {
-		return syscall.Syscall6(number, a, b, c, d, e, f)
-	}
-	return syscall.RawSyscall6(number, a, b, c, d, e, f)
-}
-
-// receiveWithoutEAGAIN stays inside one RawConn.Read, which preserves readiness
-// events, and waits after a short read. It misses a FIN that arrives with data.
-func (s *socket) receiveWithoutEAGAIN(process func() error) (err error) {
-	readError := s.raw.Read(func(descriptor uintptr) bool {
-		for s.tryRead(descriptor) {
-			isShort := len(s.reader.data) < readBufferSize
-			if err = s.readError; err == nil {
-				err = process()
-			}
-			if err != nil || isShort {
-				return err != nil
-			}
-		}
-		return false
-	})
-	return cmp.Or(err, readError)
-}
-
-func (s *socket) receiveContinuously(process func() error) error {
-	if experimentSkipEAGAIN {
-		return s.receiveWithoutEAGAIN(process)
-	}
-	for {
-		if err := s.receiveBytes(); err != nil {
-			return err
-		}
-		if err := process(); err != nil {
-			return err
-		}
-	}
 }

@@ -1,0 +1,70 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func encodeTestFrame(t testing.TB, kind frameKind, callID uint64, payload []byte) []byte {
+	draft, err := encodeDraft(Bytes(payload), headerSize)
+	require.NoError(t, err)
+	return draft.finishFrame(kind, callID)
+}
+
+func TestFrameEncodingMatchesWireVersion1(t *testing.T) {
+	require.Equal(t, "0400000102000000010000005204907d74696c65", hex.EncodeToString(encodeTestFrame(t, kindRequest, 1<<32|2, []byte("tile"))))
+}
+
+func TestNoSingleBitErrorYieldsAFrame(t *testing.T) {
+	// The trailing bytes complete the frames whose size field the error has increased.
+	encoded := encodeTestFrame(t, kindReply, 42, []byte("payload"))
+	stream := append(bytes.Clone(encoded), make([]byte, MaxMessageSize)...)
+	for bit := range 8 * len(encoded) {
+		stream[bit/8] ^= 1 << (bit % 8)
+		_, _, err := decodeFrame(stream)
+		require.ErrorIs(t, err, ErrProtocol, "bit=%d", bit)
+		stream[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+// reencodeStream passes stream through a frameReader in reads of at most
+// readSize bytes, and returns the encoding of the frames before the first error.
+func reencodeStream(t *testing.T, stream []byte, readSize int) (reencoded []byte, err error) {
+	var reader frameReader
+	source := bytes.NewReader(stream)
+	for err == nil {
+		var next frame
+		var ok bool
+		if next, ok, err = reader.takeFrame(); ok {
+			reencoded = append(reencoded, encodeTestFrame(t, next.kind, next.callID, next.payload)...)
+		} else if err == nil {
+			err = reader.fillBuffer(func(destination []byte) (int, error) {
+				require.NotEmpty(t, destination)
+				return source.Read(destination[:min(len(destination), readSize)])
+			})
+		}
+	}
+	return reencoded, err
+}
+
+func FuzzFrameReader(f *testing.F) {
+	valid := encodeTestFrame(f, kindRequest, 1, []byte("request"))
+	f.Add(valid, uint32(0), uint16(0))
+	f.Add(valid[:headerSize+1], uint32(readBufferSize-headerSize), uint16(4000))
+	f.Add(bytes.Repeat([]byte{0xff}, 40), uint32(3*readBufferSize), uint16(65535))
+	f.Fuzz(func(t *testing.T, suffix []byte, payloadSize uint32, readSize uint16) {
+		payload := bytes.Repeat([]byte{0xa5}, int(payloadSize%(4*readBufferSize)))
+		prefix := bytes.Repeat(encodeTestFrame(t, kindReply, uint64(payloadSize), payload), 2)
+		stream := append(bytes.Clone(prefix), suffix...)
+		reencoded, err := reencodeStream(t, stream, 1+int(readSize)+len(payload)/64)
+		if err != io.EOF {
+			require.ErrorIs(t, err, ErrProtocol)
+		}
+		require.True(t, bytes.HasPrefix(reencoded, prefix), "a valid frame was lost")
+		require.True(t, bytes.HasPrefix(stream, reencoded), "a decoded frame is not in the input")
+	})
+}
