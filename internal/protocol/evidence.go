@@ -11,21 +11,19 @@ type evidence struct {
 	// boots, held and inventory come from first replies.
 	boots     [SlotCount]BootID
 	held      [SlotCount]SlotSet
-	inventory []slotInventoryEntry
-}
-
-type slotInventoryEntry struct {
-	InventoryEntry
-	slot Slot
+	inventory []InventoryEntry
+	// inventorySpans locates the entries of each slot in inventory.
+	inventorySpans [SlotCount]struct{ start, end int32 }
 }
 
 // recordReply adds a usable reply, whose omitted marker and values have been restored.
 func (e *evidence) recordReply(slot Slot, standing Standing, reply *Reply) {
 	if !e.replied.Contains(slot) {
 		e.boots[slot], e.held[slot] = reply.Clock.Boot, reply.Held
-		for _, entry := range reply.Inventory {
-			e.inventory = append(e.inventory, slotInventoryEntry{entry, slot})
-		}
+		span := &e.inventorySpans[slot]
+		span.start = int32(len(e.inventory))
+		e.inventory = append(e.inventory, reply.Inventory...)
+		span.end = int32(len(e.inventory))
 	}
 	e.recordVote(slot, standing, reply)
 	e.latest[slot] = reply.State.ID
@@ -62,8 +60,9 @@ func (e *evidence) findIndexes(slot Slot, state *State) (indexes SlotSet) {
 	if e.first[slot].ID.Version == state.ID.Version {
 		return e.held[slot]
 	}
-	for _, entry := range e.inventory {
-		if entry.slot == slot && entry.Version == state.ID.Version.ID {
+	span := e.inventorySpans[slot]
+	for _, entry := range e.inventory[span.start:span.end] {
+		if entry.Version == state.ID.Version.ID {
 			indexes.Add(entry.Index)
 		}
 	}

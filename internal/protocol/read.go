@@ -212,19 +212,20 @@ func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
 // reports whether every request was sent.
 func (r *Read) sendSecondRequests(target *assessment) bool {
 	r.target, r.hasTarget = target.state.ID.Version, true
-	var fetch, writeBack SlotSet
+	var fetch, behind SlotSet
 	if target.needsBytes {
 		fetch = ^target.delivered
 	}
-	if !target.committed && target.mayWriteBack {
-		writeBack = ^r.findHolders(&target.state.ID)
+	if !target.committed {
+		// Where a write-back is not allowed, asking again still finds a commit that has arrived since.
+		behind = ^r.findHolders(&target.state.ID)
 	}
-	slots := (fetch | writeBack) & r.replied &^ r.failed &^ r.secondSent
+	slots := (fetch | behind) & r.replied &^ r.failed &^ r.secondSent
 	r.secondSent |= slots
 	target.fetched |= slots & fetch
 	for slot := range slots.All() {
 		request := r.prepareRequest(RequestRead)
-		if writeBack.Contains(slot) {
+		if behind.Contains(slot) && target.mayWriteBack {
 			request.Kind, request.State = RequestCommit, target.state
 		}
 		if fetch.Contains(slot) {

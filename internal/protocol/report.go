@@ -1,12 +1,9 @@
 package protocol
 
-// The inventory lists the newest fragments. A slot list accounts for those that it omits, but only
-// within the boot that stored them, so fragments of earlier boots have a far larger allowance.
-const (
-	maxInventoryOfThisBoot = 8
-	// MaxInventory bounds Reply.Inventory.
-	MaxInventory = 256
-)
+// MaxInventory bounds Reply.Inventory, which lists the newest fragments. The bound is generous
+// because a slot list does not account for a fragment that landed after the commit, or in an
+// earlier boot.
+const MaxInventory = 256
 
 // Report completes a reply that Partition.BeginReply began, except for its fragments. k must hold
 // only changes that are on disk, and confirms.
@@ -20,18 +17,10 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	}
 	reply.State = k.State
 	reply.State.replaceKnown(&request.Known, &State{})
-	thisBootCount := 0
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		f := &k.Fragments[i]
-		if k.isDurable(f) {
-			continue
+		if f := &k.Fragments[i]; !k.isDurable(f) {
+			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
-		if f.Landed.Boot == reply.Clock.Boot {
-			if thisBootCount++; thisBootCount > maxInventoryOfThisBoot {
-				continue
-			}
-		}
-		reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -19,6 +20,9 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
+	// servedAt is when the server built that reply, and isCorrupt says that it had a corrupt fragment.
+	servedAt  time.Duration
+	isCorrupt bool
 }
 
 // driver runs one protocol.Operation in a process: it is the Operation's Sender and its timers.
@@ -144,12 +148,12 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 // refuse reports a failed connection to the sender of the call.
 func (call *call) refuse() {
 	if d := call.driver; d.owner.incarnation == d.incarnation {
-		d.owner.runWhenAwake(func() { d.handleReply(call, nil) })
+		d.owner.runWhenAwake(func() { d.handleReply(call, nil, 0) })
 	}
 }
 
 // handleReply passes on the first outcome of call. reply is nil for an error.
-func (d *driver) handleReply(call *call, reply *protocol.Reply) {
+func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Duration) {
 	c, owner := d.owner.cluster, d.owner
 	if call.isResolved || owner.incarnation != d.incarnation {
 		return
@@ -160,7 +164,8 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
 	if reply != nil {
-		call.status = reply.Status
+		call.status, call.servedAt = reply.Status, servedAt
+		call.isCorrupt = slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
 		owner.peerClocks[call.server.index].Observe(reply.Clock, owner.getUptime())
 		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)
 		if d.onReply != nil {

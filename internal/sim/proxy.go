@@ -104,7 +104,8 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	switch {
 	case r.kind == requestPut:
 		write := new(protocol.Write)
-		write.Init(route, protocol.WriteOptions{Version: c.drawVersionID(r.id), Marker: &protocol.Marker{Size: int64(r.id)},
+		r.marker = &protocol.Marker{Size: int64(r.id)}
+		write.Init(route, protocol.WriteOptions{Version: c.drawVersionID(r.id), Marker: r.marker,
 			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos()})
 		return write
 	case r.kind == requestDelete:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -16,6 +17,7 @@ const (
 	reasonFewServers      = "refusal: fewer than 10 servers are reachable"
 	reasonUnrebuildable   = "refusal: no current version can be rebuilt from the reachable servers"
 	reasonFaultInRead     = "refusal: a server failed between the two requests of a read"
+	reasonLateFragments   = "refusal: an uncommitted version became rebuildable only after the first replies"
 	reasonProxyPaused     = "refusal: the proxy was paused during the request"
 	reasonMembershipMoved = "refusal: the membership changed during the request"
 )
@@ -24,6 +26,7 @@ const (
 type slotView struct {
 	*protocol.KeyState
 	standing protocol.Standing
+	slot     protocol.Slot
 }
 
 // checkRefusal requires a reason for refusing r. A fault is no reason by itself: it only removes a
@@ -41,6 +44,8 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	case reason != "":
 	case hasFailedMidway && (r.kind.isRead() || r.kind.isUpdate()):
 		reason = reasonFaultInRead
+	case c.hasLateFragments(r, reachable):
+		reason = reasonLateFragments
 	case r.proxy.pausedUntil > r.started:
 		reason = reasonProxyPaused
 	case c.assignmentChangedAt >= r.started:
@@ -66,6 +71,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 			failed.Add(call.slot)
 			hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && (!call.isResolved || call.status != protocol.StatusOK)
 		}
+		hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && call.isCorrupt
 		if call.isResolved && call.status == protocol.StatusOK {
 			answered.Add(call.slot)
 		}
@@ -103,7 +109,7 @@ func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at ti
 		s := c.getHolder(slot)
 		partition, state := s.findPartitionAt(at), &s.records[r.key.index].findAt(at).KeyState
 		if partition != nil && partition.IsHolder && partition.Standing != protocol.StandingJoining {
-			views = append(views, slotView{state, max(partition.Standing, state.Abstention)})
+			views = append(views, slotView{state, max(partition.Standing, state.Abstention), slot})
 		}
 	}
 	return views
@@ -151,14 +157,11 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 	if !state.IsLive() || c.canRebuild(views, version.ID) {
 		return true
 	}
-	holderCount, isConfirmed := 0, r.known.Version.Compare(version) >= 0
+	isConfirmed := r.known.Version.Compare(version) >= 0
 	for _, v := range views {
-		if v.State.ID.Version.Compare(version) >= 0 {
-			holderCount++
-		}
 		isConfirmed = isConfirmed || v.Confirmed.Version.Compare(version) >= 0
 	}
-	return !r.needsFragments(version.ID) && (isConfirmed || holderCount >= commitQuorum)
+	return !r.needsFragments(version.ID) && (isConfirmed || countHolders(views, version) >= commitQuorum)
 }
 
 // canReadConfirmed reports whether a current state can be served without a commit quorum.
@@ -183,4 +186,48 @@ func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool 
 		indexes |= c.findIntact(v.KeyState, version)
 	}
 	return indexes.Count() >= dataFragmentCount
+}
+
+// hasLateFragments recognizes the one race that two requests per slot cannot win. When the read
+// sent its second requests, it could serve a version only by writing it back, and the fragments
+// that allow this had reached their servers after the first replies and outside the slot list.
+func (c *cluster) hasLateFragments(r *clientRequest, reachable protocol.SlotSet) bool {
+	var firstCalls [protocol.SlotCount]*call
+	secondRoundAt := time.Duration(-1)
+	for _, call := range r.driver.calls {
+		if firstCalls[call.slot] == nil {
+			firstCalls[call.slot] = call
+		} else if secondRoundAt < 0 {
+			secondRoundAt = call.sentAt
+		}
+	}
+	if secondRoundAt < 0 || r.kind == requestPut || r.kind == requestDelete {
+		return false
+	}
+	views := c.buildViews(r, reachable, secondRoundAt)
+	for i, view := range views {
+		first := firstCalls[view.slot]
+		if first == nil || !first.isResolved {
+			return false
+		}
+		reported, state := c.getHolder(view.slot).records[r.key.index].findAt(first.servedAt), *view.KeyState
+		state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
+			put := c.requests[getRequestID(f.Version)-1]
+			isListed := put.marker.Holders[f.Index] == protocol.Holder{Slot: view.slot, Boot: f.Landed.Boot}
+			isReported := reported.GetHeld(f.Version).Contains(f.Index)
+			return !isListed && !isReported && countHolders(views, put.version) < commitQuorum
+		})
+		views[i].KeyState = &state
+	}
+	return c.findReason(r, views) != ""
+}
+
+// countHolders counts the views that hold version or a newer one.
+func countHolders(views []slotView, version protocol.Version) (count int) {
+	for _, v := range views {
+		if v.State.ID.Version.Compare(version) >= 0 {
+			count++
+		}
+	}
+	return count
 }

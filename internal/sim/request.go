@@ -75,6 +75,7 @@ type clientRequest struct {
 	// version is the one that a PUT or a DELETE has sent in a commit.
 	version      protocol.Version
 	isCommitSent bool
+	marker       *protocol.Marker
 	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT.
 	acknowledgedLands [protocol.SlotCount]protocol.SlotSet
 	// lossCount is the number of faults that have destroyed fragments of a PUT.

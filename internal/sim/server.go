@@ -169,8 +169,9 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 			s.readFragments(k, version, reply)
 		}
 	}
+	servedAt := s.cluster.now
 	s.cluster.transmit(&message{from: &s.process, to: call.driver.owner, call: call, isReply: true,
-		deliver: func() { call.driver.handleReply(call, reply) }})
+		deliver: func() { call.driver.handleReply(call, reply, servedAt) }})
 }
 
 var statusCounters = map[protocol.Status]string{
