@@ -13,9 +13,6 @@ const (
 	longOutageDeadlines = 12
 	// maxRetryDeadlines bounds the delay between two examinations of a key that stays unsettled.
 	maxRetryDeadlines = 12
-	// listingCost is how long each listed key delays the next pass, so that a backlog that only
-	// waits for a server costs a bounded share of a core.
-	listingCost = 2 * time.Millisecond
 	// maxYoungKeys bounds repairState.young.
 	maxYoungKeys = 4096
 )
@@ -27,13 +24,14 @@ type peerView struct {
 	needsHandoffs            bool
 }
 
-// repairPass is one walk over the backlog, in pages.
+// repairPass is one walk over the backlog, oldest change first, in pages.
 type repairPass struct {
-	isActive, hasProbed bool
-	afterKey            string
-	listedCount         int
+	isActive bool
 	// isRetry includes the keys that an earlier pass has examined.
 	isRetry bool
+	// hasProbed says that the pass had a reason to look at the peers.
+	hasProbed, hasRecords bool
+	after                 uint64
 	// agedSequence and sharedSequence are the newest changes that are due for work that only this
 	// server can do, and for work that any server can.
 	agedSequence, sharedSequence uint64
@@ -52,10 +50,12 @@ type repairState struct {
 	examinedAged, examinedShared uint64
 	nextPass, nextProbe          time.Duration
 	nextRetry, retryDelay        time.Duration
-	// isWaiting says that the latest pass had a reason to look at the peers.
+	// isWaiting says that examined keys may still be in the backlog.
 	isWaiting bool
 
 	peers peerView
+	// peersChanged makes the next pass look at every key again.
+	peersChanged bool
 	// outageStart is since when too many slots are unreachable for two more losses, or 0.
 	outageStart time.Duration
 	// young holds since when the server lacks its fragment of versions whose records keep changing,
@@ -70,19 +70,23 @@ type repairState struct {
 
 // continueRepair handles one page of the backlog.
 func (r *Recovery) continueRepair(p *Partition) error {
-	pass := &r.repair.pass
+	s, pass := &r.repair, &r.repair.pass
 	if !pass.isActive {
-		if isDue, err := r.beginPass(p); !isDue {
+		if wait := s.nextPass - r.host.Now().Uptime; wait > 0 {
+			r.progress.Wait = wait
+			return nil
+		}
+		if err := r.beginPass(p); err != nil {
 			return err
 		}
 	}
-	records, more, err := r.host.ListBacklog(pass.afterKey, repairPageSize)
+	records, more, err := r.host.ListBacklog(pass.after, repairPageSize)
 	if err != nil {
 		return err
 	}
 	if len(records) > 0 {
 		// A page that fails is left to the next retry pass, so that it cannot block the others.
-		pass.afterKey, pass.listedCount = records[len(records)-1].Key, pass.listedCount+len(records)
+		pass.after, pass.hasRecords = records[len(records)-1].Sequence, true
 		err = r.repairPage(p, records)
 		pass.failedRebuilds = pass.failedRebuilds || err != nil
 	}
@@ -92,23 +96,31 @@ func (r *Recovery) continueRepair(p *Partition) error {
 	return err
 }
 
-// beginPass starts a pass if one is due, or if the peers have changed.
-func (r *Recovery) beginPass(p *Partition) (isDue bool, err error) {
+// beginPass starts behind the keys that have been examined, unless a retry is due. A backlog that
+// only waits for a server therefore costs a probe, whatever its size.
+func (r *Recovery) beginPass(p *Partition) error {
 	s := &r.repair
-	s.pass = repairPass{}
-	if now := r.host.Now().Uptime; now < s.nextPass && s.isWaiting && now >= s.nextProbe {
+	s.pass = repairPass{agedSequence: r.host.FindSequence(r.timing.GetDeadlineWait())}
+	if s.isWaiting {
+		oldest, _, err := r.host.ListBacklog(0, 1)
+		if err != nil {
+			return err
+		}
+		s.isWaiting = len(oldest) > 0 && oldest[0].Sequence <= max(s.examinedAged, s.adoptedSequence)
+	}
+	if s.isWaiting {
 		if err := r.probePeers(p); err != nil {
-			return false, err
+			return err
 		}
 	}
-	now := r.host.Now().Uptime
-	if now < s.nextPass {
-		r.progress.Wait = min(s.nextPass-now, r.timing.GetRecoveryInterval())
-		return false, nil
+	s.pass.isActive, s.pass.isRetry = true, !s.isWaiting || s.peersChanged || r.host.Now().Uptime >= s.nextRetry
+	if s.peersChanged || !s.isWaiting {
+		s.peersChanged, s.examinedShared, s.retryDelay = false, 0, 0
 	}
-	s.pass.isActive, s.pass.isRetry = true, s.pass.isRetry || now >= s.nextRetry
-	s.pass.agedSequence = r.host.FindSequence(r.timing.GetDeadlineWait())
-	return true, nil
+	if !s.pass.isRetry {
+		s.pass.after = min(s.examinedAged, s.examinedShared)
+	}
+	return nil
 }
 
 func (r *Recovery) endPass() {
@@ -118,38 +130,49 @@ func (r *Recovery) endPass() {
 		s.retryDelay = min(max(2*s.retryDelay, 2*interval), maxRetryDeadlines*r.timing.Deadline)
 		s.nextRetry = now + s.retryDelay
 		s.hasFragments = s.hasFragments || !pass.failedRebuilds
-	} else {
-		for count, objects := range s.summary.ByFragments {
-			pass.summary.ByFragments[count] += objects
-		}
 	}
-	if pass.failedRebuilds {
-		s.nextRetry = min(s.nextRetry, now+2*r.timing.Deadline)
+	if pass.failedRebuilds || pass.summary.AbstainingKeys > 0 {
+		s.nextRetry = min(s.nextRetry, now+r.timing.Deadline)
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
-		// Nothing is overdue, so whatever becomes so next starts with a short retry delay.
-		s.retryDelay, s.nextRetry, s.outageStart, pass.summary.ByFragments = 0, 0, 0, [SlotCount + 1]int{}
+		s.outageStart = 0
+	} else if !pass.isRetry || s.peers.ready != AllSlots && s.retryDelay > 2*interval {
+		// The pass has not surveyed the keys that earlier ones counted.
+		for count, objects := range s.summary.ByFragments {
+			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)
+		}
+	}
+	if !pass.isRetry {
+		pass.summary.AbstainingKeys = max(pass.summary.AbstainingKeys, s.summary.AbstainingKeys)
+		pass.summary.OldestNonDurable = max(pass.summary.OldestNonDurable, s.summary.OldestNonDurable)
 	}
 	s.examinedAged, s.examinedShared = pass.agedSequence, max(s.examinedShared, pass.sharedSequence)
 	s.young, s.summary, s.isSupplied = pass.young, pass.summary, !pass.deferredRebuilds
-	s.nextPass = now + interval
-	if s.isWaiting && s.peers.ready != AllSlots {
-		s.nextPass += min(time.Duration(pass.listedCount)*listingCost, maxRetryDeadlines*r.timing.Deadline)
-	}
-	pass.isActive = false
-	r.progress.Wait, r.progress.Idle = interval, pass.listedCount == 0
+	s.nextPass, pass.isActive = now+interval, false
+	r.progress.Wait, r.progress.Idle = interval, !pass.hasRecords && !s.isWaiting
 }
 
-// probePeers refreshes the view of the peers. Any change makes every key worth another look.
+// probePeers refreshes the view of the peers, unless it is recent.
 func (r *Recovery) probePeers(p *Partition) error {
 	s := &r.repair
-	replies, err := r.probeSlots(p, AllSlots&^(1<<p.Slot))
-	if err != nil {
-		return err
+	if r.host.Now().Uptime >= s.nextProbe {
+		replies, err := r.probeSlots(p, AllSlots&^(1<<p.Slot))
+		if err != nil {
+			return err
+		}
+		r.updatePeers(p, &replies)
 	}
-	peers := peerView{reachable: 1 << p.Slot, voters: 1 << p.Slot, ready: 1 << p.Slot}
+	if !s.pass.hasProbed {
+		stagger := time.Duration(min(r.getRank(p), maxStaggerRank)) * r.timing.GetRecoveryInterval()
+		s.pass.hasProbed, s.pass.sharedSequence = true, r.host.FindSequence(r.timing.GetDeadlineWait()+stagger)
+	}
+	return nil
+}
+
+func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
+	s, self := &r.repair, SlotSet(1)<<p.Slot
+	peers := peerView{reachable: self | replies.getReplied(), voters: self, ready: self}
 	for slot := range replies.getReplied().All() {
-		peers.reachable.Add(slot)
 		if replies[slot].Standing == StandingVoter {
 			peers.voters.Add(slot)
 			if !replies[slot].Rebuilding {
@@ -164,13 +187,10 @@ func (r *Recovery) probePeers(p *Partition) error {
 		s.outageStart = now
 	}
 	peers.needsHandoffs = s.outageStart != 0 && now-s.outageStart >= longOutageDeadlines*r.timing.Deadline
-	if peers.ready != s.peers.ready || peers.needsHandoffs != s.peers.needsHandoffs {
-		s.examinedShared, s.retryDelay, s.nextPass, s.pass.isRetry = 0, 0, 0, true
+	if s.isWaiting && (peers.ready != s.peers.ready || peers.needsHandoffs != s.peers.needsHandoffs) {
+		s.peersChanged = true
 	}
-	s.peers, s.pass.hasProbed, s.nextProbe = peers, true, now+2*r.timing.GetRecoveryInterval()
-	s.pass.sharedSequence = r.host.FindSequence(r.timing.GetDeadlineWait() +
-		time.Duration(min(r.getRank(p), maxStaggerRank))*r.timing.GetRecoveryInterval())
-	return nil
+	s.peers, s.nextProbe = peers, now+3*r.timing.GetRecoveryInterval()/2
 }
 
 // getFirstSlot returns the slot that goes first in this partition.
@@ -192,7 +212,6 @@ type recordNeeds struct {
 }
 
 func (r *Recovery) repairPage(p *Partition, records []Record) error {
-	pass := &r.repair.pass
 	now := r.host.Now()
 	needs := make([]recordNeeds, len(records))
 	var abstaining []string
@@ -207,15 +226,8 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 	if err := r.resolveKeys(p, abstaining); err != nil || !isOverdue {
 		return err
 	}
-	if !pass.hasProbed || now.Uptime >= r.repair.nextProbe {
-		sharedSequence, hadProbed := pass.sharedSequence, pass.hasProbed
-		if err := r.probePeers(p); err != nil {
-			return err
-		}
-		if hadProbed {
-			// Earlier pages were selected with the earlier sequence.
-			pass.sharedSequence = min(pass.sharedSequence, sharedSequence)
-		}
+	if err := r.probePeers(p); err != nil {
+		return err
 	}
 	var due []*Record
 	for i := range records {

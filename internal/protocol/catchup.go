@@ -144,8 +144,7 @@ func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
 	c := &r.catchUp
 	var requests [SlotCount]ScanRequest
 	for slot := range slots.All() {
-		next := &c.scans[slot].next
-		requests[slot] = ScanRequest{Phase: next.Phase, AfterKey: next.AfterKey, Cursor: next.Cursor}
+		requests[slot].ScanResume = c.scans[slot].next
 	}
 	deadline := r.getLocalDeadline()
 	replies, err := r.scanSlots(p, slots, &requests)

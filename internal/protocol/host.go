@@ -50,8 +50,8 @@ type LocalHost interface {
 	// ListChanges returns up to limit records with a sequence above after, in sequence order. If
 	// more is false, they include every such record that existed when the call began.
 	ListChanges(after uint64, limit int) (records []Record, more bool, err error)
-	// ListBacklog returns up to limit NeedsRepair records above the key after, in key order.
-	ListBacklog(after string, limit int) (records []Record, more bool, err error)
+	// ListBacklog is ListChanges for the records with NeedsRepair.
+	ListBacklog(after uint64, limit int) (records []Record, more bool, err error)
 
 	// Execute admits and executes commits and confirms as if they came from a proxy, waits for all
 	// of them, and fails if any did not get StatusOK.

@@ -9,8 +9,7 @@ import (
 type moveState struct {
 	epoch  Epoch
 	slot   Slot
-	boot   BootID
-	after  uint64
+	cursor Position
 	isDone bool
 }
 
@@ -25,7 +24,7 @@ func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 		return nil
 	}
 	var requests [SlotCount]ScanRequest
-	requests[slot] = ScanRequest{Phase: ScanChanges, Cursor: Position{r.move.boot, r.move.after}}
+	requests[slot].ScanResume = ScanResume{Phase: ScanChanges, Cursor: r.move.cursor}
 	replies, err := r.scanSlots(p, 1<<slot, &requests)
 	if err != nil {
 		return err
@@ -37,7 +36,7 @@ func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 	if err := r.copyEntries(p, slot, reply.Entries); err != nil {
 		return err
 	}
-	r.move.boot, r.move.after, r.move.isDone = reply.Next.Cursor.Boot, reply.Next.Cursor.Sequence, !reply.More
+	r.move.cursor, r.move.isDone = reply.Next.Cursor, !reply.More
 	return nil
 }
 

@@ -35,9 +35,20 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 	if err := r.writeBack(p, findings); err != nil {
 		return err
 	}
-	rebuildErr := r.rebuildFragments(p, findings)
-	r.summarizeFindings(p, findings)
-	return errors.Join(rebuildErr, r.confirmTargets(p, findings))
+	// Rebuilds can outlast the deadline of this survey, so the other keys are confirmed first.
+	var incomplete, others []*finding
+	for _, f := range findings {
+		if _, exists := r.selectRebuild(p, f); exists {
+			incomplete = append(incomplete, f)
+		} else {
+			others = append(others, f)
+		}
+	}
+	if err := r.confirmTargets(p, others); err != nil || len(incomplete) == 0 {
+		return err
+	}
+	rebuildErr := r.rebuildFragments(p, incomplete)
+	return errors.Join(rebuildErr, r.confirmTargets(p, incomplete))
 }
 
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
@@ -99,23 +110,18 @@ func (r *Recovery) refreshFindings(p *Partition, findings []*finding, indexes []
 // the local disk or the epoch does.
 func (r *Recovery) rebuildFragments(p *Partition, findings []*finding) error {
 	slices.SortStableFunc(findings, func(a, b *finding) int { return cmp.Compare(a.countFragments(), b.countFragments()) })
-	var rebuilds []Rebuild
-	var candidates, rebuilt []int
+	rebuilds := make([]Rebuild, len(findings))
 	for i, f := range findings {
-		if index, exists := r.selectRebuild(p, f); exists {
-			rebuilds = append(rebuilds, Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.placements})
-			candidates = append(candidates, i)
-		}
+		index, _ := r.selectRebuild(p, f)
+		rebuilds[i] = Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.placements}
 	}
-	if len(rebuilds) == 0 {
-		return nil
-	}
-	r.repair.summary.LeastFragments = findings[candidates[0]].countFragments()
+	r.repair.summary.LeastFragments = findings[0].countFragments()
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
+	var rebuilt []int
 	var diskErr error
 	for i := range rebuilds {
 		if err := rebuilds[i].Err; err == nil {
-			rebuilt = append(rebuilt, candidates[i])
+			rebuilt = append(rebuilt, i)
 		} else if !errors.Is(err, ErrFewFragments) {
 			diskErr = err
 		}
@@ -143,7 +149,7 @@ func (r *Recovery) selectRebuild(p *Partition, f *finding) (_ Slot, exists bool)
 func (r *Recovery) confirmTargets(p *Partition, findings []*finding) error {
 	var changes slotChanges
 	for _, f := range findings {
-		if !f.isTargetCommitted() {
+		if r.summarizeFinding(p, f); !f.isTargetCommitted() {
 			continue
 		}
 		isComplete := f.isComplete()
@@ -165,18 +171,16 @@ func (r *Recovery) newConfirm(p *Partition, key string, confirmed *StateID, comp
 	return request
 }
 
-// summarizeFindings records in the pass what remains to be done.
-func (r *Recovery) summarizeFindings(p *Partition, findings []*finding) {
+// summarizeFinding records in the pass what remains to be done for a key.
+func (r *Recovery) summarizeFinding(p *Partition, f *finding) {
+	if !f.target.IsLive() || f.isComplete() {
+		return
+	}
 	pass := &r.repair.pass
-	for _, f := range findings {
-		if !f.target.IsLive() || f.isComplete() {
-			continue
-		}
-		pass.summary.ByFragments[f.countFragments()]++
-		isLost := f.replied == AllSlots && f.countFragments() < DataFragmentCount
-		if f.isTargetCommitted() && !f.placements[p.Slot].Contains(p.Slot) && !isLost {
-			pass.failedRebuilds = true
-		}
+	pass.summary.ByFragments[f.countFragments()]++
+	isLost := f.replied == AllSlots && f.countFragments() < DataFragmentCount
+	if f.isTargetCommitted() && !f.placements[p.Slot].Contains(p.Slot) && !isLost {
+		pass.failedRebuilds = true
 	}
 }
 

@@ -26,11 +26,8 @@ type ScanRequest struct {
 	Partition PartitionID
 	// Assignment travels both ways, so that membership changes finish without the control plane.
 	Assignment Assignment
-	Phase      ScanPhase
-	// AfterKey (ScanBacklog) and Cursor (ScanBacklog, ScanChanges) say where to continue.
-	AfterKey string
-	Cursor   Position
-	Keys     []string
+	ScanResume
+	Keys []string
 	// Changes are commits and confirms to execute first.
 	Changes []Request
 }
@@ -60,16 +57,17 @@ type ScanReply struct {
 	MissedTombstones bool
 
 	Entries []ScanEntry
-	// More says that the scan continues, with the phase, key and cursor of Next.
+	// More says that the scan continues at Next.
 	More bool
 	Next ScanResume
 }
 
 // ScanResume is the point at which a scan continues.
 type ScanResume struct {
-	Phase    ScanPhase
-	AfterKey string
-	Cursor   Position
+	Phase ScanPhase
+	// BacklogSequence is where ScanBacklog continues within one boot, and Cursor where ScanChanges does.
+	BacklogSequence uint64
+	Cursor          Position
 }
 
 // AnswerScan executes request. The epoch is adopted, and every change admitted earlier is visible,
@@ -113,16 +111,16 @@ func fillScanReply(host LocalHost, request *ScanRequest, reply *ScanReply) error
 
 func listEntries(host LocalHost, request *ScanRequest, cursor uint64, reply *ScanReply) error {
 	page := entryPage{reply: reply}
-	reply.Next = ScanResume{request.Phase, request.AfterKey, Position{reply.Position.Boot, cursor}}
+	reply.Next = ScanResume{request.Phase, request.BacklogSequence, Position{reply.Position.Boot, cursor}}
 	if request.Phase == ScanKeys {
 		return page.addKeys(host, request.Keys)
 	}
 	if request.Phase == ScanBacklog {
-		records, more, err := host.ListBacklog(request.AfterKey, MaxScanEntries)
+		records, more, err := host.ListBacklog(request.BacklogSequence, MaxScanEntries)
 		if page.addRecords(records, more); err != nil || reply.More {
 			return err
 		}
-		reply.Next.Phase, reply.Next.AfterKey = ScanChanges, ""
+		reply.Next.Phase = ScanChanges
 	}
 	records, more, err := host.ListChanges(cursor, MaxScanEntries)
 	page.addRecords(records, more)
@@ -164,7 +162,7 @@ func (p *entryPage) addRecords(records []Record, more bool) {
 		}
 		record := &records[i]
 		if next := &p.reply.Next; next.Phase == ScanBacklog {
-			next.AfterKey = record.Key
+			next.BacklogSequence = record.Sequence
 		} else {
 			next.Cursor.Sequence = record.Sequence
 		}
