@@ -7,8 +7,10 @@ import (
 
 	"ecstore/internal/catalog"
 	"ecstore/internal/s3/httpserver"
+	"ecstore/internal/s3/policy"
 	"ecstore/internal/s3/s3err"
 	"ecstore/internal/s3/sigv4"
+	"ecstore/internal/s3/uri"
 )
 
 var errAccessDenied = s3err.AccessDenied.Errorf("Access Denied")
@@ -37,30 +39,52 @@ func (s *Server) authenticate(r *request) (err error) {
 // copyQueryHeaders restores the x-amz-* headers that a presigner moved into the query. They go in
 // front, so that they take precedence.
 func (r *request) copyQueryHeaders() {
+	const prefix = "x-amz-"
 	for _, parameter := range r.query {
-		if name := parameter.Name; len(name) > len("x-amz-") && strings.EqualFold(name[:len("x-amz-")], "x-amz-") {
+		// The JavaScript SDK presigns every upload with the CRC32 of an empty body.
+		isPlaceholder := parameter == uri.Parameter{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="}
+		if name := parameter.Name; len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) && !isPlaceholder {
 			r.Headers = slices.Insert(r.Headers, 0, httpserver.Header{Name: strings.ToLower(name), Value: parameter.Value})
 		}
 	}
 }
 
-// authorize checks the caller's permission for r.operation, and sets r.bucket.
-func (s *Server) authorize(r *request) (err error) {
-	if r.accessKey == nil || r.accessKey.ReadOnly && r.isWrite() ||
-		r.bucketName != "" && !canUseBucket(r.accessKey, r.bucketName) {
-		return errAccessDenied
+// isAuthorized reports whether the caller may perform r.operation.
+func (s *Server) isAuthorized(r *request) bool {
+	switch {
+	case r.bucketName == "":
+		return r.accessKey != nil
+	case r.isWrite():
+		return canUseBucket(r.accessKey, r.bucketName) && !r.accessKey.ReadOnly
+	case r.key == "":
+		return s.canRead(r.accessKey, r.bucket, r.operation.action, r.query.Get("prefix"))
 	}
-	if r.bucketName != "" && r.operation.route != createBucketRoute {
-		r.bucket, err = s.getBucket(r.bucketName)
+	action := r.operation.action
+	if _, hasVersion := r.query.Lookup("versionId"); hasVersion && action == policy.GetObject {
+		action = policy.GetObjectVersion
 	}
-	return err
+	return s.canRead(r.accessKey, r.bucket, action, r.key)
+}
+
+// canRead accepts a nil accessKey. subject has the meaning that it has for policy.Policy.Allows.
+func (s *Server) canRead(accessKey *catalog.AccessKey, bucket *catalog.Bucket, action policy.Action, subject string) bool {
+	// As in AWS, the public-read ACL of a bucket opens its listings, not its objects.
+	return canUseBucket(accessKey, bucket.Name) ||
+		bucket.PublicRead && (action == policy.ListBucket || action == policy.ListVersions) ||
+		s.getRules(bucket).policy.Allows(action, subject)
 }
 
 func canUseBucket(accessKey *catalog.AccessKey, bucketName string) bool {
-	return len(accessKey.Buckets) == 0 || slices.Contains(accessKey.Buckets, bucketName)
+	return accessKey != nil && (len(accessKey.Buckets) == 0 || slices.Contains(accessKey.Buckets, bucketName))
 }
 
 func (s *Server) getBucket(name string) (*catalog.Bucket, error) {
+	if !isValidBucketName(name) {
+		return nil, convertCatalogError(catalog.ErrNoSuchBucket)
+	}
 	bucket, err := s.config.Catalog.GetBucket(context.Background(), name)
-	return bucket, convertCatalogError(err)
+	if err != nil {
+		return nil, convertCatalogError(err)
+	}
+	return bucket, nil
 }

@@ -1,32 +1,39 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
 	"net/http"
 	"net/netip"
-	"regexp"
+	"slices"
 	"strings"
 
 	"ecstore/internal/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/s3/multipart"
 	"ecstore/internal/s3/s3err"
 )
 
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
-
-func validateBucketName(name string) error {
-	if _, err := netip.ParseAddr(name); err == nil || !bucketNamePattern.MatchString(name) ||
-		strings.Contains(name, "..") || strings.Contains(name, ".-") || strings.Contains(name, "-.") {
-		return s3err.InvalidBucketName.Errorf("bucket name %.64q must be a lower-case DNS name of 3 to 63 characters", name)
+// isValidBucketName accepts lower-case DNS names of 3 to 63 characters.
+func isValidBucketName(name string) bool {
+	for label := range strings.SplitSeq(name, ".") {
+		for _, c := range []byte(label) {
+			if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
+				return false
+			}
+		}
+		if label == "" || label[0] == '-' || label[len(label)-1] == '-' {
+			return false
+		}
 	}
-	return nil
+	return len(name) >= 3 && len(name) <= 63
 }
 
 func (s *Server) createBucket(r *request) error {
-	if err := validateBucketName(r.bucketName); err != nil {
-		return err
+	if _, err := netip.ParseAddr(r.bucketName); err == nil || !isValidBucketName(r.bucketName) {
+		return s3err.InvalidBucketName.Errorf("bucket name %.64q must be a lower-case DNS name of 3 to 63 characters", r.bucketName)
 	}
 	if err := s.checkBucketConfiguration(r); err != nil {
 		return err
@@ -82,9 +89,14 @@ func (s *Server) deleteBucket(r *request) error {
 	if len(page.Entries) > 0 || page.Truncated {
 		return s3err.BucketNotEmpty.Errorf("bucket %q contains objects", r.bucketName)
 	}
+	// A later bucket with the same name must not inherit the uploads.
+	if err := multipart.AbortUploads(s.config.Store, object.FormatKey(r.bucketName, "")); err != nil {
+		return err
+	}
 	if err := s.config.Catalog.DeleteBucket(context.Background(), r.bucketName); err != nil {
 		return convertCatalogError(err)
 	}
+	s.rules.Delete(r.bucketName)
 	return r.sendStatus(http.StatusNoContent)
 }
 
@@ -92,21 +104,38 @@ type ownerElement struct{ ID, DisplayName string }
 
 var owner = &ownerElement{ID: ownerID, DisplayName: ownerID}
 
+// listBuckets shows only the buckets that the access key may use.
 func (s *Server) listBuckets(r *request) error {
+	limit, err := r.parseCount("max-buckets", 0)
+	if err != nil {
+		return err
+	}
+	marker, err := decodeToken(r.query.Get("continuation-token"), "")
+	if err != nil {
+		return err
+	}
 	buckets, err := s.config.Catalog.ListBuckets(context.Background())
 	if err != nil {
 		return convertCatalogError(err)
 	}
 	type bucketElement struct{ Name, CreationDate, BucketRegion string }
 	document := struct {
-		Owner   *ownerElement
-		Buckets struct{ Bucket []bucketElement }
-	}{Owner: owner}
+		Owner                     *ownerElement
+		Buckets                   struct{ Bucket []bucketElement }
+		Prefix, ContinuationToken string `xml:",omitempty"`
+	}{Owner: owner, Prefix: r.query.Get("prefix")}
+	isRegionSelected := cmp.Or(r.query.Get("bucket-region"), s.config.Region) == s.config.Region
+	var listed []bucketElement
 	for _, bucket := range buckets {
-		if canUseBucket(r.accessKey, bucket.Name) {
-			document.Buckets.Bucket = append(document.Buckets.Bucket, bucketElement{bucket.Name, formatXMLTime(bucket.Created), s.config.Region})
+		if isRegionSelected && bucket.Name > marker && strings.HasPrefix(bucket.Name, document.Prefix) && canUseBucket(r.accessKey, bucket.Name) {
+			listed = append(listed, bucketElement{bucket.Name, formatXMLTime(bucket.Created), s.config.Region})
 		}
 	}
+	slices.SortFunc(listed, func(a, b bucketElement) int { return strings.Compare(a.Name, b.Name) })
+	if limit > 0 && len(listed) > limit {
+		listed, document.ContinuationToken = listed[:limit], encodeToken(listed[limit-1].Name)
+	}
+	document.Buckets.Bucket = listed
 	return r.sendDocument("ListAllMyBucketsResult", document)
 }
 

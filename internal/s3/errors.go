@@ -62,7 +62,6 @@ type errorDocument struct {
 // the connection.
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
-	s.metrics.errors.WithLabelValues(r.operation.name, failure.Code.Name).Inc()
 	if r.Status == 0 {
 		document := errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: r.path, RequestID: string(r.appendID(nil))}
 		if failure.Code == s3err.AuthorizationHeaderMalformed || failure.Code == s3err.AuthorizationQueryParametersError {
@@ -72,7 +71,13 @@ func (s *Server) sendError(r *request, err error) {
 		}
 		err = errors.Join(err, r.sendXML(failure.Code.Status, xml.Name{Local: "Error"}, document))
 	}
-	s.errorLog.logFailure(r, failure.Code, err)
+	s.recordError(r, err)
+}
+
+func (s *Server) recordError(r *request, err error) {
+	code := classifyError(err).Code
+	s.metrics.errors.WithLabelValues(r.operation.name, code.Name).Inc()
+	s.errorLog.logFailure(r, code, err)
 }
 
 // errorLog limits the rate of error lines, so that an outage at peak load does not also fill the

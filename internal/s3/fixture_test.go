@@ -90,7 +90,7 @@ func getCredentials(accessKey catalog.AccessKey) aws.Credentials {
 
 func (f *fixture) newClient(accessKey catalog.AccessKey, options ...func(*awss3.Options)) *awss3.Client {
 	return awss3.New(awss3.Options{
-		Region: s3.DefaultRegion, BaseEndpoint: &f.endpoint, UsePathStyle: true, HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
+		Region: s3.DefaultRegion, BaseEndpoint: aws.String(f.endpoint), UsePathStyle: true, HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/s3/checksum"
 	"ecstore/internal/s3/metadata"
+	"ecstore/internal/s3/policy"
 	"ecstore/internal/s3/s3err"
 )
 
@@ -67,11 +69,21 @@ func (c conditions) getBodyPredicate() func(object.Info) bool {
 func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, error) {
 	result, err := s.config.Store.Get(get)
 	r.AddIntegerHeader("X-Ecstore-Backend-Requests", int64(result.BackendRequests))
+	// Only a caller who may list the key learns that it does not exist.
+	if errors.Is(err, object.ErrNotFound) && !s.canRead(r.accessKey, r.bucket, policy.ListBucket, r.key) {
+		err = errAccessDenied
+	}
 	return result, err
 }
 
 func (r *request) selectRange(v *version) (byteRange, error) {
 	rangeHeader := r.Headers.Get("range")
+	if _, hasPartNumber := r.query.Lookup("partNumber"); hasPartNumber {
+		if rangeHeader != "" {
+			return byteRange{}, s3err.InvalidRequest.Errorf("the request has both Range and partNumber")
+		}
+		return r.selectPart(v)
+	}
 	// Only an entity tag validates If-Range: a date could join the bytes of two versions.
 	if validator, found := r.Headers.Lookup("if-range"); found && validator != v.attributes.FormatETag() {
 		rangeHeader = ""
@@ -81,6 +93,18 @@ func (r *request) selectRange(v *version) (byteRange, error) {
 		r.AddHeader("Content-Range", fmt.Sprintf("bytes */%d", v.size))
 	}
 	return selected, err
+}
+
+func (r *request) selectPart(v *version) (byteRange, error) {
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return byteRange{}, err
+	}
+	offset, length, err := v.attributes.LocatePart(number, v.size)
+	if v.attributes.PartCount > 0 {
+		r.AddIntegerHeader("x-amz-mp-parts-count", int64(v.attributes.PartCount))
+	}
+	return byteRange{offset: offset, length: length, isPartial: true}, err
 }
 
 // addVersionHeaders adds the headers that 200, 206 and 304 have in common.
@@ -118,10 +142,11 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 	r.AddHeaderLines(lines)
 	r.AddHeaderLines("Accept-Ranges: bytes\r\n")
 	status := http.StatusOK
-	if selected.isPartial {
+	// Content-Range cannot describe an empty part.
+	if selected.isPartial && selected.length > 0 {
 		status = http.StatusPartialContent
 		r.EndHeader(fmt.Appendf(r.BeginHeader("Content-Range"), "bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, v.size))
-	} else if strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
+	} else if !selected.isPartial && strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
 		attributes := v.attributes
 		if attributes.Checksum.Algorithm == checksum.None {
 			attributes.Checksum = checksum.FromCRC64NVME(result.Checksum)

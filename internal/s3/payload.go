@@ -4,7 +4,6 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/xml"
 	"errors"
 	"hash"
 	"io"
@@ -58,8 +57,6 @@ func (r *request) openPayload() (*payload, error) {
 	}
 	return p, p.selectChecksum(r)
 }
-
-var completeUploadRoute = route{objectLevel, "POST", "uploadId"}
 
 func (p *payload) selectEncoding(r *request) error {
 	trailerName := strings.ToLower(r.Headers.Get("x-amz-trailer"))
@@ -219,11 +216,4 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	}
 	_, err = p.finish(crc64nvme.Checksum(body))
 	return body, err
-}
-
-func decodeXML(body []byte, document any) error {
-	if err := xml.Unmarshal(body, document); err != nil {
-		return s3err.MalformedXML.Errorf("invalid XML document: %.200v", err)
-	}
-	return nil
 }

@@ -26,8 +26,12 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	return r.sendStored(&attributes)
+}
+
+func (r *request) sendStored(attributes *metadata.Attributes) error {
 	r.EndHeader(attributes.AppendETag(r.BeginHeader("ETag")))
-	r.addChecksumHeaders(&attributes)
+	r.addChecksumHeaders(attributes)
 	return r.sendStatus(http.StatusOK)
 }
 

@@ -1,12 +1,8 @@
 package s3
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/xml"
-	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -20,10 +16,7 @@ import (
 	"ecstore/internal/s3/uri"
 )
 
-const (
-	maxKeyLength = 1024
-	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-)
+const maxKeyLength = 1024
 
 // request is the state of one S3 request. It is pooled, so nothing may refer to it after its
 // handler has returned.
@@ -107,28 +100,8 @@ func (r *request) getLogAttributes() []any {
 	}
 }
 
-// sendDocument answers 200 with document as an XML element called rootName.
-func (r *request) sendDocument(rootName string, document any) error {
-	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
-}
-
-func (r *request) sendXML(status int, root xml.Name, document any) error {
-	body := bytes.NewBufferString(xml.Header)
-	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
-		return fmt.Errorf("encode %s: %w", root.Local, err)
-	}
-	r.AddHeaderLines("Content-Type: application/xml\r\n")
-	r.Send(status, body.Bytes())
-	return nil
-}
-
 // sendStatus answers without a body.
 func (r *request) sendStatus(status int) error {
 	r.Send(status, nil)
 	return nil
-}
-
-// formatXMLTime returns a timestamp in the form of XML documents.
-func formatXMLTime(timestamp time.Time) string {
-	return timestamp.UTC().Format("2006-01-02T15:04:05.000Z")
 }

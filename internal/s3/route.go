@@ -3,6 +3,7 @@ package s3
 import (
 	"strings"
 
+	"ecstore/internal/s3/policy"
 	"ecstore/internal/s3/s3err"
 )
 
@@ -29,32 +30,65 @@ type operation struct {
 	name   string
 	route  route
 	handle func(*Server, *request) error
+	// action, if not empty, is the permission through which a bucket opens the operation to everyone.
+	action policy.Action
 	// index is the position in operations.
 	index int
 }
 
-var unknownOperation = &operation{name: "Unknown"}
+var (
+	unknownOperation   = &operation{name: "Unknown"}
+	preflightOperation = &operation{name: "Preflight", handle: (*Server).answerPreflight}
 
+	createBucketRoute   = route{bucketLevel, "PUT", ""}
+	completeUploadRoute = route{objectLevel, "POST", "uploadId"}
+)
+
+// operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
-	unknownOperation,
-	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject},
+	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject},
 	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject},
 	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging},
-	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject},
+	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
 	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject},
-	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging},
+	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
 	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging},
+	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject},
+	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL},
+	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL},
+
+	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload},
+	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart},
+	{name: "UploadPartCopy", route: route{objectLevel, "PUT", "uploadId+copy"}, handle: (*Server).uploadPartCopy},
+	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload},
+	{name: "AbortMultipartUpload", route: route{objectLevel, "DELETE", "uploadId"}, handle: (*Server).abortMultipartUpload},
+	{name: "ListParts", route: route{objectLevel, "GET", "uploadId"}, handle: (*Server).listParts},
+	{name: "ListMultipartUploads", route: route{bucketLevel, "GET", "uploads"}, handle: (*Server).listMultipartUploads},
+
+	{name: "ListObjects", route: route{bucketLevel, "GET", ""}, handle: (*Server).listObjects, action: policy.ListBucket},
+	{name: "ListObjectsV2", route: route{bucketLevel, "GET", "list-type"}, handle: (*Server).listObjectsV2, action: policy.ListBucket},
+	{name: "ListObjectVersions", route: route{bucketLevel, "GET", "versions"}, handle: (*Server).listObjectVersions, action: policy.ListVersions},
+	{name: "DeleteObjects", route: route{bucketLevel, "POST", "delete"}, handle: (*Server).deleteObjects},
 
 	{name: "ListBuckets", route: route{serviceLevel, "GET", ""}, handle: (*Server).listBuckets},
 	{name: "CreateBucket", route: createBucketRoute, handle: (*Server).createBucket},
-	{name: "HeadBucket", route: route{bucketLevel, "HEAD", ""}, handle: (*Server).headBucket},
+	{name: "HeadBucket", route: route{bucketLevel, "HEAD", ""}, handle: (*Server).headBucket, action: policy.ListBucket},
 	{name: "DeleteBucket", route: route{bucketLevel, "DELETE", ""}, handle: (*Server).deleteBucket},
-	{name: "GetBucketLocation", route: route{bucketLevel, "GET", "location"}, handle: (*Server).getBucketLocation},
+	{name: "GetBucketLocation", route: route{bucketLevel, "GET", "location"}, handle: (*Server).getBucketLocation, action: policy.GetBucketLocation},
 	{name: "GetBucketVersioning", route: route{bucketLevel, "GET", "versioning"}, handle: (*Server).getBucketVersioning},
 	{name: "GetObjectLockConfiguration", route: route{bucketLevel, "GET", "object-lock"}, handle: (*Server).getObjectLockConfiguration},
-}
+	{name: "GetBucketPolicy", route: route{bucketLevel, "GET", "policy"}, handle: (*Server).getBucketPolicy},
+	{name: "PutBucketPolicy", route: route{bucketLevel, "PUT", "policy"}, handle: (*Server).putBucketPolicy},
+	{name: "DeleteBucketPolicy", route: route{bucketLevel, "DELETE", "policy"}, handle: (*Server).deleteBucketPolicy},
+	{name: "GetBucketCors", route: route{bucketLevel, "GET", "cors"}, handle: (*Server).getBucketCORS},
+	{name: "PutBucketCors", route: route{bucketLevel, "PUT", "cors"}, handle: (*Server).putBucketCORS},
+	{name: "DeleteBucketCors", route: route{bucketLevel, "DELETE", "cors"}, handle: (*Server).deleteBucketCORS},
+	{name: "GetBucketAcl", route: route{bucketLevel, "GET", "acl"}, handle: (*Server).getBucketACL},
+	{name: "PutBucketAcl", route: route{bucketLevel, "PUT", "acl"}, handle: (*Server).putBucketACL},
 
-var createBucketRoute = route{bucketLevel, "PUT", ""}
+	preflightOperation,
+	unknownOperation,
+}
 
 func init() {
 	for index, operation := range operations {
@@ -78,6 +112,10 @@ func isSubresource(name string) bool {
 }
 
 func (r *request) selectOperation() error {
+	if r.Method == "OPTIONS" && r.bucketName != "" {
+		r.operation = preflightOperation
+		return nil
+	}
 	selected := route{level: objectLevel, method: r.Method}
 	if r.bucketName == "" {
 		selected.level = serviceLevel

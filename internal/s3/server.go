@@ -59,6 +59,8 @@ type Server struct {
 	metrics  *metrics
 	errorLog *errorLog
 	requests sync.Pool
+	// rules maps a bucket name to its *bucketRules.
+	rules sync.Map
 }
 
 // NewServer returns a Server that is ready for Serve.
@@ -107,14 +109,21 @@ func (s *Server) dispatch(r *request) error {
 		return err
 	}
 	routeError := r.selectOperation()
-	if err := s.authenticate(r); err != nil {
+	// The CORS headers are added before any refusal, so that a browser can show it. A missing
+	// bucket is reported only after the signature check.
+	var bucketError error
+	if r.bucketName != "" && r.operation.route != createBucketRoute {
+		r.bucket, bucketError = s.getBucket(r.bucketName)
+	}
+	if r.operation == preflightOperation && bucketError == nil {
+		return r.operation.handle(s, r)
+	}
+	s.addCORSHeaders(r)
+	if err := cmp.Or(s.authenticate(r), routeError, bucketError); err != nil {
 		return err
 	}
-	if routeError != nil {
-		return routeError
-	}
-	if err := s.authorize(r); err != nil {
-		return err
+	if !s.isAuthorized(r) {
+		return errAccessDenied
 	}
 	if err := r.rejectUnsupported(); err != nil {
 		return err

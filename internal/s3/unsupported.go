@@ -8,8 +8,14 @@ import (
 	"ecstore/internal/s3/s3err"
 )
 
-// ownerID is the one account that owns every bucket and object.
-const ownerID = "ecstore"
+const (
+	// ownerID is the one account that owns every bucket and object.
+	ownerID = "ecstore"
+	// storageClass is the class of every object.
+	storageClass = "STANDARD"
+	// nullVersion is the version ID of every object.
+	nullVersion = "null"
+)
 
 // unsupportedPrefixes start the names of headers whose features the server does not have.
 var unsupportedPrefixes = []string{
@@ -39,7 +45,7 @@ func (r *request) rejectUnsupported() error {
 }
 
 func checkVersionID(versionID string) error {
-	if versionID != "null" {
+	if versionID != nullVersion {
 		return s3err.NotImplemented.Errorf("versionId %.64q is not supported: buckets are unversioned", versionID)
 	}
 	return nil
@@ -56,7 +62,7 @@ func (r *request) checkHeader(header httpserver.Header) error {
 	case "content-range":
 		isSupported = !r.isWrite()
 	case "x-amz-storage-class":
-		isSupported = header.Value == "STANDARD"
+		isSupported = header.Value == storageClass
 	case "x-amz-bucket-object-lock-enabled":
 		isSupported = strings.EqualFold(header.Value, "false")
 	case "x-amz-object-ownership":

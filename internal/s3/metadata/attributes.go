@@ -99,8 +99,11 @@ func (a *Attributes) FormatChecksum() string {
 }
 
 // GetChecksumType returns the value of x-amz-checksum-type.
-func (a *Attributes) GetChecksumType() string {
-	if a.IsComposite {
+func (a *Attributes) GetChecksumType() string { return FormatChecksumType(a.IsComposite) }
+
+// FormatChecksumType returns the name of a checksum type.
+func FormatChecksumType(isComposite bool) string {
+	if isComposite {
 		return "COMPOSITE"
 	}
 	return "FULL_OBJECT"

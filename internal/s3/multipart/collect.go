@@ -1,0 +1,106 @@
+package multipart
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/object"
+)
+
+const (
+	// maxConcurrency bounds the store calls of one operation on many parts.
+	maxConcurrency = 32
+	scanPageSize   = 1000
+)
+
+// DefaultExpiry is the recommended expiry for CollectUploads.
+const DefaultExpiry = 7 * 24 * time.Hour
+
+// CollectUploads aborts the uploads that were created more than expiry before now, and deletes
+// the parts of uploads that have ended. It returns the number of keys that it deleted, and the
+// first error; a key that fails does not stop it. Several processes may run it at the same time.
+func CollectUploads(ctx context.Context, store object.Store, now time.Time, expiry time.Duration) (deletedCount int, err error) {
+	recordCount, recordError := deleteKeys(ctx, store, object.UploadNamespace, func(upload Upload) (bool, error) {
+		return now.Sub(upload.ID.GetCreationTime()) > expiry, nil
+	})
+	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload) (bool, error) {
+		_, err := upload.GetRecord(store)
+		if errors.Is(err, ErrNoSuchUpload) {
+			return true, nil
+		}
+		return false, err
+	})
+	return recordCount + partCount, cmp.Or(recordError, partError)
+}
+
+// AbortUploads ends every upload to a store key with keyPrefix. CollectUploads deletes the parts.
+func AbortUploads(store object.Store, keyPrefix string) error {
+	_, err := deleteKeys(context.Background(), store, object.UploadNamespace+keyPrefix, selectAll)
+	return err
+}
+
+// Abort ends the upload and deletes its parts.
+func (u Upload) Abort(store object.Store) error {
+	if err := store.Delete(u.formatRecordKey()); err != nil {
+		return err
+	}
+	// The upload has ended, whatever happens here: CollectUploads deletes the parts that remain.
+	_, _ = deleteKeys(context.Background(), store, u.formatPartPrefix(), selectAll)
+	return nil
+}
+
+func selectAll(Upload) (bool, error) { return true, nil }
+
+// deleteKeys deletes the keys with prefix whose upload isSelected, which it calls once per upload.
+func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelected func(Upload) (bool, error)) (int, error) {
+	var deletedCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	var current Upload
+	var isCurrentSelected bool
+	var selectError error
+	scanError := scanKeys(ctx, store, prefix, func(key string) {
+		upload, err := parseKey(key)
+		if err == nil && upload != current {
+			current = upload
+			isCurrentSelected, err = isSelected(upload)
+		}
+		if selectError = cmp.Or(selectError, err); err != nil || !isCurrentSelected {
+			return
+		}
+		group.Go(func() error {
+			err := store.Delete(key)
+			if err == nil {
+				deletedCount.Add(1)
+			}
+			return err
+		})
+	})
+	err := cmp.Or(scanError, selectError, group.Wait())
+	return int(deletedCount.Load()), err
+}
+
+func scanKeys(ctx context.Context, store object.Store, prefix string, visit func(key string)) error {
+	request := object.ListRequest{Prefix: prefix, Limit: scanPageSize}
+	for {
+		page, err := store.List(request)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			visit(entry.Key)
+			request.StartAfter = entry.Key
+		}
+		if !page.Truncated || len(page.Entries) == 0 {
+			return nil
+		}
+	}
+}
