@@ -80,6 +80,7 @@ func (p *planner) replaceLostSlots() {
 			if destination := p.selectReplacement(assignment, slot); destination != nil {
 				p.members[assignment.Nodes[slot]].countSlot(slot, -1)
 				destination.countSlot(slot, 1)
+				p.incomingCounts[destination.ID]++
 				changeHolder(assignment, slot, destination.ID)
 			}
 		}
@@ -114,4 +115,22 @@ func (p *planner) removeDrainedNodes() {
 			m.State = StateRemoved
 		}
 	}
+}
+
+// EstimateRemainingSlots returns about how many slots still have to move or to be rebuilt, if every
+// active node responds. It is 0 exactly when no change is pending and Advance would start none.
+func (m *Map) EstimateRemainingSlots() int {
+	next := m.Clone()
+	next.Advance(nil)
+	p := newPlanner(next, nil)
+	count := len(next.Moves) + next.CountJoiningSlots()
+	if count == 0 && next.HasSameContent(m) {
+		return 0
+	}
+	for _, g := range p.groups {
+		for _, member := range g.members {
+			count += max(int(g.getLoad(0)*float64(member.Weight))-member.slotCount, 0)
+		}
+	}
+	return max(count, 1)
 }

@@ -116,7 +116,7 @@ func (p *planner) selectReplacement(assignment *protocol.Assignment, slot protoc
 			}
 			candidateOverlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap)
 			if candidateOverlap < bestOverlap ||
-				best != nil && candidateOverlap == bestOverlap && candidate.getLoad(0.5) < best.getLoad(0.5) {
+				best != nil && candidateOverlap == bestOverlap && p.getReplacementCost(candidate) < p.getReplacementCost(best) {
 				best, bestOverlap = candidate, candidateOverlap
 			}
 		}
@@ -125,6 +125,12 @@ func (p *planner) selectReplacement(assignment *protocol.Assignment, slot protoc
 		}
 	}
 	return nil
+}
+
+// getReplacementCost orders nodes by load. Among equals it prefers one that is not rebuilding a
+// slot already, because a rebuild lasts as long as its busiest destination.
+func (p *planner) getReplacementCost(m *member) float64 {
+	return m.getLoad(0.5 + 0.5*float64(min(p.incomingCounts[m.ID], 1)))
 }
 
 func (p *planner) planDrainMoves() {
