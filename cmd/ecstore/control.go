@@ -33,5 +33,6 @@ func newControlCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Members, "members", nil, "NAME=PEER_ADDRESS of all 1, 3 or 5 members (default: this member alone)")
 	flags.BoolVar(&options.Join, "join", false, "join a running control plane that has announced this member")
 	markFlagsRequired(command, "peer-address")
+	command.AddCommand(newBackupCommand(), newRestoreCommand(), newResumeCommand(), newMemberCommand())
 	return command
 }

@@ -11,7 +11,7 @@ import (
 // byteSize is a flag value that accepts a number of bytes with an optional unit, such as 64MiB.
 type byteSize int64
 
-func (b *byteSize) String() string { return humanize.IBytes(uint64(*b)) }
+func (b *byteSize) String() string { return formatBytes(int64(*b)) }
 
 func (b *byteSize) Type() string { return "bytes" }
 
@@ -23,6 +23,8 @@ func (b *byteSize) Set(text string) error {
 	*b = byteSize(size)
 	return nil
 }
+
+func formatBytes(size int64) string { return humanize.IBytes(uint64(size)) }
 
 func markFlagsRequired(command *cobra.Command, names ...string) {
 	for _, name := range names {

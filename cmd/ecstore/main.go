@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newStorageCommand())
+	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -20,6 +20,7 @@ import (
 // operatorSession is the connection and the output of one operator command.
 type operatorSession struct {
 	*control.Operator
+	// credentials also authenticate RPC to storage servers.
 	credentials *security.Credentials
 	output      io.Writer
 	errorOutput io.Writer
@@ -88,4 +89,23 @@ func (s *operatorSession) printResult(value any, writeText func(w io.Writer)) er
 // printMessage prints value with --json, and otherwise one formatted line.
 func (s *operatorSession) printMessage(value any, format string, arguments ...any) error {
 	return s.printResult(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", arguments...) })
+}
+
+// newGroupCommand returns a command that only holds subcommands, and refuses an unknown one.
+func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// completeFromCluster returns a shell completion that takes its candidates from the cluster.
+func completeFromCluster(list func(context.Context, *operatorSession) []string) cobra.CompletionFunc {
+	return func(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+		session, err := openOperatorSession(command)
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveError
+		}
+		defer session.Close()
+		return list(command.Context(), session), cobra.ShellCompDirectiveNoFileComp
+	}
 }

@@ -41,9 +41,12 @@ func GetStorageStatus(ctx context.Context, address string) (*StorageStatus, erro
 	if err != nil {
 		return nil, err
 	}
-	status := new(StorageStatus)
-	if err := json.Unmarshal(body, status); err != nil {
+	var status *StorageStatus
+	if err := json.Unmarshal(body, &status); err != nil {
 		return nil, fmt.Errorf("parse status of %s: %w", address, err)
+	}
+	if status == nil {
+		return nil, fmt.Errorf("server at %s is still starting", address)
 	}
 	return status, nil
 }

@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/clusterfile"
 	"ecstore/internal/devcluster"
 	"ecstore/internal/dirlock"
+	"ecstore/internal/testport"
 )
 
 const (
@@ -50,7 +51,7 @@ type Cluster struct {
 // Start runs a cluster in a temporary directory until the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	nodeCount := cmp.Or(options.NodeCount, devcluster.DefaultConfig.NodeCount)
-	basePort := ReservePorts(t, devcluster.CountPorts(nodeCount+spareNodeCount))
+	basePort := testport.Reserve(t, devcluster.CountPorts(nodeCount+spareNodeCount))
 	c := &Cluster{Directory: t.TempDir(), t: t}
 	c.arguments = append([]string{"dev", "--dir", c.Directory, "--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(basePort)}, options.Arguments...)
 	t.Cleanup(c.Stop)

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := newOperatorCommand("backup FILE", "Save the map, settings, buckets and access keys (with their secrets)", cobra.ExactArgs(1),
+		func(ctx context.Context, s *operatorSession, arguments []string) error {
+			if err := s.Backup(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return s.printMessage(map[string]any{"file": arguments[0]}, "Wrote %s.", arguments[0])
+		})
+	command.ValidArgsFunction = nil
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := newOperatorCommand("restore FILE", "Load a backup, or a proxy's control-cache.json, into an empty control plane", cobra.ExactArgs(1),
+		func(ctx context.Context, s *operatorSession, arguments []string) error {
+			if err := s.Restore(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
+		})
+	command.ValidArgsFunction = nil
+	return command
+}
+
+func newResumeCommand() *cobra.Command {
+	var force bool
+	command := newOperatorCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+		if err := s.ResumeMembership(ctx, force); err != nil {
+			return err
+		}
+		return s.printMessage(map[string]any{"membership_paused": false}, "Membership changes are allowed.")
+	})
+	command.Flags().BoolVar(&force, "force", false, "do not require every server to confirm the map; only for servers that are lost")
+	return command
+}
+
+func newMemberCommand() *cobra.Command {
+	return newGroupCommand("member", "List and replace control members",
+		newOperatorCommand("list", "List the members", cobra.NoArgs, listMembers),
+		newOperatorCommand("add NAME PEER_ADDRESS", "Announce a new member and print the flags that start it", cobra.ExactArgs(2), addMember),
+		newOperatorCommand("remove (NAME | PEER_ADDRESS)", "Remove a member", cobra.ExactArgs(1), removeMember))
+}
+
+func listMembers(ctx context.Context, s *operatorSession, _ []string) error {
+	members, err := s.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(members, func(w io.Writer) {
+		fmt.Fprintln(w, "NAME\tADDRESS\tPEER ADDRESS\tREACHABLE\tLEADER")
+		for _, member := range members {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%t\n", cmp.Or(member.Name, "-"), cmp.Or(member.Address, "-"), member.PeerAddress, member.Reachable, member.Leader)
+		}
+	})
+}
+
+func addMember(ctx context.Context, s *operatorSession, arguments []string) error {
+	members, err := s.AddMember(ctx, arguments[0], arguments[1])
+	if err != nil {
+		return err
+	}
+	return s.printMessage(map[string]any{"members": members},
+		"Start the member on an empty --dir with:\n  --name %s --peer-address %s --join --members %s", arguments[0], arguments[1], strings.Join(members, ","))
+}
+
+func removeMember(ctx context.Context, s *operatorSession, arguments []string) error {
+	if err := s.RemoveMember(ctx, arguments[0]); err != nil {
+		return err
+	}
+	return s.printMessage(map[string]any{"removed": arguments[0]}, "Removed %s.", arguments[0])
+}

@@ -1,0 +1,192 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/admin"
+	"ecstore/internal/catalog"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/security"
+	"ecstore/internal/testport"
+)
+
+var testCredentials = security.GenerateCredentials()
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, time.Minute, 10*time.Millisecond, description)
+}
+
+// testCluster is a control plane in this process, with fake storage servers.
+type testCluster struct {
+	*Operator
+	t         *testing.T
+	access    Access
+	members   []*testMember
+	servers   []*fakeServer
+	accessKey catalog.AccessKey
+	nextPort  int
+}
+
+type testMember struct {
+	options ServerOptions
+	server  *Server
+	stop    func()
+}
+
+// fakeServer answers probes and reports every copy and join as finished at once.
+type fakeServer struct {
+	node   placement.Node
+	client atomic.Pointer[Client]
+	admin  *http.Server
+}
+
+func (c *testCluster) allocateAddress() string {
+	c.nextPort++
+	return fmt.Sprintf("127.0.0.1:%d", c.nextPort-1)
+}
+
+// startTestCluster returns an initialized cluster.
+func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
+	c := &testCluster{t: t, nextPort: testport.Reserve(t, 50), accessKey: GenerateAccessKey("test")}
+	c.access.TLS = testCredentials.NewClientTLSConfig()
+	var members []string
+	for index := range memberCount {
+		options := ServerOptions{
+			Name: fmt.Sprint("control-", index), Directory: t.TempDir(), Credentials: testCredentials,
+			Address: c.allocateAddress(), PeerAddress: c.allocateAddress(),
+		}
+		c.members = append(c.members, &testMember{options: options})
+		c.access.Endpoints = append(c.access.Endpoints, options.Address)
+		members = append(members, options.Name+"="+options.PeerAddress)
+	}
+	for _, member := range c.members {
+		member.options.Members = members
+		member.start(t)
+	}
+	c.waitForQuorum()
+	var err error
+	c.Operator, err = NewOperator(c.access)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	_, err = c.Initialize(t.Context(), c.createServers(nodeCount), 16, c.accessKey)
+	require.NoError(t, err)
+	return c
+}
+
+func (c *testCluster) waitForQuorum() {
+	for _, member := range c.members {
+		waitUntil(c.t, "quorum", func() bool { return member.server.GetStatus().HasQuorum })
+	}
+}
+
+func (m *testMember) start(t *testing.T) {
+	server, err := StartServer(m.options)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { server.Run(ctx) })
+	m.server, m.stop = server, func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(m.stop)
+}
+
+// createServers starts the admin endpoints of count more servers and returns their nodes.
+func (c *testCluster) createServers(count int) (nodes []placement.Node) {
+	for range count {
+		name := fmt.Sprint("storage-", len(c.servers))
+		server := &fakeServer{node: placement.Node{Name: name, Address: name + ".invalid:1", AdminAddress: c.allocateAddress(), Rack: name}}
+		server.startAdmin(c.t)
+		c.servers, nodes = append(c.servers, server), append(nodes, server.node)
+	}
+	return nodes
+}
+
+func (s *fakeServer) startAdmin(t *testing.T) {
+	listener, err := net.Listen("tcp", s.node.AdminAddress)
+	require.NoError(t, err)
+	server := admin.Start(listener, admin.Options{
+		Name: s.node.Name, Metrics: prometheus.NewRegistry(),
+		GetMapVersion: func() uint64 {
+			if client := s.client.Load(); client != nil {
+				return client.GetMap().Version
+			}
+			return 1
+		},
+	})
+	s.admin = server
+	t.Cleanup(func() { server.Close() })
+}
+
+func (c *testCluster) connect(directory string, withCatalog bool) *Client {
+	client, err := Connect(c.t.Context(), ClientOptions{Access: c.access, Directory: directory, WithCatalog: withCatalog})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// startReporting connects the servers that have no client yet.
+func (c *testCluster) startReporting() {
+	for _, server := range c.servers {
+		if server.client.Load() == nil {
+			client := c.connect(c.t.TempDir(), false)
+			server.client.Store(client)
+			go server.sendReports(c.t.Context(), client)
+		}
+	}
+}
+
+func (s *fakeServer) sendReports(ctx context.Context, client *Client) {
+	for sleep(ctx, 50*time.Millisecond) {
+		m := client.GetMap()
+		id := m.FindNode(s.node.Name).ID
+		var joined, copied []PartitionEpoch
+		for partition, assignment := range m.Partitions {
+			if slot, holds := assignment.FindSlot(id); holds && assignment.Joining.Contains(slot) {
+				joined = append(joined, PartitionEpoch{protocol.PartitionID(partition), assignment.Epoch})
+			}
+		}
+		for _, move := range m.Moves {
+			if move.Destination == id && !move.Copied {
+				copied = append(copied, PartitionEpoch{move.Partition, m.Partitions[move.Partition].Epoch})
+			}
+		}
+		if len(joined) > 0 {
+			client.ReportJoined(ctx, id, joined)
+		}
+		if len(copied) > 0 {
+			client.ReportCopied(ctx, id, copied)
+		}
+	}
+}
+
+// waitForMap returns the first map in etcd that has no pending change and satisfies condition.
+func (c *testCluster) waitForMap(description string, condition func(*placement.Map) bool) (m *placement.Map) {
+	c.t.Helper()
+	waitUntil(c.t, description, func() bool {
+		var err error
+		m, err = c.ReadMap(c.t.Context())
+		return err == nil && m.EstimateRemainingSlots() == 0 && condition(m)
+	})
+	return m
+}
+
+func (c *testCluster) addServer() *placement.Map {
+	_, err := c.ChangeNodes(c.t.Context(), NodeChanges{Add: c.createServers(1)})
+	require.NoError(c.t, err)
+	c.startReporting()
+	return c.waitForMap("rebalancing", func(m *placement.Map) bool { return m.CountSlots()[len(c.servers)] > 0 })
+}

@@ -1,0 +1,54 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/placement"
+)
+
+func buildTestMap(t *testing.T, nodeCount int) *placement.Map {
+	nodes := make([]placement.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = placement.Node{Name: fmt.Sprint("storage-", index), Address: fmt.Sprint("storage.invalid:", index)}
+	}
+	m, err := placement.BuildMap(nodes, 64)
+	require.NoError(t, err)
+	return m
+}
+
+func TestLivenessMarksOnlyIsolatedLongOutagesAsDead(t *testing.T) {
+	type probe struct{ minute, downCount int }
+	for name, test := range map[string]struct {
+		probes            []probe
+		timeout           time.Duration
+		expectedDeadCount int
+	}{
+		"before the timeout":              {[]probe{{0, 1}, {14, 1}}, 15 * time.Minute, 0},
+		"at the timeout":                  {[]probe{{0, 5}, {15, 5}}, 15 * time.Minute, 5},
+		"replacement is off":              {[]probe{{0, 1}, {600, 1}}, 0, 0},
+		"first probe of a new leader":     {[]probe{{600, 1}}, 15 * time.Minute, 0},
+		"a reply resets the timeout":      {[]probe{{0, 1}, {10, 0}, {11, 1}, {20, 1}}, 15 * time.Minute, 0},
+		"more than 5 percent are down":    {[]probe{{0, 6}, {60, 6}}, 15 * time.Minute, 0},
+		"control plane is disconnected":   {[]probe{{0, 100}, {60, 100}}, 15 * time.Minute, 0},
+		"last servers of a large outage":  {[]probe{{0, 100}, {60, 100}, {61, 3}, {75, 3}}, 15 * time.Minute, 0},
+		"still down after a large outage": {[]probe{{0, 100}, {61, 3}, {76, 3}}, 15 * time.Minute, 3},
+		"dead server returns":             {[]probe{{0, 1}, {15, 1}, {16, 0}}, 15 * time.Minute, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := buildTestMap(t, 100)
+			var l liveness
+			for _, p := range test.probes {
+				versions := slices.Repeat([]uint64{1}, len(m.Nodes)+1)
+				clear(versions[:p.downCount+1])
+				l.recordProbe(m, versions, time.Unix(int64(60*p.minute), 0))
+				l.updateNodeStates(m, test.timeout)
+			}
+			require.Len(t, slices.DeleteFunc(m.Nodes, func(node placement.Node) bool { return node.State != placement.StateDead }), test.expectedDeadCount)
+		})
+	}
+}
