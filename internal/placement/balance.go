@@ -53,7 +53,7 @@ func (p *planner) balanceGroup(g *group, heldSlots [][]heldSlot, isAllowed func(
 		slices.SortStableFunc(sources, func(a, b *member) int { return cmp.Compare(b.getLoad(-0.5), a.getLoad(-0.5)) })
 		moved := p.canReceive(destination) && slices.ContainsFunc(sources, func(source *member) bool {
 			return source.getLoad(-0.5) > destination.getLoad(0.5) && isAllowed(source, destination) &&
-				p.moveBestSlot(source, destination, heldSlots[source.ID], 0)
+				p.moveBestSlot(source, destination, heldSlots[source.ID])
 		})
 		if !moved {
 			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return m == destination })
@@ -61,23 +61,37 @@ func (p *planner) balanceGroup(g *group, heldSlots [][]heldSlot, isAllowed func(
 	}
 }
 
-// improveSpread moves slots out of shared failure domains, to nodes that have room.
+// improveSpread moves the slot with the most overlap in each partition out of its failure domain, if
+// a node with room allows that.
 func (p *planner) improveSpread(g *group, heldSlots [][]heldSlot) {
-	for _, destination := range g.members {
-		for _, source := range g.members {
-			if p.canReceive(destination) && destination.getLoad(0) < g.getLoad(0)*maxSpreadOverload && source != destination {
-				p.moveBestSlot(source, destination, heldSlots[source.ID], 1)
+	worstSlots := make([]heldSlot, len(p.Partitions))
+	for _, source := range g.members {
+		for _, held := range heldSlots[source.ID] {
+			if held.overlap > worstSlots[held.partition].overlap {
+				worstSlots[held.partition] = held
 			}
+		}
+	}
+	for _, held := range worstSlots {
+		if held.overlap == 0 || p.moving[held.partition] {
+			continue
+		}
+		index := slices.IndexFunc(g.members, func(destination *member) bool {
+			return p.getOverlap(&p.Partitions[held.partition], held.slot, destination) < held.overlap &&
+				p.canReceive(destination) && destination.getLoad(0) < g.getLoad(0)*maxSpreadOverload
+		})
+		if index >= 0 {
+			p.addMove(Move{Partition: held.partition, Slot: held.slot, Destination: g.members[index].ID})
 		}
 	}
 }
 
-// moveBestSlot plans the move that lowers the overlap most, and by at least minimumGain. Among
+// moveBestSlot plans the move that lowers the overlap most, or at least does not raise it. Among
 // equals it keeps the share of parity slots even. It reports whether there was such a move.
-func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot, minimumGain overlap) bool {
+func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot) bool {
 	preferParity := source.getParitySurplus() > destination.getParitySurplus()
 	var best *heldSlot
-	bestScore := 2*minimumGain - 1
+	bestScore := overlap(-1)
 	for index := range slots {
 		held := &slots[index]
 		if 2*held.overlap+1 <= bestScore || p.moving[held.partition] {

@@ -150,3 +150,20 @@ func TestRandomChangesKeepRulesAndConverge(t *testing.T) {
 		})
 	}
 }
+
+func TestSpreadIsRestoredAfterForcedReplacement(t *testing.T) {
+	m := mustBuildMap(t, makeNodes(0, 42, 14), 256)
+	down := map[protocol.NodeID]bool{1: true, 15: true, 29: true}
+	for id := range down {
+		m.GetNode(id).State = StateDead
+	}
+	converge(t, m, down)
+	require.Equal(t, 2, getMaxSlotsPerDomain(m, getRack), "13 racks remain")
+
+	for id := range down {
+		m.GetNode(id).State = StateActive
+	}
+	converge(t, m, nil)
+	require.Equal(t, 1, getMaxSlotsPerDomain(m, getRack))
+	requireEven(t, m)
+}
