@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/bench"
 	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/report"
 	"ecstore/internal/bench/workload"
 	"ecstore/internal/clusterfile"
@@ -32,7 +33,9 @@ func newBenchCommand() *cobra.Command {
 		Short: "Generate load, optionally inject faults, and check every answer",
 		Example: `  ecstore bench --cluster DIR --workload tiles --rate 10000 --duration 60s
   ecstore bench --cluster DIR --workload contended --clients 64 --json result.json
-  ecstore bench --cluster DIR --capacity --rate 20000`,
+  ecstore bench --cluster DIR --capacity --rate 20000
+  ecstore bench --cluster DIR --fault at=10s,for=20s,kind=lag,servers=3,delay=200ms
+  ecstore bench --cluster DIR --random-faults --fault-seed 7 --duration 30m --mix get=76,head=4,put=12,tag=19,delete=1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
 	}
@@ -41,9 +44,11 @@ func newBenchCommand() *cobra.Command {
 	options.addLoadFlags(command.Flags())
 	command.Flags().StringVar(&options.workloadName, "workload", "tiles", "one of "+strings.Join(workload.Names, ", ")+"; the flags down to --seed override its values")
 	addWorkloadFlags(command.Flags(), new(workload.Workload))
+	options.addFaultFlags(command.Flags())
 	options.addOutputFlags(command.Flags())
 	command.MarkFlagsOneRequired("cluster", "endpoint")
 	command.MarkFlagsMutuallyExclusive("cluster", "endpoint")
+	command.MarkFlagsMutuallyExclusive("fault", "random-faults")
 	command.MarkFlagsMutuallyExclusive("rate", "clients")
 	for _, datasetFlag := range []string{"bucket", "key-prefix", "keys", "size", "large-keys", "large-size"} {
 		command.MarkFlagsMutuallyExclusive("resume-history", datasetFlag)
@@ -73,6 +78,19 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&config.SearchCapacity, "capacity", false, "search for the highest rate that meets the latency limits for --duration")
 	flags.DurationVar(&config.ProbeDuration, "probe-duration", config.ProbeDuration, "length of each probe of --capacity")
 	flags.BoolVar(&config.AllowRefusals, "allow-refusals", false, "pass despite refusals that no fault permits, as in an overload test")
+}
+
+func (o *benchOptions) addFaultFlags(flags *pflag.FlagSet) {
+	options := &o.config.Faults
+	flags.Func("fault", "inject a `fault`, such as at=10s,for=20s,kind=pause,servers=3 (repeatable; see docs/benchmarking.md)", func(text string) error {
+		scripted, err := faults.Parse(text)
+		options.Script = append(options.Script, scripted)
+		return err
+	})
+	flags.BoolVar(&options.Random, "random-faults", false, "inject a seeded random schedule of faults; some destroy data in the cluster")
+	flags.StringSliceVar(&options.RandomKinds, "fault-kinds", nil, "kinds that --random-faults may use (default all)")
+	flags.Uint64Var(&options.Seed, "fault-seed", options.Seed, "seed of the random schedule and of the choice of servers")
+	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on the time to full redundancy after the last fault")
 }
 
 func (o *benchOptions) addOutputFlags(flags *pflag.FlagSet) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/workload"
 	"ecstore/internal/clusterfile"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	// AllowRefusals lets a run pass with refusals that no fault explains, as in an overload test.
 	AllowRefusals bool
 
+	Faults faults.Options
+
 	// ResumeHistoryPath names a saved history whose dataset replaces the
 	// workload's and whose objects replace the preload.
 	ResumeHistoryPath string
@@ -56,7 +59,8 @@ type Config struct {
 // NewDefaultConfig returns a Config that lacks only a cluster and a workload.
 func NewDefaultConfig() Config {
 	return Config{Rate: 1000, MaxConnections: 2048, Warmup: time.Second, Duration: time.Minute, Timeout: 10 * time.Second,
-		TimelineInterval: time.Second, ProbeDuration: 5 * time.Second, Progress: io.Discard}
+		TimelineInterval: time.Second, ProbeDuration: 5 * time.Second, Progress: io.Discard,
+		Faults: faults.Options{Seed: 1, RecoveryTimeout: 2 * time.Minute}}
 }
 
 func (c *Config) validate() error {
@@ -77,6 +81,13 @@ func (c *Config) validate() error {
 		return errors.New("a capacity search needs an open loop, so client_count must be 0")
 	case c.SearchCapacity && (c.ProbeDuration <= 0 || c.Duration <= 0):
 		return fmt.Errorf("a capacity search needs a positive probe_duration=%s and duration=%s", c.ProbeDuration, c.Duration)
+	case c.Faults.IsEnabled() && (c.SearchCapacity || c.Duration == 0):
+		return errors.New("faults need a positive duration and cannot be combined with a capacity search")
+	}
+	for _, scripted := range c.Faults.Script {
+		if scripted.At >= c.Duration {
+			return fmt.Errorf("%s fault at=%s is not within duration=%s", scripted.Kind, scripted.At, c.Duration)
+		}
 	}
 	return c.Workload.Validate()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/report"
 	"ecstore/internal/bench/usage"
@@ -22,7 +23,9 @@ type runner struct {
 	log     *history.Log
 	client  *client.Client
 	sampler *workload.Sampler
-	errors  report.ErrorSampler
+	// injector is nil in a run without faults.
+	injector *faults.Injector
+	errors   report.ErrorSampler
 	// sequenceBase is the sequence number of the next phase's first request.
 	sequenceBase uint64
 	bodyBytes    atomic.Int64
@@ -38,6 +41,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.client.Close()
+	if config.Faults.IsEnabled() {
+		if r.injector, err = faults.NewInjector(ctx, config.Faults, config.ClusterPath, &r.config.Workload.Dataset, r.log); err != nil {
+			return nil, err
+		}
+	}
 	result := &report.Report{System: config.Cluster.System, Workload: r.config.Workload, Hardware: usage.DescribeHardware()}
 	if config.ResumeHistoryPath == "" {
 		if result.Preload, err = r.preload(ctx); err != nil {
@@ -126,9 +134,18 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 	if r.config.ClientCount == 0 {
 		phase.OfferedRate = rate
 	}
+	var finishFaults func()
+	if r.injector != nil {
+		finishFaults = r.injector.Start(ctx, r.config.Progress)
+	}
 	r.generateLoad(ctx, "load", rate, duration)
 	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
 	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
+	if r.injector != nil {
+		fmt.Fprintln(r.config.Progress, "recovery")
+		finishFaults()
+		phase.Faults = r.injector.Summarize(r.log.IterateFrom(firstIndex), r.config.Timeout)
+	}
 	return report.SummarizeLoad(phase, r.log.IterateFrom(firstIndex))
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/usage"
 )
@@ -17,6 +18,7 @@ type Phase struct {
 	BodyBytes                 int64
 	GeneratorCPUTime          time.Duration
 	Roles                     map[string]usage.Role
+	Faults                    *faults.Summary
 }
 
 // Load summarizes a load phase. Latencies count from the scheduled send time,
@@ -41,9 +43,10 @@ type Load struct {
 	BackendRequests  BackendRequests      `json:"backend_requests_per_read"`
 	Roles            map[string]RoleUsage `json:"roles"`
 	// CPU times are per answer.
-	ClusterCPUMicroseconds   float64    `json:"cluster_cpu_us_per_operation"`
-	GeneratorCPUMicroseconds float64    `json:"generator_cpu_us_per_operation"`
-	Timeline                 []Interval `json:"timeline"`
+	ClusterCPUMicroseconds   float64         `json:"cluster_cpu_us_per_operation"`
+	GeneratorCPUMicroseconds float64         `json:"generator_cpu_us_per_operation"`
+	Timeline                 []Interval      `json:"timeline"`
+	Faults                   *faults.Summary `json:"faults,omitempty"`
 }
 
 // OperationStatistics summarizes the operations of one kind.
@@ -86,7 +89,7 @@ func (p *Phase) getLatency(operation *history.Operation) time.Duration {
 // SummarizeLoad computes the statistics of the operations of one phase.
 func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 	load := &Load{OfferedRate: phase.OfferedRate, ClientCount: phase.ClientCount, StartSeconds: phase.Start.Seconds(),
-		Seconds: (phase.End - phase.Start).Seconds(), Timeline: buildTimeline(&phase, operations)}
+		Seconds: (phase.End - phase.Start).Seconds(), Timeline: buildTimeline(&phase, operations), Faults: phase.Faults}
 	load.Operations = summarizeKinds(&phase, operations)
 	var lateness, refusalLatency histogram
 	for operation := range operations {

@@ -4,6 +4,7 @@ package report
 import (
 	"fmt"
 
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/usage"
 	"ecstore/internal/bench/workload"
@@ -86,8 +87,15 @@ func (r *Report) ListFailures(allowRefusals bool) {
 		}
 	}
 	addFailure(int64(r.Check.ViolationCount), "consistency violations")
-	if r.Load != nil && !allowRefusals {
-		addFailure(r.Load.RefusalCount, "refusals that no fault permits")
+	if r.Load != nil {
+		unpermittedCount := r.Load.RefusalCount
+		if r.Load.Faults != nil {
+			unpermittedCount = r.Load.Faults.RefusalsByReason[faults.ReasonNotPermitted]
+			addFailure(int64(len(r.Load.Faults.Errors)), "failed faults, failed recoveries or crashed processes")
+		}
+		if !allowRefusals {
+			addFailure(unpermittedCount, "refusals that no fault permits")
+		}
 	}
 	if r.Interrupted {
 		r.Failures = append(r.Failures, "the run was interrupted")

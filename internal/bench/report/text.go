@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"ecstore/internal/bench/faults"
 	"ecstore/internal/bench/history"
 )
 
@@ -31,6 +32,9 @@ func (r *Report) WriteText(output io.Writer, includeTimeline bool) error {
 	if r.Load != nil {
 		r.Load.writeLatencies(table)
 		r.Load.writeCosts(table)
+		if r.Load.Faults != nil {
+			writeFaults(table, r.Load.Faults)
+		}
 		if includeTimeline {
 			r.Load.writeTimeline(table)
 		}
@@ -81,6 +85,29 @@ func (l *Load) writeTimeline(table io.Writer) {
 			interval.ReadLatency.P50, interval.ReadLatency.P99, interval.WriteLatency.P50, interval.WriteLatency.P99, interval.BackendRequests.Mean)
 	}
 	fmt.Fprintln(table)
+}
+
+func writeFaults(table io.Writer, summary *faults.Summary) {
+	const maxRowCount = 20
+	formatDelay := func(event *faults.Event, instant faults.Instant) string {
+		if instant == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%.1f", (instant - event.Ending).Seconds())
+	}
+	fmt.Fprint(table, "\nfault\tprocess\tbegan s\tended s\tto available\tto voter\tto redundancy\t\n")
+	for _, event := range summary.Events[:min(len(summary.Events), maxRowCount)] {
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\t%s\t%s\t%s\t %s\n", event.Kind, event.Process, event.Began.Seconds(), event.Ending.Seconds(),
+			formatDelay(event, event.Available), formatDelay(event, event.Voter), formatDelay(event, event.Redundant), event.Parameters)
+	}
+	fmt.Fprintf(table, "Faults: %d with seed %d (all in the JSON report); longest time to voter %.1f s, to full redundancy %.1f s; %d disks replaced\n",
+		len(summary.Events), summary.Seed, summary.MaxSecondsToVoter, summary.MaxSecondsToRedundancy, summary.ReplacedDiskCount)
+	for _, reason := range slices.Sorted(maps.Keys(summary.RefusalsByReason)) {
+		fmt.Fprintf(table, "Refusals, %s: %d\n", reason, summary.RefusalsByReason[reason])
+	}
+	for _, line := range slices.Concat(summary.UnpermittedSamples, summary.Errors) {
+		fmt.Fprintln(table, "   ", line)
+	}
 }
 
 func (r *Report) writeVerdict(table io.Writer) {

@@ -1,0 +1,63 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"ecstore/internal/bench/workload"
+	"ecstore/internal/clusterfile"
+	"ecstore/internal/control"
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
+	"ecstore/internal/security"
+)
+
+const controlTimeout = 10 * time.Second
+
+// callControlPlane connects to the control plane with the flags in a storage server's argv.
+func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, call func(context.Context, *control.Operator) (*T, error)) (*T, error) {
+	endpoints, _ := server.LookupFlag("--control")
+	secretFile, _ := server.LookupFlag("--secret-file")
+	credentials, err := security.LoadCredentials(secretFile)
+	if err != nil {
+		return nil, err
+	}
+	operator, err := control.NewOperator(control.Access{Endpoints: strings.Split(endpoints, ","), TLS: credentials.NewClientTLSConfig()})
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	return call(ctx, operator)
+}
+
+// requestScrub starts a scrub on every server and returns its generation.
+func requestScrub(ctx context.Context, server *clusterfile.Process) (uint64, error) {
+	settings, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*control.Settings, error) {
+		return operator.UpdateSettings(ctx, func(settings *control.Settings) { settings.ScrubGeneration++ })
+	})
+	if err != nil {
+		return 0, fmt.Errorf("request scrub: %w", err)
+	}
+	return settings.ScrubGeneration, nil
+}
+
+// readPlacement returns a function that lists the servers of a key in the current cluster map.
+func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+	clusterMap, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*placement.Map, error) {
+		return operator.ReadMap(ctx)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read cluster map: %w", err)
+	}
+	return func(key uint32) (names []string) {
+		partition := clusterMap.GetPartition(object.FormatKey(dataset.Bucket, string(dataset.AppendKeyName(nil, key))))
+		for _, id := range clusterMap.Partitions[partition].Nodes {
+			names = append(names, clusterMap.GetNode(id).Name)
+		}
+		return names
+	}, nil
+}
