@@ -1,17 +1,19 @@
 package httpserver
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 // MaxHeadLength bounds the request line and headers together.
@@ -32,18 +34,20 @@ type Config struct {
 // Server is an HTTP/1.1 server.
 type Server struct {
 	config    Config
-	server    *http.Server
+	server    *fasthttp.Server
 	exchanges sync.Pool
 }
 
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config}
-	s.exchanges.New = func() any { return new(Exchange) }
-	s.server = &http.Server{
-		Handler: http.HandlerFunc(s.serveRequest), MaxHeaderBytes: MaxHeadLength,
-		IdleTimeout: config.IdleTimeout, ReadHeaderTimeout: config.StallTimeout,
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	s.exchanges.New = func() any { return new(adapter) }
+	s.server = &fasthttp.Server{
+		Handler: s.serveRequest, ReadBufferSize: MaxHeadLength, WriteBufferSize: 64 << 10,
+		IdleTimeout: config.IdleTimeout, ReadTimeout: config.StallTimeout, WriteTimeout: config.StallTimeout,
+		StreamRequestBody: true, DisablePreParseMultipartForm: true, DisableHeaderNamesNormalizing: true,
+		NoDefaultServerHeader: true, NoDefaultContentType: true,
+		Logger: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	return s
 }
@@ -53,70 +57,88 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.config.TLS != nil {
 		listener = tls.NewListener(listener, s.config.TLS)
 	}
-	if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return s.server.Serve(listener)
 }
 
 // Shutdown waits for the requests in progress, and closes their connections when ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
-	return errors.Join(s.server.Shutdown(ctx), s.server.Close())
+	return s.server.ShutdownWithContext(ctx)
 }
 
-func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	e := s.exchanges.Get().(*Exchange)
-	defer s.exchanges.Put(e)
-	adapter := &adapter{writer, http.NewResponseController(writer), request.Body, s.config.StallTimeout}
+func (s *Server) serveRequest(ctx *fasthttp.RequestCtx) {
+	a := s.exchanges.Get().(*adapter)
+	defer s.exchanges.Put(a)
+	a.ctx, a.stallTimeout, a.isStreaming = ctx, s.config.StallTimeout, false
+	header, e := &ctx.Request.Header, &a.exchange
 	*e = Exchange{
-		Method: request.Method, ContentLength: request.ContentLength, RemoteAddress: request.RemoteAddr,
-		Headers: append(e.Headers[:0], Header{"host", request.Host}), headerLines: e.headerLines[:0],
-		Body: adapter, responder: adapter,
+		ContentLength: max(int64(header.ContentLength()), -1), Headers: e.Headers[:0], headerLines: e.headerLines[:0],
+		Body: a, responder: a,
 	}
-	e.RawPath, e.RawQuery, _ = strings.Cut(request.RequestURI, "?")
-	for name, values := range request.Header {
-		for _, value := range values {
-			e.Headers = append(e.Headers, Header{strings.ToLower(name), value})
+	a.text = append(append(a.text[:0], header.Method()...), header.RequestURI()...)
+	a.offsets = append(a.offsets[:0], len(header.Method()), len(a.text))
+	for name, value := range header.AllInOrder() {
+		for _, c := range name {
+			if 'A' <= c && c <= 'Z' {
+				c += 'a' - 'A'
+			}
+			a.text = append(a.text, c)
 		}
+		a.offsets = append(a.offsets, len(a.text), len(a.text)+len(value))
+		a.text = append(a.text, value...)
 	}
-	for _, encoding := range request.TransferEncoding {
-		e.Headers = append(e.Headers, Header{"transfer-encoding", encoding})
+	text, offsets := string(a.text), a.offsets
+	e.Method = text[:offsets[0]]
+	e.RawPath, e.RawQuery, _ = strings.Cut(text[offsets[0]:offsets[1]], "?")
+	for offsets = offsets[1:]; len(offsets) > 1; offsets = offsets[2:] {
+		e.Headers = append(e.Headers, Header{text[offsets[0]:offsets[1]], text[offsets[1]:offsets[2]]})
 	}
 	s.config.Handler(e)
-	if e.unsentLength != 0 || e.Status == 0 {
-		panic(http.ErrAbortHandler)
+	if a.isStreaming {
+		// fasthttp cannot write a body from inside the handler and then reuse the connection.
+		ctx.HijackSetNoResponse(true)
+		ctx.Hijack(func(net.Conn) {})
 	}
 }
 
 type adapter struct {
-	writer       http.ResponseWriter
-	controller   *http.ResponseController
-	body         io.Reader
+	exchange     Exchange
+	ctx          *fasthttp.RequestCtx
 	stallTimeout time.Duration
+	isStreaming  bool
+	text         []byte
+	offsets      []int
 }
 
 func (a *adapter) Read(buffer []byte) (int, error) {
-	if err := a.controller.SetReadDeadline(time.Now().Add(a.stallTimeout)); err != nil {
+	stream := a.ctx.RequestBodyStream()
+	if stream == nil {
+		return 0, io.EOF
+	}
+	if err := a.ctx.Conn().SetReadDeadline(time.Now().Add(a.stallTimeout)); err != nil {
 		return 0, err
 	}
-	return a.body.Read(buffer)
+	return stream.Read(buffer)
 }
 
 func (a *adapter) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
-	header := a.writer.Header()
-	for line := range strings.Lines(string(headerLines)) {
-		name, value, _ := strings.Cut(line[:len(line)-2], ": ")
-		header[name] = append(header[name], value)
+	if a.isStreaming = a.exchange.streamLength > 0 && status < 300; a.isStreaming {
+		return a.writeBody(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Length: %d\r\n%s\r\n%s",
+			status, http.StatusText(status), contentLength, headerLines, body))
 	}
-	header["Content-Length"] = []string{strconv.FormatInt(contentLength, 10)}
-	a.writer.WriteHeader(status)
-	return a.writeBody(body)
+	for line := range bytes.Lines(headerLines) {
+		name, value, _ := bytes.Cut(line[:len(line)-2], []byte(": "))
+		a.ctx.Response.Header.AddBytesKV(name, value)
+	}
+	a.ctx.SetStatusCode(status)
+	a.ctx.Response.SetBodyRaw(body)
+	a.ctx.Response.Header.SetContentLength(int(contentLength))
+	return nil
 }
 
 func (a *adapter) writeBody(body []byte) error {
-	if err := a.controller.SetWriteDeadline(time.Now().Add(a.stallTimeout)); err != nil || len(body) == 0 {
+	if err := a.ctx.Conn().SetWriteDeadline(time.Now().Add(a.stallTimeout)); err != nil {
 		return err
 	}
-	_, err := a.writer.Write(body)
+	_, err := a.ctx.Conn().Write(body)
 	return err
 }
