@@ -1,5 +1,9 @@
 // Package httpserver serves HTTP/1.1 through a request and response type that gives a handler the
 // request target as it was sent, and writes response headers exactly as the handler spells them.
+//
+// fasthttp parses request heads and net/http decodes chunked bodies. The connection loop is here,
+// because neither library's server can both refuse a request before its body and send a response
+// with one system call and no copy; journal/http-server.md has the measurements.
 package httpserver
 
 import (
@@ -48,18 +52,12 @@ type Exchange struct {
 	Status int
 
 	headerLines  []byte
-	responder    responder
+	connection   *connection
 	streamStatus int
 	streamLength int64
 	// unsentLength is the part of the declared body that was not written. Unless it is 0 when the
 	// handler returns, the connection is aborted.
 	unsentLength int64
-}
-
-// responder is the connection side of an Exchange.
-type responder interface {
-	writeHead(status int, headerLines []byte, contentLength int64, body []byte) error
-	writeBody(body []byte) error
 }
 
 // AddHeader adds a response header. Line breaks in value become spaces.
@@ -100,7 +98,7 @@ func (e *Exchange) Send(status int, body []byte) {
 		body = nil
 	}
 	e.Status = status
-	if e.responder.writeHead(status, e.headerLines, length, body) != nil {
+	if e.connection.writeHead(status, e.headerLines, length, body) != nil {
 		e.unsentLength = -1
 	}
 }
@@ -108,7 +106,7 @@ func (e *Exchange) Send(status int, body []byte) {
 // SendHead answers a HEAD request for a body of contentLength bytes.
 func (e *Exchange) SendHead(status int, contentLength int64) {
 	e.Status = status
-	if e.responder.writeHead(status, e.headerLines, contentLength, nil) != nil {
+	if e.connection.writeHead(status, e.headerLines, contentLength, nil) != nil {
 		e.unsentLength = -1
 	}
 }
@@ -136,9 +134,9 @@ func (w *streamWriter) Write(body []byte) (int, error) {
 	case int64(len(body)) > w.unsentLength:
 		err = errors.New("body exceeds the declared Content-Length")
 	case isFirstWrite:
-		err = w.responder.writeHead(w.Status, w.headerLines, w.streamLength, body)
+		err = w.connection.writeHead(w.Status, w.headerLines, w.streamLength, body)
 	default:
-		err = w.responder.writeBody(body)
+		err = w.connection.writeBody(body)
 	}
 	if err != nil {
 		w.unsentLength = -1

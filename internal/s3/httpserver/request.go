@@ -1,0 +1,136 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"net/http/httputil"
+	"strings"
+)
+
+// maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
+// the small uploads that a proxy refuses under overload, when reconnecting would add to the load.
+const maxDiscardLength = 256 << 10
+
+// readHead fills c.exchange. fasthttp parses and validates the head, including the framing headers.
+func (c *connection) readHead() error {
+	e := &c.exchange
+	*e = Exchange{Headers: e.Headers[:0], headerLines: e.headerLines[:0], Body: &c.body, RemoteAddress: c.remoteAddress, connection: c}
+	c.body, c.keepAlive = requestBody{connection: c}, false
+	if err := c.header.Read(c.reader); err != nil {
+		return err
+	}
+	target := c.copyHead()
+	e.RawPath, e.RawQuery, _ = strings.Cut(target, "?")
+	if !strings.HasPrefix(e.RawPath, "/") {
+		// The absolute form, which a client sends to a forward proxy.
+		_, authorityAndPath, _ := strings.Cut(e.RawPath, "://")
+		authority, path, _ := strings.Cut(authorityAndPath, "/")
+		if e.RawPath = "/" + path; authority == "" || !strings.EqualFold(authority, e.Headers.Get("host")) {
+			return errors.New("the request target is neither a path nor a URL of the Host")
+		}
+	}
+	// fasthttp reports -1 for a chunked body, and -2 for none.
+	if length := int64(c.header.ContentLength()); length == -1 {
+		e.ContentLength, c.body.chunked = -1, httputil.NewChunkedReader(c.reader)
+	} else {
+		e.ContentLength = max(length, 0)
+	}
+	c.body.unreadLength = e.ContentLength
+	c.body.expectsContinue = c.header.IsHTTP11() && strings.EqualFold(e.Headers.Get("expect"), "100-continue")
+	c.keepAlive = !c.header.ConnectionClose()
+	return nil
+}
+
+// copyHead copies the method, target and headers into one string, so that the handler may retain
+// any of them at the cost of one allocation. It returns the target.
+func (c *connection) copyHead() string {
+	buffer := append(append(c.text[:0], c.header.Method()...), c.header.RequestURI()...)
+	offsets := append(c.textOffsets[:0], len(c.header.Method()), len(buffer))
+	for name, value := range c.header.AllInOrder() {
+		buffer = append(buffer, name...)
+		copied := buffer[len(buffer)-len(name):]
+		for index, character := range copied {
+			if 'A' <= character && character <= 'Z' {
+				copied[index] += 'a' - 'A'
+			}
+		}
+		offsets = append(offsets, len(buffer), len(buffer)+len(value))
+		buffer = append(buffer, value...)
+	}
+	c.text, c.textOffsets = buffer, offsets
+	text, e := string(buffer), &c.exchange
+	for field := offsets[1:]; len(field) > 1; field = field[2:] {
+		e.Headers = append(e.Headers, Header{text[field[0]:field[1]], text[field[1]:field[2]]})
+	}
+	e.Method = text[:offsets[0]]
+	return text[offsets[0]:offsets[1]]
+}
+
+// requestBody reads a body on demand, so nothing is buffered for a request that is refused.
+type requestBody struct {
+	connection *connection
+	// unreadLength is -1 until the end of a chunked body.
+	unreadLength    int64
+	chunked         io.Reader
+	expectsContinue bool
+	err             error
+}
+
+func (b *requestBody) isConsumed() bool { return b.unreadLength == 0 }
+
+// canDiscardRemainder reports whether the connection can be reused once the handler is done.
+func (b *requestBody) canDiscardRemainder() bool {
+	return b.err == nil && !b.expectsContinue && b.unreadLength >= 0 && b.unreadLength <= maxDiscardLength
+}
+
+func (b *requestBody) discardRemainder() error {
+	b.connection.socket.limitTotalRead(b.connection.server.config.StallTimeout)
+	_, err := b.connection.reader.Discard(int(b.unreadLength))
+	return errors.Join(b.err, err)
+}
+
+// Read returns io.ErrUnexpectedEOF if the connection ends before the body.
+func (b *requestBody) Read(buffer []byte) (count int, err error) {
+	// An empty body gets the interim response too: botocore misreads the next response otherwise.
+	if b.expectsContinue && b.connection.exchange.Status == 0 {
+		b.expectsContinue = false
+		b.err = b.connection.writeBody([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	}
+	switch {
+	case b.err != nil:
+		return 0, b.err
+	case b.isConsumed():
+		return 0, io.EOF
+	case b.chunked == nil:
+		count, err = b.connection.reader.Read(buffer[:min(int64(len(buffer)), b.unreadLength)])
+		if b.unreadLength -= int64(count); b.isConsumed() {
+			return count, nil
+		}
+	default:
+		if count, err = b.chunked.Read(buffer); err == io.EOF {
+			if err = b.skipTrailer(); err == nil {
+				b.unreadLength = 0
+				return count, io.EOF
+			}
+		}
+	}
+	if b.err = err; err == io.EOF {
+		b.err = io.ErrUnexpectedEOF
+	}
+	return count, b.err
+}
+
+// skipTrailer consumes the HTTP trailer, which S3 does not use: its trailers are inside the body.
+func (b *requestBody) skipTrailer() error {
+	for length := 0; length < MaxHeadLength; {
+		line, err := b.connection.reader.ReadSlice('\n')
+		switch {
+		case err != nil || string(line) == "\r\n":
+			return err
+		case !strings.HasSuffix(string(line), "\r\n"):
+			return errors.New("a trailer line does not end with CRLF")
+		}
+		length += len(line)
+	}
+	return errors.New("the trailer exceeds the limit of the request head")
+}

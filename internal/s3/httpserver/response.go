@@ -1,0 +1,69 @@
+package httpserver
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// tlsRecordSize is the largest plaintext of one TLS record.
+const tlsRecordSize = 16 << 10
+
+// writeHead writes the status line, the headers and the start of the body together.
+func (c *connection) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
+	head := strconv.AppendInt(append(c.head[:0], "HTTP/1.1 "...), int64(status), 10)
+	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	head = append(append(head, c.getDateLine()...), headerLines...)
+	if status != http.StatusNoContent && status != http.StatusNotModified {
+		head = append(strconv.AppendInt(append(head, "Content-Length: "...), contentLength, 10), "\r\n"...)
+	}
+	c.keepAlive = c.keepAlive && c.body.canDiscardRemainder() && c.server.stopping.Err() == nil
+	if !c.keepAlive {
+		head = append(head, "Connection: close\r\n"...)
+	} else if !c.header.IsHTTP11() {
+		head = append(head, "Connection: keep-alive\r\n"...)
+	}
+	c.head = append(head, "\r\n"...)
+	if c.server.config.TLS == nil {
+		return c.socket.writePair(c.head, body)
+	}
+	// A head that shares a record with a small body saves a system call and a packet.
+	if len(c.head)+len(body) <= tlsRecordSize {
+		c.head, body = append(c.head, body...), nil
+	}
+	if err := c.writeBody(c.head); err != nil || len(body) == 0 {
+		return err
+	}
+	return c.writeBody(body)
+}
+
+func (c *connection) writeBody(body []byte) error {
+	_, err := c.stream.Write(body)
+	return err
+}
+
+func (c *connection) getDateLine() []byte {
+	if now := time.Now(); now.Unix() != c.dateSecond {
+		c.dateSecond = now.Unix()
+		c.dateLine = now.UTC().AppendFormat(c.dateLine[:0], "Date: "+http.TimeFormat+"\r\n")
+	}
+	return c.dateLine
+}
+
+// rejectHead answers a request that readHead refused. It does not repeat the text of err, which
+// quotes the request.
+func (c *connection) rejectHead(err error) {
+	status, message := http.StatusBadRequest, "the request line or a header is malformed\n"
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
+		status, message = http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request line and headers exceed %d bytes\n", MaxHeadLength)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		status, message = http.StatusRequestTimeout, fmt.Sprintf("the request head took more than %s\n", c.server.config.StallTimeout)
+	}
+	c.exchange.AddHeader("Content-Type", "text/plain")
+	c.exchange.Send(status, []byte(message))
+}
