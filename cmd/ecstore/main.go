@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newObjectCommand())
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newStorageCommand())
 	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
