@@ -107,7 +107,14 @@ const (
 	StatusOverloaded
 	// StatusFailed means that the disk could not execute the request.
 	StatusFailed
+	// StatusCount is the number of statuses.
+	StatusCount
 )
+
+var statusNames = [StatusCount]string{"ok", "expired", "stale_epoch", "not_holder", "overloaded", "failed"}
+
+// String returns the name of the status in logs and metrics.
+func (s Status) String() string { return statusNames[s] }
 
 // Standing says how much a server's report about a key counts. A larger value counts for less.
 type Standing uint8

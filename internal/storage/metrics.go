@@ -25,17 +25,13 @@ var (
 		protocol.RequestRead: "read", protocol.RequestLand: "land", protocol.RequestCommit: "commit",
 		protocol.RequestConfirm: "confirm", classWindow: "window", classList: "list",
 	}
-	statusNames = [...]string{
-		protocol.StatusOK: "ok", protocol.StatusExpired: "expired", protocol.StatusStaleEpoch: "stale_epoch",
-		protocol.StatusNotHolder: "not_holder", protocol.StatusOverloaded: "overloaded", protocol.StatusFailed: "failed",
-	}
 	requestsDescription = prometheus.NewDesc("ecstore_storage_requests_total", "Requests answered, by lane, kind and status.", []string{"lane", "kind", "status"}, nil)
 )
 
 // metrics costs a request one atomic addition, and a durable change one histogram sample.
 type metrics struct {
 	directory            string
-	requestCounts        [laneCount][classCount][len(statusNames)]atomic.Uint64
+	requestCounts        [laneCount][classCount][protocol.StatusCount]atomic.Uint64
 	corruptFragmentCount atomic.Int64
 	commitSeconds        prometheus.Histogram
 }
@@ -58,7 +54,7 @@ func (m *metrics) countRequest(lane rpc.Lane, class requestClass, status protoco
 func (s *Server) GetClientRequestCount() (count uint64) {
 	for lane := range rpc.LaneRepair {
 		for class := range classCount {
-			for status := range statusNames {
+			for status := range protocol.StatusCount {
 				count += s.metrics.requestCounts[lane][class][status].Load()
 			}
 		}
@@ -115,9 +111,9 @@ func (s *Server) Collect(samples chan<- prometheus.Metric) {
 func (m *metrics) collectRequests(samples chan<- prometheus.Metric) {
 	for lane := range laneCount {
 		for class := requestClass(protocol.RequestRead); class < classCount; class++ {
-			for status, statusName := range statusNames {
-				if count := m.requestCounts[lane][class][status].Load(); count > 0 || protocol.Status(status) == protocol.StatusOK {
-					samples <- prometheus.MustNewConstMetric(requestsDescription, prometheus.CounterValue, float64(count), lane.String(), classNames[class], statusName)
+			for status := range protocol.StatusCount {
+				if count := m.requestCounts[lane][class][status].Load(); count > 0 || status == protocol.StatusOK {
+					samples <- prometheus.MustNewConstMetric(requestsDescription, prometheus.CounterValue, float64(count), lane.String(), classNames[class], status.String())
 				}
 			}
 		}
