@@ -13,8 +13,8 @@ const (
 	// pacingWindow is the period over which the frame rate is measured.
 	pacingWindow = 10 * time.Millisecond
 	// The sweep interval grows by intervalPerFrame for each frame that the
-	// average active link sends per pacingWindow: 200 µs at 10,000 frames/s.
-	intervalPerFrame = 2 * time.Microsecond
+	// average active link sends per pacingWindow: 300 µs at 10,000 frames/s.
+	intervalPerFrame = 3 * time.Microsecond
 	minSweepInterval = 150 * time.Microsecond
 	maxSweepInterval = 800 * time.Microsecond
 	// minFramesPerWrite exempts sequential callers at any rate. They send

@@ -18,7 +18,7 @@ func TestSweepIntervalFollowsLoad(t *testing.T) {
 		"sequential caller":  {pacingWindow, 14, 14 * 300, 14 * 300, 0},
 		"many peers":         {pacingWindow, 600, 14 * 460, 14 * 300, 0},
 		"burst then silence": {time.Second, 14, 14 * 460, 14 * 20, 0},
-		"medium rate":        {pacingWindow, 14, 14 * 200, 14 * 50, 400 * time.Microsecond},
+		"medium rate":        {pacingWindow, 14, 14 * 200, 14 * 50, 600 * time.Microsecond},
 		"peak rate":          {pacingWindow, 14, 14 * 5000, 14 * 20, maxSweepInterval},
 	} {
 		require.Equal(t, test.expected, computeSweepInterval(test.elapsed, test.linkCount, test.frameCount, test.writeCount), name)
