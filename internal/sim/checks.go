@@ -120,12 +120,10 @@ func (r *clientRequest) checkLanding() {
 	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
 }
 
-// findStored returns the intact indexes of version on the slot holders other than excluded.
-func (c *cluster) findStored(k *key, version protocol.VersionID, excluded *server) (indexes protocol.SlotSet) {
+// findStored returns the intact indexes of version on the slot holders.
+func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protocol.SlotSet) {
 	for slot := range protocol.AllSlots.All() {
-		if s := c.getHolder(slot); s != excluded {
-			indexes |= c.findIntact(&s.records[k.index].KeyState, version)
-		}
+		indexes |= c.findIntact(&c.getHolder(slot).records[k.index].KeyState, version)
 	}
 	return indexes
 }
@@ -138,8 +136,35 @@ func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment
 		return
 	}
 	c.counters.add("server: dropped a fragment of the committed version")
-	if remaining := c.findStored(k, k.committed.ID, nil); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
+	if remaining := c.findStored(k, k.committed.ID); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
 		c.fail(CheckDurability, "%v dropped indexes=%s of committed %s v%d, which leaves indexes=%s",
 			s, formatSlots(dropped), k.name, getRequestID(k.committed.ID), formatSlots(remaining))
+	}
+}
+
+// checkCommit requires that nobody spreads the marker of a version that is neither committed nor
+// rebuildable, unless a fault has only just made it so.
+func (c *cluster) checkCommit(s *server, k *key, state *protocol.State) {
+	version := state.ID.Version
+	if !state.IsLive() || version.Compare(k.committed) <= 0 || version.Compare(s.records[k.index].State.ID.Version) <= 0 ||
+		c.now-k.lossAt < 2*timing.Deadline {
+		return
+	}
+	var indexes protocol.SlotSet
+	for _, other := range c.servers {
+		indexes |= other.records[k.index].GetHeld(version.ID)
+	}
+	if indexes.Count() >= dataFragmentCount {
+		return
+	}
+	holderCount := 0
+	for _, other := range c.servers {
+		if other.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
+			holderCount++
+		}
+	}
+	if holderCount < commitQuorum {
+		c.fail(CheckDurability, "%v admitted the marker of %s v%d, which has holder_count=%d and indexes=%s",
+			s, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
 	}
 }

@@ -5,13 +5,19 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"ecstore/internal/protocol"
 )
 
 // timing has the production deadline. The short reclaim age lets a run outlast it.
-var timing = protocol.Timing{Deadline: protocol.DefaultTiming.Deadline, ReclaimAge: 40 * time.Second}
+var timing = protocol.Timing{Deadline: protocol.DefaultTiming.Deadline, ReclaimAge: 30 * time.Second}
+
+const (
+	maxKeyCount    = 3
+	maxServerCount = protocol.SlotCount + 4
+)
 
 // cluster is the whole state of one run.
 type cluster struct {
@@ -24,9 +30,19 @@ type cluster struct {
 	servers []*server
 	proxies []*proxy
 	keys    []*key
-	// assignment is the control plane's.
+
+	// These belong to the control plane. slotEpochs says when each slot last changed its holder.
 	assignment          protocol.Assignment
+	move                move
+	mapVersion          int
+	slotEpochs          [protocol.SlotCount]protocol.Epoch
 	assignmentChangedAt time.Duration
+
+	tasks, idleTasks []*task
+	// isRepairDisabled stops the background work of voters. Catch-up continues.
+	isRepairDisabled bool
+	// mayLackQuorum says that faults have left too few disks for catch-up to be certain.
+	mayLackQuorum bool
 
 	// requests is indexed by request ID less one.
 	requests []*clientRequest
@@ -51,6 +67,8 @@ type key struct {
 	committed protocol.Version
 	// mayBeUnreadable says that faults destroyed more fragments than the protocol tolerates.
 	mayBeUnreadable bool
+	// lossAt is the last time at which fragments vanished other than by a rule of the protocol.
+	lossAt time.Duration
 }
 
 func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
@@ -73,6 +91,13 @@ func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
 
 func (c *cluster) getServer(node protocol.NodeID) *server { return c.servers[node-1] }
 
+func (c *cluster) getKey(name string) *key { return c.keys[name[0]-'a'] }
+
+// getRequest returns the request that wrote version.
+func (c *cluster) getRequest(version protocol.VersionID) *clientRequest {
+	return c.requests[getRequestID(version)-1]
+}
+
 // getHolder returns the server that the control plane has in slot.
 func (c *cluster) getHolder(slot protocol.Slot) *server { return c.getServer(c.assignment.Nodes[slot]) }
 
@@ -81,6 +106,13 @@ func (c *cluster) fail(check Check, format string, arguments ...any) {
 	if c.violation == nil {
 		c.violation = &Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, arguments...)}
 		c.log("VIOLATION %v", c.violation)
+	}
+}
+
+// recoverPanic, when deferred, turns a panic into a violation.
+func (c *cluster) recoverPanic() {
+	if cause := recover(); cause != nil && cause != errRunEnded {
+		c.fail(CheckPanic, "%v\n%s", cause, debug.Stack())
 	}
 }
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"ecstore/internal/protocol"
 )
 
 // config holds the parameters of one run.
@@ -10,7 +12,7 @@ type config struct {
 	keyCount, proxyCount, spareCount, clientCount int
 	// A run is roundCount bursts of requestsPerRound requests, with idle periods in between.
 	roundCount, requestsPerRound int
-	maxThinkTime                 time.Duration
+	maxThinkTime, maxIdleTime    time.Duration
 	requestWeights               [requestKindCount]int
 
 	baseLatency, jitter, maxStragglerDelay   time.Duration
@@ -19,6 +21,12 @@ type config struct {
 	fsyncDelay      time.Duration
 	queuesConfirms  bool
 	confirmLossRate float64
+
+	// partition decides which slot repairs first.
+	partition    protocol.PartitionID
+	hasTinyPages bool
+	cursorRate   float64
+	maxMapDelay  time.Duration
 
 	hedgeDelay, maxWallSkew, wallResolution time.Duration
 	hasDrift, rotatesSlots, cachesBytes     bool
@@ -39,12 +47,14 @@ func drawConfig(random *rand.Rand) config {
 	const microsecond, millisecond = time.Microsecond, time.Millisecond
 	drawFlag := func() bool { return random.IntN(2) == 0 }
 	c := config{
-		keyCount:         drawOne(random, 1, 1, 1, 2, 3),
+		keyCount:         drawOne(random, 1, 1, 1, 2, maxKeyCount),
 		proxyCount:       drawOne(random, 2, 3, 4),
 		clientCount:      drawOne(random, 1, 2, 3, 5, 8),
 		roundCount:       drawOne(random, 2, 3, 4, 6),
 		requestsPerRound: drawOne(random, 3, 6, 12, 24),
 		maxThinkTime:     drawOne(random, 100*microsecond, 2*millisecond, 20*millisecond, 1500*millisecond),
+
+		maxIdleTime: drawOne(random, time.Second, 3*timing.Deadline, 3*timing.Deadline, 3*timing.ReclaimAge),
 
 		baseLatency:       drawOne(random, 50*microsecond, 500*microsecond),
 		jitter:            drawOne(random, 50*microsecond, millisecond, 10*millisecond),
@@ -56,6 +66,12 @@ func drawConfig(random *rand.Rand) config {
 		fsyncDelay:      drawOne(random, 100*microsecond, 2*millisecond, 20*millisecond),
 		queuesConfirms:  drawFlag(),
 		confirmLossRate: drawOne(random, 0.2, 1),
+
+		partition:    protocol.PartitionID(random.IntN(protocol.SlotCount)),
+		spareCount:   drawOne(random, 0, 0, 1, 2, maxServerCount-protocol.SlotCount),
+		hasTinyPages: drawFlag(),
+		cursorRate:   drawOne(random, 0, 0.5, 1),
+		maxMapDelay:  drawOne(random, 10*millisecond, 32*time.Second),
 
 		hedgeDelay:     drawOne(random, millisecond, 10*millisecond, 100*millisecond),
 		maxWallSkew:    drawOne(random, 0, 10*millisecond, 5*time.Minute),

@@ -11,6 +11,7 @@ import (
 // in a crash, to restore an old disk, and to judge a refusal afterwards.
 type record struct {
 	protocol.KeyState
+	sequence uint64
 	since    time.Duration
 	isSynced bool
 	previous *record
@@ -24,12 +25,66 @@ func (r *record) findAt(at time.Duration) *record {
 	return r
 }
 
-// findSynced returns the newest value that no crash can lose.
-func (r *record) findSynced() *record {
-	for !r.isSynced {
+// findLatest returns the newest value that matches, or nil.
+func (r *record) findLatest(matches func(*record) bool) *record {
+	for r != nil && !matches(r) {
 		r = r.previous
 	}
 	return r
+}
+
+// diskHeader is one immutable value of what a disk stores besides records.
+type diskHeader struct {
+	// partition is nil on an empty disk.
+	partition *protocol.Partition
+	// cursors is indexed by NodeID.
+	cursors [maxServerCount + 1]protocol.Position
+	boot    protocol.BootID
+	// bootEnds says up to which sequence this disk has the changes of each earlier boot.
+	bootEnds []protocol.Position
+
+	since    time.Duration
+	previous *diskHeader
+}
+
+// findAt returns the value at time at.
+func (h *diskHeader) findAt(at time.Duration) *diskHeader {
+	for h.since > at && h.previous != nil {
+		h = h.previous
+	}
+	return h
+}
+
+// editDisk begins a new value of the header, and returns it for the caller to change.
+func (s *server) editDisk() *diskHeader {
+	edited := *s.disk
+	edited.since, edited.previous = s.cluster.now, s.disk
+	s.disk = &edited
+	return s.disk
+}
+
+func (s *server) publishPartition(partition *protocol.Partition) {
+	if c := s.cluster; partition != s.disk.partition {
+		c.counters.addIf(partition.IsVoter() && !s.disk.partition.IsVoter(), "catch-up: became a voter")
+		if c.trace != nil {
+			c.log("%v is %s: %+v", s, formatStanding(partition.Standing), *partition)
+		}
+		s.editDisk().partition = partition
+		s.notifyChange()
+	}
+}
+
+// replaceDisk gives a stopped server its disk of time at, or an empty disk if at is negative.
+func (s *server) replaceDisk(at time.Duration) {
+	c := s.cluster
+	c.log("%v gets its disk of %v", s, at)
+	old, disk := s.disk.findAt(at), s.editDisk()
+	disk.partition, disk.cursors, disk.boot, disk.bootEnds = old.partition, old.cursors, old.boot, old.bootEnds
+	for _, k := range c.keys {
+		s.restoreRecord(k, s.records[k.index].findAt(at))
+		k.lossAt = c.now
+	}
+	s.hasLostData = true
 }
 
 // retiredFragment has left its record, and is readable until expiry on the server's clock.
@@ -75,7 +130,7 @@ func (s *server) loseUnsyncedChanges() {
 	c := s.cluster
 	for _, k := range c.keys {
 		if r := s.records[k.index]; !r.isSynced && c.drawChance(c.config.confirmLossRate) {
-			s.putRecord(k, r.findSynced().KeyState, true)
+			s.restoreRecord(k, r.findLatest(func(r *record) bool { return r.isSynced }))
 			c.counters.add("fault: confirm lost in a crash")
 		}
 	}
@@ -84,12 +139,18 @@ func (s *server) loseUnsyncedChanges() {
 			entry.apply()
 		}
 	}
-	s.log = nil
-	clear(s.retired)
 }
 
-func (s *server) putRecord(k *key, state protocol.KeyState, isSynced bool) {
-	s.records[k.index] = &record{KeyState: state, since: s.cluster.now, isSynced: isSynced, previous: s.records[k.index]}
+func (s *server) restoreRecord(k *key, old *record) {
+	s.records[k.index] = &record{old.KeyState, old.sequence, s.cluster.now, true, s.records[k.index]}
+}
+
+func (s *server) changeRecord(k *key, state protocol.KeyState, isSynced bool) {
+	if s.sequence++; state.IsEmpty() {
+		state = protocol.KeyState{}
+	}
+	s.records[k.index] = &record{state, s.sequence, s.cluster.now, isSynced, s.records[k.index]}
+	s.notifyChange()
 }
 
 // applyMutation is the only way in which the protocol changes a record.
@@ -100,7 +161,11 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	if !isChanged {
 		return
 	}
-	s.putRecord(k, state, mutation.Kind != protocol.MutationConfirm)
+	if mutation.Kind == protocol.MutationForget {
+		c.getRequest(mutation.State.ID.Version.ID).mayBeObserved = true
+		c.counters.addIf(mutation.State.IsLive(), "catch-up: dropped a marker whose tombstone is gone")
+	}
+	s.changeRecord(k, state, mutation.Kind != protocol.MutationConfirm)
 	if c.trace != nil {
 		c.log("%v stores %s: %s", s, k.name, formatKeyState(&state))
 	}

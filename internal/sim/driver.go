@@ -32,7 +32,7 @@ type driver struct {
 	name        string
 	key         *key
 	operation   protocol.Operation
-	nodes       [protocol.SlotCount]protocol.NodeID
+	assignment  protocol.Assignment
 	// deadline is in the owner's clock.
 	deadline time.Duration
 	calls    []*call
@@ -48,9 +48,9 @@ type driver struct {
 
 // newDriver returns a driver and the Route for its Operation.
 func newDriver(owner *process, name string, k *key, assignment protocol.Assignment) (*driver, protocol.Route) {
-	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, nodes: assignment.Nodes}
+	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, assignment: assignment}
 	d.calls = make([]*call, 0, 2*protocol.SlotCount)
-	route := protocol.Route{Key: k.name, Assignment: assignment, Sender: d}
+	route := protocol.Route{Key: k.name, Partition: owner.cluster.config.partition, Assignment: assignment, Sender: d}
 	route.Slow, route.NonVoters = owner.getHints(owner.slow, &assignment), owner.getHints(owner.nonVoters, &assignment)
 	return d, route
 }
@@ -118,7 +118,7 @@ func (d *driver) markSlow() {
 // Send implements protocol.Sender.
 func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
 	c := d.owner.cluster
-	s := c.getServer(d.nodes[slot])
+	s := c.getServer(d.assignment.Nodes[slot])
 	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now}
 	if request.NeedsDeadline() {
 		call.request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)

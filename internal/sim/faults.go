@@ -20,14 +20,24 @@ var faults = []fault{
 		return nil
 	}},
 	{"fault: disks wiped", func(c *cluster) func() {
-		return c.stopServers(c.drawGroup(), func(s *server) { c.tryReplaceDisk(s, -1) })
+		return c.replaceDisks(-1)
 	}},
 	{"fault: old disks restored", func(c *cluster) func() {
 		at := c.drawDuration(0, c.now)
 		if len(c.requests) > 0 {
 			at = drawOne(c.random, at, drawOne(c.random, c.requests...).started)
 		}
-		return c.stopServers(c.drawGroup(), func(s *server) { c.tryReplaceDisk(s, at) })
+		return c.replaceDisks(at)
+	}},
+	{"fault: servers replaced", func(c *cluster) func() {
+		for slot := range c.drawSlots(1 + c.random.IntN(3)).All() {
+			c.tryChangeHolder(slot, c.drawSpare())
+		}
+		return nil
+	}},
+	{"fault: slot moved", func(c *cluster) func() {
+		c.planMove(c.drawSlots(1).GetLowest(), c.drawSpare())
+		return nil
 	}},
 	{"fault: servers lagged", func(c *cluster) func() {
 		lag := c.drawScale(2*time.Millisecond, 4*time.Second)
@@ -90,7 +100,7 @@ func (c *cluster) drawPause() time.Duration {
 	return drawOne(c.random, c.drawScale(time.Millisecond, 4*time.Second), c.drawDuration(timing.Deadline/2, 5*timing.Deadline))
 }
 
-// drawGroup returns a few slot holders, most often as many as the code just tolerates.
+// drawGroup returns a few servers, most often as many as the code just tolerates.
 func (c *cluster) drawGroup() []*server {
 	return c.drawServers(drawOne(c.random, 1, 1, 2, 2, 3, 3, 4, 4, 5))
 }
@@ -98,6 +108,9 @@ func (c *cluster) drawGroup() []*server {
 func (c *cluster) drawServers(count int) (servers []*server) {
 	for slot := range c.drawSlots(count).All() {
 		servers = append(servers, c.getHolder(slot))
+	}
+	if destination := c.move.destination; destination != 0 && c.drawChance(0.3) {
+		servers[0] = c.getServer(destination)
 	}
 	return servers
 }
@@ -115,6 +128,14 @@ func (c *cluster) stopServers(servers []*server, whileStopped func(*server)) (re
 			s.restart()
 		}
 	}
+}
+
+func (c *cluster) replaceDisks(at time.Duration) (restart func()) {
+	return c.stopServers(c.drawGroup(), func(s *server) {
+		if c.tryLoseDisk(s, at) {
+			s.replaceDisk(at)
+		}
+	})
 }
 
 func (c *cluster) toggleServers(name string, set func(s *server, isOn bool)) (end func()) {
@@ -164,71 +185,7 @@ func (s *server) corruptFragments(k *key) {
 	for _, f := range s.records[k.index].Fragments {
 		c.payloads[f.Location.Offset] = corruptPayload
 	}
-	s.faultAt = c.now
-}
-
-// tryReplaceDisk respects the limit on servers that have lost data and not yet caught up.
-func (c *cluster) tryReplaceDisk(s *server, at time.Duration) {
-	staleCount := 0
-	for _, other := range c.servers {
-		if other.hasLostData && other != s {
-			staleCount++
-		}
+	if s.faultAt = c.now; s.isUp {
+		s.startScrub()
 	}
-	if staleCount < maxStaleServers && c.tryLoseFragments(s, func(k *key) *protocol.KeyState { return &s.records[k.index].findAt(at).KeyState }) {
-		s.replaceDisk(at)
-	}
-}
-
-// tryLoseFragments reports whether s may be left with getRemaining of each key, and if so accounts
-// for the loss. Each version that is or may yet become the current one must stay rebuildable,
-// unless the run exceeds the tolerance on purpose.
-func (c *cluster) tryLoseFragments(s *server, getRemaining func(*key) *protocol.KeyState) bool {
-	var affected []*clientRequest
-	for _, k := range c.keys {
-		state := &s.records[k.index].KeyState
-		for _, f := range state.Fragments {
-			put := c.requests[getRequestID(f.Version)-1]
-			isLanding := !put.isCommitSent && put.outcome == outcomePending
-			if !isLanding && (!put.isCommitSent || put.version.Compare(k.committed) < 0) {
-				continue
-			}
-			affected = append(affected, put)
-			if isLanding && put.lossCount < 2 || c.countDependable(k, f.Version, s, getRemaining(k)) >= dataFragmentCount {
-				continue
-			}
-			if !c.config.exceedsTolerance {
-				return false
-			}
-			k.mayBeUnreadable = true
-		}
-	}
-	for _, put := range affected {
-		put.lossCount++
-	}
-	return true
-}
-
-// countDependable counts the intact indexes of version if changed held remaining instead. Once
-// every home fragment has existed, the handoff fragments may go at any moment, and do not count.
-func (c *cluster) countDependable(k *key, version protocol.VersionID, changed *server, remaining *protocol.KeyState) int {
-	var indexes, homes protocol.SlotSet
-	hadAllHomes := true
-	for slot := range protocol.AllSlots.All() {
-		s := c.getHolder(slot)
-		r := s.records[k.index]
-		intact := c.findIntact(&r.KeyState, version)
-		if s == changed {
-			intact &= c.findIntact(remaining, version)
-		}
-		indexes, homes = indexes|intact, homes|intact&(1<<slot)
-		for r != nil && !r.GetHeld(version).Contains(slot) {
-			r = r.previous
-		}
-		hadAllHomes = hadAllHomes && r != nil
-	}
-	if hadAllHomes {
-		return homes.Count()
-	}
-	return indexes.Count()
 }

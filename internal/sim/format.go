@@ -90,3 +90,14 @@ func formatReply(reply *protocol.Reply) string {
 	}
 	return text.String()
 }
+
+func formatScan(request *protocol.ScanRequest, reply *protocol.ScanReply) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "phase=%d cursor=%d change_count=%d => status=%d epoch=%d %s missed_tombstones=%t more=%t", request.Phase,
+		request.Cursor.Sequence, len(request.Changes), reply.Status, reply.Assignment.Epoch, formatStanding(reply.Standing), reply.MissedTombstones, reply.More)
+	for _, entry := range reply.Entries {
+		state := protocol.KeyState{State: entry.State, Confirmed: entry.Confirmed, Complete: entry.Complete, Abstention: entry.Abstention}
+		fmt.Fprintf(&text, " {%s: %s held=%s}", entry.Key, formatKeyState(&state), formatSlots(entry.Held))
+	}
+	return text.String()
+}

@@ -22,10 +22,11 @@ type object struct{ data, value int }
 type step struct {
 	kind requestKind
 	id   int
-	// isOtherRegister marks an update that only observes whether the key exists.
+	// isOtherRegister marks an update that only observes the version.
 	isOtherRegister bool
-	observed        object
-	notFound        bool
+	// observed is the zero object for an update without a success reply.
+	observed object
+	notFound bool
 }
 
 var objectModel = porcupine.Model{
@@ -42,9 +43,9 @@ var objectModel = porcupine.Model{
 		case s.kind.isRead():
 			return current == s.observed, state
 		case s.isOtherRegister:
-			return current.data != 0, state
+			return current.data == s.observed.data, state
 		}
-		return current.data != 0, object{current.data, s.id}
+		return s.observed.data == 0 && current.data != 0 || current.data == s.observed.data, object{current.data, s.id}
 	},
 	Hash: func(state any) uint64 { return uint64(state.(object).data)<<32 | uint64(state.(object).value) },
 }
@@ -63,26 +64,28 @@ func (c *cluster) checkLinearizability() {
 }
 
 // buildOperations projects history onto one register. A change without a success reply may take
-// effect at any later time. One that nothing can have observed is equivalent to one that takes
-// effect last, and is omitted to keep the search short.
+// effect at any time before it is first observed, or never. One that nothing has observed is
+// omitted to keep the search short, which can only make the check stricter.
 func buildOperations(history []*clientRequest, register protocol.Register) (operations []porcupine.Operation) {
-	isObserved := map[int]bool{}
+	observedBy := map[int]int64{}
 	for _, r := range history {
-		if r.kind.isRead() && r.outcome == outcomeSuccess {
-			isObserved[r.observedData], isObserved[r.observedValues[register]] = true, true
+		for _, id := range [...]int{r.observedData, r.observedValues[register]} {
+			if earliest, exists := observedBy[id]; !exists || r.returnSequence < earliest {
+				observedBy[id] = r.returnSequence
+			}
 		}
 	}
 	for _, r := range history {
 		s := &step{kind: r.kind, id: r.id, observed: object{r.observedData, r.observedValues[register]}, notFound: r.outcome == outcomeNotFound}
 		s.isOtherRegister = r.kind.isUpdate() && r.kind.getRegister() != register
-		returnTime := r.returnSequence
-		if r.outcome != outcomeSuccess && r.outcome != outcomeNotFound {
-			// An update observes that a PUT took effect without naming it.
-			mayBeObserved := isObserved[r.id] || r.isCommitSent && !r.kind.isUpdate()
-			if r.kind.isRead() || s.isOtherRegister || !r.isCommitSent || !mayBeObserved {
-				continue
-			}
+		returnTime, isObserved := observedBy[r.id]
+		switch {
+		case r.outcome == outcomeSuccess || r.outcome == outcomeNotFound:
+			returnTime = r.returnSequence
+		case r.kind == requestDelete && r.mayBeObserved:
 			returnTime = math.MaxInt64
+		case !isObserved:
+			continue
 		}
 		operations = append(operations, porcupine.Operation{Input: s, Call: r.callSequence, Return: returnTime})
 	}

@@ -1,12 +1,18 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
 
 // message is one request or reply in flight.
 type message struct {
 	from, to *process
 	// call is nil for a message that is not about one key.
-	call    *call
+	call *call
+	// scan is set for the request of a scan.
+	scan    *protocol.ScanRequest
 	isReply bool
 	deliver func()
 	// refuse, if set, runs when the connection fails visibly.

@@ -60,6 +60,12 @@ func (p *proxy) crash() {
 	}
 }
 
+func (p *proxy) learnAssignment(assignment *protocol.Assignment) {
+	if assignment.Epoch >= p.assignment.Epoch {
+		p.assignment = *assignment
+	}
+}
+
 func (p *proxy) getWallNanos() uint64 {
 	return uint64((wallEpoch + p.cluster.now + p.wallSkew).Truncate(p.cluster.config.wallResolution))
 }
@@ -104,8 +110,9 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	switch {
 	case r.kind == requestPut:
 		write := new(protocol.Write)
+		r.version.ID = c.drawVersionID(r.id)
 		r.marker = &protocol.Marker{Size: int64(r.id)}
-		write.Init(route, protocol.WriteOptions{Version: c.drawVersionID(r.id), Marker: r.marker,
+		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
 			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos()})
 		return write
 	case r.kind == requestDelete:
@@ -148,6 +155,8 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		outcome = outcomeNotFound
 	case r.kind.isRead():
 		r.checkReadResult(state)
+	case r.kind.isUpdate():
+		r.observedData = getRequestID(state.ID.Version.ID)
 	}
 	r.key.recordCommitted(state.ID.Version)
 	hasBytes := r.kind == requestPut || r.received[state.ID.Version.ID].Count() >= dataFragmentCount ||
@@ -188,6 +197,12 @@ func (r *clientRequest) observeSend(m *message) bool {
 func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {
 	if call.request.Kind == protocol.RequestLand && reply.Status == protocol.StatusOK {
 		r.acknowledgedLands[call.slot].Add(call.request.Fragment.Index)
+	}
+	if reply.Assignment != nil {
+		r.proxy.learnAssignment(reply.Assignment)
+	}
+	if version := reply.State.ID.Version; !version.IsZero() && !slices.Contains(r.reportedVersions, version.ID) {
+		r.reportedVersions = append(r.reportedVersions, version.ID)
 	}
 	r.checkTransfers(call.slot, reply)
 }

@@ -67,7 +67,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		if call.isResolved {
 			latency = call.resolvedAt - call.sentAt
 		}
-		if latency > maxPromptLatency || call.status == protocol.StatusFailed {
+		if latency > maxPromptLatency || call.status == protocol.StatusFailed || call.status == protocol.StatusNotHolder {
 			failed.Add(call.slot)
 			hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && (!call.isResolved || call.status != protocol.StatusOK)
 		}
@@ -76,12 +76,12 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 			answered.Add(call.slot)
 		}
 	}
-	for slot, node := range r.driver.nodes {
+	for slot, node := range r.driver.assignment.Nodes {
 		s := c.getServer(node)
 		switch slot := protocol.Slot(slot); {
 		case s.faultAt >= r.started:
 			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
-		case s.isUp && !failed.Contains(slot) && node == c.assignment.Nodes[slot]:
+		case s.isUp && !failed.Contains(slot) && c.slotEpochs[slot] <= r.driver.assignment.Epoch:
 			reachable.Add(slot)
 		}
 	}
@@ -95,10 +95,8 @@ func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
 		for record := s.records[r.key.index]; record != nil && record.since > r.started; record = record.previous {
 			times = append(times, record.since)
 		}
-		for _, record := range s.partitionHistory {
-			if record.since > r.started {
-				times = append(times, record.since)
-			}
+		for disk := s.disk; disk.since > r.started; disk = disk.previous {
+			times = append(times, disk.since)
 		}
 	}
 	return times
@@ -107,8 +105,8 @@ func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
 func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (views []slotView) {
 	for slot := range reachable.All() {
 		s := c.getHolder(slot)
-		partition, state := s.findPartitionAt(at), &s.records[r.key.index].findAt(at).KeyState
-		if partition != nil && partition.IsHolder && partition.Standing != protocol.StandingJoining {
+		partition, state := s.disk.findAt(at).partition, &s.records[r.key.index].findAt(at).KeyState
+		if partition != nil && partition.IsHolder && partition.Standing != protocol.StandingJoining && partition.Assignment.Epoch >= c.slotEpochs[slot] {
 			views = append(views, slotView{state, max(partition.Standing, state.Abstention), slot})
 		}
 	}
@@ -212,7 +210,7 @@ func (c *cluster) hasLateFragments(r *clientRequest, reachable protocol.SlotSet)
 		}
 		reported, state := c.getHolder(view.slot).records[r.key.index].findAt(first.servedAt), *view.KeyState
 		state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
-			put := c.requests[getRequestID(f.Version)-1]
+			put := c.getRequest(f.Version)
 			isListed := put.marker.Holders[f.Index] == protocol.Holder{Slot: view.slot, Boot: f.Landed.Boot}
 			isReported := reported.GetHeld(f.Version).Contains(f.Index)
 			return !isListed && !isReported && countHolders(views, put.version) < commitQuorum

@@ -72,7 +72,7 @@ type clientRequest struct {
 	observedData                 int
 	observedValues               [protocol.RegisterCount]int
 
-	// version is the one that a PUT or a DELETE has sent in a commit.
+	// version is that of a PUT or a DELETE. It has its timestamp once isCommitSent.
 	version      protocol.Version
 	isCommitSent bool
 	marker       *protocol.Marker
@@ -80,6 +80,11 @@ type clientRequest struct {
 	acknowledgedLands [protocol.SlotCount]protocol.SlotSet
 	// lossCount is the number of faults that have destroyed fragments of a PUT.
 	lossCount int
+	// reportedVersions has the versions in all replies.
+	reportedVersions []protocol.VersionID
+	// mayBeObserved says that the tombstone of a DELETE was reported to a request that then found no
+	// key, or was reclaimed.
+	mayBeObserved bool
 	// transfers has every fragment that a read has received.
 	transfers []transfer
 }
@@ -143,6 +148,11 @@ func (r *clientRequest) recordReturn(outcome outcome) {
 	c.sequence++
 	r.outcome, r.ended, r.returnSequence = outcome, c.now, c.sequence
 	c.counters.add("client: requests")
+	if outcome == outcomeNotFound {
+		for _, version := range r.reportedVersions {
+			c.getRequest(version).mayBeObserved = true
+		}
+	}
 	if c.trace != nil {
 		c.log("%v ends: %s", r, r.formatOutcome())
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"io"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"time"
 )
@@ -13,23 +12,19 @@ const roundTimeout = 20 * time.Minute
 
 // RunSeed simulates seed and returns its counters, with the first violation or nil. It writes every
 // event to trace unless that is nil. Tracing does not change the run.
-func RunSeed(seed uint64, trace io.Writer) (counters Counters, violation *Violation) {
+func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
 	c := newCluster(random, drawConfig(random), trace)
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.fail(CheckPanic, "%v\n%s", cause, debug.Stack())
-		}
-		counters, violation = c.counters, c.violation
-	}()
+	defer c.stopTasks()
 	c.log("seed %d: %+v", seed, c.config)
 	c.runSchedule()
-	return
+	return c.counters, c.violation
 }
 
 // runSchedule alternates bursts of requests with idle periods. Faults begin before or within a
 // burst and many last through the next ones, so that most requests see a steady set of faults.
 func (c *cluster) runSchedule() {
+	defer c.recoverPanic()
 	var endFaults []func()
 	injectFault := func() {
 		index := drawWeighted(c.random, c.config.faultWeights)
@@ -56,6 +51,11 @@ func (c *cluster) runSchedule() {
 		c.runUntil(c.drawIdleTime(), nil)
 		c.runBurst(faultCount-earlyCount, injectFault)
 		c.runUntil(c.drawIdleTime(), nil)
+		for _, s := range c.servers {
+			if c.drawChance(c.config.cursorRate) {
+				s.storeCursors()
+			}
+		}
 		endFaults = slices.DeleteFunc(endFaults, func(end func()) bool {
 			isEnding := c.drawChance(0.6)
 			if isEnding {
@@ -72,7 +72,7 @@ func (c *cluster) runSchedule() {
 
 // drawIdleTime falls before, within and after catch-up, collection and the reclaim age.
 func (c *cluster) drawIdleTime() time.Duration {
-	return c.drawDuration(1, drawOne(c.random, time.Millisecond, time.Millisecond, time.Second, 3*timing.Deadline, 2*timing.ReclaimAge))
+	return c.drawDuration(1, drawOne(c.random, time.Millisecond, time.Millisecond, time.Second, time.Second, 2*timing.Deadline, c.config.maxIdleTime))
 }
 
 // runBurst runs closed-loop clients, and calls injectFault shortly after faultCount of the requests.
@@ -131,20 +131,4 @@ func (c *cluster) runRequest(p *proxy, r *clientRequest) *clientRequest {
 		c.fail(CheckProgress, "%v has no outcome after %v", r, roundTimeout)
 	}
 	return r
-}
-
-// checkFinalState heals the network, and requires that every key reads back.
-func (c *cluster) checkFinalState() {
-	c.log("healing")
-	c.config.lossRate, c.config.stragglerRate, c.config.evictionRate = 0, 0, 1
-	c.runUntil(2*time.Minute, nil)
-	for _, k := range c.keys {
-		if c.violation != nil {
-			return
-		}
-		c.runRequest(c.proxies[0], c.newRequest(requestGet, k))
-	}
-	if c.violation == nil {
-		c.checkLinearizability()
-	}
 }

@@ -11,22 +11,14 @@ import (
 // server is one storage server with its disk.
 type server struct {
 	process
-	node   protocol.NodeID
-	bootID protocol.BootID
+	memory
+	node protocol.NodeID
 
-	// partition is nil while the server knows no assignment.
-	partition *protocol.Partition
-	// partitionHistory has every value of partition.
-	partitionHistory []partitionRecord
-	// records and retired are indexed by key.
-	records []*record
-	retired [][]retiredFragment
-
-	log          []logEntry
+	disk *diskHeader
+	// records is indexed by key.
+	records      []*record
 	stalledUntil time.Duration
 	isDiskFull   bool
-	// waiting holds the admitted calls whose connections a crash resets.
-	waiting []*call
 
 	// faultAt is the last time at which the server stopped, started or lost a fragment.
 	faultAt time.Duration
@@ -34,39 +26,62 @@ type server struct {
 	hasLostData bool
 }
 
-type partitionRecord struct {
-	since     time.Duration
-	partition *protocol.Partition
+// memory is what a server loses in a crash.
+type memory struct {
+	sequence uint64
+	log      []logEntry
+	// retired is indexed by key.
+	retired [maxKeyCount][]retiredFragment
+	// waiting holds the admitted calls, whose connections a crash resets.
+	waiting []*call
+
+	knownMove       move
+	knownMapVersion int
+
+	changeHistory               protocol.ChangeHistory
+	changeCount                 int
+	isRebuilding, isTickPending bool
+	parkedTask                  *task
 }
 
 func newServer(c *cluster, index int) *server {
 	s := &server{process: process{cluster: c, index: index, name: fmt.Sprint("s", index)}, node: protocol.NodeID(index + 1)}
-	s.retired = make([][]retiredFragment, len(c.keys))
 	for range c.keys {
-		s.records = append(s.records, &record{isSynced: true})
+		s.records = append(s.records, &record{since: -1, isSynced: true})
 	}
-	s.boot()
-	s.bootID, s.faultAt = protocol.BootID(c.random.Uint64()|1), -1
-	slot, isHolder := c.assignment.FindSlot(s.node)
-	s.publishPartition(&protocol.Partition{Assignment: c.assignment, IsHolder: isHolder, Slot: slot})
+	s.disk = &diskHeader{since: -1}
+	s.start(protocol.NewFirstPartition(s.node, &c.assignment))
+	s.faultAt = -1
 	return s
 }
 
-func (s *server) publishPartition(partition *protocol.Partition) {
-	s.partition = partition
-	s.partitionHistory = append(s.partitionHistory, partitionRecord{s.cluster.now, partition})
-}
-
-func (s *server) findPartitionAt(at time.Duration) *protocol.Partition {
-	index := len(s.partitionHistory) - 1
-	for index > 0 && s.partitionHistory[index].since > at {
-		index--
+// start begins a boot with the view partition.
+func (s *server) start(partition *protocol.Partition) {
+	c := s.cluster
+	s.boot()
+	s.memory, s.faultAt = memory{isRebuilding: true}, c.now
+	for _, r := range s.records {
+		s.sequence = max(s.sequence, r.sequence)
 	}
-	return s.partitionHistory[index].partition
+	disk := s.editDisk()
+	disk.bootEnds = append(slices.Clip(disk.bootEnds), protocol.Position{Boot: disk.boot, Sequence: s.sequence})
+	disk.boot, disk.partition = protocol.BootID(c.random.Uint64()|1), partition
+	s.notifyChange()
+	s.startTimer(0, func() { c.startTask(s.runRecovery) })
 }
 
-func (s *server) getInstant() protocol.Instant {
-	return protocol.Instant{Boot: s.bootID, Uptime: s.getUptime()}
+func (s *server) restart() {
+	if s.isUp {
+		return
+	}
+	s.cluster.log("%v restarts", s)
+	partition := s.disk.partition
+	if partition != nil {
+		partition = partition.Restart()
+	}
+	s.start(partition)
+	s.fetchMap()
+	s.startScrub()
 }
 
 func (s *server) crash(isSilent bool) {
@@ -75,71 +90,71 @@ func (s *server) crash(isSilent bool) {
 	}
 	c := s.cluster
 	c.log("%v crashes, silent=%t", s, isSilent)
-	s.loseUnsyncedChanges()
 	s.halt(isSilent)
+	s.loseUnsyncedChanges()
 	for _, call := range s.waiting {
 		if !isSilent {
 			c.schedule(c.config.baseLatency, call.refuse)
 		}
 	}
-	s.waiting, s.faultAt = nil, c.now
+	s.memory, s.faultAt = memory{}, c.now
 }
 
-func (s *server) restart() {
-	if s.isUp {
-		return
-	}
-	c := s.cluster
-	c.log("%v restarts", s)
-	s.boot()
-	s.bootID, s.faultAt = protocol.BootID(c.random.Uint64()|1), c.now
-	partition := *s.partition
-	partition.Standing = max(partition.Standing, protocol.StandingStale)
-	s.publishPartition(&partition)
+func (s *server) getInstant() protocol.Instant {
+	return protocol.Instant{Boot: s.disk.boot, Uptime: s.getUptime()}
 }
 
-// replaceDisk gives a stopped server its disk of time at, or an empty disk if at is negative.
-func (s *server) replaceDisk(at time.Duration) {
-	c := s.cluster
-	c.log("%v gets its disk of %v", s, at)
-	partition := *s.findPartitionAt(at)
-	if at < 0 {
-		partition.Standing = protocol.StandingEmpty
+func (s *server) getPosition() protocol.Position {
+	return protocol.Position{Boot: s.disk.boot, Sequence: s.sequence}
+}
+
+func (s *server) admitRequest(k *key, request *protocol.Request) protocol.Status {
+	status := s.disk.partition.Admit(request, s.getInstant())
+	if status == protocol.StatusOK && request.Kind != protocol.RequestRead && s.isDiskFull {
+		status = protocol.StatusFailed
 	}
-	s.publishPartition(&partition)
-	for _, k := range c.keys {
-		s.putRecord(k, s.records[k.index].findAt(at).KeyState, true)
+	if status != protocol.StatusOK {
+		s.cluster.counters.add(statusCounters[status])
+	} else if request.Kind == protocol.RequestCommit {
+		s.cluster.checkCommit(s, k, &request.State)
 	}
-	s.hasLostData = true
+	return status
 }
 
 func (s *server) handleRequest(call *call) {
 	request, k := &call.request, call.driver.key
-	status := s.partition.Admit(request, s.getInstant())
-	if status == protocol.StatusOK && request.Kind != protocol.RequestRead && s.isDiskFull {
-		status = protocol.StatusFailed
-	}
-	if status != protocol.StatusOK || request.Kind == protocol.RequestRead {
-		s.sendReply(call, status)
-		return
-	}
-	mutation := request.GetMutation(s.partition.Slot, s.getInstant())
-	if request.Kind == protocol.RequestConfirm && !s.cluster.config.queuesConfirms {
-		s.applyMutation(k, &mutation)
-		return
-	}
-	entry := logEntry{apply: func() { s.applyMutation(k, &mutation) }}
-	if request.Kind == protocol.RequestLand {
-		s.storePayload(k, &mutation.Fragment, request.Fragment.Data)
-	}
-	if request.Kind != protocol.RequestConfirm {
-		s.waiting = append(s.waiting, call)
-		entry.acknowledge = func() {
-			s.waiting = slices.Delete(s.waiting, 0, 1)
-			s.sendReply(call, protocol.StatusOK)
+	status := s.admitRequest(k, request)
+	switch {
+	case request.Kind == protocol.RequestConfirm:
+		if status == protocol.StatusOK {
+			s.enqueueChange(k, request, nil)
 		}
+	case request.Kind == protocol.RequestRead || status != protocol.StatusOK:
+		s.sendReply(call, status)
+	default:
+		s.waiting = append(s.waiting, call)
+		s.enqueueChange(k, request, func() {
+			s.waiting = slices.Delete(s.waiting, 0, 1)
+			s.sendReply(call, status)
+		})
 	}
-	s.appendToLog(entry)
+}
+
+// enqueueChange executes an admitted change. acknowledge may be nil.
+func (s *server) enqueueChange(k *key, request *protocol.Request, acknowledge func()) {
+	home, now := s.disk.partition.Slot, s.getInstant()
+	apply := func() {
+		mutation := request.GetMutation(home, now)
+		if request.Kind == protocol.RequestLand {
+			s.storePayload(k, &mutation.Fragment, request.Fragment.Data)
+		}
+		s.applyMutation(k, &mutation)
+	}
+	if request.Kind == protocol.RequestConfirm && !s.cluster.config.queuesConfirms {
+		apply()
+	} else {
+		s.appendToLog(logEntry{apply, acknowledge})
+	}
 }
 
 // storePayload sets the location of fragment.
@@ -154,14 +169,8 @@ func (s *server) storePayload(k *key, fragment *protocol.Fragment, data []byte) 
 
 func (s *server) sendReply(call *call, status protocol.Status) {
 	request, k := &call.request, call.driver.key
-	if status != protocol.StatusOK {
-		s.cluster.counters.add(statusCounters[status])
-	}
-	if request.Kind == protocol.RequestConfirm {
-		return
-	}
 	reply := new(protocol.Reply)
-	s.partition.BeginReply(reply, request.Epoch, status, s.getInstant())
+	s.disk.partition.BeginReply(reply, request.Epoch, status, s.getInstant())
 	if status == protocol.StatusOK {
 		state := &s.records[k.index].KeyState
 		state.Report(request, reply)

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// convergenceTimeout bounds the time from the last fault until no process has anything left to do.
+const convergenceTimeout = 15 * time.Minute
+
+// checkFinalState ends all disturbances, and requires that the cluster repairs itself, becomes
+// idle, and returns every key.
+func (c *cluster) checkFinalState() {
+	c.log("healing")
+	c.config.lossRate, c.config.stragglerRate, c.config.duplicationRate, c.config.evictionRate = 0, 0, 0, 1
+	if c.mayLackQuorum {
+		c.counters.add("end: too few disks left to require convergence")
+		c.runUntil(4*timing.Deadline, nil)
+	} else {
+		c.overwriteUnreadableKeys()
+		c.checkConvergence()
+	}
+	for _, k := range c.keys {
+		if r := c.runRequest(c.proxies[0], c.newRequest(requestGet, k)); r.outcome == outcomeRefused && !c.mayLackQuorum {
+			c.fail(CheckDurability, "%v was refused after all repairs: %v", r, r.err)
+		}
+	}
+	if c.violation == nil {
+		c.checkLinearizability()
+	}
+}
+
+// overwriteUnreadableKeys requires that a new write repairs a key that has lost too many fragments.
+func (c *cluster) overwriteUnreadableKeys() {
+	for _, k := range c.keys {
+		if !k.mayBeUnreadable {
+			continue
+		}
+		c.counters.add("end: overwrote a key that faults may have destroyed")
+		c.runUntil(6*timing.Deadline, nil)
+		c.runRequest(c.proxies[0], c.newRequest(requestGet, k))
+		// The write must be newer than every unfinished one, which it need not see.
+		c.proxies[0].wallSkew = 2 * time.Hour
+		for end := c.now + convergenceTimeout; c.runRequest(c.proxies[0], c.newRequest(requestPut, k)).outcome != outcomeSuccess; {
+			if c.runUntil(timing.Deadline, nil); c.now > end || c.violation != nil {
+				c.fail(CheckConvergence, "key %s cannot be overwritten", k.name)
+				return
+			}
+		}
+	}
+}
+
+func (c *cluster) checkConvergence() {
+	isIdle := c.runUntil(convergenceTimeout, func() bool { return len(c.queue.heap) == 0 })
+	if difference := c.findDifference(); difference != "" {
+		c.fail(CheckConvergence, "%s", difference)
+	} else if !isIdle {
+		c.fail(CheckConvergence, "the cluster is still busy after %v", convergenceTimeout)
+	}
+}
+
+// findDifference describes a way in which the cluster is not fully repaired, or returns "".
+func (c *cluster) findDifference() string {
+	if c.assignment.Joining != 0 || c.move != (move{}) {
+		return fmt.Sprintf("slots %s are joining, and the move is %+v", formatSlots(c.assignment.Joining), c.move)
+	}
+	for _, s := range c.servers {
+		slot, isHolder := c.assignment.FindSlot(s.node)
+		if isHolder && !s.isCaughtUp() {
+			return fmt.Sprintf("%v has not caught up", s)
+		}
+		for _, k := range c.keys {
+			state, expected := &s.records[k.index].KeyState, &c.getHolder(0).records[k.index].State
+			isRepaired := state.IsEmpty()
+			if isHolder && expected.IsLive() {
+				isRepaired = state.State.ID == expected.ID && state.State.Values == expected.Values && !state.NeedsRepair() &&
+					len(state.Fragments) == 1 && c.findIntact(state, expected.ID.Version.ID) == 1<<slot
+			}
+			if !isRepaired {
+				return fmt.Sprintf("%v has %s: %s, and slot 0 has %s", s, k.name, formatKeyState(state), formatStateID(&expected.ID))
+			}
+		}
+	}
+	return ""
+}

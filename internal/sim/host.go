@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+var errDiskFull = errors.New("the disk is full")
+
+// host implements protocol.Host for one task of a server.
+type host struct {
+	*server
+	task *task
+}
+
+func (h host) GetNodeID() protocol.NodeID        { return h.node }
+func (h host) Now() protocol.Instant             { return h.getInstant() }
+func (h host) GetPartition() *protocol.Partition { return h.disk.partition }
+func (h host) IsRebuilding() bool                { return h.isRebuilding }
+
+func (h host) GetPosition() protocol.Position { return h.getPosition() }
+
+func (h host) GetCursor(peer protocol.NodeID) protocol.Position { return h.disk.cursors[peer] }
+
+func (h host) GetMove() (protocol.Slot, bool) {
+	return h.knownMove.slot, h.knownMove.destination == h.node
+}
+
+func (h host) FindSequence(age time.Duration) uint64 {
+	return h.changeHistory.FindSequence(h.getUptime() - age)
+}
+
+func (h host) ResolvePosition(position protocol.Position) uint64 {
+	if position.Boot == h.disk.boot {
+		return position.Sequence
+	}
+	for _, end := range h.disk.bootEnds {
+		if end.Boot == position.Boot {
+			return min(end.Sequence, position.Sequence)
+		}
+	}
+	return 0
+}
+
+// write returns once apply has taken effect, after an fsync.
+func (h host) write(apply func()) error {
+	if h.isDiskFull {
+		return errDiskFull
+	}
+	h.appendToLog(logEntry{apply: apply, acknowledge: h.task.resume})
+	h.task.block()
+	return nil
+}
+
+func (h host) UpdatePartition(update func(*protocol.Partition) *protocol.Partition) error {
+	return h.write(func() { h.publishPartition(update(h.disk.partition)) })
+}
+
+func (h host) Barrier() error {
+	if len(h.log) > 0 {
+		h.appendToLog(logEntry{acknowledge: h.task.resume})
+		h.task.block()
+	}
+	return nil
+}
+
+func (h host) Execute(requests []protocol.Request) (err error) {
+	for i := range requests {
+		request, k := &requests[i], h.cluster.getKey(requests[i].Key)
+		k.recordCommitted(request.Confirmed.Version)
+		if status := h.admitRequest(k, request); status != protocol.StatusOK {
+			err = fmt.Errorf("execute a change of %s: status=%d", k.name, status)
+		} else {
+			h.enqueueChange(k, request, nil)
+		}
+	}
+	if len(requests) > 0 {
+		err = errors.Join(err, h.Barrier())
+	}
+	return err
+}
+
+// Apply makes one log entry of each change, so that a crash can separate them.
+func (h host) Apply(changes []protocol.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	if h.isDiskFull {
+		return errDiskFull
+	}
+	for _, change := range changes {
+		h.appendToLog(logEntry{apply: func() { h.applyMutation(h.cluster.getKey(change.Key), &change.Mutation) }})
+	}
+	return h.Barrier()
+}
+
+func (h host) DropPartition() error {
+	return h.write(func() {
+		for _, k := range h.cluster.keys {
+			if !h.records[k.index].IsEmpty() {
+				h.cluster.log("%v drops %s with its former slot", h.server, k.name)
+				h.cluster.counters.add("membership: former holder dropped a key")
+				h.changeRecord(k, protocol.KeyState{}, true)
+				k.lossAt = h.cluster.now
+			}
+		}
+	})
+}
+
+func (h host) GetKey(name string) (protocol.KeyState, error) {
+	return h.records[h.cluster.getKey(name).index].KeyState, nil
+}
+
+func (h host) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
+	records := h.listRecords(func(_ *key, r *record) bool { return r.sequence > after })
+	slices.SortFunc(records, func(a, b protocol.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return h.cutPage(records, limit)
+}
+
+func (h host) ListBacklog(after string, limit int) ([]protocol.Record, bool, error) {
+	return h.cutPage(h.listRecords(func(k *key, r *record) bool { return k.name > after && r.NeedsRepair() }), limit)
+}
+
+func (h host) ListReclaimable(highest uint64, limit int) ([]protocol.Record, bool, error) {
+	return h.cutPage(h.listRecords(func(_ *key, r *record) bool { return r.sequence <= highest && r.IsReclaimable() }), limit)
+}
+
+func (h host) listRecords(matches func(*key, *record) bool) (records []protocol.Record) {
+	for _, k := range h.cluster.keys {
+		if r := h.records[k.index]; !r.IsEmpty() && matches(k, r) {
+			records = append(records, protocol.Record{Key: k.name, Sequence: r.sequence, KeyState: r.KeyState})
+		}
+	}
+	return records
+}
+
+// cutPage makes pages so small in some runs that a few keys span several.
+func (h host) cutPage(records []protocol.Record, limit int) (_ []protocol.Record, more bool, _ error) {
+	if h.cluster.config.hasTinyPages {
+		limit = 1
+	}
+	return records[:min(limit, len(records))], len(records) > limit, nil
+}
+
+func (h host) Scan(calls []protocol.ScanCall) {
+	group := &waitGroup{task: h.task, pendingCount: len(calls)}
+	isResolved, incarnation := make([]bool, len(calls)), h.incarnation
+	resolve := func(index int, reply *protocol.ScanReply) {
+		if h.incarnation == incarnation && !isResolved[index] {
+			isResolved[index], calls[index].Reply = true, reply
+			group.markDone()
+		}
+	}
+	for index := range calls {
+		h.sendScan(&calls[index], func(reply *protocol.ScanReply) { resolve(index, reply) })
+	}
+	h.startTimer(timing.GetReplyTimeout(), func() {
+		for index := range isResolved {
+			resolve(index, nil)
+		}
+	})
+	group.waitForAll()
+}
+
+// sendScan calls resolve with each reply that arrives, or with nil for a refused connection.
+func (s *server) sendScan(call *protocol.ScanCall, resolve func(*protocol.ScanReply)) {
+	c, peer := s.cluster, s.cluster.getServer(call.Node)
+	answer := func(t *task) {
+		reply := protocol.AnswerScan(host{peer, t}, &call.Request)
+		if c.trace != nil {
+			c.log("%v answers %v: %s", peer, s, formatScan(&call.Request, reply))
+		}
+		c.transmit(&message{from: &peer.process, to: &s.process, isReply: true, deliver: func() { resolve(reply) }})
+	}
+	c.transmit(&message{from: &s.process, to: &peer.process, scan: &call.Request, deliver: func() { c.startTask(answer) },
+		refuse: func() { s.runWhenAwake(func() { resolve(nil) }) }})
+}
+
+func (h host) RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read) {
+	group := &waitGroup{task: h.task, pendingCount: len(keys)}
+	for i, name := range keys {
+		d, route := newDriver(&h.process, "resolve", h.cluster.getKey(name), *assignment)
+		reads[i].Init(route, protocol.ReadOptions{})
+		d.onDone = func() {
+			h.cluster.counters.addIf(reads[i].Err() != nil, "catch-up: abstained from a key")
+			h.cluster.counters.addIf(reads[i].Err() == nil, "catch-up: resolved a key by a read")
+			d.key.recordCommitted(reads[i].Result().ID.Version)
+			group.markDone()
+		}
+		d.start(&reads[i])
+	}
+	group.waitForAll()
+}
+
+func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []protocol.Rebuild) {
+	for i := range rebuilds {
+		rebuild, k := &rebuilds[i], h.cluster.getKey(rebuilds[i].Key)
+		group := &waitGroup{task: h.task, pendingCount: 1}
+		d, route := newDriver(&h.process, "rebuild", k, *assignment)
+		fetch := &fragmentFetch{decoder: decoder{cluster: h.cluster}, route: route, rebuild: rebuild}
+		d.onDone = group.markDone
+		d.start(fetch)
+		if group.waitForAll(); fetch.Err() != nil {
+			rebuild.Err = fetch.Err()
+			continue
+		}
+		version := rebuild.State.ID.Version.ID
+		fragment := protocol.Fragment{Version: version, Index: rebuild.Index, Landed: h.Now()}
+		h.storePayload(k, &fragment, encodeFragment(version, rebuild.Index))
+		rebuild.Err = h.Apply([]protocol.Change{{Key: k.name, Mutation: protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment}}})
+		h.cluster.counters.add("repair: rebuilt a fragment")
+		h.cluster.counters.addIf(h.disk.partition.IsHolder && rebuild.Index != h.disk.partition.Slot, "repair: rebuilt a handoff fragment")
+	}
+}
+
+// fragmentFetch is the Operation that collects the sources of one Rebuild.
+type fragmentFetch struct {
+	decoder
+	route   protocol.Route
+	rebuild *protocol.Rebuild
+	pending protocol.SlotSet
+}
+
+func (f *fragmentFetch) Start() {
+	request := protocol.Request{Kind: protocol.RequestRead, Epoch: f.route.Assignment.Epoch, Key: f.route.Key,
+		Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: f.rebuild.State.ID.Version.ID}}
+	for slot := range protocol.AllSlots.All() {
+		if f.rebuild.Sources[slot] != 0 && f.route.Sender.Send(slot, 0, &request) {
+			f.pending.Add(slot)
+		}
+	}
+}
+
+func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *protocol.Reply) {
+	f.pending.Remove(slot)
+	for i := range reply.Fragments {
+		if !f.getIndexes().Contains(reply.Fragments[i].Index) {
+			f.AcceptFragment(slot, &f.rebuild.State, &reply.Fragments[i])
+		}
+	}
+}
+
+func (f *fragmentFetch) HandleError(slot protocol.Slot, _ protocol.Tag) { f.pending.Remove(slot) }
+
+func (f *fragmentFetch) HandleTimer(timer protocol.Timer) {
+	if timer != protocol.TimerHedge {
+		f.pending = 0
+	}
+}
+
+func (f *fragmentFetch) getIndexes() protocol.SlotSet {
+	return f.received[f.rebuild.State.ID.Version.ID]
+}
+
+func (f *fragmentFetch) IsDone() bool     { return f.pending == 0 || f.Err() == nil }
+func (f *fragmentFetch) IsFinished() bool { return f.IsDone() }
+
+func (f *fragmentFetch) Err() error {
+	if indexes := f.getIndexes(); indexes.Contains(f.rebuild.Index) || indexes.Count() >= dataFragmentCount {
+		return nil
+	}
+	return protocol.ErrFewFragments
+}
