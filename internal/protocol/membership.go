@@ -106,11 +106,14 @@ func (r *Recovery) setStanding(p *Partition, standing Standing) error {
 // releaseSlot drops the keys of a slot that the server no longer holds, once its new holder is
 // complete. The Partition stays, so that proxies with an old map learn the new Assignment.
 func (r *Recovery) releaseSlot(p *Partition) error {
-	if r.isDropped || p.Assignment.Joining.Contains(p.Slot) {
+	// In another epoch the server may have held a slot, even between two steps.
+	if r.droppedEpoch == p.Assignment.Epoch || p.Assignment.Joining.Contains(p.Slot) {
 		return nil
 	}
 	err := r.host.DropPartition()
-	r.isDropped, r.move = err == nil, moveState{}
+	if r.move = (moveState{}); err == nil {
+		r.droppedEpoch = p.Assignment.Epoch
+	}
 	// The server may have become a holder during the drop, and lost what it acknowledged since.
 	r.delayCatchUp()
 	return err

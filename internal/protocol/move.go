@@ -18,7 +18,7 @@ type moveState struct {
 // and repair fetch whatever it skipped or missed.
 func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 	if r.move.epoch != p.Assignment.Epoch || r.move.slot != slot {
-		r.move, r.isDropped = moveState{epoch: p.Assignment.Epoch, slot: slot}, false
+		r.move, r.droppedEpoch = moveState{epoch: p.Assignment.Epoch, slot: slot}, 0
 	}
 	if r.move.isDone {
 		return nil

@@ -63,7 +63,8 @@ type Recovery struct {
 	// abstentionEnd is the uptime from which a read may end an abstention.
 	abstentionEnd time.Duration
 	retryDelay    time.Duration
-	isDropped     bool
+	// droppedEpoch is the epoch in which the server last dropped the keys of the partition.
+	droppedEpoch Epoch
 
 	catchUp catchUpState
 	repair  repairState
@@ -113,7 +114,7 @@ func (r *Recovery) Step() Progress {
 		r.progress.Joined = r.repair.hasFragments && p.Assignment.Joining.Contains(p.Slot)
 	}
 	if p != nil {
-		r.progress.Epoch, r.isDropped = p.Assignment.Epoch, r.isDropped && !p.IsHolder
+		r.progress.Epoch = p.Assignment.Epoch
 	}
 	r.progress.Rebuilding, r.progress.Backlog = !r.repair.isSupplied, r.repair.summary
 	r.scheduleRetry(err)

@@ -65,6 +65,8 @@ type key struct {
 	history []*clientRequest
 	// committed is the newest version that any coordinator has acted on as committed.
 	committed protocol.Version
+	// reclaimed is the newest tombstone that a server has reclaimed.
+	reclaimed protocol.Version
 	// mayBeUnreadable says that faults destroyed more fragments than the protocol tolerates.
 	mayBeUnreadable bool
 	// lossAt is the last time at which fragments vanished other than by a rule of the protocol.

@@ -163,6 +163,9 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	}
 	if mutation.Kind == protocol.MutationForget {
 		c.getRequest(mutation.State.ID.Version.ID).mayBeObserved = true
+		if version := mutation.State.ID.Version; !mutation.State.IsLive() && version.Compare(k.reclaimed) > 0 {
+			k.reclaimed = version
+		}
 		c.counters.addIf(mutation.State.IsLive(), "catch-up: dropped a marker whose tombstone is gone")
 	}
 	s.changeRecord(k, state, mutation.Kind != protocol.MutationConfirm)

@@ -33,6 +33,8 @@ type driver struct {
 	key         *key
 	operation   protocol.Operation
 	assignment  protocol.Assignment
+	// joining holds the slots that are joining in any assignment that the Operation has seen.
+	joining protocol.SlotSet
 	// deadline is in the owner's clock.
 	deadline time.Duration
 	calls    []*call
@@ -48,7 +50,7 @@ type driver struct {
 
 // newDriver returns a driver and the Route for its Operation.
 func newDriver(owner *process, name string, k *key, assignment protocol.Assignment) (*driver, protocol.Route) {
-	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, assignment: assignment}
+	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, assignment: assignment, joining: assignment.Joining}
 	d.calls = make([]*call, 0, 2*protocol.SlotCount)
 	route := protocol.Route{Key: k.name, Partition: owner.cluster.config.partition, Assignment: assignment, Sender: d}
 	route.Slow, route.NonVoters = owner.getHints(owner.slow, &assignment), owner.getHints(owner.nonVoters, &assignment)
@@ -168,6 +170,9 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Du
 		call.isCorrupt = slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
 		owner.peerClocks[call.server.index].Observe(reply.Clock, owner.getUptime())
 		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)
+		if reply.Assignment != nil {
+			d.joining |= reply.Assignment.Joining
+		}
 		if d.onReply != nil {
 			d.onReply(call, reply)
 		}

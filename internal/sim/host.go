@@ -117,30 +117,25 @@ func (h host) GetKey(name string) (protocol.KeyState, error) {
 }
 
 func (h host) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
-	records := h.listRecords(func(_ *key, r *record) bool { return r.sequence > after })
-	slices.SortFunc(records, func(a, b protocol.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return h.cutPage(records, limit)
+	return h.listRecords(limit, func(r *record) bool { return r.sequence > after })
 }
 
-func (h host) ListBacklog(after string, limit int) ([]protocol.Record, bool, error) {
-	return h.cutPage(h.listRecords(func(k *key, r *record) bool { return k.name > after && r.NeedsRepair() }), limit)
+func (h host) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
+	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.NeedsRepair() })
 }
 
 func (h host) ListReclaimable(highest uint64, limit int) ([]protocol.Record, bool, error) {
-	return h.cutPage(h.listRecords(func(_ *key, r *record) bool { return r.sequence <= highest && r.IsReclaimable() }), limit)
+	return h.listRecords(limit, func(r *record) bool { return r.sequence <= highest && r.IsReclaimable() })
 }
 
-func (h host) listRecords(matches func(*key, *record) bool) (records []protocol.Record) {
+// listRecords makes pages so small in some runs that a few keys span several.
+func (h host) listRecords(limit int, matches func(*record) bool) (records []protocol.Record, more bool, _ error) {
 	for _, k := range h.cluster.keys {
-		if r := h.records[k.index]; !r.IsEmpty() && matches(k, r) {
+		if r := h.records[k.index]; !r.IsEmpty() && matches(r) {
 			records = append(records, protocol.Record{Key: k.name, Sequence: r.sequence, KeyState: r.KeyState})
 		}
 	}
-	return records
-}
-
-// cutPage makes pages so small in some runs that a few keys span several.
-func (h host) cutPage(records []protocol.Record, limit int) (_ []protocol.Record, more bool, _ error) {
+	slices.SortFunc(records, func(a, b protocol.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	if h.cluster.config.hasTinyPages {
 		limit = 1
 	}

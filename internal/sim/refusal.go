@@ -106,7 +106,12 @@ func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at ti
 	for slot := range reachable.All() {
 		s := c.getHolder(slot)
 		partition, state := s.disk.findAt(at).partition, &s.records[r.key.index].findAt(at).KeyState
-		if partition != nil && partition.IsHolder && partition.Standing != protocol.StandingJoining && partition.Assignment.Epoch >= c.slotEpochs[slot] {
+		if partition == nil || !partition.IsHolder || partition.Standing == protocol.StandingJoining {
+			continue
+		}
+		// Nobody can tell the tenure of a joining slot from an earlier one without its present epoch.
+		isTenureKnown := partition.Assignment.Epoch == c.assignment.Epoch && r.driver.assignment.Epoch+1 >= c.assignment.Epoch
+		if partition.Assignment.Epoch >= c.slotEpochs[slot] && (isTenureKnown || !r.driver.joining.Contains(slot)) {
 			views = append(views, slotView{state, max(partition.Standing, state.Abstention), slot})
 		}
 	}
@@ -151,6 +156,9 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 	version := state.ID.Version
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
+	}
+	if state.IsLive() && version.Compare(r.key.reclaimed) < 0 {
+		return false // The marker is from an old disk, and has outlived its tombstone.
 	}
 	if !state.IsLive() || c.canRebuild(views, version.ID) {
 		return true
