@@ -1,0 +1,46 @@
+# Placement
+
+## Problem
+
+600 to 1,000 servers, 14 slots per partition. The map has to be even within 5%, survive a rack, move at most 1.2 times
+the minimum when the cluster grows by 10%, and keep each server's peer count low: peers cost connections, and a
+restarted server has to talk to all of them. Too few peers make a rebuild slow.
+
+## Options
+
+All figures are for 4,096 partitions and 600 equal servers in 40 racks.
+
+| Design | Load, relative to even | Peers | Slots moved by +10%, relative to the minimum |
+|---|---|---|---|
+| Rendezvous hashing, top 14 in distinct racks | 0.70 to 1.32 | 451 to 553 | 4.75 |
+| Explicit table, least loaded first | 0.994 to 1.004 | 493 to 535 | not measured |
+| Explicit table within groups of at most 136 (chosen) | 0.994 to 1.004 | 117 | 0.99 |
+
+Rendezvous hashing was a ten-line experiment and was not committed. With 96 slots per server its variance is far too high.
+It also moves too much: a slot's position is its fragment index, so a server that enters the ranking shifts every slot
+behind it. Epochs and joining slots need an explicit table anyway.
+
+The second row is the chosen code with `maxInitialGroupSize` raised above the node count. Groups cost nothing in balance
+here, and made a build four times faster (70 against 296 ms). A dead server's 95 slots go to 95 different servers, so
+more peers could not speed up the rebuild. Growth can move slightly less than the minimum because shares are rounded down.
+
+Groups do have a cost when the spread leaves no freedom. With exactly 14 racks every rack holds one slot of every
+partition, and a group has 8 or 9 servers of a rack: the fullest server is 7.8% above even at 600 nodes and 11.6% at
+1,000, against 2.5% and 1.1% without groups. Groups also never split, since that would move about half of their data.
+
+## Details that needed a decision
+
+- **Order of failure domains.** Host, then rack, then zone. Zone first would put seven slots into a zone that has one rack.
+- **Spread against weight.** Strict spread would give the first server of a new rack a slot of every partition in its
+  group. Moves for a better spread therefore stop at 3% above the group's mean.
+- **Moving each slot once.** Each destination takes at most 8 slots at a time. A planner that accepts any improving move
+  would use the idle old servers as destinations meanwhile, so it first moves only from above the mean to below it.
+- **Termination.** Every move lowers the total overlap of failure domains, or keeps it and lowers the sum of
+  slots²/weight. `TestRandomChangesKeepRulesAndConverge` checks this under random adds, drains and failures.
+
+## Mistakes
+
+- Choosing the least loaded replacement sent 95 slots to only 80 servers, so 15 rebuilt two and set the pace. A
+  tie-break for servers that are not rebuilding yet gave 95.
+- The first search for a better spread tried every slot against every server of the group: 398 ms per idle planning
+  step. Trying only each partition's worst slot takes 34 ms.
