@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"encoding/xml"
 	"slices"
 	"strings"
 	"unicode"
@@ -47,20 +46,6 @@ func ParseTaggingHeader(value string) (string, error) {
 	return encodeTags(tags)
 }
 
-// TaggingDocument is the body of PutObjectTagging and of the response to GetObjectTagging.
-type TaggingDocument struct {
-	XMLName xml.Name `xml:"Tagging"`
-	TagSet  *TagSet  `xml:"TagSet"`
-}
-
-// TagSet is the TagSet element.
-type TagSet struct {
-	Tags []Tag `xml:"Tag"`
-}
-
-// Tag is the Tag element.
-type Tag struct{ Key, Value string }
-
 // GetTagSet returns the decoded tags.
 func (t Tags) GetTagSet() (*TagSet, error) {
 	query, err := uri.AppendQuery(nil, t.Query)
@@ -72,22 +57,6 @@ func (t Tags) GetTagSet() (*TagSet, error) {
 		set.Tags = append(set.Tags, Tag{parameter.Name, parameter.Value})
 	}
 	return set, nil
-}
-
-// ParseTaggingDocument returns the register for the body of PutObjectTagging.
-func ParseTaggingDocument(body []byte) (string, error) {
-	var document TaggingDocument
-	if err := xml.Unmarshal(body, &document); err != nil {
-		return "", s3err.MalformedXML.Errorf("invalid Tagging document: %.200v", err)
-	}
-	if document.TagSet == nil {
-		return "", s3err.MalformedXML.Errorf("the Tagging document has no TagSet")
-	}
-	var tags uri.Query
-	for _, tag := range document.TagSet.Tags {
-		tags = append(tags, uri.Parameter{Name: tag.Key, Value: tag.Value})
-	}
-	return encodeTags(tags)
 }
 
 // encodeTags sorts and validates tags.
