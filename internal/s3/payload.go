@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
 	"os"
 	"strconv"
@@ -30,12 +29,18 @@ type payload struct {
 	readSize int64
 
 	// A hash is nil if nothing needs it. The store computes CRC64NVME, so that has no hash here.
-	md5Hash, sha256Hash, checksumHash hash.Hash
+	md5Hash, sha256Hash, checksumHash digester
 	algorithm                         checksum.Algorithm
 
 	expectedMD5, expectedChecksum checksum.Value
 	expectedSHA256                string
 	hasTrailer                    bool
+}
+
+// digester is the part of hash.Hash that a checksum.BackgroundHash has too.
+type digester interface {
+	io.Writer
+	Sum(prefix []byte) []byte
 }
 
 // openPayload validates the headers that describe the body, and reads nothing.
@@ -133,7 +138,7 @@ func (p *payload) setAlgorithm(algorithm checksum.Algorithm) {
 func (p *payload) Read(buffer []byte) (int, error) {
 	count, err := p.source.Read(buffer)
 	p.readSize += int64(count)
-	for _, digest := range [...]hash.Hash{p.md5Hash, p.sha256Hash, p.checksumHash} {
+	for _, digest := range [...]digester{p.md5Hash, p.sha256Hash, p.checksumHash} {
 		if digest != nil {
 			digest.Write(buffer[:count])
 		}

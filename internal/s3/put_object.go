@@ -10,8 +10,13 @@ import (
 	"ecstore/internal/s3/s3err"
 )
 
-// maxPutSize bounds one PutObject, UploadPart or copy.
-const maxPutSize = 5 << 30
+const (
+	// maxPutSize bounds one PutObject, UploadPart or copy.
+	maxPutSize = 5 << 30
+	// minBackgroundHashSize is the size from which MD5, the slowest step of an upload, runs
+	// concurrently with the other steps.
+	minBackgroundHashSize = 1 << 20
+)
 
 func (s *Server) putObject(r *request) error {
 	headers, tags, err := r.extractRegisters()
@@ -63,7 +68,13 @@ func (s *Server) storePayload(body *payload, put object.PutRequest) (metadata.At
 		return metadata.Attributes{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
 			body.size, int64(maxPutSize))
 	}
-	body.md5Hash = md5.New()
+	if body.size < minBackgroundHashSize {
+		body.md5Hash = md5.New()
+	} else {
+		background := checksum.StartBackgroundHash(md5.New())
+		defer background.Close()
+		body.md5Hash = background
+	}
 	put.Body, put.Size = body, body.size
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
