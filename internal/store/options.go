@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -21,6 +22,8 @@ const (
 	MaxRecordBytes = 1 << 20
 	// MaxSegmentBytes bounds Options.SegmentBytes.
 	MaxSegmentBytes = 1 << 30
+
+	minCacheBytes = 16 << 10
 )
 
 // FileOperation is a kind of file system call that Options.InjectFault can fail.
@@ -80,4 +83,21 @@ func (o *Options) setDefaults() {
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
 	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 2*time.Millisecond)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.Directory == "":
+		return fmt.Errorf("%w: the directory is empty", ErrInvalid)
+	case o.SegmentBytes < blockBytes || o.SegmentBytes > MaxSegmentBytes:
+		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, blockBytes, MaxSegmentBytes)
+	case o.CacheBytes < minCacheBytes:
+		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
+	case o.ReserveBytes < 0:
+		return fmt.Errorf("%w: reserve_bytes=%d is negative", ErrInvalid, o.ReserveBytes)
+	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MaxCommitInterval) < 0:
+		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v max_commit_interval=%v",
+			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MaxCommitInterval)
+	}
+	return nil
 }

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ecstore/internal/wire"
+)
+
+const (
+	// checkpointLogBytes starts a checkpoint early, which bounds the replay after a crash.
+	checkpointLogBytes = 256 << 20
+	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
+	backlogFactor = 2
+	// entriesPerLock bounds the time for which a checkpoint delays a change.
+	entriesPerLock = 64
+)
+
+// generation numbers the checkpoints of one boot, from 1.
+type generation uint64
+
+func (s *Store) getDurableGeneration() generation { return generation(s.durableGeneration.Load()) }
+
+// dirtySet is what has changed since the last checkpoint began. It is guarded by Store.mutex.
+type dirtySet struct {
+	generation generation
+	entries    []*entry
+	partitions []*partitionState
+	segments   []*segment
+	blobs      []*blob
+	releases   map[blobID]struct{}
+	named      map[string]struct{}
+
+	memoryBytes, logBytes int64
+	// isScheduled and isDue say that the checkpointer has been told so.
+	isScheduled, isDue bool
+}
+
+func newDirtySet(g generation) dirtySet {
+	return dirtySet{generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{})}
+}
+
+// checkpoint is the state of the store at one log position, on its way into the index. Key states
+// are copied on write: each is encoded by the checkpointer or by its next change, whichever is first.
+type checkpoint struct {
+	dirtySet
+	batch      *pebble.Batch
+	key, value []byte
+}
+
+// put deletes key if value is empty. A batch without an index returns no errors.
+func (c *checkpoint) put(key, value []byte) {
+	if len(value) == 0 {
+		_ = c.batch.Delete(key, nil)
+	} else {
+		_ = c.batch.Set(key, value, nil)
+	}
+}
+
+func (c *checkpoint) putCount(table byte, id, count uint64) {
+	if c.value = c.value[:0]; count != 0 {
+		c.value = wire.AppendUvarint(c.value, count)
+	}
+	c.put(formatNumericKey(table, id), c.value)
+}
+
+// scheduleCheckpoint is called after every change. It requires s.mutex, as do the next two functions.
+func (s *Store) scheduleCheckpoint() {
+	d := &s.dirty
+	if !d.isScheduled {
+		d.isScheduled = true
+		s.checkpointScheduled.notify()
+		s.maintenanceWakeup.notify()
+	}
+	if d.memoryBytes < s.checkpointMemoryBytes && d.logBytes < checkpointLogBytes {
+		return
+	}
+	if !d.isDue {
+		d.isDue = true
+		s.checkpointDue.notify()
+	}
+	if d.memoryBytes >= backlogFactor*s.checkpointMemoryBytes || d.logBytes >= backlogFactor*checkpointLogBytes {
+		s.isBacklogged.Store(true)
+	}
+}
+
+// markEntryDirty pins e until the next checkpoint is durable.
+func (s *Store) markEntryDirty(e *entry, growth int64) {
+	if e.generation != s.dirty.generation {
+		e.generation, growth = s.dirty.generation, e.cost
+		e.pinCount.Add(1)
+		s.dirty.entries = append(s.dirty.entries, e)
+	}
+	s.dirty.memoryBytes += growth
+	s.scheduleCheckpoint()
+}
+
+// captureEntry encodes e into the unfinished checkpoint, if it belongs there and is not yet in it.
+func (s *Store) captureEntry(e *entry) {
+	c := s.unfinished
+	if c == nil || e.generation != c.generation || e.capturedGeneration == c.generation {
+		return
+	}
+	before, after := &e.indexed, &e.summary
+	if table := getStateTable(before); table != 0 && table != getStateTable(after) {
+		c.key = appendStateKey(c.key[:0], table, e.key)
+		c.put(c.key, nil)
+	}
+	if after.exists() {
+		c.key, c.value = appendStateKey(c.key[:0], getStateTable(after), e.key), appendKeyState(c.value[:0], &e.state, after)
+		c.put(c.key, c.value)
+	}
+	for filter := range filterCount {
+		if before.sequence != after.sequence && before.matches[filter] {
+			c.key = appendFeedKey(c.key[:0], filter, before.partition, before.sequence)
+			c.put(c.key, nil)
+		}
+		if before.sequence != after.sequence && after.matches[filter] {
+			c.key, c.value = appendFeedKey(c.key[:0], filter, after.partition, after.sequence), append(c.value[:0], e.key...)
+			_ = c.batch.Set(c.key, c.value, nil)
+		}
+	}
+	e.indexed, e.capturedGeneration = e.summary, c.generation
+}
+
+func (s *Store) runCheckpointer() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-s.checkpointDue:
+			if s.isCheckpointFailing.Load() {
+				continue
+			}
+		case <-s.committerStopped:
+			return
+		}
+		err := s.writeCheckpoint()
+		s.isCheckpointFailing.Store(err != nil)
+		if err != nil {
+			s.logFailure("checkpoint failed", err)
+			timer.Reset(min(time.Second, s.options.CheckpointInterval))
+			continue
+		}
+		select {
+		case <-s.checkpointScheduled:
+			timer.Reset(s.options.CheckpointInterval)
+		case <-s.committerStopped:
+			return
+		}
+	}
+}
+
+// writeCheckpoint makes every applied change durable in the index. One goroutine calls it at a time.
+func (s *Store) writeCheckpoint() error {
+	if s.unfinished != nil {
+		if err := s.finishCheckpoint(); err != nil {
+			return err
+		}
+	}
+	s.beginCheckpoint()
+	s.visitInChunks(s.unfinished.entries, s.captureEntry)
+	return s.finishCheckpoint()
+}
+
+// beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
+func (s *Store) beginCheckpoint() {
+	// The batch is allocated in advance, because growing it would copy it under s.mutex.
+	s.mutex.Lock()
+	capacity := s.dirty.memoryBytes / heapFactor
+	s.mutex.Unlock()
+	c := &checkpoint{batch: new(pebble.Batch)}
+	const batchHeaderBytes = 12
+	_ = c.batch.SetRepr(make([]byte, batchHeaderBytes, batchHeaderBytes+capacity))
+
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.dirtySet, s.dirty, s.unfinished = s.dirty, newDirtySet(s.dirty.generation+1), c
+	s.isBacklogged.Store(false)
+	s.checkpointScheduled.clear()
+	s.checkpointDue.clear()
+
+	header := checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence})}
+	c.put([]byte{tableCheckpoint}, header.encode())
+	for _, p := range c.partitions {
+		c.value = appendPartition(c.value[:0], p)
+		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
+	}
+	for _, g := range c.segments {
+		c.putCount(tableSegment, g.id, uint64(g.liveBytes))
+	}
+	for _, b := range c.blobs {
+		if c.value = c.value[:0]; b.referenceCount != 0 {
+			c.value = appendBlob(c.value, b)
+		}
+		c.put(formatNumericKey(tableBlob, uint64(b.id)), c.value)
+	}
+	for id := range c.releases {
+		c.putCount(tableRelease, uint64(id), s.releases[id].count)
+	}
+	for name := range c.named {
+		c.put(appendStateKey(nil, tableNamed, name), s.named[name])
+	}
+}
+
+// finishCheckpoint writes s.unfinished, and then lets the cache forget what the index has.
+func (s *Store) finishCheckpoint() error {
+	c := s.unfinished
+	if err := s.index.write(c.batch); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.durableGeneration.Store(uint64(c.generation))
+	s.unfinished = nil
+	for _, b := range c.blobs {
+		s.evictBlob(b)
+	}
+	s.mutex.Unlock()
+	s.visitInChunks(c.entries, func(e *entry) {
+		if e.generation == c.generation {
+			e.unlinkChange()
+			if e.isUnindexed {
+				e.isUnindexed = false
+				s.unindexed.Delete(e.key)
+			}
+		}
+		e.unpin()
+	})
+	s.counters.indexBytes.Store(s.index.getDiskBytes())
+	s.maintenanceWakeup.notify()
+	return nil
+}
+
+func (s *Store) visitInChunks(entries []*entry, visit func(*entry)) {
+	for chunk := range slices.Chunk(entries, entriesPerLock) {
+		s.mutex.Lock()
+		for _, e := range chunk {
+			visit(e)
+		}
+		s.mutex.Unlock()
+	}
+}

@@ -1,0 +1,53 @@
+package store
+
+import "time"
+
+// runMaintenance expires, frees and compacts. With nothing left to wait for it sleeps without a timer.
+func (s *Store) runMaintenance() {
+	period := max(time.Millisecond, min(time.Second, s.options.GracePeriod/2, s.options.CheckpointInterval/2))
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-s.maintenanceWakeup:
+		case <-s.closing:
+			return
+		}
+		hasProgressed, isWaiting := s.maintain(s.getUptime())
+		switch {
+		case hasProgressed:
+			timer.Reset(0)
+		case isWaiting:
+			timer.Reset(period)
+		}
+	}
+}
+
+// maintain does one round, which compacts at most one segment.
+func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
+	hasRetired, hasUploads, hasReleases := s.retired.expire(now), s.uploads.expire(now), s.releaseBlobs(now)
+	s.freeEmptySegments(now)
+
+	// Under load, free files and some garbage are kept, because both make writes cheaper.
+	isIdle := now-time.Duration(s.lastChange.Load()) >= s.options.CheckpointInterval
+	shouldShrink := isIdle || s.isLowOnSpace.Load() || s.isCheckpointFailing.Load()
+	if shouldShrink {
+		s.deleteFreeFiles(now)
+	} else {
+		s.deleteFreeFiles(now - 2*s.options.CheckpointInterval)
+	}
+	s.checkFreeSpace()
+
+	victim, isPostponed := s.chooseVictim(now, shouldShrink)
+	if victim != nil {
+		err := s.compactSegment(victim)
+		if hasProgressed = err == nil; err != nil && !s.isClosed.Load() {
+			s.logFailure("compaction failed", err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasSegments := len(s.space.empty) != 0 || len(s.space.free) != 0 || victim != nil || isPostponed
+	return hasProgressed, !isIdle || hasRetired || hasUploads || hasReleases || hasSegments || s.isLowOnSpace.Load()
+}

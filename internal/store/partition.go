@@ -1,0 +1,165 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+// partitionState is guarded by Store.mutex.
+type partitionState struct {
+	id protocol.PartitionID
+	// keyCounts is indexed by Filter.
+	keyCounts    [filterCount]int64
+	lastSequence Sequence
+	generation   generation
+	// newest ends the list, in sequence order, of the entries whose latest change the index may lack.
+	newest *entry
+}
+
+// getPartition requires s.mutex, as do the functions below up to PartitionStats.
+func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
+	p := s.partitions[id]
+	if p == nil {
+		p = &partitionState{id: id}
+		s.partitions[id] = p
+	}
+	return p
+}
+
+// recordChange updates what the scans use after the summary of e has changed from before.
+func (s *Store) recordChange(e *entry, before keySummary) {
+	if before.exists() {
+		s.countKey(&before, -1)
+	}
+	p := s.countKey(&e.summary, 1)
+	p.lastSequence = e.summary.sequence
+	e.unlinkChange()
+	if e.changeList, e.older = p, p.newest; p.newest != nil {
+		p.newest.newer = e
+	}
+	p.newest = e
+	if !e.isUnindexed && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
+		e.isUnindexed = true
+		s.unindexed.ReplaceOrInsert(e.key)
+	}
+}
+
+func (s *Store) countKey(summary *keySummary, delta int64) *partitionState {
+	p := s.getPartition(summary.partition)
+	for filter, isMatch := range summary.matches {
+		if isMatch {
+			p.keyCounts[filter] += delta
+			s.keyCounts[filter] += delta
+		}
+	}
+	if p.generation != s.dirty.generation {
+		p.generation = s.dirty.generation
+		s.dirty.partitions = append(s.dirty.partitions, p)
+	}
+	return p
+}
+
+func (e *entry) unlinkChange() {
+	if e.changeList == nil {
+		return
+	}
+	if e.older != nil {
+		e.older.newer = e.newer
+	}
+	if e.newer != nil {
+		e.newer.older = e.older
+	} else {
+		e.changeList.newest = e.older
+	}
+	e.changeList, e.older, e.newer = nil, nil, nil
+}
+
+// PartitionStats describes one partition.
+type PartitionStats struct {
+	KeyCount, NeedsRepairCount, ReclaimableCount int64
+	// LastSequence is that of the latest change in the partition.
+	LastSequence Sequence
+}
+
+// GetPartitionStats does no I/O.
+func (s *Store) GetPartitionStats(partition protocol.PartitionID) PartitionStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.partitions[partition]
+	if p == nil {
+		return PartitionStats{}
+	}
+	return PartitionStats{p.keyCounts[FilterAll], p.keyCounts[FilterNeedsRepair], p.keyCounts[FilterReclaimable], p.lastSequence}
+}
+
+// ListPartitions returns, in ascending order and without I/O, the partitions in which a key matches filter.
+func (s *Store) ListPartitions(filter Filter) (ids []protocol.PartitionID) {
+	s.mutex.Lock()
+	for id, p := range s.partitions {
+		if p.keyCounts[filter] != 0 {
+			ids = append(ids, id)
+		}
+	}
+	s.mutex.Unlock()
+	slices.Sort(ids)
+	return ids
+}
+
+// DropPartition removes every key of partition, and blocks until that is durable. It is not atomic,
+// and the caller must have stopped submitting changes to the partition.
+func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionID) error {
+	const pageLength = 512
+	waiter := NewWaiter()
+	if err := waiter.Wait(s.Barrier(waiter)); err != nil {
+		return err
+	}
+	for page := (Page{HasMore: true}); page.HasMore; {
+		err := ctx.Err()
+		if err == nil {
+			page, err = s.ScanPartition(partition, FilterAll, page.Next, pageLength)
+		}
+		if err != nil {
+			return err
+		}
+		var batch operationBatch
+		for _, item := range page.Items {
+			o := newOperation(len(item.Key))
+			o.kind, o.key, o.partition = recordPurge, item.Key, partition
+			batch.submit(s, o)
+		}
+		if err := batch.wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// operationBatch submits operations of the store itself, and waits for all of them.
+type operationBatch struct {
+	waiters []Waiter
+	err     error
+}
+
+func (b *operationBatch) submit(s *Store, o *operation) {
+	waiter := NewWaiter()
+	o.completion = waiter
+	if err := s.enqueue(o, controlQueueBytes); err != nil {
+		b.err = err
+		return
+	}
+	b.waiters = append(b.waiters, waiter)
+}
+
+// wait returns one of the errors, and resets the batch.
+func (b *operationBatch) wait() error {
+	err := b.err
+	for _, waiter := range b.waiters {
+		if outcome := <-waiter; err == nil {
+			err = outcome
+		}
+	}
+	*b = operationBatch{}
+	return err
+}

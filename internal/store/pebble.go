@@ -1,0 +1,246 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	// memtableBytes is small because Pebble sorts and flushes a large batch without a memtable.
+	memtableBytes   = 256 << 10
+	bloomBitsPerKey = 10
+	// maxSublevelCount bounds the tables of level 0 that a lookup probes.
+	maxSublevelCount = 16
+	// backgroundRetryDelay slows Pebble, which retries a failed flush or compaction at once.
+	backgroundRetryDelay = 20 * time.Millisecond
+)
+
+// indexInstance is one opening of the Pebble database.
+//
+// Pebble expects the process to exit after a failed manifest write. Instead the instance is fenced:
+// from its first failure on, its file system refuses every change. The directory then looks as after
+// a crash at that moment, and a new instance recovers it.
+type indexInstance struct {
+	owner *index
+	db    *pebble.DB
+	users sync.WaitGroup
+	// fenced is cancelled with the first failure.
+	fenced context.Context
+	fence  context.CancelCauseFunc
+}
+
+func openIndexInstance(owner *index) (_ *indexInstance, err error) {
+	instance := &indexInstance{owner: owner}
+	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
+	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
+		return nil, errors.Join(err, instance.getFailure())
+	}
+	if err := instance.getFailure(); err != nil {
+		instance.close()
+		return nil, err
+	}
+	return instance, nil
+}
+
+func (i *indexInstance) buildOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          fencedFS{errorfs.Wrap(i.owner.fs, errorfs.InjectorFunc(i.refuseChangeIfFenced)), i},
+		Logger:                      i,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   i.owner.cacheBytes,
+		MemTableSize:                memtableBytes,
+		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                4096,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       math.MaxInt32,
+		MemTableStopWritesThreshold: 1 << 16,
+		EventListener: &pebble.EventListener{
+			BackgroundError: i.handleBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { i.reportDamage(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.CompactionScheduler = &compactionScheduler{fenced: i.fenced}
+	return options
+}
+
+func (i *indexInstance) getFailure() error { return context.Cause(i.fenced) }
+
+// write copies source, because Pebble takes ownership of a large batch and the caller may retry.
+func (i *indexInstance) write(source *pebble.Batch) error {
+	if err := i.waitForCompactions(); err != nil {
+		return err
+	}
+	batch := i.db.NewBatchWithSize(source.Len())
+	if err := batch.Apply(source, nil); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	flushed, err := i.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-i.fenced.Done():
+	}
+	return i.getFailure()
+}
+
+// waitForCompactions replaces the write stalls of Pebble, which a fenced instance would never leave.
+func (i *indexInstance) waitForCompactions() error {
+	for i.getFailure() == nil && i.db.Metrics().Levels[0].Sublevels >= maxSublevelCount {
+		time.Sleep(backgroundRetryDelay)
+	}
+	return i.getFailure()
+}
+
+func (i *indexInstance) close() {
+	i.users.Wait()
+	if err := i.db.Close(); err != nil && i.getFailure() == nil {
+		i.owner.logger.Warn("cannot close the index", "error", err)
+	}
+	i.fence(ErrClosed)
+}
+
+// classifyError makes a corruption match ErrCorrupt, and reports it.
+func (i *indexInstance) classifyError(err error) error {
+	if err == nil || (!pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt)) {
+		return err
+	}
+	if i.getFailure() != nil {
+		// The successor of this instance may have deleted the file.
+		return fmt.Errorf("the index is being reopened: %v", err)
+	}
+	i.reportDamage(err)
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+func (i *indexInstance) reportDamage(err error) {
+	if i.getFailure() == nil {
+		i.owner.onDamage(err)
+	}
+}
+
+func (i *indexInstance) handleBackgroundError(err error) {
+	if !errors.Is(err, vfs.ErrUnsupported) {
+		i.fence(err)
+		time.Sleep(backgroundRetryDelay)
+	}
+}
+
+// Infof implements pebble.Logger.
+func (i *indexInstance) Infof(string, ...any) {}
+
+// Errorf implements pebble.Logger.
+func (i *indexInstance) Errorf(format string, arguments ...any) {
+	if i.getFailure() == nil {
+		i.owner.logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Fatalf implements pebble.Logger. It returns, and Pebble then fails the flush or the compaction.
+func (i *indexInstance) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			i.fence(err)
+		}
+	}
+	i.fence(fmt.Errorf(format, arguments...))
+}
+
+func (i *indexInstance) refuseChangeIfFenced(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		return i.getFailure()
+	}
+	return nil
+}
+
+type fencedFS struct {
+	vfs.FS
+	instance *indexInstance
+}
+
+// Lock does nothing: the store has locked the parent directory, and a fenced instance stays open
+// until its successor is.
+func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (f fencedFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return fencedDirectory{directory, f.instance}, nil
+}
+
+type fencedDirectory struct {
+	vfs.File
+	instance *indexInstance
+}
+
+// Sync hides an error from Pebble, which would panic. The fence keeps it from acting on the success.
+func (d fencedDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.instance.fence(err)
+	}
+	return nil
+}
+
+// compactionScheduler runs one compaction at a time. Unlike the default one, it has no ticker.
+type compactionScheduler struct {
+	fenced    context.Context
+	db        pebble.DBForCompaction
+	isRunning atomic.Bool
+
+	// mutex is held while a compaction is being started from Done.
+	mutex          sync.Mutex
+	isUnregistered bool
+}
+
+func (c *compactionScheduler) Register(_ int, db pebble.DBForCompaction) { c.db = db }
+
+func (c *compactionScheduler) Unregister() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isUnregistered = true
+}
+
+func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return c.fenced.Err() == nil && c.isRunning.CompareAndSwap(false, true), c
+}
+
+// Done starts the compaction that TrySchedule has refused in the meantime, if any.
+func (c *compactionScheduler) Done() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRunning.Store(false)
+	for !c.isUnregistered {
+		if isWaiting, _ := c.db.GetWaitingCompaction(); !isWaiting {
+			return
+		}
+		if isGranted, _ := c.TrySchedule(); !isGranted || c.db.Schedule(c) {
+			return
+		}
+		c.isRunning.Store(false)
+	}
+}
+
+func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,18 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// tryReadCached fills buffer if the page cache holds all of it. Every failure is left to a blocking
+// read to diagnose. A file without a descriptor is in memory.
+func tryReadCached(file vfs.File, buffer []byte, offset int64) bool {
+	var count int
+	if descriptor := file.Fd(); descriptor == vfs.InvalidFd {
+		count, _ = file.ReadAt(buffer, offset)
+	} else {
+		count, _ = unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+	}
+	return count == len(buffer)
+}

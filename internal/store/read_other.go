@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// tryReadCached always fails, because only Linux has a non-blocking read of regular files.
+func tryReadCached(vfs.File, []byte, int64) bool { return false }

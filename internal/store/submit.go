@@ -1,0 +1,199 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/wire"
+)
+
+// controlQueueBytes admits barriers, named records and compaction when client changes fill the queue.
+const controlQueueBytes = maxQueuedBytes + maxQueuedBytes/2
+
+// Submit orders a change of key after everything submitted before, without I/O. If it returns an
+// error, completion is not called. Otherwise completion, which may be nil, is called once the change
+// is synced and applied. For a confirm of a cached key, and for a commit that changes nothing,
+// Submit itself calls completion before it returns.
+//
+// upload is required for MutationLand and ignored otherwise; the version and the index are those of
+// mutation.Fragment. Every piece is submitted with a MutationLand, which is applied with the last.
+// The keys of upload.Sources must be in object.PartNamespace.
+//
+// Submit copies its arguments, except the immutable marker and values of mutation.State.
+func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
+	if err := validateChange(key, mutation, upload); err != nil {
+		return err
+	}
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	if mutation.Kind == protocol.MutationLand {
+		return s.submitLand(key, partition, mutation, upload, completion)
+	}
+	o := newOperation(len(key) + getStateBytes(&mutation.State))
+	o.kind, o.key, o.partition, o.mutation = recordMutation, key, partition, *mutation
+	var isAnswered, needsRecord bool
+	switch mutation.Kind {
+	case protocol.MutationConfirm:
+		isAnswered, needsRecord = s.tryApplyConfirm(o), true
+		o.isLazy = completion == nil
+	case protocol.MutationCommit:
+		isAnswered, needsRecord = s.checkRedundantCommit(o)
+	}
+	if !isAnswered {
+		o.completion = completion
+		return s.enqueue(o, maxQueuedBytes)
+	}
+	if completion != nil {
+		if flusher := completion.Complete(&o.state, nil); flusher != nil {
+			flusher.Flush()
+		}
+	}
+	if !needsRecord {
+		s.releaseOperation(o)
+		return nil
+	}
+	// The answer does not depend on the record, so a full queue may drop it.
+	o.isLazy = true
+	_ = s.enqueue(o, maxQueuedBytes)
+	return nil
+}
+
+// Apply is Submit for callers that block until the change is applied.
+func (s *Store) Apply(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload) error {
+	waiter := NewWaiter()
+	return waiter.Wait(s.Submit(key, partition, mutation, upload, waiter))
+}
+
+// Barrier calls completion once everything submitted earlier has been applied or has failed.
+func (s *Store) Barrier(completion Completion) error {
+	o := newOperation(0)
+	o.completion = completion
+	return s.enqueue(o, controlQueueBytes)
+}
+
+// enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
+func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
+	if o.kind != 0 {
+		o.encoded = o.encode(o.encoded)
+	}
+	if len(o.encoded) > maxRecordBytes {
+		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), maxRecordBytes)
+	} else {
+		err = s.queue.push(o, byteLimit)
+	}
+	if err != nil {
+		s.releaseOperation(o)
+	}
+	return err
+}
+
+// tryApplyConfirm applies a confirm ahead of the log if its key is cached. The committer applies it
+// again in log order, like a duplicated message: that covers a commit that it has overtaken here,
+// and keeps the result equal to that of a replay.
+func (s *Store) tryApplyConfirm(o *operation) bool {
+	if s.isBacklogged.Load() {
+		return false
+	}
+	if o.entry = s.cache.pin(o.key); o.entry == nil {
+		return false
+	}
+	now := s.getUptime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyMutation(o.entry, o.partition, &o.mutation, now)
+	copyKeyState(&o.state, &o.entry.state)
+	return true
+}
+
+// checkRedundantCommit reports whether the commit o changes nothing, and then sets o.state. It still
+// needs a record if a fragment of its version may be in the queue, to give that its timestamp.
+func (s *Store) checkRedundantCommit(o *operation) (isRedundant, needsRecord bool) {
+	committed := &o.mutation.State
+	s.TryView(o.key, func(state *protocol.KeyState) {
+		if isRedundant = state.State.ID.Covers(&committed.ID); isRedundant {
+			copyKeyState(&o.state, state)
+		}
+	})
+	if !isRedundant {
+		return false, true
+	}
+	if _, changed := o.state.Apply(&o.mutation, nil); changed {
+		return false, true
+	}
+	isSuperseded := o.state.State.ID.Version != committed.ID.Version
+	return true, isSuperseded && committed.IsLive() && o.state.GetHeld(committed.ID.Version.ID) == 0
+}
+
+func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
+	if s.isLowOnSpace.Load() {
+		s.maintenanceWakeup.notify()
+		return fmt.Errorf("%w: reserve_bytes=%d", ErrNoSpace, s.options.ReserveBytes)
+	}
+	o := newOperation(len(key) + len(upload.Data))
+	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
+	landed := &mutation.Fragment
+	o.mutation.Kind = protocol.MutationLand
+	o.mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, Landed: landed.Landed}
+	switch {
+	case len(upload.Sources) != 0:
+		o.kind, o.blobID = recordComposition, s.newBlobID()
+		for _, source := range upload.Sources {
+			o.sources = append(o.sources, protocol.Source{Key: strings.Clone(source.Key), Version: source.Version})
+		}
+	case upload.More || upload.Offset != 0 || strings.HasPrefix(key, object.PartNamespace):
+		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
+		return s.submitPiece(o)
+	}
+	return s.enqueue(o, maxQueuedBytes)
+}
+
+func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {
+	switch {
+	case len(key) > wire.MaxKeyLength:
+		return fmt.Errorf("%w: key_length=%d exceeds limit=%d", ErrInvalid, len(key), wire.MaxKeyLength)
+	case mutation.Kind < protocol.MutationLand || mutation.Kind > protocol.MutationForget:
+		return fmt.Errorf("%w: unknown mutation_kind=%d", ErrInvalid, mutation.Kind)
+	case mutation.Fragment.Index >= protocol.SlotCount || mutation.Home >= protocol.SlotCount:
+		return fmt.Errorf("%w: fragment_index=%d or home=%d is not a slot", ErrInvalid, mutation.Fragment.Index, mutation.Home)
+	case mutation.Abstention > protocol.StandingJoining:
+		return fmt.Errorf("%w: unknown abstention=%d", ErrInvalid, mutation.Abstention)
+	case mutation.Kind == protocol.MutationLand:
+		return validateUpload(upload)
+	}
+	return validateState(&mutation.State)
+}
+
+func validateState(state *protocol.State) error {
+	longest := max(len(state.Values[protocol.RegisterHeaders]), len(state.Values[protocol.RegisterTags]))
+	if state.Marker != nil {
+		longest = max(longest, len(state.Marker.Attributes))
+	}
+	if longest > wire.MaxValueLength {
+		return fmt.Errorf("%w: value_length=%d exceeds limit=%d", ErrInvalid, longest, wire.MaxValueLength)
+	}
+	return nil
+}
+
+func validateUpload(upload *protocol.Upload) error {
+	switch {
+	case upload == nil:
+		return fmt.Errorf("%w: a land needs an upload", ErrInvalid)
+	case len(upload.Data) > MaxPieceBytes:
+		return fmt.Errorf("%w: piece_bytes=%d exceeds limit=%d", ErrInvalid, len(upload.Data), MaxPieceBytes)
+	case upload.Offset < 0:
+		return fmt.Errorf("%w: piece_offset=%d is negative", ErrInvalid, upload.Offset)
+	case len(upload.Sources) > MaxSourceCount:
+		return fmt.Errorf("%w: source_count=%d exceeds limit=%d", ErrInvalid, len(upload.Sources), MaxSourceCount)
+	case len(upload.Sources) != 0 && (len(upload.Data) != 0 || upload.More || upload.Offset != 0):
+		return fmt.Errorf("%w: an upload with sources cannot have data, an offset or more pieces", ErrInvalid)
+	}
+	for _, source := range upload.Sources {
+		if !strings.HasPrefix(source.Key, object.PartNamespace) {
+			return fmt.Errorf("%w: source_key=%q is not in the part namespace", ErrInvalid, source.Key)
+		}
+	}
+	return nil
+}

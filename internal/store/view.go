@@ -1,0 +1,84 @@
+package store
+
+import "ecstore/internal/protocol"
+
+// TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O
+// and does not allocate. An absent key has the zero state. visit runs under a lock: it must not
+// block, modify or retain the state, or call any method of the store but AppendFragments.
+func (s *Store) TryView(key string, visit func(*protocol.KeyState)) bool {
+	shard := s.cache.getShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	e := shard.entries[key]
+	if e == nil {
+		return false
+	}
+	e.isReferenced = true
+	visit(&e.state)
+	return true
+}
+
+// View is TryView that reads the index if the key is not cached.
+func (s *Store) View(key string, visit func(*protocol.KeyState)) error {
+	if s.TryView(key, visit) {
+		return nil
+	}
+	return s.loadEntry(key, true, func(e *entry) { visit(&e.state) })
+}
+
+// GetState returns a copy of the state of key.
+func (s *Store) GetState(key string) (state protocol.KeyState, err error) {
+	err = s.View(key, func(current *protocol.KeyState) { copyKeyState(&state, current) })
+	return state, err
+}
+
+func (s *Store) pinEntry(key string) (pinned *entry, err error) {
+	err = s.loadEntry(key, true, func(e *entry) {
+		e.pinCount.Add(1)
+		pinned = e
+	})
+	return pinned, err
+}
+
+// readItem returns the current state of key without caching it, so that scans evict nothing.
+func (s *Store) readItem(key string) (item Item, summary keySummary, err error) {
+	err = s.loadEntry(key, false, func(e *entry) { item, summary = e.copyItem(), e.summary })
+	return item, summary, err
+}
+
+func (e *entry) copyItem() Item {
+	item := Item{Key: e.key, Partition: e.summary.partition, Sequence: e.summary.sequence}
+	copyKeyState(&item.State, &e.state)
+	return item
+}
+
+// loadEntry calls visit, under the lock of the shard, with the current entry of key.
+//
+// The index is read without a lock. Its value is current if the key is still not cached afterwards
+// and no checkpoint has finished in between, because a changed entry stays cached until one has.
+func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) error {
+	shard := s.cache.getShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	e := shard.entries[key]
+	for e == nil {
+		durable := s.getDurableGeneration()
+		shard.mutex.Unlock()
+		s.counters.cacheMissCount.Add(1)
+		state, summary, err := s.index.getKeyState(key)
+		shard.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		if e = shard.entries[key]; e != nil || durable != s.getDurableGeneration() {
+			continue
+		}
+		if shouldCache {
+			e = s.cache.insert(shard, key, &state, summary)
+		} else {
+			e = &entry{key: key, state: state, summary: summary}
+		}
+	}
+	visit(e)
+	return nil
+}
