@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/proxy"
 	"ecstore/internal/rpc"
 	"ecstore/internal/s3"
+	"ecstore/internal/s3/multipart"
 )
 
 const (
@@ -31,6 +32,7 @@ const (
 type proxyFlags struct {
 	cacheSize                byteSize
 	certificateFile, keyFile string
+	uploadExpiry             time.Duration
 	s3                       s3.Config
 }
 
@@ -44,12 +46,16 @@ func newProxyCommand() *cobra.Command {
 	flags.StringVar(&options.s3.Region, "region", s3.DefaultRegion, "region that clients sign for")
 	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
+	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }
 
 func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	debug.SetMemoryLimit(int64(f.cacheSize) + proxyOverhead)
+	if f.uploadExpiry <= 0 {
+		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
+	}
 	config := f.s3
 	if f.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
@@ -73,6 +79,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	})
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
+	go multipart.RunCollector(ctx, config.Store, f.uploadExpiry, slog.Default())
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

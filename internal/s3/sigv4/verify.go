@@ -98,6 +98,7 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 }
 
 // checkSignedHeaders keeps the holder of a signature from adding headers that change its effect.
+// The payload hash is signed separately, and CloudFront adds x-amz-cf-id on the way.
 func checkSignedHeaders(headers httpserver.Headers, signedHeaders string) error {
 	if !containsName(signedHeaders, "host") {
 		return s3err.AccessDenied.Errorf("the host header must be signed")
