@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/repair"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
 	"ecstore/internal/store"
@@ -62,9 +63,15 @@ func serveStorageBoot(parent context.Context, p *process, node placement.Node, o
 	}()
 	p.metrics.MustRegister(server)
 	defer p.metrics.Unregister(server)
-	if err := publishPartitions(ctx, p, node, server); err != nil {
+	client := rpc.NewClient(rpc.ClientConfig{Name: p.name, Credentials: p.credentials, Faults: p.faults})
+	defer client.Close()
+	service, err := repair.Start(ctx, repair.Config{Node: node.ID, Server: server, Client: client, Control: p.control, Timing: protocol.DefaultTiming})
+	if err != nil {
 		return err
 	}
+	defer service.Close()
+	p.metrics.MustRegister(service)
+	defer p.metrics.Unregister(service)
 
 	// The port opens last, so that clients get a quick refusal while the store recovers.
 	listener, err := net.Listen("tcp", p.listenAddress)
@@ -74,32 +81,10 @@ func serveStorageBoot(parent context.Context, p *process, node placement.Node, o
 	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(node.ID), Name: p.name, Credentials: p.credentials, Faults: p.faults}, server)
 	defer transport.Close()
 	go func() { endBoot(transport.Serve(listener)) }()
-	p.setAdminHandlers(func() error { return nil }, func() any { return server.GetStatus() })
+	p.setAdminHandlers(func() error { return nil }, func() any { return service.GetStatus() })
 	<-ctx.Done()
 	if parent.Err() != nil {
 		return nil
 	}
 	return context.Cause(ctx)
-}
-
-// publishPartitions gives the server its slots of the current map.
-func publishPartitions(ctx context.Context, p *process, node placement.Node, server *storage.Server) error {
-	standing := protocol.StandingStale
-	if recovery := server.GetStore().GetRecovery(); recovery.Damage != nil {
-		standing = protocol.StandingEmpty
-	} else if recovery.IsNew {
-		isFirstStart, err := p.control.ClaimFirstStart(ctx, node.ID)
-		if err != nil {
-			return err
-		}
-		if standing = protocol.StandingEmpty; isFirstStart {
-			standing = protocol.StandingVoter
-		}
-	}
-	for id, assignment := range p.control.GetMap().Partitions {
-		if slot, isHolder := assignment.FindSlot(node.ID); isHolder {
-			server.PublishPartition(protocol.PartitionID(id), &protocol.Partition{Assignment: assignment, IsHolder: true, Slot: slot, Standing: standing})
-		}
-	}
-	return nil
 }

@@ -11,5 +11,33 @@ type StorageStatus struct {
 	LiveBytes     int64 `json:"live_bytes"`
 	DiskBytes     int64 `json:"disk_bytes"`
 	// ScrubGeneration is the newest requested scrub that the server has completed.
-	ScrubGeneration uint64 `json:"scrub_generation"`
+	ScrubGeneration uint64       `json:"scrub_generation"`
+	Repair          RepairStatus `json:"repair"`
+}
+
+// RepairStatus describes the background work of a storage server. Counts begin at its start.
+type RepairStatus struct {
+	// CatchUpSeconds is the time from the start until the server voted in all partitions, or 0.
+	CatchUpSeconds float64 `json:"catch_up_seconds"`
+	CatchUpEntries int64   `json:"catch_up_entries"`
+	// AbstainingKeys counts the keys that catch-up could not resolve, on which the server has no vote.
+	AbstainingKeys int `json:"abstaining_keys"`
+	// ObjectsByFragments counts the surveyed, incomplete objects by their reachable fragments.
+	ObjectsByFragments      map[int]int `json:"objects_by_fragments"`
+	OldestNonDurableSeconds float64     `json:"oldest_non_durable_seconds"`
+
+	ExaminedKeys     int64 `json:"examined_keys"`
+	RebuiltFragments int64 `json:"rebuilt_fragments"`
+	RebuiltBytes     int64 `json:"rebuilt_bytes"`
+	FetchedBytes     int64 `json:"fetched_bytes"`
+	// BytesPerSecond is the rate limit under the present client load, or 0 without pacing.
+	BytesPerSecond int64 `json:"bytes_per_second"`
+
+	Scrubbing        bool    `json:"scrubbing"`
+	ScrubProgress    float64 `json:"scrub_progress"`
+	DamagedFragments int64   `json:"damaged_fragments"`
+
+	// Failures counts the steps that failed and will be retried.
+	Failures    int64  `json:"failures"`
+	LastFailure string `json:"last_failure,omitempty"`
 }

@@ -61,3 +61,16 @@ func (s *Server) Barrier() error {
 	s.admission.Unlock()
 	return waiter.Wait(err)
 }
+
+// SubmitChange admits a commit or a confirm that did not arrive as a message of its own, and orders
+// it in the store. Only with StatusOK is completion called.
+func (s *Server) SubmitChange(request *protocol.Request, completion store.Completion) protocol.Status {
+	s.admission.RLock()
+	defer s.admission.RUnlock()
+	now, view := s.Now(), s.GetPartition(request.Partition)
+	if status := view.Admit(request, now); status != protocol.StatusOK {
+		return status
+	}
+	mutation := request.GetMutation(view.Slot, now)
+	return s.classifyError(request.Key, s.store.Submit(request.Key, request.Partition, &mutation, nil, completion))
+}

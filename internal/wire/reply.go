@@ -28,10 +28,7 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 		buffer = AppendDataTimestamp(buffer, reply.Reclaimed)
 	}
 	if flags&replyHasInventory != 0 {
-		buffer = AppendUvarint(buffer, uint64(len(reply.Inventory)))
-		for _, entry := range reply.Inventory {
-			buffer = append(AppendVersionID(buffer, entry.Version), byte(entry.Index))
-		}
+		buffer = appendInventory(buffer, reply.Inventory)
 	}
 	if flags&replyHasFragments != 0 {
 		buffer = appendRelativeVersion(buffer, reply.FragmentVersion, reply.State.ID.Version.ID)
@@ -64,9 +61,7 @@ func DecodeReply(payload []byte, reply *protocol.Reply) error {
 		reply.Reclaimed = r.ReadDataTimestamp()
 	}
 	if flags&replyHasInventory != 0 {
-		for range r.ReadCount("inventory_count", protocol.MaxInventory) {
-			reply.Inventory = append(reply.Inventory, protocol.InventoryEntry{Version: r.ReadVersionID(), Index: r.ReadSlot()})
-		}
+		reply.Inventory = r.readInventory(reply.Inventory)
 	}
 	if flags&replyHasFragments != 0 {
 		reply.FragmentVersion = r.readRelativeVersion(reply.State.ID.Version.ID)
@@ -75,4 +70,20 @@ func DecodeReply(payload []byte, reply *protocol.Reply) error {
 		}
 	}
 	return r.Finish()
+}
+
+func appendInventory(buffer []byte, inventory []protocol.InventoryEntry) []byte {
+	buffer = AppendUvarint(buffer, uint64(len(inventory)))
+	for _, entry := range inventory {
+		buffer = append(AppendVersionID(buffer, entry.Version), byte(entry.Index))
+	}
+	return buffer
+}
+
+// readInventory reverses appendInventory, and appends the entries to inventory.
+func (r *Reader) readInventory(inventory []protocol.InventoryEntry) []protocol.InventoryEntry {
+	for range r.ReadCount("inventory_count", protocol.MaxInventory) {
+		inventory = append(inventory, protocol.InventoryEntry{Version: r.ReadVersionID(), Index: r.ReadSlot()})
+	}
+	return inventory
 }

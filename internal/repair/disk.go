@@ -1,0 +1,151 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/store"
+)
+
+// This file holds the methods of protocol.Host that use the local server.
+
+func (w *worker) GetNodeID() protocol.NodeID        { return w.service.Node }
+func (w *worker) Now() protocol.Instant             { return w.service.Server.Now() }
+func (w *worker) GetPartition() *protocol.Partition { return w.service.Server.GetPartition(w.id) }
+func (w *worker) Barrier() error                    { return w.service.Server.Barrier() }
+func (w *worker) IsRebuilding() bool                { return w.getProgress().Rebuilding }
+func (w *worker) DropPartition() error              { return w.service.store.DropPartition(w.service.ctx, w.id) }
+
+func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.service.store.GetState(key) }
+
+func (w *worker) GetCursor(peer protocol.NodeID) protocol.Position {
+	return (*w.service.cursors.Load())[peer]
+}
+
+func (w *worker) GetMove() (protocol.Slot, bool) {
+	slot, exists := (*w.service.moves.Load())[w.id]
+	return slot, exists
+}
+
+func (w *worker) GetPosition() protocol.Position {
+	position := w.service.store.GetPosition()
+	return protocol.Position{Boot: position.Boot, Sequence: uint64(position.Sequence)}
+}
+
+func (w *worker) ResolvePosition(position protocol.Position) uint64 {
+	return uint64(w.service.store.ResolvePosition(store.Position{Boot: position.Boot, Sequence: store.Sequence(position.Sequence)}))
+}
+
+func (w *worker) FindSequence(age time.Duration) uint64 {
+	w.service.historyMutex.Lock()
+	defer w.service.historyMutex.Unlock()
+	return w.service.history.FindSequence(w.Now().Uptime - age)
+}
+
+func (w *worker) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
+	return w.listRecords(store.FilterAll, after, limit)
+}
+
+func (w *worker) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
+	if w.service.store.GetPartitionStats(w.id).NeedsRepairCount == 0 {
+		return nil, false, nil
+	}
+	return w.listRecords(store.FilterNeedsRepair, after, limit)
+}
+
+func (w *worker) ListReclaimable(highest uint64, limit int) ([]protocol.Record, bool, error) {
+	if w.service.store.GetPartitionStats(w.id).ReclaimableCount == 0 {
+		return nil, false, nil
+	}
+	isYoung := func(record protocol.Record) bool { return record.Sequence > highest }
+	// Most calls find nothing due, which the oldest record shows.
+	if oldest, _, err := w.listRecords(store.FilterReclaimable, 0, 1); err != nil || slices.ContainsFunc(oldest, isYoung) {
+		return nil, false, err
+	}
+	records, more, err := w.listRecords(store.FilterReclaimable, 0, limit)
+	due := slices.DeleteFunc(records, isYoung)
+	return due, more && len(due) == len(records), err
+}
+
+// listRecords returns a page of which every prefix can be continued from its last sequence. A key
+// that changed during the store's scan is out of order there, and is left to a later page.
+func (w *worker) listRecords(filter store.Filter, after uint64, limit int) (records []protocol.Record, more bool, _ error) {
+	position := store.Position{Boot: w.Now().Boot, Sequence: store.Sequence(after)}
+	for more = true; more && len(records) == 0; {
+		page, err := w.service.store.ScanPartition(w.id, filter, position, limit)
+		if err != nil {
+			return nil, false, err
+		}
+		position, more = page.Next, page.HasMore
+		for _, item := range page.Items {
+			if !more || item.Sequence <= position.Sequence {
+				records = append(records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
+			}
+		}
+	}
+	slices.SortFunc(records, func(a, b protocol.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return records, more, nil
+}
+
+func (w *worker) Execute(requests []protocol.Request) error {
+	var group changeGroup
+	for i := range requests {
+		group.pending.Add(1)
+		if status := w.service.Server.SubmitChange(&requests[i], &group); status != protocol.StatusOK {
+			group.Complete(nil, fmt.Errorf("local change of key %q was refused with status=%d", requests[i].Key, status))
+		}
+	}
+	return group.wait()
+}
+
+// Apply submits a second change of a key only once the first is durable, because a failed change
+// does not fail those behind it.
+func (w *worker) Apply(changes []protocol.Change) error {
+	for len(changes) > 0 {
+		var group changeGroup
+		var postponed []protocol.Change
+		submitted := make(map[string]bool, len(changes))
+		for i := range changes {
+			change := &changes[i]
+			if submitted[change.Key] {
+				postponed = append(postponed, *change)
+				continue
+			}
+			submitted[change.Key] = true
+			group.pending.Add(1)
+			if err := w.service.store.Submit(change.Key, w.id, &change.Mutation, nil, &group); err != nil {
+				group.Complete(nil, err)
+			}
+		}
+		if err := group.wait(); err != nil {
+			return err
+		}
+		changes = postponed
+	}
+	return nil
+}
+
+// changeGroup is the store.Completion of changes that share group commits.
+type changeGroup struct {
+	pending    sync.WaitGroup
+	once       sync.Once
+	firstError error
+}
+
+// Complete implements store.Completion.
+func (g *changeGroup) Complete(_ *protocol.KeyState, err error) store.Flusher {
+	if err != nil {
+		g.once.Do(func() { g.firstError = err })
+	}
+	g.pending.Done()
+	return nil
+}
+
+func (g *changeGroup) wait() error {
+	g.pending.Wait()
+	return g.firstError
+}

@@ -1,0 +1,119 @@
+package repair
+
+import (
+	"log/slog"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ecstore/internal/admin"
+	"ecstore/internal/protocol"
+)
+
+// metrics holds the counters of one boot.
+type metrics struct {
+	scannedEntryCount, examinedKeyCount              atomic.Int64
+	abandonedFragmentCount, reclaimedTombstoneCount  atomic.Int64
+	rebuiltFragmentCount, failedRebuildCount         atomic.Int64
+	rebuiltBytes, fetchedBytes                       atomic.Int64
+	scrubbedBytes, scrubProgressBytes                atomic.Int64
+	damagedFragmentCount, failureCount, catchUpNanos atomic.Int64
+
+	scrubGeneration atomic.Uint64
+	isScrubbing     atomic.Bool
+	lastFailure     atomic.Pointer[string]
+	caughtUp        sync.Once
+}
+
+func (m *metrics) countProgress(progress *protocol.Progress) {
+	m.scannedEntryCount.Add(int64(progress.ScannedEntries))
+	m.examinedKeyCount.Add(int64(progress.ExaminedKeys))
+	m.abandonedFragmentCount.Add(int64(progress.AbandonedFragments))
+	m.reclaimedTombstoneCount.Add(int64(progress.ReclaimedTombstones))
+}
+
+// recordVoter notes the end of the boot's catch-up, when the last partition has become a voter.
+func (s *Service) recordVoter() {
+	if status := s.Server.GetStatus(); status.VoterPartitions == status.Partitions {
+		s.metrics.caughtUp.Do(func() {
+			uptime := s.Server.Now().Uptime
+			s.metrics.catchUpNanos.Store(int64(uptime))
+			slog.Info("caught up", "partitions", status.Partitions, "uptime", uptime.Round(time.Millisecond))
+		})
+	}
+}
+
+// GetStatus returns the /status document of the storage server.
+func (s *Service) GetStatus() admin.StorageStatus {
+	m, status := &s.metrics, s.Server.GetStatus()
+	status.ScrubGeneration = m.scrubGeneration.Load()
+	status.Repair = admin.RepairStatus{
+		CatchUpSeconds:     time.Duration(m.catchUpNanos.Load()).Seconds(),
+		CatchUpEntries:     m.scannedEntryCount.Load(),
+		ExaminedKeys:       m.examinedKeyCount.Load(),
+		RebuiltFragments:   m.rebuiltFragmentCount.Load(),
+		RebuiltBytes:       m.rebuiltBytes.Load(),
+		FetchedBytes:       m.fetchedBytes.Load(),
+		BytesPerSecond:     int64(s.pacer.getRate()),
+		DamagedFragments:   m.damagedFragmentCount.Load(),
+		Failures:           m.failureCount.Load(),
+		ObjectsByFragments: make(map[int]int),
+	}
+	repair := &status.Repair
+	if failure := m.lastFailure.Load(); failure != nil {
+		repair.LastFailure = *failure
+	}
+	if repair.Scrubbing = m.isScrubbing.Load(); repair.Scrubbing {
+		repair.ScrubProgress = min(float64(m.scrubProgressBytes.Load())/float64(max(status.LiveBytes, 1)), 1)
+	}
+	for _, progress := range s.listProgress {
+		backlog := &progress.Backlog
+		repair.AbstainingKeys += backlog.AbstainingKeys
+		repair.OldestNonDurableSeconds = max(repair.OldestNonDurableSeconds, backlog.OldestNonDurable.Seconds())
+		for fragmentCount, objectCount := range backlog.ByFragments {
+			if objectCount > 0 {
+				repair.ObjectsByFragments[fragmentCount] += objectCount
+			}
+		}
+	}
+	return status
+}
+
+var objectsDescription = prometheus.NewDesc("ecstore_repair_objects",
+	"Incomplete objects that this server has surveyed, by reachable fragments. Two servers may count one object.", []string{"fragments"}, nil)
+
+// Describe implements prometheus.Collector.
+func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(s, descriptions)
+}
+
+// Collect implements prometheus.Collector. The size of the backlog is ecstore_storage_unsettled_keys.
+func (s *Service) Collect(samples chan<- prometheus.Metric) {
+	m, status := &s.metrics, s.GetStatus().Repair
+	emit := func(valueType prometheus.ValueType, name string, value float64, help string) {
+		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("ecstore_repair_"+name, help, nil, nil), valueType, value)
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	emit(gauge, "catch_up_seconds", status.CatchUpSeconds, "Time from the start until the server voted in all partitions, or 0.")
+	emit(gauge, "abstaining_keys", float64(status.AbstainingKeys), "Keys on which the server has no vote.")
+	emit(gauge, "oldest_non_durable_seconds", status.OldestNonDurableSeconds, "Age of the oldest non-durable fragment.")
+	emit(gauge, "rate_bytes_per_second", float64(status.BytesPerSecond), "Rate limit under the present client load, or 0 without pacing.")
+	emit(gauge, "scrub_progress_ratio", status.ScrubProgress, "Share of the live bytes that the running scrub has verified in this boot.")
+	emit(counter, "catch_up_entries_total", float64(status.CatchUpEntries), "Entries that catch-up compared.")
+	emit(counter, "examined_keys_total", float64(status.ExaminedKeys), "Keys that were surveyed or copied.")
+	emit(counter, "rebuilt_fragments_total", float64(status.RebuiltFragments), "Fragments that were decoded or copied.")
+	emit(counter, "failed_rebuilds_total", float64(m.failedRebuildCount.Load()), "Rebuilds that their sources or the disk failed.")
+	emit(counter, "rebuilt_bytes_total", float64(status.RebuiltBytes), "Fragment bytes that repair wrote.")
+	emit(counter, "fetched_bytes_total", float64(status.FetchedBytes), "Fragment bytes that repair fetched from peers.")
+	emit(counter, "abandoned_fragments_total", float64(m.abandonedFragmentCount.Load()), "Fragments of failed writes that were collected.")
+	emit(counter, "reclaimed_tombstones_total", float64(m.reclaimedTombstoneCount.Load()), "Tombstones that were reclaimed.")
+	emit(counter, "scrubbed_bytes_total", float64(m.scrubbedBytes.Load()), "Bytes that scrub verified.")
+	emit(counter, "damaged_fragments_total", float64(status.DamagedFragments), "Fragments that scrub found damaged.")
+	emit(counter, "failures_total", float64(status.Failures), "Steps that failed and will be retried.")
+	for fragmentCount := range protocol.SlotCount + 1 {
+		samples <- prometheus.MustNewConstMetric(objectsDescription, gauge, float64(status.ObjectsByFragments[fragmentCount]), strconv.Itoa(fragmentCount))
+	}
+}

@@ -1,0 +1,94 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/wire"
+)
+
+// handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine.
+func (s *Service) handleScan(call rpc.Call, payload []byte) {
+	request, err := wire.DecodeScanRequest(payload)
+	if err == nil && int(request.Partition) >= len(s.workers) {
+		err = fmt.Errorf("partition=%d exceeds partition_count=%d", request.Partition, len(s.workers))
+	}
+	sendReply := func(reply *protocol.ScanReply) { call.Reply(rpc.Bytes(wire.AppendScanReply(nil, reply))) }
+	if err != nil {
+		s.recordFailure("a scan by "+call.ClientName(), err)
+		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})
+		return
+	}
+	if !s.acceptedScans.TryAcquire(1) {
+		sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
+		return
+	}
+	s.startTask(func() {
+		defer s.acceptedScans.Release(1)
+		if s.runningScans.Acquire(s.ctx, 1) == nil {
+			defer s.runningScans.Release(1)
+			sendReply(protocol.AnswerScan(s.getWorker(request.Partition), request))
+		}
+	})
+}
+
+// Scan implements protocol.Host.
+func (w *worker) Scan(calls []protocol.ScanCall) {
+	var pending sync.WaitGroup
+	for i := range calls {
+		pending.Go(func() {
+			if call := &calls[i]; call.Node == w.service.Node {
+				call.Reply = protocol.AnswerScan(w, &call.Request)
+			} else {
+				call.Reply = w.service.scanPeer(call.Node, &call.Request)
+			}
+		})
+	}
+	pending.Wait()
+}
+
+// scanPeer returns nil if the peer gives no valid reply.
+func (s *Service) scanPeer(node protocol.NodeID, request *protocol.ScanRequest) *protocol.ScanReply {
+	payload, err := s.callPeer(node, wire.AppendScanRequest(nil, request), s.Timing.GetReplyTimeout())
+	if err != nil {
+		return nil
+	}
+	reply, err := wire.DecodeScanReply(payload)
+	if err != nil || reply.Assignment.Epoch == 0 {
+		return nil
+	}
+	return reply
+}
+
+// callPeer sends one message on the repair lane. A peer that has been silent for a reply timeout
+// fails at once, so a paused server delays one step and not every step of every partition.
+func (s *Service) callPeer(id protocol.NodeID, message []byte, timeout time.Duration) ([]byte, error) {
+	node := s.cluster.GetNode(id)
+	if node == nil {
+		return nil, fmt.Errorf("node %d is not in the cluster map", id)
+	}
+	if age := node.Peer.GetOldestCallAge(rpc.LaneRepair, time.Now()); age > s.Timing.GetReplyTimeout() {
+		return nil, fmt.Errorf("node %d has not replied for %v", id, age)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	return node.Peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(message))
+}
+
+// RunReads implements protocol.Host. The reads are routed by the newest known assignment.
+func (w *worker) RunReads(_ *protocol.Assignment, keys []string, reads []protocol.Read) {
+	var pending sync.WaitGroup
+	for i, key := range keys {
+		pending.Go(func() {
+			var run coordinator.Run
+			reads[i].Init(run.Prepare(w.service.cluster, key, rpc.LaneRepair, coordinator.PurposeRead), protocol.ReadOptions{SpareVotes: 1})
+			_ = run.Execute(&reads[i]) // The Read keeps its error.
+		})
+	}
+	pending.Wait()
+}

@@ -1,0 +1,120 @@
+package repair
+
+import (
+	"fmt"
+	"sync"
+
+	"ecstore/internal/protocol"
+)
+
+// surveyCost is what one surveyed key is charged to the pacer: about its bytes from every slot.
+const surveyCost = protocol.SlotCount * 256
+
+// worker steps the protocol.Recovery of one partition, and is its protocol.Host. It has a goroutine
+// only while the Recovery is not idle.
+type worker struct {
+	service  *Service
+	id       protocol.PartitionID
+	recovery *protocol.Recovery
+	changed  chan struct{}
+	// updateMutex serializes UpdatePartition.
+	updateMutex sync.Mutex
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	isRunning bool
+	progress  protocol.Progress
+}
+
+// getWorker returns the worker of a partition of the map.
+func (s *Service) getWorker(id protocol.PartitionID) *worker {
+	if w := s.workers[id].Load(); w != nil {
+		return w
+	}
+	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: protocol.Progress{Rebuilding: true}}
+	w.recovery = protocol.NewRecovery(w, s.Timing, id)
+	s.workers[id].CompareAndSwap(nil, w)
+	return s.workers[id].Load()
+}
+
+// wake makes the worker take a step that begins after the call.
+func (w *worker) wake() {
+	signal(w.changed)
+	w.start()
+}
+
+// start gives an idle worker a goroutine.
+func (w *worker) start() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isRunning {
+		w.isRunning = true
+		w.service.startTask(w.run)
+	}
+}
+
+func (w *worker) run() {
+	for {
+		progress, err := w.takeStep()
+		if err != nil || w.recordProgress(&progress) {
+			return
+		}
+		if w.service.pacer.wait(w.service.ctx, progress.ExaminedKeys*surveyCost) != nil || !w.service.waitFor(w.changed, progress.Wait) {
+			return
+		}
+	}
+}
+
+// takeStep fails only when the service closes. Catch-up has a gate of its own, so that paced
+// rebuilds never delay a vote.
+func (w *worker) takeStep() (protocol.Progress, error) {
+	s, view := w.service, w.GetPartition()
+	entrance, priority := s.repairGate, w.getProgress().Backlog.LeastFragments
+	if view != nil && view.IsHolder && !view.IsVoter() {
+		entrance = s.catchUpGate
+	} else if !view.IsVoter() {
+		priority = protocol.SlotCount // A planned move adds no redundancy.
+	}
+	if err := entrance.enter(s.ctx, priority); err != nil {
+		return protocol.Progress{}, err
+	}
+	defer entrance.leave()
+	select {
+	case <-w.changed:
+	default:
+	}
+	return w.recovery.Step(), nil
+}
+
+// recordProgress publishes the outcome of a step, and reports whether the goroutine ends.
+func (w *worker) recordProgress(progress *protocol.Progress) (isIdle bool) {
+	s := w.service
+	s.metrics.countProgress(progress)
+	if progress.Err != nil {
+		s.recordFailure(fmt.Sprintf("recovery of partition %d", w.id), progress.Err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previous := &w.progress
+	if progress.Joined != previous.Joined || progress.Copied != previous.Copied || progress.Epoch != previous.Epoch {
+		defer signal(s.reportsDue)
+	}
+	w.progress = *progress
+	w.isRunning = !progress.Idle || len(w.changed) > 0
+	return !w.isRunning
+}
+
+func (w *worker) getProgress() protocol.Progress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.progress
+}
+
+// listProgress yields the latest progress of every partition that has a worker.
+func (s *Service) listProgress(yield func(protocol.PartitionID, protocol.Progress) bool) {
+	for id := range s.workers {
+		if w := s.workers[id].Load(); w != nil && !yield(w.id, w.getProgress()) {
+			return
+		}
+	}
+}
