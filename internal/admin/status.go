@@ -6,10 +6,12 @@ type StorageStatus struct {
 	Partitions int `json:"partitions"`
 	// VoterPartitions counts those in which it has caught up.
 	VoterPartitions int `json:"voter_partitions"`
-	// UnsettledKeys counts the keys that repair still has to examine or rebuild.
-	UnsettledKeys int64 `json:"unsettled_keys"`
-	LiveBytes     int64 `json:"live_bytes"`
-	DiskBytes     int64 `json:"disk_bytes"`
+	// UnsettledKeys counts the keys that repair still has to examine or rebuild. IncompleteKeys adds
+	// those of the latest second, which their writers normally complete.
+	UnsettledKeys  int64 `json:"unsettled_keys"`
+	IncompleteKeys int64 `json:"incomplete_keys"`
+	LiveBytes      int64 `json:"live_bytes"`
+	DiskBytes      int64 `json:"disk_bytes"`
 	// ScrubGeneration is the newest requested scrub that the server has completed.
 	ScrubGeneration uint64       `json:"scrub_generation"`
 	Repair          RepairStatus `json:"repair"`

@@ -188,3 +188,9 @@ func (r *Recovery) summarizeFinding(p *Partition, f *finding) {
 func (k *KeyState) lacksFragment(index Slot) bool {
 	return k.State.IsLive() && !k.GetHeld(k.State.ID.Version.ID).Contains(index)
 }
+
+// IsDefective reports whether the record of the server in slot home shows, by itself, work that no
+// write in flight is going to do.
+func (k *KeyState) IsDefective(home Slot) bool {
+	return k.Abstention != StandingVoter || k.lacksFragment(home) && k.Confirmed.Version == k.State.ID.Version
+}

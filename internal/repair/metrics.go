@@ -2,6 +2,7 @@ package repair
 
 import (
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"ecstore/internal/admin"
 	"ecstore/internal/protocol"
+	"ecstore/internal/store"
 )
 
 // metrics holds the counters of one boot.
@@ -46,10 +48,33 @@ func (s *Service) recordVoter() {
 	}
 }
 
+// countUnsettledKeys leaves out writes in flight, so that it is 0 in a healthy cluster under load.
+// It reads only the oldest keys of each partition, and counts all if one of those is unsettled.
+func (s *Service) countUnsettledKeys() (count int64) {
+	const sampleSize = 16
+	s.recordHistory()
+	for _, id := range s.store.ListPartitions(store.FilterNeedsRepair) {
+		w, view := s.getWorker(id), s.Server.GetPartition(id)
+		if view == nil || !view.IsHolder {
+			continue
+		}
+		overdue := w.FindSequence(s.Timing.GetRecoveryInterval())
+		records, _, err := w.ListBacklog(0, sampleSize)
+		if err != nil || w.IsRebuilding() || slices.ContainsFunc(records, func(r protocol.Record) bool {
+			return r.Sequence <= overdue || r.IsDefective(view.Slot)
+		}) {
+			count += s.store.GetPartitionStats(id).NeedsRepairCount
+		}
+	}
+	return count
+}
+
 // GetStatus returns the /status document of the storage server.
 func (s *Service) GetStatus() admin.StorageStatus {
 	m, status := &s.metrics, s.Server.GetStatus()
+	// The generation is loaded first, so that the count includes what that scrub has dropped.
 	status.ScrubGeneration = m.scrubGeneration.Load()
+	status.UnsettledKeys = s.countUnsettledKeys()
 	status.Repair = admin.RepairStatus{
 		CatchUpSeconds:     time.Duration(m.catchUpNanos.Load()).Seconds(),
 		CatchUpEntries:     m.scannedEntryCount.Load(),
@@ -90,13 +115,15 @@ func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(s, descriptions)
 }
 
-// Collect implements prometheus.Collector. The size of the backlog is ecstore_storage_unsettled_keys.
+// Collect implements prometheus.Collector.
 func (s *Service) Collect(samples chan<- prometheus.Metric) {
-	m, status := &s.metrics, s.GetStatus().Repair
+	m, serverStatus := &s.metrics, s.GetStatus()
+	status := &serverStatus.Repair
 	emit := func(valueType prometheus.ValueType, name string, value float64, help string) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("ecstore_repair_"+name, help, nil, nil), valueType, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	emit(gauge, "unsettled_keys", float64(serverStatus.UnsettledKeys), "The backlog: keys that repair has to examine or rebuild.")
 	emit(gauge, "catch_up_seconds", status.CatchUpSeconds, "Time from the start until the server voted in all partitions, or 0.")
 	emit(gauge, "abstaining_keys", float64(status.AbstainingKeys), "Keys on which the server has no vote.")
 	emit(gauge, "oldest_non_durable_seconds", status.OldestNonDurableSeconds, "Age of the oldest non-durable fragment.")

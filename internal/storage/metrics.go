@@ -65,7 +65,7 @@ func (s *Server) GetClientRequestCount() (count uint64) {
 // GetStatus returns the /status document, to which the caller adds the fields of package repair.
 func (s *Server) GetStatus() admin.StorageStatus {
 	stats := s.store.GetStats()
-	status := admin.StorageStatus{UnsettledKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes}
+	status := admin.StorageStatus{IncompleteKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes}
 	status.Partitions, status.VoterPartitions = s.partitions.getCounts()
 	return status
 }
@@ -88,7 +88,7 @@ func (s *Server) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "partitions", int64(held), "Partitions in which the server holds a slot.")
 	emit(gauge, "voter_partitions", int64(voting), "Partitions in which the server has caught up.")
 	emit(gauge, "keys", stats.KeyCount, "Key records, tombstones included.")
-	emit(gauge, "unsettled_keys", stats.NeedsRepairCount, "Keys that repair has to examine or rebuild.")
+	emit(gauge, "incomplete_keys", stats.NeedsRepairCount, "Keys not known to be complete on all slots, writes in flight included.")
 	emit(gauge, "live_bytes", stats.LiveBytes, "Bytes of referenced fragments.")
 	emit(gauge, "disk_bytes", stats.DiskBytes, "Bytes of segments and index.")
 	emit(gauge, "cache_bytes", stats.CacheBytes, "Bytes of cached key records.")
