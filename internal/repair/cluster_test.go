@@ -21,7 +21,6 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
-	"ecstore/internal/devcluster/devclustertest"
 	"ecstore/internal/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
@@ -31,6 +30,7 @@ import (
 	"ecstore/internal/security"
 	"ecstore/internal/storage"
 	"ecstore/internal/store"
+	"ecstore/internal/testport"
 )
 
 const (
@@ -162,7 +162,7 @@ type testCluster struct {
 func startCluster(t *testing.T, partitionCount int, timing protocol.Timing) *testCluster {
 	t.Parallel()
 	c := &testCluster{
-		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: devclustertest.ReservePorts(t, protocol.SlotCount+2),
+		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, protocol.SlotCount+2),
 		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte),
 	}
 	var nodes []placement.Node

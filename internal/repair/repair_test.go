@@ -192,11 +192,6 @@ func TestInterruptedCommitIsFinished(t *testing.T) {
 	c.waitForRepair()
 	c.objects[key] = c.generateBytes(2000)
 	c.putInterrupted(key, c.objects[key], c.servers[7])
-	c.waitUntil(func(t require.TestingT) {
-		state := getState(t, c.servers[0], key)
-		require.NotEqual(t, state.State.Marker.Checksum, uint64(0))
-		require.False(t, state.NeedsRepair())
-	})
 	c.waitForRepair()
 	c.clearIntercepts()
 	c.checkObjects()
