@@ -47,3 +47,9 @@ could publish a different map under a version that already exists.
   `grpc.WithAuthority`.
 - Stopping three members together took 7 s, because the leader tried to hand over to a member that was stopping too.
   Members now stop without a transfer.
+
+## Measured at 1,000 nodes
+
+One run of `ecstore dev --nodes 1000`, with empty stores, on a 32-core machine that was busy with other work: ready in
+12 s, stopped in 1 s. Over 30 idle seconds all storage processes together used 0.02 cores and the control member 0.015.
+Proportional set size was 10.8 MiB per storage process and 314 MiB for the control member.
