@@ -1,0 +1,129 @@
+// Package storagetest runs storage servers inside a test process, with real RPC and real stores.
+// It has no control plane and no repair, so a state that a test creates stays as it is.
+package storagetest
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/fault"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/security"
+	"ecstore/internal/storage"
+	"ecstore/internal/store"
+)
+
+// Cluster is a set of servers that stop when the test ends.
+type Cluster struct {
+	// Nodes[i] has the ID i+1.
+	Nodes  []*Node
+	Client *rpc.Client
+
+	t           testing.TB
+	credentials *security.Credentials
+	clusterMap  atomic.Pointer[placement.Map]
+}
+
+// Node is one server with an in-memory disk.
+type Node struct {
+	// Server is nil while the node is stopped.
+	*storage.Server
+	ID     protocol.NodeID
+	Faults *fault.Injector
+	FS     vfs.FS
+
+	cluster   *Cluster
+	transport *rpc.Server
+}
+
+// StartCluster starts nodeCount servers that are voters in all their partitions.
+func StartCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
+	c := &Cluster{t: t, credentials: security.GenerateCredentials()}
+	entries := make([]placement.Node, nodeCount)
+	for i := range entries {
+		// Start replaces the address.
+		entries[i] = placement.Node{Name: fmt.Sprintf("storage-%d", i), Address: fmt.Sprintf("127.0.0.1:%d", i+1), AdminAddress: fmt.Sprintf("127.0.0.2:%d", i+1)}
+	}
+	clusterMap, err := placement.BuildMap(entries, partitionCount)
+	require.NoError(t, err)
+	c.SetMap(clusterMap)
+	for _, entry := range clusterMap.Nodes {
+		node := &Node{ID: entry.ID, Faults: fault.NewInjector(fault.Settings{}), FS: vfs.NewMem(), cluster: c}
+		c.Nodes = append(c.Nodes, node)
+		node.Start(protocol.StandingVoter)
+		t.Cleanup(node.Stop)
+	}
+	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials})
+	t.Cleanup(c.Client.Close)
+	return c
+}
+
+// GetMap returns the map that coordinators use.
+func (c *Cluster) GetMap() *placement.Map { return c.clusterMap.Load() }
+
+// SetMap replaces the map. Servers see it at their next PublishMap.
+func (c *Cluster) SetMap(clusterMap *placement.Map) { c.clusterMap.Store(clusterMap) }
+
+// NewCoordinator returns a view of the cluster for a proxy.
+func (c *Cluster) NewCoordinator(timing protocol.Timing) *coordinator.Cluster {
+	return coordinator.NewCluster(coordinator.Config{Client: c.Client, GetMap: c.GetMap, Timing: timing})
+}
+
+// GetHolder returns the node in one slot of the partition of key.
+func (c *Cluster) GetHolder(key string, slot protocol.Slot) *Node {
+	clusterMap := c.GetMap()
+	return c.Nodes[clusterMap.Partitions[clusterMap.GetPartition(key)].Nodes[slot]-1]
+}
+
+// Start opens the node's disk, and serves on a new port that it enters in the map.
+func (n *Node) Start(standing protocol.Standing) {
+	c := n.cluster
+	clusterMap := c.GetMap().Clone()
+	var err error
+	n.Server, err = storage.Open(storage.Config{
+		Identity:       storage.Identity{ClusterID: "test", Node: n.ID},
+		PartitionCount: len(clusterMap.Partitions),
+		Store:          store.Options{Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20},
+		Faults:         n.Faults,
+	})
+	require.NoError(c.t, err)
+	n.PublishMap(clusterMap, standing)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, n.Server)
+	go n.transport.Serve(listener)
+	clusterMap.GetNode(n.ID).Address = listener.Addr().String()
+	c.SetMap(clusterMap)
+}
+
+// Stop closes the server, if it runs.
+func (n *Node) Stop() {
+	if n.Server != nil {
+		n.transport.Close()
+		require.NoError(n.cluster.t, n.Close())
+		n.Server = nil
+	}
+}
+
+// PublishMap gives the server the assignments of clusterMap, with one standing in all of them.
+func (n *Node) PublishMap(clusterMap *placement.Map, standing protocol.Standing) {
+	for i, assignment := range clusterMap.Partitions {
+		id := protocol.PartitionID(i)
+		if slot, isHolder := assignment.FindSlot(n.ID); isHolder || n.GetPartition(id) != nil {
+			n.PublishPartition(id, &protocol.Partition{Assignment: assignment, IsHolder: isHolder, Slot: slot, Standing: standing})
+		}
+	}
+}
+
+// GetPeer returns the handle of Cluster.Client for the node.
+func (n *Node) GetPeer() *rpc.Peer {
+	return n.cluster.Client.GetPeer(uint32(n.ID), n.cluster.GetMap().GetNode(n.ID).Address)
+}
