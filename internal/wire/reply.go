@@ -68,6 +68,9 @@ func DecodeReply(payload []byte, reply *protocol.Reply) error {
 		for range r.ReadCount("fragment_count", protocol.SlotCount) {
 			reply.Fragments = append(reply.Fragments, protocol.FragmentData{Index: r.ReadSlot(), Data: r.ReadBytes(MaxInlineFragment)})
 		}
+		if len(reply.Fragments) == 0 {
+			r.Fail("fragment_count=0 in a reply with fragments")
+		}
 	}
 	return r.Finish()
 }
