@@ -118,6 +118,7 @@ type ListEntry struct {
 
 // IsListed reports whether a scan has an entry for the record. A confirmed tombstone needs none: it
 // is committed, so it may stand for every older version. An unconfirmed one may never take effect.
+// The store files records by this result, so a change of it is a change of the disk format.
 func (k *KeyState) IsListed() bool {
 	isSettledDelete := k.State.ID.Version.Compare(k.Confirmed.Version) <= 0 && !k.State.IsLive()
 	return !isSettledDelete || k.Abstention != StandingVoter

@@ -42,7 +42,7 @@ func (c *scan) run() {
 	for _, requested := range c.request.Partitions {
 		views[requested.Partition] = c.server.GetPartition(requested.Partition)
 	}
-	keys, err := c.server.store.NewKeyIterator(c.request.Start)
+	keys, err := c.server.store.NewListingIterator(c.request.Start)
 	if err == nil {
 		c.collectEntries(keys, views)
 		err = keys.Close()
@@ -65,7 +65,7 @@ func (c *scan) collectEntries(keys *store.KeyIterator, views map[protocol.Partit
 		}
 		// The scan continues at next, or at the following key if next is empty.
 		var next protocol.Bound
-		if item.State.IsListed() && views[item.Partition] != nil {
+		if views[item.Partition] != nil {
 			entry := item.State.GetListEntry(item.Key)
 			c.reply.Entries = append(c.reply.Entries, entry)
 			replyBytes += scanEntryOverhead + len(entry.Key) + len(entry.Attributes) + len(entry.Headers)

@@ -20,7 +20,6 @@ type exchange struct {
 	request protocol.Request
 	// keyBytes backs request.Key, which therefore is valid only until finish.
 	keyBytes []byte
-	mutation protocol.Mutation
 	// view is the partition view that was loaded before the key's state.
 	view *protocol.Partition
 	// admitted is the uptime at which a change was admitted.
@@ -32,6 +31,8 @@ type exchange struct {
 	unread    []protocol.Fragment
 	// buffers holds the pooled memory behind reply.Fragments.
 	buffers [][]byte
+	// batch is set while the store's Complete call owns the exchange.
+	batch *replyBatch
 	// visitState is reportState, bound once so that no request allocates a method value.
 	visitState func(*protocol.KeyState)
 }
@@ -44,7 +45,7 @@ func (s *Server) newExchange(call rpc.Call) *exchange {
 		e = new(exchange)
 		e.visitState = e.reportState
 	}
-	e.server, e.call, e.hasReport = s, call, false
+	e.server, e.call, e.hasReport, e.batch = s, call, false, nil
 	return e
 }
 
@@ -55,18 +56,22 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
 		return err
 	}
 	e.keyBytes = append(e.keyBytes[:0], key...)
-	e.request.Key = unsafe.String(unsafe.SliceData(e.keyBytes), len(key))
+	e.request.Key = aliasString(e.keyBytes)
 	if e.request.Kind == protocol.RequestRead {
 		e.advance(false)
-	} else if status := e.submitChange(); status != protocol.StatusOK {
+	} else if status := e.submitChange(aliasString(key)); status != protocol.StatusOK {
 		e.refuse(status)
 	}
 	return nil
 }
 
+// aliasString returns a string that is valid while data does not change. The store retains no key.
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
 // submitChange admits a change and orders it in the store as one step with respect to
-// PublishPartition and Barrier. With StatusOK, e belongs to the store, and may be finished already.
-func (e *exchange) submitChange() protocol.Status {
+// PublishPartition and Barrier. With StatusOK, e belongs to the store, and may be recycled before
+// Submit returns. No argument of Submit may therefore point into e; key is part of the message.
+func (e *exchange) submitChange(key string) protocol.Status {
 	s := e.server
 	s.admission.RLock()
 	defer s.admission.RUnlock()
@@ -75,35 +80,37 @@ func (e *exchange) submitChange() protocol.Status {
 	if status := e.view.Admit(&e.request, now); status != protocol.StatusOK {
 		return status
 	}
-	e.mutation = e.request.GetMutation(e.view.Slot, now)
-	if err := s.store.Submit(e.request.Key, e.request.Partition, &e.mutation, &e.request.Fragment, e); err != nil {
-		return s.classifyError(e.request.Key, err)
-	}
-	return protocol.StatusOK
+	mutation, upload := e.request.GetMutation(e.view.Slot, now), e.request.Fragment
+	return s.classifyError(key, s.store.Submit(key, e.request.Partition, &mutation, &upload, e))
 }
 
 // Complete implements store.Completion.
 func (e *exchange) Complete(state *protocol.KeyState, err error) store.Flusher {
-	if err != nil {
-		e.refuse(e.server.classifyError(e.request.Key, err))
-		return nil
-	}
+	s := e.server
 	if e.call.IsOneWay() {
-		e.reply.Status = protocol.StatusOK
+		e.reply.Status = s.classifyError(e.request.Key, err)
 		e.finish()
 		return nil
+	}
+	e.batch = &s.committedReplies
+	if err != nil {
+		e.refuse(s.classifyError(e.request.Key, err))
+		return &s.committedReplies
 	}
 	// A piece with More has no state, which advance then looks up.
 	if state != nil {
 		e.reportState(state)
-		e.server.metrics.commitSeconds.Observe((e.reply.Clock.Uptime - e.admitted).Seconds())
+		s.metrics.commitSeconds.Observe((e.reply.Clock.Uptime - e.admitted).Seconds())
 	}
 	e.advance(false)
-	return nil
+	return &s.committedReplies
 }
 
 // run implements task.
-func (e *exchange) run() { e.advance(true) }
+func (e *exchange) run() {
+	e.batch = nil
+	e.advance(true)
+}
 
 // advance completes the reply and sends it. Without mayBlock, it hands e to a worker at the first
 // step that needs the disk.
@@ -169,7 +176,11 @@ func (e *exchange) refuse(status protocol.Status) {
 // finish counts the request, sends the reply and recycles e.
 func (e *exchange) finish() {
 	e.server.metrics.countRequest(e.call.Lane(), requestClass(e.request.Kind), e.reply.Status)
-	e.call.Reply(e)
+	if e.batch != nil {
+		e.batch.addReply(e.call, e)
+	} else {
+		e.call.Reply(e)
+	}
 	for _, data := range e.buffers {
 		buffer.Put(data)
 	}

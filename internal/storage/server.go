@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,13 +44,14 @@ type Server struct {
 	partitions partitionTable
 	// admission is held shared from the admission of a change until the store has ordered it, and
 	// exclusively to publish a view or to begin a barrier.
-	admission sync.RWMutex
+	admission        sync.RWMutex
+	committedReplies replyBatch
 
 	// workers is indexed by rpc.Lane.
 	workers     [laneCount]*workerPool
 	scanWorkers *workerPool
 	streams     *streamTable
-	handlers    [256]rpc.Handler
+	handlers    [256]atomic.Pointer[rpc.Handler]
 	metrics     metrics
 	logLimiter  rate.Sometimes
 }
@@ -109,12 +111,11 @@ func (s *Server) Now() protocol.Instant {
 }
 
 // RegisterHandler routes a message type from wire.FirstRepairMessage on to handler, which gets the
-// whole payload on the reader goroutine. It must be called before the server gets a message.
+// whole payload on the reader goroutine.
 func (s *Server) RegisterHandler(messageType wire.MessageType, handler rpc.Handler) {
-	if messageType < wire.FirstRepairMessage || s.handlers[messageType] != nil {
+	if messageType < wire.FirstRepairMessage || !s.handlers[messageType].CompareAndSwap(nil, &handler) {
 		panic(fmt.Sprintf("storage: message_type=%d is reserved or already has a handler", messageType))
 	}
-	s.handlers[messageType] = handler
 }
 
 // Handle implements rpc.Handler.
@@ -132,8 +133,8 @@ func (s *Server) Handle(call rpc.Call, payload []byte) {
 	case wire.MessageList:
 		err = s.handleList(call, payload)
 	default:
-		if handler := s.handlers[messageType]; handler != nil {
-			handler.Handle(call, payload)
+		if handler := s.handlers[messageType].Load(); handler != nil {
+			(*handler).Handle(call, payload)
 		} else {
 			err = fmt.Errorf("message_type=%d is unknown", messageType)
 		}

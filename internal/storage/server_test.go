@@ -262,6 +262,34 @@ func TestReplyPairsStateWithItsView(t *testing.T) {
 	readers.Wait()
 }
 
+// TestConfirmsAreLoggedUnderTheirOwnKeys covers the store's use of a key after it has completed a
+// confirm, by which time another connection may have reused the request's memory.
+func TestConfirmsAreLoggedUnderTheirOwnKeys(t *testing.T) {
+	f := newFixture(t)
+	var senders sync.WaitGroup
+	lanes := []rpc.Lane{rpc.LaneInteractive, rpc.LaneBulk, rpc.LaneRepair}
+	for _, lane := range lanes {
+		commit := newCommit(byte(lane) + 1)
+		commit.Key = fmt.Sprint("key-", uint8(lane))
+		f.requireOK(commit)
+		confirm := f.encodeRequest(protocol.Request{Kind: protocol.RequestConfirm, Key: commit.Key, Confirmed: commit.State.ID})
+		senders.Go(func() {
+			for range 20_000 {
+				assert.NoError(t, f.GetPeer().Notify(lane, confirm))
+			}
+			_, err := f.GetPeer().Exchange(t.Context(), lane, confirm)
+			assert.NoError(t, err)
+		})
+	}
+	senders.Wait()
+	require.NoError(t, f.Barrier())
+	for _, lane := range lanes {
+		state, err := f.GetStore().GetState(fmt.Sprint("key-", uint8(lane)))
+		require.NoError(t, err)
+		require.Equal(t, newState(byte(lane)+1).ID, state.Confirmed)
+	}
+}
+
 func TestDirectoryRefusesAnotherIdentity(t *testing.T) {
 	config := storage.Config{Identity: storage.Identity{ClusterID: "a", Node: 1}, Store: store.Options{Directory: t.TempDir()}}
 	for _, identity := range []storage.Identity{config.Identity, {ClusterID: "b", Node: 1}, {ClusterID: "a", Node: 2}, config.Identity} {

@@ -30,13 +30,11 @@ type keySummary struct {
 func (k *keySummary) exists() bool { return k.matches[FilterAll] }
 
 func summarizeState(state *protocol.KeyState, partition protocol.PartitionID, sequence Sequence) keySummary {
-	marker := state.State.Marker
-	isSettledDelete := marker != nil && marker.Deleted && state.Confirmed.Covers(&state.State.ID)
 	return keySummary{
 		sequence:   sequence,
 		partition:  partition,
 		matches:    [filterCount]bool{!state.IsEmpty(), state.NeedsRepair(), state.IsReclaimable()},
-		isListable: state.Abstention != protocol.StandingVoter || (marker != nil && !isSettledDelete),
+		isListable: state.IsListed(),
 	}
 }
 

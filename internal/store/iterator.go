@@ -27,8 +27,8 @@ func (s *Store) NewKeyIterator(start string) (*KeyIterator, error) {
 	return s.newKeyIterator(start, tableListable, tableUnlisted)
 }
 
-// NewListingIterator is NewKeyIterator without the keys that have no marker or a confirmed
-// tombstone, unless they have an Abstention. It does not pay for skipping them.
+// NewListingIterator is NewKeyIterator for the keys with KeyState.IsListed. It does not pay for
+// skipping the others.
 func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 	return s.newKeyIterator(start, tableListable)
 }
