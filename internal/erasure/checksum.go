@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"ecstore/internal/crc"
 	"ecstore/internal/protocol"
 )
 
@@ -53,27 +54,8 @@ func (l *Layout) VerifyFragment(index protocol.Slot, fragment []byte) bool {
 	return true
 }
 
-// nvmePolynomial is that of CRC64NVME in reflected form, where bit 63 is the coefficient of x^0.
-const nvmePolynomial = 0x9a6c9329ac4bc9b5
-
-// multiplyPolynomials returns a*b modulo nvmePolynomial.
-func multiplyPolynomials(a, b uint64) (product uint64) {
-	for ; a != 0; a <<= 1 {
-		product ^= b & -(a >> 63)
-		b = b>>1 ^ nvmePolynomial&-(b&1)
-	}
-	return product
-}
-
 // CombineChecksums returns the CRC64NVME of the concatenation of two byte strings, given the
 // CRC64NVME of each and the size of the second. The checksum of no bytes is 0.
 func CombineChecksums(first, second uint64, secondSize int64) uint64 {
-	// Appending one byte multiplies the first checksum by x^8.
-	for factor := uint64(1) << (63 - 8); secondSize > 0; secondSize >>= 1 {
-		if secondSize&1 != 0 {
-			first = multiplyPolynomials(first, factor)
-		}
-		factor = multiplyPolynomials(factor, factor)
-	}
-	return first ^ second
+	return crc.NVME.Combine(first, second, secondSize)
 }

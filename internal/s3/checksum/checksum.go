@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
 
+	"ecstore/internal/crc"
 	"ecstore/internal/s3/s3err"
 )
 
@@ -41,18 +42,18 @@ var algorithms = [...]struct {
 	name, header string
 	size         int
 	newHash      func() hash.Hash
-	// polynomial is in reversed bit order, and 0 unless the algorithm is a CRC.
-	polynomial uint64
+	// polynomial is nil unless the algorithm is a CRC.
+	polynomial *crc.Polynomial
 }{
-	CRC32: {"CRC32", HeaderPrefix + "crc32", 4, func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
+	CRC32: {"CRC32", HeaderPrefix + "crc32", 4, func() hash.Hash { return crc32.NewIEEE() }, crc.IEEE},
 	CRC32C: {"CRC32C", HeaderPrefix + "crc32c", 4,
-		func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
-	CRC64NVME: {"CRC64NVME", HeaderPrefix + "crc64nvme", 8, func() hash.Hash { return crc64nvme.New() }, 0x9a6c9329ac4bc9b5},
-	SHA1:      {"SHA1", HeaderPrefix + "sha1", sha1.Size, sha1.New, 0},
-	SHA256:    {"SHA256", HeaderPrefix + "sha256", sha256.Size, sha256.New, 0},
-	SHA512:    {"SHA512", HeaderPrefix + "sha512", sha512.Size, sha512.New, 0},
-	MD5:       {"MD5", HeaderPrefix + "md5", md5.Size, md5.New, 0},
-	XXHash64:  {"XXHASH64", HeaderPrefix + "xxhash64", 8, func() hash.Hash { return xxhash.New() }, 0},
+		func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc.Castagnoli},
+	CRC64NVME: {"CRC64NVME", HeaderPrefix + "crc64nvme", 8, func() hash.Hash { return crc64nvme.New() }, crc.NVME},
+	SHA1:      {"SHA1", HeaderPrefix + "sha1", sha1.Size, sha1.New, nil},
+	SHA256:    {"SHA256", HeaderPrefix + "sha256", sha256.Size, sha256.New, nil},
+	SHA512:    {"SHA512", HeaderPrefix + "sha512", sha512.Size, sha512.New, nil},
+	MD5:       {"MD5", HeaderPrefix + "md5", md5.Size, md5.New, nil},
+	XXHash64:  {"XXHASH64", HeaderPrefix + "xxhash64", 8, func() hash.Hash { return xxhash.New() }, nil},
 }
 
 // ParseAlgorithm accepts the name of an algorithm in any case.
@@ -69,7 +70,7 @@ func ParseAlgorithm(name string) (Algorithm, error) {
 func (a Algorithm) IsValid() bool { return int(a) < len(algorithms) }
 
 // IsCRC reports whether checksums of parts combine into the checksum of their concatenation.
-func (a Algorithm) IsCRC() bool { return algorithms[a].polynomial != 0 }
+func (a Algorithm) IsCRC() bool { return algorithms[a].polynomial != nil }
 
 func (a Algorithm) String() string { return algorithms[a].name }
 
@@ -99,10 +100,25 @@ func Parse(algorithm Algorithm, encoded string) (Value, error) {
 }
 
 // FromCRC64NVME returns the Value of a checksum that the store computed.
-func FromCRC64NVME(crc uint64) Value {
+func FromCRC64NVME(value uint64) Value { return fromInteger(CRC64NVME, value) }
+
+func fromInteger(algorithm Algorithm, value uint64) Value {
 	var digest [8]byte
-	binary.BigEndian.PutUint64(digest[:], crc)
-	return Value{CRC64NVME, string(digest[:])}
+	binary.BigEndian.PutUint64(digest[:], value)
+	return Value{algorithm, string(digest[8-algorithm.GetSize():])}
+}
+
+func (v Value) getInteger() uint64 {
+	var padded [8]byte
+	copy(padded[8-len(v.Digest):], v.Digest)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// Combine returns the CRC of a concatenation from the CRCs of its two pieces, which have the same
+// algorithm, and the size of the second. The zero Value stands for an empty first piece.
+func Combine(first, second Value, secondSize int64) Value {
+	polynomial := algorithms[second.Algorithm].polynomial
+	return fromInteger(second.Algorithm, polynomial.Combine(first.getInteger(), second.getInteger(), secondSize))
 }
 
 // String returns the base64 form of the digest.
