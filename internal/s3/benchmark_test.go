@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -14,6 +15,8 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/pprof"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -33,6 +36,8 @@ import (
 // serverVariable makes the test binary run the server of BenchmarkServer. Its value is the path
 // of the CPU profile to write, or "-".
 const serverVariable = "ECSTORE_S3_BENCHMARK_SERVER"
+
+const tlsArgument = "tls"
 
 func TestMain(m *testing.M) {
 	if profilePath := os.Getenv(serverVariable); profilePath == "" {
@@ -63,7 +68,11 @@ func runBenchmarkServer(profilePath string) error {
 	if err != nil {
 		return err
 	}
-	go s3.NewServer(s3.Config{Store: objecttest.NewStore(), Catalog: buckets, Registerer: prometheus.NewRegistry()}).Serve(listener)
+	config := s3.Config{Store: objecttest.NewStore(), Catalog: buckets, Registerer: prometheus.NewRegistry()}
+	if slices.Contains(os.Args, tlsArgument) {
+		config.TLS, _ = getTLSConfigs()
+	}
+	go s3.NewServer(config).Serve(listener)
 	fmt.Println(listener.Addr())
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
 		var usage syscall.Rusage
@@ -80,14 +89,21 @@ func runBenchmarkServer(profilePath string) error {
 // serverProcess is a server in its own process, so that the clients' CPU time is not counted.
 type serverProcess struct {
 	address string
-	input   io.Writer
-	output  io.Reader
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	input     io.Writer
+	output    io.Reader
 }
 
-func startServerProcess(b *testing.B) *serverProcess {
+func startServerProcess(b *testing.B, usesTLS bool) *serverProcess {
 	command := exec.Command(os.Args[0])
 	command.Env = append(os.Environ(), "GOMAXPROCS=2", serverVariable+"="+cmp.Or(os.Getenv("SERVER_CPU_PROFILE"), "-"))
 	command.Stderr = os.Stderr
+	var tlsConfig *tls.Config
+	if usesTLS {
+		_, tlsConfig = getTLSConfigs()
+		command.Args = append(command.Args, tlsArgument)
+	}
 	input, err := command.StdinPipe()
 	require.NoError(b, err)
 	output, err := command.StdoutPipe()
@@ -97,7 +113,7 @@ func startServerProcess(b *testing.B) *serverProcess {
 		require.NoError(b, input.Close())
 		require.NoError(b, command.Wait())
 	})
-	server := &serverProcess{input: input, output: bufio.NewReader(output)}
+	server := &serverProcess{tlsConfig: tlsConfig, input: input, output: bufio.NewReader(output)}
 	_, err = fmt.Fscanln(server.output, &server.address)
 	require.NoError(b, err)
 	return server
@@ -138,6 +154,9 @@ func (s *serverProcess) sendRequests(b *testing.B, connectionCount, requestCount
 				return err
 			}
 			defer connection.Close()
+			if s.tlsConfig != nil {
+				connection = tls.Client(connection, s.tlsConfig)
+			}
 			reader := bufio.NewReaderSize(connection, 64<<10)
 			var response fasthttp.Response
 			for index := sentCount.Add(1); index <= int64(requestCount); index = sentCount.Add(1) {
@@ -171,11 +190,13 @@ func BenchmarkServer(b *testing.B) {
 		{"GetTile", "GET", "", tile, nil, 1000, 128},
 		{"PutTile", "PUT", "", tile, tile, 1000, 128},
 		{"PutTagging", "PUT", "?tagging", tile, tagging, 1000, 128},
+		{"GetTileTLS", "GET", "", tile, nil, 1000, 128},
+		{"GetLayerTLS", "GET", "", layer, nil, 1, 1},
 		{"GetLayer", "GET", "", layer, nil, 1, 1},
 		{"PutLayer", "PUT", "", layer, layer, 1, 1},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			server := startServerProcess(b)
+			server := startServerProcess(b, strings.HasSuffix(workload.name, "TLS"))
 			server.sendRequests(b, 1, workload.keyCount, server.encodeRequests(b, workload.keyCount, "PUT", "", workload.object), nil)
 			requests := server.encodeRequests(b, workload.keyCount, workload.method, workload.query, workload.body)
 			var expectedBody []byte

@@ -3,12 +3,15 @@ package s3_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -175,6 +178,15 @@ func (f *fixture) requireContent(key string, expected []byte) *awss3.GetObjectOu
 	require.NoError(f, err)
 	require.True(f, bytes.Equal(expected, actual), "key %q: expected %d bytes, got %d different ones", key, len(expected), len(actual))
 	return output
+}
+
+// getTLSConfigs borrows the fixed loopback certificate of package httptest.
+func getTLSConfigs() (server, client *tls.Config) {
+	source := httptest.NewTLSServer(nil)
+	defer source.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(source.Certificate())
+	return &tls.Config{Certificates: source.TLS.Certificates}, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"}
 }
 
 func generateBytes(seed byte, size int) []byte {

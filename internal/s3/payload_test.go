@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -94,6 +92,7 @@ func TestOversizedInputIsRefusedBeforeTheBody(t *testing.T) {
 	f := newFixture(t)
 	f.requireError(400, "EntityTooLarge", f.readResponse(f.sendPartialPut("/tiles/a", 5<<30+1, "")))
 	f.requireError(400, "MaxMessageLengthExceeded", f.readResponse(f.sendPartialPut("/tiles/a?tagging", 1<<30, "")))
+	f.requireError(400, "InvalidURI", f.sendSigned("GET", "/tiles/a?"+strings.Repeat("a&", 257), ""))
 	f.requireError(400, "MetadataTooLarge", f.sendSigned("PUT", "/tiles/a", "", "x-amz-meta-a: "+strings.Repeat("v", 2048)))
 }
 
@@ -117,10 +116,9 @@ func TestHeadersAreStoredAsText(t *testing.T) {
 
 // Over TLS, the SDK sends STREAMING-UNSIGNED-PAYLOAD-TRAILER.
 func TestTrailingChecksumsOverTLS(t *testing.T) {
-	certificateSource := httptest.NewTLSServer(nil)
-	certificateSource.Close()
-	f := newFixture(t, func(config *s3.Config) { config.TLS = &tls.Config{Certificates: certificateSource.TLS.Certificates} })
-	f.httpClient.Transport.(*http.Transport).TLSClientConfig = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
+	serverConfig, clientConfig := getTLSConfigs()
+	f := newFixture(t, func(config *s3.Config) { config.TLS = serverConfig })
+	f.httpClient.Transport.(*http.Transport).TLSClientConfig = clientConfig
 	f.endpoint = "https://" + f.address
 	f.client = f.newClient(adminKey)
 	for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"} {

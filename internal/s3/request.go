@@ -16,7 +16,11 @@ import (
 	"ecstore/internal/s3/uri"
 )
 
-const maxKeyLength = 1024
+const (
+	maxKeyLength = 1024
+	// maxParameterCount keeps linear searches through the query cheap.
+	maxParameterCount = 256
+)
 
 // request is the state of one S3 request. It is pooled, so nothing may refer to it after its
 // handler has returned.
@@ -41,6 +45,9 @@ type request struct {
 func (r *request) parseTarget(domains []string) (err error) {
 	if r.path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.path, "/") {
 		return s3err.InvalidURI.Errorf("path %.64q is not an absolute, percent-encoded path", r.RawPath)
+	}
+	if count := strings.Count(r.RawQuery, "&") + 1; count > maxParameterCount {
+		return s3err.InvalidURI.Errorf("parameter count %d exceeds the limit of %d", count, maxParameterCount)
 	}
 	if r.query, err = uri.AppendQuery(r.query, r.RawQuery); err != nil {
 		return s3err.InvalidURI.Errorf("invalid query: %v", err)

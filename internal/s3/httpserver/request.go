@@ -11,6 +11,11 @@ import (
 // the small uploads that a proxy refuses under overload, when reconnecting would add to the load.
 const maxDiscardLength = 256 << 10
 
+// maxHeaderCount keeps linear searches through Headers cheap.
+const maxHeaderCount = 256
+
+var errTooManyHeaders = errors.New("too many headers")
+
 // readHead fills c.exchange. fasthttp parses and validates the head, including the framing headers.
 func (c *connection) readHead() error {
 	e := &c.exchange
@@ -20,6 +25,9 @@ func (c *connection) readHead() error {
 		return err
 	}
 	target := c.copyHead()
+	if len(e.Headers) > maxHeaderCount {
+		return errTooManyHeaders
+	}
 	e.RawPath, e.RawQuery, _ = strings.Cut(target, "?")
 	if !strings.HasPrefix(e.RawPath, "/") {
 		// The absolute form, which a client sends to a forward proxy.

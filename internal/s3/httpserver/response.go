@@ -59,8 +59,9 @@ func (c *connection) getDateLine() []byte {
 // quotes the request.
 func (c *connection) rejectHead(err error) {
 	status, message := http.StatusBadRequest, "the request line or a header is malformed\n"
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-		status, message = http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request line and headers exceed %d bytes\n", MaxHeadLength)
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge || err == errTooManyHeaders {
+		status = http.StatusRequestHeaderFieldsTooLarge
+		message = fmt.Sprintf("the request head exceeds %d bytes or %d headers\n", MaxHeadLength, maxHeaderCount)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		status, message = http.StatusRequestTimeout, fmt.Sprintf("the request head took more than %s\n", c.server.config.StallTimeout)
 	}

@@ -155,10 +155,11 @@ func TestUnusableFramingClosesTheConnection(t *testing.T) {
 		"PUT / HTTP/1.1\nHost: h\nTransfer-Encoding: chunked\nContent-Length: 1\n\n0\n\n": 200,
 		"PUT /refuse HTTP/1.1\nHost: h\nContent-Length: 9999999\n\n":                      403,
 		"PUT /refuse HTTP/1.1\nHost: h\nTransfer-Encoding: chunked\n\n":                   403,
-		"GET / HTTP/1.1\n\n":                                                   400,
-		"GET http://other/ HTTP/1.1\nHost: h\n\n":                              400,
-		"GET / HTTP/1.1\nHost: h\nName: a\x00\n\n":                             400,
-		"GET / HTTP/1.1\nHost: h\nName: " + strings.Repeat("a", MaxHeadLength): 431,
+		"GET / HTTP/1.1\n\n":                                                        400,
+		"GET http://other/ HTTP/1.1\nHost: h\n\n":                                   400,
+		"GET / HTTP/1.1\nHost: h\nName: a\x00\n\n":                                  400,
+		"GET / HTTP/1.1\nHost: h\nName: " + strings.Repeat("a", MaxHeadLength):      431,
+		"GET / HTTP/1.1\nHost: h\n" + strings.Repeat("a:\n", maxHeaderCount) + "\n": 431,
 	} {
 		runWithClient(t, func(c *client) {
 			c.sendText(request)
