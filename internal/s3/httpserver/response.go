@@ -11,9 +11,6 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// tlsRecordSize is the largest plaintext of one TLS record.
-const tlsRecordSize = 16 << 10
-
 // writeHead writes the status line, the headers and the start of the body together.
 func (c *connection) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
 	head := strconv.AppendInt(append(c.head[:0], "HTTP/1.1 "...), int64(status), 10)
@@ -29,22 +26,16 @@ func (c *connection) writeHead(status int, headerLines []byte, contentLength int
 		head = append(head, "Connection: keep-alive\r\n"...)
 	}
 	c.head = append(head, "\r\n"...)
-	if c.server.config.TLS == nil {
-		return c.socket.writePair(c.head, body)
-	}
-	// A head that shares a record with a small body saves a system call and a packet.
-	if len(c.head)+len(body) <= tlsRecordSize {
-		c.head, body = append(c.head, body...), nil
-	}
-	if err := c.writeBody(c.head); err != nil || len(body) == 0 {
-		return err
-	}
-	return c.writeBody(body)
+	return c.writePair(c.head, body)
 }
 
-func (c *connection) writeBody(body []byte) error {
-	_, err := c.stream.Write(body)
-	return err
+func (c *connection) writeBody(body []byte) error { return c.writePair(nil, body) }
+
+func (c *connection) writePair(head, body []byte) error {
+	if c.server.config.TLS != nil {
+		return c.writeEncrypted(head, body)
+	}
+	return c.socket.writePair(head, body)
 }
 
 func (c *connection) getDateLine() []byte {

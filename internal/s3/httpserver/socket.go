@@ -17,6 +17,9 @@ type socket struct {
 	pendingTimeout time.Duration
 	renewsTimeout  bool
 
+	// batch, if not nil, receives the data of Write.
+	batch *[]byte
+
 	vector  [2][]byte
 	buffers net.Buffers
 }
@@ -42,7 +45,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if err := s.writePair(data, nil); err != nil {
+	if s.batch != nil {
+		*s.batch = append(*s.batch, data...)
+	} else if err := s.writePair(data, nil); err != nil {
 		return 0, err
 	}
 	return len(data), nil
