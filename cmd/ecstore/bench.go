@@ -75,6 +75,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "checked but unmeasured load before the measured load")
 	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "request timeout, restarted after each MiB of a body")
 	flags.IntVar(&config.MaxConnections, "max-connections", config.MaxConnections, "limit on the open loop's requests in flight")
+	flags.IntVar(&config.ThreadCount, "threads", 0, "number of event loops (default: derived from the load)")
 	flags.BoolVar(&config.SearchCapacity, "capacity", false, "search for the highest rate that meets the latency limits for --duration")
 	flags.DurationVar(&config.ProbeDuration, "probe-duration", config.ProbeDuration, "length of each probe of --capacity")
 	flags.BoolVar(&config.AllowRefusals, "allow-refusals", false, "pass despite refusals that no fault permits, as in an overload test")

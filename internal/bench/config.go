@@ -17,6 +17,7 @@ import (
 const (
 	maxRate            = 10_000_000
 	maxConnectionCount = 1 << 16
+	maxThreadCount     = 256
 	maxTimelineLength  = 100_000
 	maxTimeout         = 30 * time.Minute
 )
@@ -34,6 +35,8 @@ type Config struct {
 	ClientCount int
 	// MaxConnections bounds the open loop's requests in flight.
 	MaxConnections int
+	// ThreadCount is the number of event loops, or 0 to derive it from the load.
+	ThreadCount int
 	// Warmup is load that is checked but not measured.
 	Warmup, Duration time.Duration
 	Timeout          time.Duration
@@ -71,6 +74,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("client_count=%d must be from 0 to %d", c.ClientCount, maxConnectionCount)
 	case c.MaxConnections < 1 || c.MaxConnections > maxConnectionCount:
 		return fmt.Errorf("max_connections=%d must be from 1 to %d", c.MaxConnections, maxConnectionCount)
+	case c.ThreadCount < 0 || c.ThreadCount > maxThreadCount:
+		return fmt.Errorf("thread_count=%d must be from 0 to %d", c.ThreadCount, maxThreadCount)
 	case c.Warmup < 0 || c.Duration < 0:
 		return fmt.Errorf("warmup=%s and duration=%s must not be negative", c.Warmup, c.Duration)
 	case c.Timeout <= 0 || c.Timeout > maxTimeout:

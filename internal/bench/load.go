@@ -3,17 +3,20 @@ package bench
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/eventloop"
+	"ecstore/internal/bench/history"
 )
 
-// Bounds of the dispatcher's sleep. The lower one trades schedule lateness
-// against wake-ups; the upper one bounds the reaction to cancellation.
 const (
-	minDispatchSleep = 100 * time.Microsecond
-	maxDispatchSleep = 50 * time.Millisecond
+	// batchInterval is the shortest sleep of an open loop's thread. It adds to the
+	// measured latency, and saves a wake-up per request; see journal/load-generator.md.
+	batchInterval = 150 * time.Microsecond
+	// maxBatchSize bounds the requests that a thread sends before it reads responses.
+	maxBatchSize = 32
 )
 
 // generateLoad sends the workload for duration and waits for every response.
@@ -30,30 +33,26 @@ func (r *runner) generateLoad(ctx context.Context, name string, rate float64, du
 	}
 	loop := &openLoop{runner: r, ctx: ctx, start: start, interval: float64(time.Second) / rate,
 		requestCount: uint64(rate * duration.Seconds())}
-	loop.dispatch()
+	r.runThreads(r.chooseThreadCount(rate), r.config.MaxConnections, loop.runThread)
 	r.sequenceBase += loop.requestCount
 }
 
 func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestCount uint64) {
 	var nextIndex atomic.Uint64
-	var clients sync.WaitGroup
-	for range r.config.ClientCount {
-		clients.Go(func() {
-			session := r.client.NewSession()
-			for r.log.Now() < end && ctx.Err() == nil {
-				sequence := r.sequenceBase + nextIndex.Add(1) - 1
-				_, _ = r.execute(session, r.sampler.DrawRequest(sequence), sequence, 0) // recorded
+	r.runSessions(r.config.ClientCount, func(task *eventloop.Task, session *client.Session) {
+		for r.log.Now() < end && ctx.Err() == nil {
+			sequence := r.sequenceBase + nextIndex.Add(1) - 1
+			if outcome, _ := r.execute(session, r.sampler.DrawRequest(sequence), sequence, 0); outcome == history.Unreachable {
+				task.Sleep(firstRetryDelay) // a failed dial may not have let the other tasks run
 			}
-		})
-	}
-	clients.Wait()
+		}
+	})
 	return nextIndex.Load()
 }
 
 // openLoop sends request i at start + i × interval, whatever the responses do.
-// The backlog is implicit in nextIndex, so it takes no memory. A worker that
-// finishes takes the next request if it is due; the dispatcher wakes or creates
-// workers for the rest.
+// The backlog is implicit in nextIndex, so it takes no memory. Whichever thread
+// is awake and has an idle worker takes the requests that are due.
 type openLoop struct {
 	*runner
 	ctx          context.Context
@@ -61,10 +60,6 @@ type openLoop struct {
 	interval     float64
 	requestCount uint64
 	nextIndex    atomic.Uint64
-
-	mutex sync.Mutex
-	// idleWorkers is a stack, so that the busy workers' buffers stay in cache.
-	idleWorkers []chan uint64
 }
 
 func (l *openLoop) getScheduledTime(index uint64) time.Duration {
@@ -84,75 +79,79 @@ func (l *openLoop) claimDueRequest(now time.Duration) (uint64, bool) {
 	}
 }
 
-func (l *openLoop) dispatch() {
-	var workers sync.WaitGroup
-	var allWorkers []chan uint64
+// worker is a task that performs the request at index whenever it is resumed.
+type worker struct {
+	task    *eventloop.Task
+	index   uint64
+	stopped bool
+}
+
+// workerPool holds the workers of one thread.
+type workerPool struct {
+	thread
+	all []*worker
+	// idle is a stack, so that the busy workers' buffers stay in cache.
+	idle []*worker
+}
+
+func (l *openLoop) runThread(thread thread, maxWorkerCount int) {
+	pool := &workerPool{thread: thread}
 	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
-		for now := l.log.Now(); ; {
-			worker := l.popIdleWorker()
-			if worker == nil && len(allWorkers) < l.config.MaxConnections {
-				worker = make(chan uint64, 1)
-				allWorkers = append(allWorkers, worker)
-				workers.Go(func() { l.runWorker(worker) })
-			}
-			if worker == nil {
-				break
-			}
+		sentCount := 0
+		for now := l.log.Now(); sentCount < maxBatchSize && len(pool.all)-len(pool.idle) < maxWorkerCount; sentCount++ {
 			index, isDue := l.claimDueRequest(now)
 			if !isDue {
-				l.pushIdleWorker(worker)
 				break
 			}
-			worker <- index
+			l.dispatchRequest(pool, index)
 		}
-		sleepPrecisely(min(max(l.getScheduledTime(l.nextIndex.Load())-l.log.Now(), minDispatchSleep), maxDispatchSleep))
-	}
-	for _, worker := range allWorkers {
-		close(worker)
-	}
-	workers.Wait()
-}
-
-// sleepPrecisely bypasses the runtime's timers, which round up to a millisecond
-// in an idle process. A signal may end the sleep early.
-func sleepPrecisely(duration time.Duration) {
-	timespec := syscall.NsecToTimespec(duration.Nanoseconds())
-	_ = syscall.Nanosleep(&timespec, nil)
-}
-
-func (l *openLoop) runWorker(assignments chan uint64) {
-	session := l.client.NewSession()
-	for index := range assignments {
-		now := l.log.Now()
-		for isDue := true; isDue; index, isDue = l.claimDueRequest(now) {
-			sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
-			if request := l.sampler.DrawRequest(sequence); now-scheduledTime > l.config.Timeout {
-				l.drop(request, scheduledTime)
-			} else {
-				_, _ = l.execute(session, request, sequence, scheduledTime) // recorded
-			}
-			if l.ctx.Err() != nil {
-				return
-			}
-			now = l.log.Now()
+		if !thread.loop.Poll() && sentCount < maxBatchSize {
+			l.waitForWork(thread.loop)
 		}
-		l.pushIdleWorker(assignments)
+	}
+	for _, worker := range pool.all {
+		worker.stopped = true
+	}
+	for _, worker := range pool.idle {
+		worker.task.Resume()
+	}
+	thread.loop.Run()
+}
+
+func (l *openLoop) waitForWork(loop *eventloop.Loop) {
+	if untilNext := l.getScheduledTime(l.nextIndex.Load()) - l.log.Now(); untilNext > 0 && l.interval > float64(batchInterval) {
+		loop.WaitForEvent(untilNext)
+	} else {
+		eventloop.SleepThread(batchInterval)
+		loop.Poll()
 	}
 }
 
-func (l *openLoop) popIdleWorker() chan uint64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.idleWorkers) == 0 {
-		return nil
+func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
+	if last := len(pool.idle) - 1; last >= 0 {
+		worker := pool.idle[last]
+		pool.idle, worker.index = pool.idle[:last], index
+		worker.task.Resume()
+		return
 	}
-	worker := l.idleWorkers[len(l.idleWorkers)-1]
-	l.idleWorkers = l.idleWorkers[:len(l.idleWorkers)-1]
-	return worker
+	pool.loop.StartTask(func(task *eventloop.Task) {
+		worker, session := &worker{task: task, index: index}, pool.client.NewSession(task)
+		pool.all = append(pool.all, worker)
+		for !worker.stopped {
+			l.performRequest(session, worker.index)
+			if !worker.stopped {
+				pool.idle = append(pool.idle, worker)
+				task.Suspend()
+			}
+		}
+	})
 }
 
-func (l *openLoop) pushIdleWorker(worker chan uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.idleWorkers = append(l.idleWorkers, worker)
+func (l *openLoop) performRequest(session *client.Session, index uint64) {
+	sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
+	if request := l.sampler.DrawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
+		l.drop(request, scheduledTime)
+	} else {
+		_, _ = l.execute(session, request, sequence, scheduledTime) // recorded
+	}
 }

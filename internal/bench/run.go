@@ -21,7 +21,7 @@ import (
 type runner struct {
 	config  Config
 	log     *history.Log
-	client  *client.Client
+	threads []thread
 	sampler *workload.Sampler
 	// injector is nil in a run without faults.
 	injector *faults.Injector
@@ -40,7 +40,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.client.Close()
+	defer r.closeThreads()
 	if config.Faults.IsEnabled() {
 		if r.injector, err = faults.NewInjector(ctx, config.Faults, config.ClusterPath, &r.config.Workload.Dataset, r.log); err != nil {
 			return nil, err
@@ -87,8 +87,11 @@ func newRunner(config Config) (*runner, error) {
 		return nil, err
 	}
 	r.sampler = workload.NewSampler(&r.config.Workload)
-	r.client, err = client.New(config.Cluster, dataset, r.log, config.Timeout)
-	return r, err
+	if err := r.createThreads(); err != nil {
+		r.closeThreads()
+		return nil, err
+	}
+	return r, nil
 }
 
 // execute performs one request and records it. A zero scheduledTime means now.

@@ -146,6 +146,7 @@ func TestStalledServerCountsFromScheduledTime(t *testing.T) {
 	config.Cluster.Endpoints, config.Timeout, config.MaxConnections = []string{stalledEndpoint}, 50*time.Millisecond, 2
 	r, err := newRunner(config)
 	require.NoError(t, err)
+	defer r.closeThreads()
 	load := r.measureLoad(t.Context(), config.Rate, config.Duration)
 	require.EqualValues(t, 2000, load.RefusalCount)
 	require.Positive(t, load.Operations["get"].Outcomes["dropped"])

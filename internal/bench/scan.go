@@ -3,11 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/eventloop"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/report"
 	"ecstore/internal/bench/workload"
@@ -24,7 +24,9 @@ const (
 
 // preload creates the bucket and writes every key once.
 func (r *runner) preload(ctx context.Context) (*report.Scan, error) {
-	if err := r.client.CreateBucket(); err != nil {
+	var err error
+	r.runSessions(1, func(_ *eventloop.Task, session *client.Session) { err = session.CreateBucket() })
+	if err != nil {
 		return nil, err
 	}
 	scan, err := r.scanKeys(ctx, "preload", history.Put)
@@ -51,26 +53,22 @@ func (r *runner) scanKeys(ctx context.Context, name string, kind history.Kind) (
 		func() float64 { return float64(answeredCount.Load()) / float64(keyCount) })()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var workers sync.WaitGroup
-	for range min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), maxScanConcurrency) {
-		workers.Go(func() {
-			session := r.client.NewSession()
-			for key := nextKey.Add(1) - 1; key < keyCount && ctx.Err() == nil; key = nextKey.Add(1) - 1 {
-				if err := r.executeWithRetries(ctx, session, workload.Request{Kind: kind, Key: uint32(key)}); err != nil {
-					cancel(fmt.Errorf("%s %s: %w", kind, dataset.AppendKeyName(nil, uint32(key)), err))
-					return
-				}
-				answeredCount.Add(1)
+	concurrency := int(min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), maxScanConcurrency))
+	r.runSessions(concurrency, func(task *eventloop.Task, session *client.Session) {
+		for key := nextKey.Add(1) - 1; key < keyCount && ctx.Err() == nil; key = nextKey.Add(1) - 1 {
+			if err := r.executeWithRetries(ctx, task, session, workload.Request{Kind: kind, Key: uint32(key)}); err != nil {
+				cancel(fmt.Errorf("%s %s: %w", kind, dataset.AppendKeyName(nil, uint32(key)), err))
+				return
 			}
-		})
-	}
-	workers.Wait()
+			answeredCount.Add(1)
+		}
+	})
 	return &report.Scan{KeyCount: keyCount, UnansweredKeyCount: keyCount - answeredCount.Load(),
 		RequestCount: r.log.Len() - firstIndex, Seconds: (r.log.Now() - start).Seconds()}, context.Cause(ctx)
 }
 
 // executeWithRetries sends each attempt as a new operation, with a new write ID.
-func (r *runner) executeWithRetries(ctx context.Context, session *client.Session, request workload.Request) error {
+func (r *runner) executeWithRetries(ctx context.Context, task *eventloop.Task, session *client.Session, request workload.Request) error {
 	deadline := r.log.Now() + 2*r.config.Timeout
 	for attempt := uint64(0); ; attempt++ {
 		outcome, err := r.execute(session, request, uint64(request.Key)+attempt, 0)
@@ -78,13 +76,9 @@ func (r *runner) executeWithRetries(ctx context.Context, session *client.Session
 			return nil
 		}
 		delay := firstRetryDelay << attempt
-		if outcome == history.WrongAnswer || client.IsRequestRejected(err) || r.log.Now()+delay > deadline {
+		if outcome == history.WrongAnswer || client.IsRequestRejected(err) || r.log.Now()+delay > deadline || ctx.Err() != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(delay):
-		}
+		task.Sleep(delay)
 	}
 }

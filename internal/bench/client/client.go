@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"ecstore/internal/bench/eventloop"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/workload"
 	"ecstore/internal/clusterfile"
@@ -16,7 +17,7 @@ import (
 // SystemECStore is the cluster.json system whose reads must carry the X-Ecstore headers.
 const SystemECStore = "ecstore"
 
-// Client holds the connection pools that all sessions share.
+// Client holds the connection pools that the sessions of one event loop share.
 type Client struct {
 	cluster   *clusterfile.Cluster
 	dataset   *workload.Dataset
@@ -45,49 +46,41 @@ func New(cluster *clusterfile.Cluster, dataset *workload.Dataset, log *history.L
 	return client, nil
 }
 
-// Close closes the idle connections.
-func (c *Client) Close() {
-	for _, endpoint := range c.endpoints {
-		for idle := endpoint.popIdle(); idle != nil; idle = endpoint.popIdle() {
-			idle.Close()
-		}
-	}
-}
-
 // connect returns a connection to the first endpoint, counting from
 // preferredIndex, that accepts one. Endpoints that failed recently come last.
-func (c *Client) connect(preferredIndex uint64, now time.Duration) (endpointIndex int, result *connection, err error) {
+func (c *Client) connect(task *eventloop.Task, preferredIndex uint64, now time.Duration) (endpointIndex int, result *connection, err error) {
 	for _, includeAvoided := range [...]bool{false, true} {
 		for offset := range c.endpoints {
 			endpointIndex = int((preferredIndex + uint64(offset)) % uint64(len(c.endpoints)))
 			endpoint := c.endpoints[endpointIndex]
-			if !includeAvoided && int64(now) < endpoint.avoidUntil.Load() {
+			if !includeAvoided && now < endpoint.avoidUntil {
 				continue
 			}
-			if result, err = endpoint.acquireConnection(now); err == nil {
+			if result, err = endpoint.acquireConnection(task); err == nil {
 				return endpointIndex, result, nil
 			}
+			endpoint.avoidUntil = c.log.Now() + redialDelay
 		}
 	}
 	return endpointIndex, nil, err
 }
 
 // CreateBucket creates the dataset's bucket or container unless it exists.
-func (c *Client) CreateBucket() error {
-	session := c.NewSession()
-	endpointIndex, connection, err := c.connect(0, c.log.Now())
+func (s *Session) CreateBucket() error {
+	c := s.client
+	endpointIndex, connection, err := c.connect(s.task, 0, c.log.Now())
 	if err != nil {
 		return fmt.Errorf("create bucket %s: %w", c.dataset.Bucket, err)
 	}
-	defer connection.Close()
+	defer connection.socket.Close()
 	endpoint := c.endpoints[endpointIndex]
-	session.begin(connection)
-	session.dialect.appendCreateBucket(&session.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
-	if _, err = connection.Write(session.message); err == nil {
-		err = session.header.Read(session.reader)
+	s.begin(connection)
+	s.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
+	if _, err = connection.stream.Write(s.message); err == nil {
+		err = s.header.Read(s.reader)
 	}
-	if status := session.header.StatusCode(); err == nil && status/100 != 2 && status != http.StatusConflict {
-		err = session.readStatusError()
+	if status := s.header.StatusCode(); err == nil && status/100 != 2 && status != http.StatusConflict {
+		err = s.readStatusError()
 	}
 	if err != nil {
 		return fmt.Errorf("create bucket %s at %s: %w", c.dataset.Bucket, endpoint.host, err)

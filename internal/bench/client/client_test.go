@@ -15,6 +15,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/bench/eventloop"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/workload"
 	"ecstore/internal/clusterfile"
@@ -44,13 +45,19 @@ func TestSignatureMatchesAWSSigner(t *testing.T) {
 
 var testDataset = workload.Dataset{Bucket: "bench", KeyCount: 1, Sizes: workload.Sizes{Median: 16, Min: 16, Max: 16}}
 
-func startSession(t *testing.T, api string, handler http.HandlerFunc) (*Session, *httptest.Server) {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+// runSession calls body with a session that is connected to server.
+func runSession(t *testing.T, api string, server *httptest.Server, body func(*Session)) {
+	defer server.Close()
 	client, err := New(&clusterfile.Cluster{API: api, AuthToken: "token", Endpoints: []string{server.URL + "/v1/account"}}, &testDataset, history.NewLog(), 10*time.Second)
 	require.NoError(t, err)
-	t.Cleanup(client.Close)
-	return client.NewSession(), server
+	if server.TLS != nil {
+		client.endpoints[0].tlsConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	}
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	defer loop.Close()
+	loop.StartTask(func(task *eventloop.Task) { body(client.NewSession(task)) })
+	loop.Run()
 }
 
 func TestBodyFraming(t *testing.T) {
@@ -67,7 +74,7 @@ func TestBodyFraming(t *testing.T) {
 		"clean short chunks": {body[:8], true, history.WrongAnswer},
 		"excess chunks":      {bytes.Repeat(body, 2), true, history.WrongAnswer},
 	} {
-		session, _ := startSession(t, clusterfile.APIS3, func(response http.ResponseWriter, _ *http.Request) {
+		handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 			response.Header().Set("Content-Type", contentTypePrefix+"1")
 			response.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
 			if !test.isChunked {
@@ -76,23 +83,31 @@ func TestBodyFraming(t *testing.T) {
 			response.(http.Flusher).Flush()
 			response.Write(test.body)
 		})
-		var operation history.Operation
-		_, err := session.Execute(workload.Request{Kind: history.Get}, 0, &operation)
-		require.Equal(t, test.expectedOutcome, operation.Outcome, "%s: %v", name, err)
+		for _, server := range []*httptest.Server{httptest.NewServer(handler), httptest.NewTLSServer(handler)} {
+			runSession(t, clusterfile.APIS3, server, func(session *Session) {
+				var operation history.Operation
+				_, err := session.Execute(workload.Request{Kind: history.Get}, 0, &operation)
+				require.Equal(t, test.expectedOutcome, operation.Outcome, "%s: %v", name, err)
+			})
+		}
 	}
 }
 
 func TestSwiftTagUpdateSurvivesClosedIdleConnection(t *testing.T) {
 	requests := make(chan string, 2)
-	session, server := startSession(t, clusterfile.APISwift, func(response http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		requests <- fmt.Sprintln(request.Method, request.URL, request.Header.Get("X-Auth-Token"), request.Header.Get(swiftTagHeader))
 		response.WriteHeader(http.StatusAccepted)
+	}))
+	runSession(t, clusterfile.APISwift, server, func(session *Session) {
+		for writeID := 1; writeID <= 2; writeID++ {
+			_, err := session.Execute(workload.Request{Kind: history.UpdateTags}, 0, new(history.Operation))
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintln("POST /v1/account/bench/0 token", writeID), <-requests)
+			server.CloseClientConnections()
+			for !session.connection.socket.IsHungUp() {
+				session.task.Sleep(time.Millisecond)
+			}
+		}
 	})
-	for writeID := 1; writeID <= 2; writeID++ {
-		_, err := session.Execute(workload.Request{Kind: history.UpdateTags}, 0, new(history.Operation))
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintln("POST /v1/account/bench/0 token", writeID), <-requests)
-		server.CloseClientConnections()
-		time.Sleep(2 * probeAfterIdle)
-	}
 }

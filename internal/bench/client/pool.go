@@ -1,52 +1,50 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
+
+	"ecstore/internal/bench/eventloop"
 )
 
 const (
 	dialTimeout = 2 * time.Second
 	// redialDelay is how long an endpoint is avoided after a failed dial.
 	redialDelay = 200 * time.Millisecond
-	// probeAfterIdle is the idle time after which a connection is probed before
-	// reuse. A write cannot be retried, so it must not go to a closed connection.
-	probeAfterIdle = 20 * time.Millisecond
 )
 
 type connection struct {
-	net.Conn
-	socket    syscall.RawConn
-	idleSince time.Duration
+	socket *eventloop.Connection
+	// stream is the socket, or a TLS connection over it.
+	stream net.Conn
 }
 
-// isOpen reports whether the peer has neither closed the connection nor sent data on it.
-func (c *connection) isOpen() bool {
-	var peekErr error
-	err := c.socket.Control(func(descriptor uintptr) {
-		var buffer [1]byte
-		_, _, peekErr = syscall.Recvfrom(int(descriptor), buffer[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-	})
-	return err == nil && errors.Is(peekErr, syscall.EAGAIN)
+// writeSegments consumes the list segments.
+func (c *connection) writeSegments(segments [][]byte) error {
+	if c.stream == net.Conn(c.socket) {
+		return c.socket.WriteSegments(segments)
+	}
+	for _, segment := range segments {
+		if _, err := c.stream.Write(segment); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // endpoint is a server address with a stack of idle connections. Reusing the
 // most recent connection keeps the working set small.
 type endpoint struct {
-	host, address, basePath string
-	tlsConfig               *tls.Config
-	avoidUntil              atomic.Int64 // a time.Duration on the log's clock
-
-	mutex sync.Mutex
-	idle  []*connection
+	host, basePath string
+	address        *net.TCPAddr
+	tlsConfig      *tls.Config
+	avoidUntil     time.Duration // on the log's clock
+	idle           []*connection
 }
 
 func parseEndpoint(rawURL string) (*endpoint, error) {
@@ -54,9 +52,9 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("endpoint=%q must be an http:// or https:// URL", rawURL)
 	}
-	result := &endpoint{host: parsed.Host, address: parsed.Host, basePath: strings.TrimSuffix(parsed.EscapedPath(), "/")}
-	if parsed.Port() == "" {
-		result.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
+	result := &endpoint{host: parsed.Host, basePath: strings.TrimSuffix(parsed.EscapedPath(), "/")}
+	if result.address, err = net.ResolveTCPAddr("tcp", net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))); err != nil {
+		return nil, fmt.Errorf("endpoint=%q: %w", rawURL, err)
 	}
 	if parsed.Scheme == "https" {
 		result.tlsConfig = &tls.Config{ServerName: parsed.Hostname()}
@@ -64,42 +62,24 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	return result, nil
 }
 
-func (e *endpoint) acquireConnection(now time.Duration) (*connection, error) {
-	for idle := e.popIdle(); idle != nil; idle = e.popIdle() {
-		if now-idle.idleSince < probeAfterIdle || idle.isOpen() {
-			return idle, nil
+// acquireConnection skips idle connections that the server has closed, because
+// a write that fails after it was sent cannot be retried.
+func (e *endpoint) acquireConnection(task *eventloop.Task) (*connection, error) {
+	for len(e.idle) > 0 {
+		last := e.idle[len(e.idle)-1]
+		e.idle = e.idle[:len(e.idle)-1]
+		if !last.socket.IsHungUp() {
+			last.socket.SetTask(task)
+			return last, nil
 		}
-		idle.Close()
+		last.socket.Close()
 	}
-	dialed, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).Dial("tcp", e.address)
+	socket, err := task.Dial(e.address, dialTimeout)
 	if err != nil {
-		e.avoidUntil.Store(int64(now + redialDelay))
 		return nil, err
 	}
-	socket, err := dialed.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, dialed.Close())
-	}
 	if e.tlsConfig != nil {
-		dialed = tls.Client(dialed, e.tlsConfig)
+		return &connection{socket, tls.Client(socket, e.tlsConfig)}, nil
 	}
-	return &connection{Conn: dialed, socket: socket}, nil
-}
-
-func (e *endpoint) popIdle() *connection {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if len(e.idle) == 0 {
-		return nil
-	}
-	last := e.idle[len(e.idle)-1]
-	e.idle = e.idle[:len(e.idle)-1]
-	return last
-}
-
-func (e *endpoint) releaseConnection(released *connection, now time.Duration) {
-	released.idleSince = now
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.idle = append(e.idle, released)
+	return &connection{socket, socket}, nil
 }

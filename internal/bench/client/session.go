@@ -6,20 +6,20 @@ import (
 	"errors"
 	"hash"
 	"hash/crc32"
-	"net"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"ecstore/internal/bench/eventloop"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/workload"
 	"ecstore/internal/clusterfile"
 )
 
 const (
-	readBufferSize = 128 << 10
+	readBufferSize = 64 << 10
 	// progressQuantum is the number of body bytes that restarts the timeout.
 	progressQuantum = 1 << 20
 )
@@ -27,6 +27,7 @@ const (
 // Session performs one request at a time and owns the buffers for it.
 type Session struct {
 	client  *Client
+	task    *eventloop.Task
 	dialect dialect
 
 	connection *connection
@@ -34,8 +35,7 @@ type Session struct {
 	request    objectRequest
 	content    workload.Content
 	message    message
-	segments   net.Buffers
-	unsent     net.Buffers // a field, because a local would escape to the heap
+	segments   [][]byte
 	bodyMD5    hash.Hash
 	digest     [md5.Size]byte
 	reader     *bufio.Reader
@@ -43,9 +43,9 @@ type Session struct {
 	verifier   bodyVerifier
 }
 
-// NewSession returns a session for use by one goroutine.
-func (c *Client) NewSession() *Session {
-	session := &Session{client: c, bodyMD5: md5.New(), reader: bufio.NewReaderSize(nil, readBufferSize)}
+// NewSession returns a session for use by task.
+func (c *Client) NewSession(task *eventloop.Task) *Session {
+	session := &Session{client: c, task: task, bodyMD5: md5.New(), reader: bufio.NewReaderSize(nil, readBufferSize)}
 	if c.cluster.API == clusterfile.APISwift {
 		session.dialect = swiftDialect{c.cluster.AuthToken}
 	} else {
@@ -61,7 +61,7 @@ func (c *Client) NewSession() *Session {
 func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, operation *history.Operation) (int64, error) {
 	log := s.client.log
 	*operation = history.Operation{Start: log.Now(), Key: request.Key, Kind: request.Kind}
-	endpointIndex, connection, err := s.client.connect(preferredEndpoint, operation.Start)
+	endpointIndex, connection, err := s.client.connect(s.task, preferredEndpoint, operation.Start)
 	operation.Endpoint = uint8(endpointIndex)
 	if err != nil {
 		operation.Outcome, operation.End = history.Unreachable, log.Now()
@@ -76,22 +76,21 @@ func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, op
 		operation.Outcome = classifyError(err)
 	}
 	if s.reusable && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
-		endpoint.releaseConnection(connection, operation.End)
+		endpoint.idle = append(endpoint.idle, connection)
 	} else {
-		connection.Close()
+		connection.socket.Close()
 	}
 	return bodySize, err
 }
 
 func (s *Session) begin(connection *connection) {
 	s.connection, s.reusable, s.message = connection, false, s.message[:0]
-	s.reader.Reset(connection.Conn)
+	s.reader.Reset(connection.stream)
 	s.extendDeadline()
 }
 
 func (s *Session) extendDeadline() {
-	// This fails only on a closed connection, which the next read or write reports.
-	_ = s.connection.SetDeadline(time.Now().Add(s.client.timeout))
+	_ = s.connection.socket.SetDeadline(time.Now().Add(s.client.timeout)) // never fails
 }
 
 func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, operation *history.Operation) {
@@ -117,7 +116,7 @@ func (s *Session) exchange(operation *history.Operation) (int64, error) {
 		sendErr = s.sendPut()
 		operation.ETagHash = crc32.ChecksumIEEE(s.bodyMD5.Sum(s.digest[:0]))
 	} else {
-		_, sendErr = s.connection.Write(s.message)
+		_, sendErr = s.connection.stream.Write(s.message)
 	}
 	// A server that refuses an upload can answer and close before the body is sent.
 	if err := s.header.Read(s.reader); err != nil {
@@ -140,8 +139,7 @@ func (s *Session) sendPut() error {
 		if offset-flushedOffset < progressQuantum && offset < s.content.Size {
 			continue
 		}
-		s.unsent = s.segments
-		if _, err := s.unsent.WriteTo(s.connection.Conn); err != nil {
+		if err := s.connection.writeSegments(s.segments); err != nil {
 			return err
 		}
 		s.segments, flushedOffset = s.segments[:0], offset

@@ -111,6 +111,9 @@ func writeFaults(table io.Writer, summary *faults.Summary) {
 }
 
 func (r *Report) writeVerdict(table io.Writer) {
+	if r.Load != nil && len(r.Errors)+len(r.Check.Samples) > 0 {
+		fmt.Fprintf(table, "The times below are on the history's clock, on which the load began at %.3fs.\n", r.Load.StartSeconds)
+	}
 	for _, sample := range r.Errors {
 		fmt.Fprintf(table, "%d %s %s, first: %s\n", sample.Count, sample.Operation, sample.Outcome, sample.Messages[0])
 	}
