@@ -19,9 +19,6 @@ import (
 	"ecstore/internal/sim"
 )
 
-// simulateGCPercent trades a few hundred MiB for speed: a seed leaves nothing but garbage behind.
-const simulateGCPercent = 2000
-
 func newSimulateCommand() *cobra.Command {
 	var batch sim.Batch
 	var seed uint64
@@ -71,7 +68,7 @@ func simulateSeed(output io.Writer, seed uint64, isTraced bool) error {
 }
 
 func simulateBatch(ctx context.Context, output, progressOutput io.Writer, batch sim.Batch) error {
-	debug.SetGCPercent(simulateGCPercent)
+	debug.SetGCPercent(sim.GCPercent)
 	progress := mpb.New(mpb.WithOutput(progressOutput))
 	bar := progress.AddBar(int64(batch.SeedCount), mpb.PrependDecorators(decor.CountersNoUnit("%d / %d seeds")),
 		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 )
 
+// GCPercent suits a process that runs seeds, which leave nothing but garbage behind.
+const GCPercent = 1000
+
 // Counters says how often each fault, rare branch and reason for a refusal occurred.
 type Counters map[string]int
 

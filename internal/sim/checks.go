@@ -135,7 +135,16 @@ func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment
 	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || k.mayBeUnreadable {
 		return
 	}
-	c.counters.add("server: dropped a fragment of the committed version")
+	newerCount := 0
+	for slot := range protocol.AllSlots.All() {
+		if c.getHolder(slot).records[k.index].State.ID.Version.Compare(k.committed) > 0 {
+			newerCount++
+		}
+	}
+	if newerCount >= commitQuorum {
+		return
+	}
+	c.counters.add("server: dropped a spare fragment of the committed version")
 	if remaining := c.findStored(k, k.committed.ID); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
 		c.fail(CheckDurability, "%v dropped indexes=%s of committed %s v%d, which leaves indexes=%s",
 			s, formatSlots(dropped), k.name, getRequestID(k.committed.ID), formatSlots(remaining))

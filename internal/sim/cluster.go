@@ -53,6 +53,8 @@ type cluster struct {
 
 	// intercept, if set, may take over the delivery of a message.
 	intercept func(m *message) bool
+	// onScan, if set, runs whenever a server begins a round of scans.
+	onScan    func(*server)
 	trace     io.Writer
 	counters  Counters
 	violation *Violation

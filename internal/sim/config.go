@@ -13,6 +13,7 @@ type config struct {
 	// A run is roundCount bursts of requestsPerRound requests, with idle periods in between.
 	roundCount, requestsPerRound int
 	maxThinkTime, maxIdleTime    time.Duration
+	longIdleRate                 float64
 	requestWeights               [requestKindCount]int
 
 	baseLatency, jitter, maxStragglerDelay   time.Duration
@@ -33,9 +34,11 @@ type config struct {
 	spareVotes                              int
 	wrongHintRate, evictionRate             float64
 
-	faultWeights     []int
-	maxFaultsInRound int
-	interruptionRate float64
+	faultWeights [faultKindCount]int
+	// shortFaultRate is the share of faults that end by a timer rather than between two rounds.
+	shortFaultRate, disturbanceRate float64
+	maxFaultsInRound                int
+	interruptionRate                float64
 	// exceedsTolerance lets faults destroy any number of fragments. Objects may then become
 	// unreadable, but no answer may be wrong.
 	exceedsTolerance bool
@@ -54,7 +57,8 @@ func drawConfig(random *rand.Rand) config {
 		requestsPerRound: drawOne(random, 3, 6, 12, 24),
 		maxThinkTime:     drawOne(random, 100*microsecond, 2*millisecond, 20*millisecond, 1500*millisecond),
 
-		maxIdleTime: drawOne(random, time.Second, 3*timing.Deadline, 3*timing.Deadline, 3*timing.ReclaimAge),
+		longIdleRate: 0.15,
+		maxIdleTime:  drawOne(random, time.Second, 3*timing.Deadline, 3*timing.Deadline, 3*timing.ReclaimAge),
 
 		baseLatency:       drawOne(random, 50*microsecond, 500*microsecond),
 		jitter:            drawOne(random, 50*microsecond, millisecond, 10*millisecond),
@@ -84,6 +88,8 @@ func drawConfig(random *rand.Rand) config {
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 
 		maxFaultsInRound: drawOne(random, 0, 1, 2, 4, 8),
+		shortFaultRate:   drawOne(random, 0.2, 0.5, 1),
+		disturbanceRate:  drawOne(random, 0, 0.02, 0.2),
 		interruptionRate: drawOne(random, 0, 0.05, 0.2, 0.6),
 		exceedsTolerance: random.IntN(8) == 0,
 	}
@@ -92,8 +98,31 @@ func drawConfig(random *rand.Rand) config {
 	}
 	c.requestWeights[requestPut] += 2
 	c.requestWeights[requestGet] += 3
-	for range faults {
-		c.faultWeights = append(c.faultWeights, drawOne(random, 0, 0, 1, 4))
+	for kind := range c.faultWeights {
+		c.faultWeights[kind] = drawOne(random, 0, 0, 1, 4)
+	}
+	switch random.IntN(8) {
+	case 0:
+		c.focusOnReclaim(random)
+	case 1:
+		c.focusOnLostMarkers(random)
 	}
 	return c
+}
+
+// focusOnReclaim makes old disks and old caches outlive the tombstones of their keys.
+func (c *config) focusOnReclaim(random *rand.Rand) {
+	c.requestsPerRound, c.roundCount, c.clientCount = drawOne(random, 2, 4), 5, 1
+	c.requestWeights[requestDelete] = 6
+	c.longIdleRate, c.maxIdleTime = 0.4, 2*timing.ReclaimAge
+	c.maxFaultsInRound, c.shortFaultRate, c.lossRate, c.evictionRate = 2, 1, 0, 0
+	c.faultWeights[faultOldDisks], c.faultWeights[faultMassRestart] = 20, drawOne(random, 0, 10)
+}
+
+// focusOnLostMarkers makes servers forget commits that are still in flight or have few holders.
+func (c *config) focusOnLostMarkers(random *rand.Rand) {
+	c.keyCount, c.interruptionRate, c.maxFaultsInRound, c.shortFaultRate = 1, 0.6, 4, 1
+	c.faultWeights[drawOne(random, faultWipedDisks, faultOldDisks, faultReplacedServers)] = 20
+	c.faultWeights[faultMassRestart] = drawOne(random, 0, 10)
+	c.exceedsTolerance = random.IntN(2) == 0
 }

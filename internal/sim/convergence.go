@@ -13,6 +13,7 @@ const convergenceTimeout = 15 * time.Minute
 func (c *cluster) checkFinalState() {
 	c.log("healing")
 	c.config.lossRate, c.config.stragglerRate, c.config.duplicationRate, c.config.evictionRate = 0, 0, 0, 1
+	c.config.exceedsTolerance = false // A planned move can still complete.
 	if c.mayLackQuorum {
 		c.counters.add("end: too few disks left to require convergence")
 		c.runUntil(4*timing.Deadline, nil)

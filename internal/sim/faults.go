@@ -12,34 +12,53 @@ type fault struct {
 	inject func(c *cluster) (end func())
 }
 
-var faults = []fault{
-	{"fault: servers stopped", func(c *cluster) func() { return c.stopServers(c.drawGroup(), nil) }},
-	{"fault: most servers restarted", func(c *cluster) func() {
+const (
+	faultStoppedServers = iota
+	faultMassRestart
+	faultWipedDisks
+	faultOldDisks
+	faultReplacedServers
+	faultMovedSlot
+	faultLag
+	faultFullDisks
+	faultCutLinks
+	faultPausedServers
+	faultStalledFsyncs
+	faultPausedProxy
+	faultCrashedProxy
+	faultWallClockStep
+	faultCorruption
+	faultKindCount
+)
+
+var faults = [faultKindCount]fault{
+	faultStoppedServers: {"fault: servers stopped", func(c *cluster) func() { return c.stopServers(c.drawGroup(), nil) }},
+	faultMassRestart: {"fault: most servers restarted", func(c *cluster) func() {
 		restart := c.stopServers(c.drawServers(6+c.random.IntN(9)), nil)
 		c.schedule(c.drawScale(time.Millisecond, time.Second), restart)
 		return nil
 	}},
-	{"fault: disks wiped", func(c *cluster) func() {
+	faultWipedDisks: {"fault: disks wiped", func(c *cluster) func() {
 		return c.replaceDisks(-1)
 	}},
-	{"fault: old disks restored", func(c *cluster) func() {
+	faultOldDisks: {"fault: old disks restored", func(c *cluster) func() {
 		at := c.drawDuration(0, c.now)
 		if len(c.requests) > 0 {
 			at = drawOne(c.random, at, drawOne(c.random, c.requests...).started)
 		}
 		return c.replaceDisks(at)
 	}},
-	{"fault: servers replaced", func(c *cluster) func() {
+	faultReplacedServers: {"fault: servers replaced", func(c *cluster) func() {
 		for slot := range c.drawSlots(1 + c.random.IntN(3)).All() {
 			c.tryChangeHolder(slot, c.drawSpare())
 		}
 		return nil
 	}},
-	{"fault: slot moved", func(c *cluster) func() {
+	faultMovedSlot: {"fault: slot moved", func(c *cluster) func() {
 		c.planMove(c.drawSlots(1).GetLowest(), c.drawSpare())
 		return nil
 	}},
-	{"fault: servers lagged", func(c *cluster) func() {
+	faultLag: {"fault: servers lagged", func(c *cluster) func() {
 		lag := c.drawScale(2*time.Millisecond, 4*time.Second)
 		return c.toggleServers("lag "+lag.String(), func(s *server, isOn bool) {
 			if s.lag = 0; isOn {
@@ -47,17 +66,17 @@ var faults = []fault{
 			}
 		})
 	}},
-	{"fault: disks full", func(c *cluster) func() {
+	faultFullDisks: {"fault: disks full", func(c *cluster) func() {
 		return c.toggleServers("full disk", func(s *server, isOn bool) { s.isDiskFull = isOn })
 	}},
-	{"fault: links cut", (*cluster).cutLinks},
-	{"fault: servers paused", func(c *cluster) func() {
+	faultCutLinks: {"fault: links cut", (*cluster).cutLinks},
+	faultPausedServers: {"fault: servers paused", func(c *cluster) func() {
 		for _, s := range c.drawGroup() {
 			s.pause(c.drawPause())
 		}
 		return nil
 	}},
-	{"fault: fsyncs stalled", func(c *cluster) func() {
+	faultStalledFsyncs: {"fault: fsyncs stalled", func(c *cluster) func() {
 		duration := c.drawPause()
 		for _, s := range c.drawGroup() {
 			c.log("%v stalls its fsyncs for %v", s, duration)
@@ -65,21 +84,21 @@ var faults = []fault{
 		}
 		return nil
 	}},
-	{"fault: proxy paused", func(c *cluster) func() {
+	faultPausedProxy: {"fault: proxy paused", func(c *cluster) func() {
 		drawOne(c.random, c.proxies...).pause(c.drawPause())
 		return nil
 	}},
-	{"fault: proxy crashed", func(c *cluster) func() {
+	faultCrashedProxy: {"fault: proxy crashed", func(c *cluster) func() {
 		p := drawOne(c.random, c.proxies...)
 		p.crash()
 		p.restart()
 		return nil
 	}},
-	{"fault: wall clock stepped", func(c *cluster) func() {
+	faultWallClockStep: {"fault: wall clock stepped", func(c *cluster) func() {
 		drawOne(c.random, c.proxies...).wallSkew = c.drawDuration(-time.Hour, time.Hour)
 		return nil
 	}},
-	{"fault: fragments corrupted", func(c *cluster) func() {
+	faultCorruption: {"fault: fragments corrupted", func(c *cluster) func() {
 		k := drawOne(c.random, c.keys...)
 		for _, s := range c.drawGroup() {
 			if c.tryLoseFragments(s, func(other *key) *protocol.KeyState {

@@ -144,6 +144,9 @@ func (h host) listRecords(limit int, matches func(*record) bool) (records []prot
 
 func (h host) Scan(calls []protocol.ScanCall) {
 	group := &waitGroup{task: h.task, pendingCount: len(calls)}
+	if onScan := h.cluster.onScan; onScan != nil {
+		onScan(h.server)
+	}
 	isResolved, incarnation := make([]bool, len(calls)), h.incarnation
 	resolve := func(index int, reply *protocol.ScanReply) {
 		if h.incarnation == incarnation && !isResolved[index] {

@@ -48,7 +48,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 		reason = reasonLateFragments
 	case r.proxy.pausedUntil > r.started:
 		reason = reasonProxyPaused
-	case c.assignmentChangedAt >= r.started:
+	case c.hasEpochChangedSince(r.started):
 		reason = reasonMembershipMoved
 	default:
 		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
@@ -236,4 +236,12 @@ func countHolders(views []slotView, version protocol.Version) (count int) {
 		}
 	}
 	return count
+}
+
+// hasEpochChangedSince reports whether the control plane or a slot holder has moved to a new epoch.
+func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
+	return c.assignmentChangedAt >= at || slices.ContainsFunc(c.servers, func(s *server) bool {
+		before, after := s.disk.findAt(at-1).partition, s.disk.partition
+		return before != nil && after != nil && after.IsHolder && before.Assignment.Epoch < after.Assignment.Epoch
+	})
 }

@@ -21,58 +21,105 @@ func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
 	return c.counters, c.violation
 }
 
+// faultSchedule is the state of the random faults of one run.
+type faultSchedule struct {
+	*cluster
+	// endFaults ends the faults that last until the end of some round.
+	endFaults []func()
+	// disturbanceBudget bounds the disturbances of background work in the present round.
+	disturbanceBudget int
+}
+
 // runSchedule alternates bursts of requests with idle periods. Faults begin before or within a
 // burst and many last through the next ones, so that most requests see a steady set of faults.
 func (c *cluster) runSchedule() {
 	defer c.recoverPanic()
-	var endFaults []func()
-	injectFault := func() {
-		index := drawWeighted(c.random, c.config.faultWeights)
-		if index < 0 {
-			return
-		}
-		c.counters.add(faults[index].name)
-		if end := faults[index].inject(c); end != nil && c.drawChance(0.4) {
-			c.schedule(c.drawScale(time.Millisecond, 16*time.Second), end)
-		} else if end != nil {
-			endFaults = append(endFaults, end)
-		}
-	}
+	s := &faultSchedule{cluster: c}
+	c.onScan = s.disturbScan
 	for round := range c.config.roundCount {
 		c.log("round %d", round)
 		faultCount := 0
 		if round > 0 || c.drawChance(0.3) {
 			faultCount = c.random.IntN(c.config.maxFaultsInRound + 1)
 		}
-		earlyCount := c.random.IntN(faultCount + 1)
-		for range earlyCount {
-			injectFault()
-		}
-		c.runUntil(c.drawIdleTime(), nil)
-		c.runBurst(faultCount-earlyCount, injectFault)
-		c.runUntil(c.drawIdleTime(), nil)
-		for _, s := range c.servers {
-			if c.drawChance(c.config.cursorRate) {
-				s.storeCursors()
-			}
-		}
-		endFaults = slices.DeleteFunc(endFaults, func(end func()) bool {
-			isEnding := c.drawChance(0.6)
-			if isEnding {
-				end()
-			}
-			return isEnding
-		})
+		s.runRound(faultCount)
 	}
-	for _, end := range endFaults {
+	s.disturbanceBudget = 0
+	c.runUntil(time.Second, nil)
+	for _, end := range s.endFaults {
 		end()
 	}
 	c.checkFinalState()
 }
 
+func (s *faultSchedule) runRound(faultCount int) {
+	s.disturbanceBudget = s.config.maxFaultsInRound
+	earlyCount := s.random.IntN(faultCount + 1)
+	for range earlyCount {
+		s.injectFault()
+	}
+	s.runUntil(s.drawIdleTime(), nil)
+	s.runBurst(faultCount-earlyCount, s.injectFault)
+	s.runUntil(s.drawIdleTime(), nil)
+	for _, server := range s.servers {
+		if s.drawChance(s.config.cursorRate) {
+			server.storeCursors()
+		}
+	}
+	s.endFaults = slices.DeleteFunc(s.endFaults, func(end func()) bool {
+		isEnding := s.drawChance(0.6)
+		if isEnding {
+			end()
+		}
+		return isEnding
+	})
+}
+
+func (s *faultSchedule) injectFault() {
+	index := drawWeighted(s.random, s.config.faultWeights[:])
+	if index < 0 {
+		return
+	}
+	s.counters.add(faults[index].name)
+	if end := faults[index].inject(s.cluster); end != nil && s.drawChance(s.config.shortFaultRate) {
+		s.schedule(s.drawScale(time.Millisecond, 16*time.Second), end)
+	} else if end != nil {
+		s.endFaults = append(s.endFaults, end)
+	}
+}
+
+// disturbScan aims a pause, a fault or a request at the few milliseconds of a step of background
+// work, which faults at random times would hardly ever hit.
+func (s *faultSchedule) disturbScan(scanner *server) {
+	if s.disturbanceBudget == 0 || !s.drawChance(s.config.disturbanceRate) {
+		return
+	}
+	s.disturbanceBudget--
+	s.schedule(s.drawExchangeTime(), func() {
+		switch p := drawOne(s.random, s.proxies...); s.random.IntN(3) {
+		case 0:
+			scanner.pause(s.drawPause())
+		case 1:
+			s.injectFault()
+		default:
+			if p.isUp {
+				p.startRequest(s.drawRequest())
+			}
+		}
+	})
+}
+
 // drawIdleTime falls before, within and after catch-up, collection and the reclaim age.
 func (c *cluster) drawIdleTime() time.Duration {
-	return c.drawDuration(1, drawOne(c.random, time.Millisecond, time.Millisecond, time.Second, time.Second, 2*timing.Deadline, c.config.maxIdleTime))
+	if c.drawChance(c.config.longIdleRate) {
+		return c.drawDuration(c.config.maxIdleTime/3, c.config.maxIdleTime)
+	}
+	return c.drawDuration(1, drawOne(c.random, time.Millisecond, time.Millisecond, time.Second, time.Second, 2*timing.Deadline))
+}
+
+// drawExchangeTime falls within about two round trips with an fsync each.
+func (c *cluster) drawExchangeTime() time.Duration {
+	return c.drawDuration(0, 4*c.config.baseLatency+2*c.config.jitter+2*c.config.fsyncDelay)
 }
 
 // runBurst runs closed-loop clients, and calls injectFault shortly after faultCount of the requests.
@@ -92,7 +139,7 @@ func (c *cluster) runBurst(faultCount int, injectFault func()) {
 		}
 		for faultCount > 0 && c.random.IntN(unsentCount) < faultCount {
 			faultCount--
-			c.schedule(c.drawDuration(0, 4*c.config.baseLatency+2*c.config.jitter+2*c.config.fsyncDelay), func() {
+			c.schedule(c.drawExchangeTime(), func() {
 				injectFault()
 				activeCount--
 			})

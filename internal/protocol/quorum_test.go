@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestSurvivesTwoLossesMatchesBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		slotGenerator := rapid.Map(rapid.IntRange(0, SlotCount-1), func(slot int) Slot { return Slot(slot) })
+		var placements Placements
+		for slot := range AllSlots.All() {
+			placements[slot].Add(slot)
+		}
+		for _, missing := range rapid.SliceOfNDistinct(slotGenerator, 0, 6, rapid.ID).Draw(t, "missing") {
+			placements[missing] = 0
+			if rapid.IntRange(0, 3).Draw(t, "handoff") > 0 {
+				placements[slotGenerator.Draw(t, "host")].Add(missing)
+			}
+		}
+		serverCount, survives := 0, true
+		for first := range AllSlots.All() {
+			if placements[first] != 0 {
+				serverCount++
+			}
+			for second := range AllSlots.All() {
+				survives = survives && placements.findUnion(AllSlots&^(1<<first|1<<second)).Count() >= 10
+			}
+		}
+		require.Equal(t, survives && serverCount >= 10, placements.SurvivesTwoLosses(), "%v", placements)
+	})
+}
+
+func TestFloorIsOldestStateWithVotes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var v votes
+		states := rapid.SliceOfN(stateGenerator, SlotCount-5, SlotCount).Draw(t, "states")
+		standings := make([]Standing, len(states))
+		for slot, state := range states {
+			standings[slot] = rapid.SampledFrom([]Standing{StandingVoter, StandingStale, StandingStale, StandingVoter, StandingEmpty, StandingJoining}).Draw(t, "standing")
+			v.recordVote(Slot(slot), standings[slot], &Reply{State: state})
+		}
+		exhausted := rapid.Bool().Draw(t, "exhausted")
+		floor := v.findFloor(RegisterTags, exhausted)
+		for _, candidate := range states {
+			voterCount, diskCount := 0, 0
+			for slot, state := range states {
+				if state.ID.compareRegister(&candidate.ID, RegisterTags) <= 0 && standings[slot] <= StandingStale {
+					if diskCount++; standings[slot] == StandingVoter {
+						voterCount++
+					}
+				}
+			}
+			isCurrent := floor != nil && candidate.ID.compareRegister(&floor.ID, RegisterTags) >= 0
+			require.Equal(t, voterCount >= 5 || exhausted && diskCount >= 10, isCurrent)
+		}
+	})
+}
+
+func TestTranslatedDeadlineIsNeverLate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		durationGenerator := rapid.Map(rapid.Int64Range(0, 600_000), func(millis int64) time.Duration { return time.Duration(millis) * time.Millisecond })
+		offset, ratePerThousand := durationGenerator.Draw(t, "offset"), time.Duration(rapid.IntRange(990, 1010).Draw(t, "rate"))
+		getRemoteUptime := func(local time.Duration) time.Duration { return offset + local*ratePerThousand/1000 }
+		var clock PeerClock
+		var now time.Duration
+		for range rapid.IntRange(1, 5).Draw(t, "sample_count") {
+			now += durationGenerator.Draw(t, "interval")
+			sentAt := max(now-durationGenerator.Draw(t, "latency"), 0)
+			clock.Observe(Instant{Boot: 1, Uptime: getRemoteUptime(sentAt)}, now)
+		}
+		deadline := now + durationGenerator.Draw(t, "remaining")
+		require.LessOrEqual(t, clock.Translate(deadline).Uptime, getRemoteUptime(deadline))
+	})
+}
+
+func TestAdmit(t *testing.T) {
+	now := Instant{Boot: 7, Uptime: time.Minute}
+	holder := &Partition{Assignment: Assignment{Epoch: 2}, IsHolder: true}
+	for name, test := range map[string]struct {
+		partition *Partition
+		request   Request
+		expected  Status
+	}{
+		"unknown partition":           {nil, Request{Kind: RequestRead, Epoch: 2}, StatusNotHolder},
+		"former holder":               {&Partition{}, Request{Kind: RequestRead, Epoch: 2}, StatusNotHolder},
+		"read of an older epoch":      {holder, Request{Kind: RequestRead, Epoch: 1}, StatusOK},
+		"land of an older epoch":      {holder, Request{Kind: RequestLand, Epoch: 1}, StatusStaleEpoch},
+		"commit of an older epoch":    {holder, Request{Kind: RequestCommit, Epoch: 1, Deadline: now}, StatusStaleEpoch},
+		"commit at its deadline":      {holder, Request{Kind: RequestCommit, Epoch: 2, Deadline: now}, StatusOK},
+		"commit after its deadline":   {holder, Request{Kind: RequestCommit, Epoch: 2, Deadline: Instant{7, time.Minute - 1}}, StatusExpired},
+		"confirm for an earlier boot": {holder, Request{Kind: RequestConfirm, Epoch: 2, Deadline: Instant{6, time.Hour}}, StatusExpired},
+	} {
+		require.Equal(t, test.expected, test.partition.Admit(&test.request, now), name)
+	}
+}

@@ -1,0 +1,92 @@
+package protocol
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var testMarkers = [...]*Marker{{Size: 0}, {Size: 1}, {Size: 2}, tombstone}
+
+// stateGenerator draws from so few timestamps that ties are common. As in a real history, the
+// marker follows from the version, and each value from the version and its metadata timestamp.
+var stateGenerator = rapid.Custom(func(t *rapid.T) State {
+	index := rapid.IntRange(0, len(testMarkers)-1).Draw(t, "version")
+	state := State{ID: StateID{Version: Version{NewDataTimestamp(uint64(1 + index/2)), VersionID{byte(1 + index)}}}, Marker: testMarkers[index]}
+	for register := range RegisterCount {
+		if state.IsLive() {
+			state.ID.Metadata[register] = NewMetadataTimestamp(rapid.Uint64Range(0, 3).Draw(t, "nanos"), rapid.Uint64Range(0, 1).Draw(t, "writer"))
+			state.Values[register] = fmt.Sprint(index, register, state.ID.Metadata[register])
+		}
+	}
+	return state
+})
+
+func TestStateMergeIgnoresOrderAndDuplicates(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		states := rapid.SliceOfN(stateGenerator, 1, 8).Draw(t, "states")
+		var expected, actual State
+		for _, state := range states {
+			expected.Merge(&state)
+		}
+		for _, state := range rapid.Permutation(append(states, states...)).Draw(t, "order") {
+			before := actual
+			require.Equal(t, !before.ID.Covers(&state.ID), actual.Merge(&state))
+			require.True(t, actual.ID.Covers(&before.ID) && actual.ID.Covers(&state.ID))
+		}
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestMetadataTimestampsNeverOrderVersions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		merged, other := stateGenerator.Draw(t, "first"), stateGenerator.Draw(t, "second")
+		expected := merged
+		switch order := other.ID.Version.Compare(merged.ID.Version); {
+		case order == 0:
+			t.Skip("same version")
+		case order > 0:
+			expected = other
+		}
+		merged.Merge(&other)
+		require.Equal(t, expected, merged)
+	})
+}
+
+func TestOmittedKnownPartsAreRestored(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		stored, known := stateGenerator.Draw(t, "stored"), stateGenerator.Draw(t, "known")
+		var reply Reply
+		(&KeyState{State: stored}).Report(&Request{Describe: true, Known: known.ID}, &reply)
+		require.Equal(t, stored.ID.Version == known.ID.Version, reply.State.Marker == nil)
+		reply.State.replaceKnown(&known.ID, &known)
+		require.Equal(t, stored, reply.State)
+	})
+}
+
+func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var lands, commits []Mutation
+		var newest State
+		for _, state := range rapid.SliceOfN(stateGenerator, 1, 6).Draw(t, "states") {
+			if newest.Merge(&state); state.IsLive() {
+				lands = append(lands, Mutation{Kind: MutationLand, Fragment: Fragment{Version: state.ID.Version.ID}})
+			}
+			commits = append(commits, Mutation{Kind: MutationCommit, State: state, Confirmed: state.ID})
+		}
+		var k KeyState
+		for _, mutation := range append(lands, rapid.Permutation(append(commits, commits...)).Draw(t, "order")...) {
+			k.Apply(&mutation, nil)
+		}
+		require.Equal(t, newest, k.State)
+		require.Equal(t, newest.ID, k.Confirmed)
+		if newest.IsLive() {
+			require.Len(t, k.Fragments, 1)
+			require.Equal(t, newest.ID.Version.ID, k.Fragments[0].Version)
+		} else {
+			require.Empty(t, k.Fragments)
+		}
+	})
+}

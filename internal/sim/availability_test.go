@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts pin down where availability ends: each avoidable refusal is avoided, and each
+// unavoidable one is a refusal rather than a wrong answer or a loss.
+
+func TestUnlistedFragmentBehindManyAbandonedOnes(t *testing.T) {
+	for name, restarted := range map[string]protocol.SlotSet{"voters": 0, "after most servers restarted": span(0, 8)} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				late := s.hold(landsTo(span(12, 13)))
+				v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+				late.release()
+				for range 20 {
+					s.interrupt(requestPut, span(3, 13), 0)
+				}
+				s.stop(span(9, 11))
+				s.restart(restarted)
+				s.requireData(v2)
+			})
+		})
+	}
+}
+
+// beginReadBeforeLateFragments acknowledges V2 without slots 12 and 13, stops three of its holders,
+// and lets 12 and 13 answer a HEAD before their fragments land.
+func (s *script) beginReadBeforeLateFragments() (v2, head *clientRequest, commits, replies *rule) {
+	lands := s.hold(landsTo(span(12, 13)))
+	commits = s.hold(s.via(0, commitsTo(span(12, 13))))
+	s.hold(confirmsTo(allSlots))
+	v2 = s.put()
+	s.stop(span(9, 11))
+	replies = s.hold(s.via(1, repliesFrom(span(12, 13))))
+	head = s.begin(1, requestHead)
+	lands.release()
+	return v2, head, commits, replies
+}
+
+func TestCommitCompletesAfterFirstReplies(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2, head, commits, replies := s.beginReadBeforeLateFragments()
+		commits.release()
+		replies.release()
+		s.requireState(head, v2, v2)
+	})
+}
+
+func TestFragmentsLandAfterFirstRepliesWithoutCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2, head, _, replies := s.beginReadBeforeLateFragments()
+		replies.release()
+		s.requireOutcome(head, outcomeRefused)
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
+func TestHandoffFragmentsDroppedJustAfterDiskLosses(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		s.stop(span(10, 13))
+		v1 := s.put()
+		s.restart(span(10, 12))
+		s.enableRepair()
+		s.wait(time.Minute)
+		hosts := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 2 })
+		require.Equal(s.t, 4, hosts.Count(), "handoff fragments must stay while any home fragment is missing")
+
+		confirms := s.hold(func(m *message) bool {
+			return repairChanges(protocol.RequestConfirm)(m) && m.scan.Changes[0].Complete
+		})
+		s.restart(only(13))
+		s.waitUntil("repair finds V1 complete", func() bool { return len(confirms.held) >= 4 })
+		s.isRepairDisabled = true
+		var lost protocol.SlotSet
+		for lost.Count() < 4 {
+			lost.Add((span(0, 9) &^ hosts &^ lost).GetLowest())
+		}
+		s.wipeDisks(lost)
+		confirms.release()
+		require.Equal(s.t, allSlots&^lost, s.findFragments(v1))
+		s.requireData(v1)
+		s.requireConvergence()
+	})
+}
+
+// leaveUnrebuildableMarkers leaves V2 with 9 fragments and with its marker on holders.
+func (s *script) leaveUnrebuildableMarkers(holders protocol.SlotSet) (v2 *clientRequest) {
+	v2 = s.interrupt(requestPut, span(0, 11), holders)
+	s.wipeDisks(span(9, 11))
+	s.waitForVoters(allSlots)
+	s.enableRepair()
+	s.waitUntil("V1 is rebuilt", func() bool { return s.findFragments(s.v1) == allSlots })
+	return v2
+}
+
+func TestEverybodyRestartsBesideFourUnrebuildableMarkers(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.leaveUnrebuildableMarkers(span(0, 3))
+		// Catch-up cannot prove V1 current while two of its ten holders are down.
+		s.stop(span(12, 13))
+		s.restart(span(0, 11))
+		s.waitForVoters(span(0, 11))
+		require.Positive(s.t, s.counters["catch-up: abstained from a key"])
+		require.Equal(s.t, span(0, 3), s.findMarkers(v2))
+		s.restart(span(12, 13))
+		s.requireData(s.v1)
+		s.requireRepairDoesNotSpread(v2)
+		s.requireData(s.v1)
+	})
+}
+
+// Five markers and nine restarted servers are also what remains of an acknowledged V2 after five
+// old disks were restored, so returning V1 could break the first promise.
+func TestEverybodyRestartsBesideFiveUnrebuildableMarkers(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.leaveUnrebuildableMarkers(span(0, 4))
+		s.requireData(s.v1)
+		s.restart(allSlots)
+		s.requireRepairDoesNotSpread(v2)
+		s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+		require.Equal(s.t, allSlots, s.findFragments(s.v1))
+		s.requireData(s.put())
+		s.requireConvergence()
+	})
+}

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// Each script in this file defeats a simpler rule than the one that the protocol has.
+
+func TestStaleSlotListTriggersNoWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
+		s.wipeDisks(span(9, 11))
+		s.waitForVoters(allSlots)
+		s.setLag(span(10, 13), 30*time.Millisecond)
+		s.requireData(s.v1)
+		require.Equal(s.t, span(0, 5), s.findMarkers(v2))
+		s.requireRepairDoesNotSpread(v2)
+		s.requireData(s.v1)
+	})
+}
+
+// requireRepairDoesNotSpread runs repair for a while, and requires that no slot gains the marker of put.
+func (s *script) requireRepairDoesNotSpread(put *clientRequest) {
+	s.t.Helper()
+	markers := s.findMarkers(put)
+	s.enableRepair()
+	s.wait(2 * time.Minute)
+	require.Equal(s.t, markers, s.findMarkers(put))
+}
+
+func TestReaderThatMissesSlotLeavesOldVersionReadable(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
+		s.stop(span(9, 11))
+		missed := s.hold(s.via(1, repliesFrom(only(13))))
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		s.requireOutcome(s.begin(1, requestHead), outcomeRefused)
+		missed.discard()
+		require.Equal(s.t, span(0, 5), s.findMarkers(v2))
+		s.requireData(s.v1)
+	})
+}
+
+func TestCatchUpDoesNotSpreadUnrebuildableVersion(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		s.stop(span(9, 11))
+		for slot := range span(1, 6).All() {
+			s.restart(only(slot))
+			s.waitForVoters(only(slot))
+			s.requireData(s.v1)
+		}
+		require.Equal(s.t, only(0), s.findMarkers(v2))
+	})
+}
+
+func TestAcknowledgementOfLostDiskDoesNotCount(t *testing.T) {
+	runScript(t, func(s *script) {
+		late, lost := s.hold(commitsTo(span(1, 9))), s.hold(commitsTo(span(10, 13)))
+		v2 := s.begin(0, requestPut)
+		s.wipeDisks(only(0))
+		s.waitForVoters(only(0))
+		late.release()
+		lost.discard()
+		s.requireOutcome(v2, outcomeRefused)
+	})
+}
+
+func TestPausedWriteBackOfCollectedVersionIsRefused(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+		s.enableRepair()
+		s.waitUntil("repair writes V2 back", func() bool { return len(writeBacks.held) >= 13 })
+		s.wipeDisks(only(0))
+		s.waitUntil("V2 is collected", func() bool { return s.findFragments(v2) == 0 })
+		writeBacks.release()
+		require.Zero(s.t, s.findMarkers(v2))
+		s.requireData(s.v1)
+		s.requireConvergence()
+	})
+}
+
+func TestTagUpdateArrivesAfterReclaim(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		update := s.hold(s.via(1, commitsTo(allSlots)))
+		s.begin(1, requestUpdateTags)
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		update.release()
+		s.requireNotFound()
+	})
+}
+
+func TestCacheOutlivesTombstone(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.config.evictionRate = 0
+		s.enableRepair()
+		s.requireData(s.v1)
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		s.requireNotFound()
+	})
+}
+
+func TestOldDiskOutlivesTombstone(t *testing.T) {
+	for _, restored := range []protocol.SlotSet{only(0), span(0, 4)} {
+		runScript(t, func(s *script) {
+			s.enableRepair()
+			withV1 := s.now
+			s.change(0, requestDelete)
+			s.waitForReclaim(allSlots)
+			s.restoreDisks(restored, withV1)
+			s.requireNotFound()
+			s.requireConvergence()
+			s.requireNotFound()
+		})
+	}
+}
+
+func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		withV1 := s.now
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		s.restart(span(4, 9))
+		s.stop(span(10, 13))
+		s.restoreDisks(span(0, 3), withV1)
+		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.restart(span(10, 13))
+		s.requireNotFound()
+		s.requireConvergence()
+	})
+}
+
+func TestOldDisksWithReclaimedTombstoneWhileNobodyVotes(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.change(0, requestDelete)
+		withTombstone := s.now
+		s.waitForReclaim(allSlots)
+		s.restart(span(5, 13))
+		s.restoreDisks(span(0, 4), withTombstone)
+		s.requireNotFound()
+		s.requireConvergence()
+	})
+}
+
+func TestPutAfterReclaimOfTombstoneFromFuture(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.proxies[1].wallSkew = 24 * time.Hour
+		s.change(1, requestDelete)
+		s.stop(only(13))
+		s.waitForReclaim(span(0, 12))
+		v2 := s.put()
+		s.restart(only(13))
+		s.requireData(v2)
+		s.requireConvergence()
+		s.requireData(v2)
+	})
+}
+
+func TestTenServersRestartWithIntactDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.restart(span(0, 9))
+		restartedAt := s.now
+		s.requireData(s.v1)
+		require.Less(s.t, s.now-restartedAt, time.Second)
+	})
+}
+
+func TestFormerHolderCannotCompleteQuorum(t *testing.T) {
+	runScript(t, func(s *script) {
+		late := s.hold(commitsTo(span(1, 9)))
+		lost := s.hold(commitsTo(span(10, 13)))
+		v2 := s.begin(0, requestPut)
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.settle()
+		late.release()
+		lost.discard()
+		s.requireOutcome(v2, outcomeRefused)
+		s.requireConvergence()
+	})
+}
+
+func TestSlotHeldOnlyBetweenTwoRecoverySteps(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.wait(timing.Deadline)
+		s.servers[14].isTickPending = true // Its recovery task sleeps through both epochs.
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.settle()
+		s.put()
+		require.True(s.t, s.tryChangeHolder(0, s.servers[15]))
+		s.settle()
+		s.servers[14].isTickPending = false
+		s.servers[14].notifyChange()
+		s.requireConvergence()
+	})
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutantSeedCount = flag.Uint64("mutant-seeds", 0, "if positive, look for every mutant in this many seeds instead of by its script")
+
+// mutant is a deliberately broken rule.
+type mutant struct {
+	name  string
+	edits []edit
+	// script is the test that must fail. Without one, the seeds of TestSeedsPass must.
+	script string
+}
+
+// edit replaces the only occurrence of old in a file of package protocol. In replacement, OLD
+// stands for old, and BROKEN is true in the process that runs this mutant.
+type edit struct{ file, old, replacement string }
+
+var mutants = []mutant{
+	{name: "4 votes", edits: []edit{
+		{"votes.go", "voters.Count() >= VoteQuorum", "OLD || BROKEN && voters.Count() >= 4"},
+		{"votes.go", "floor := v.selectOldest(v.voters, VoteQuorum, register)", "OLD; if BROKEN { floor = v.selectOldest(v.voters, 4, register) }"}}},
+	{name: "uncommitted state returned without a write-back", edits: []edit{
+		{"readplan.go", "a.needsBytes = r.lacksBytes(", "a.committed = a.committed || BROKEN; OLD"}}},
+	{name: "write-back never sent", edits: []edit{
+		{"read.go", "behind.Contains(slot) && target.mayWriteBack", "OLD && !BROKEN"}}},
+	{name: "metadata timestamp used as data timestamp", edits: []edit{
+		{"state.go", "return order > 0", `if BROKEN { return max(id.Version.Timestamp.dataNanos, id.Metadata[RegisterTags].metadataNanos) >
+			max(other.Version.Timestamp.dataNanos, other.Metadata[RegisterTags].metadataNanos) }; OLD`}}},
+	{name: "no retention", edits: []edit{
+		{"clock.go", "GetGracePeriod() time.Duration {", "OLD if BROKEN { return -1 };"}}},
+	{name: "commit quorum of 9", edits: []edit{
+		{"commit.go", "c.holders.Count() >= CommitQuorum", "OLD || BROKEN && c.holders.Count() >= 9"}}},
+	{name: "10 landed fragments suffice", edits: []edit{
+		{"placements.go", "homes.Count() >= DataFragmentCount+2", "OLD || BROKEN && homes.Count() >= 10"}}},
+	{name: "timestamp from the wall clock alone", edits: []edit{
+		{"timestamp.go", "advance(wallNanos uint64) DataTimestamp {", "OLD if BROKEN { return DataTimestamp{wallNanos} };"}}},
+	{name: "fragment fetched twice", edits: []edit{
+		{"read.go", "fetch = ^target.delivered", "OLD; if BROKEN { fetch = AllSlots }"}}},
+	{name: "third request to a slot", edits: []edit{
+		{"read.go", "r.secondSent |= slots", "OLD; if BROKEN && r.requestCount < 20 { r.secondSent = 0 }"}}},
+	{name: "collection by age alone", edits: []edit{
+		{"collect.go", "isAbandoned(version VersionID) bool {", "OLD if BROKEN { return true };"},
+		{"collect.go", "timing Timing) bool {", "OLD if BROKEN { return true };"}}},
+	{name: "restarted server votes at once", script: "TestOldDiskOutlivesTombstone", edits: []edit{
+		{"membership.go", "restarted.Standing = max(p.Standing, StandingStale)", "if !BROKEN { OLD }"}}},
+	{name: "write-back of any version", script: "TestReaderThatMissesSlotLeavesOldVersionReadable", edits: []edit{
+		{"evidence.go", "counted SlotSet) bool {", "OLD if BROKEN { return true };"}}},
+	{name: "slot list counted across boots", script: "TestStaleSlotListTriggersNoWriteBack", edits: []edit{
+		{"evidence.go", "holder == (Holder{slot, e.boots[slot]})", "OLD || BROKEN && holder.Slot == slot && holder.Boot != 0"}}},
+	{name: "no wait before catch-up", script: "TestAcknowledgementOfLostDiskDoesNotCount", edits: []edit{
+		{"catchup.go", "wait > 0 {", "wait > 0 && !BROKEN {"}}},
+	{name: "no deadline check", script: "TestTagUpdateArrivesAfterReclaim", edits: []edit{
+		{"partition.go", "case request.NeedsDeadline() &&", "OLD !BROKEN &&"}}},
+	{name: "reclaimed timestamp ignored by writes", script: "TestPutAfterReclaimOfTombstoneFromFuture", edits: []edit{
+		{"votes.go", "v.highest = v.highest.Max(reply.State.ID.Version.Timestamp).Max(reply.Reclaimed)",
+			"if BROKEN { v.highest = v.highest.Max(reply.State.ID.Version.Timestamp) } else { OLD }"}}},
+	{name: "old disks outvote a reclaimed tombstone", script: "TestOldDisksOutliveTombstoneWhileNobodyVotes", edits: []edit{
+		{"votes.go", "mayBeReclaimed(version Version) bool {", "OLD if BROKEN { return false };"}}},
+	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
+		{"operation.go", "e.replaced.Add(s)", "if !BROKEN { OLD }"}}},
+	{name: "handoff dropped at any confirm", script: "TestHandoffFragmentsDroppedJustAfterDiskLosses", edits: []edit{
+		{"keystate.go", "if !m.Complete || m.Confirmed", "if !m.Complete && !BROKEN || m.Confirmed"}}},
+	{name: "inventory of 8 entries", script: "TestUnlistedFragmentBehindManyAbandonedOnes", edits: []edit{
+		{"report.go", "len(reply.Inventory) < MaxInventory", "OLD && !(BROKEN && len(reply.Inventory) == 8)"}}},
+	{name: "no second request without a write-back", script: "TestCommitCompletesAfterFirstReplies", edits: []edit{
+		{"read.go", "behind = ^r.findHolders(&target.state.ID)", "if target.mayWriteBack || !BROKEN { OLD }"}}},
+}
+
+const mutantVariable = "ECSTORE_SIM_MUTANT"
+
+// buildMutants compiles this package's tests once, against patched copies of package protocol in
+// which an environment variable selects the mutant.
+func buildMutants(t *testing.T) (binary string) {
+	sourceDirectory, err := filepath.Abs("../protocol")
+	require.NoError(t, err)
+	sources := map[string]string{
+		"mutant.go": fmt.Sprintf("package protocol\nimport \"os\"\nvar activeMutant = os.Getenv(%q)\n", mutantVariable),
+	}
+	for _, m := range mutants {
+		for _, e := range m.edits {
+			if sources[e.file] == "" {
+				source, err := os.ReadFile(filepath.Join(sourceDirectory, e.file))
+				require.NoError(t, err)
+				sources[e.file] = string(source)
+			}
+			require.Equal(t, 1, strings.Count(sources[e.file], e.old), "mutant %q must match %q once in %s", m.name, e.old, e.file)
+			replacement := strings.NewReplacer("OLD", e.old, "BROKEN", fmt.Sprintf("(activeMutant == %q)", m.name)).Replace(e.replacement)
+			sources[e.file] = strings.Replace(sources[e.file], e.old, replacement, 1)
+		}
+	}
+	directory, replacements := t.TempDir(), map[string]string{}
+	for name, source := range sources {
+		replacements[filepath.Join(sourceDirectory, name)] = filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutants.test")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binary
+}
+
+var failedSeedPattern = regexp.MustCompile(`seed \d+: \w+ check failed`)
+
+func TestBrokenRulesAreCaught(t *testing.T) {
+	binary := buildMutants(t)
+	runTests := func(t *testing.T, mutantName string, arguments ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), binary, arguments...)
+		command.Env = append(os.Environ(), mutantVariable+"="+mutantName)
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			if m.script != "" && *mutantSeedCount == 0 {
+				selection := "-test.run=^" + m.script + "$"
+				output, err := runTests(t, "", selection)
+				require.NoError(t, err, "the script must pass without the mutant:\n%s", output)
+				output, _ = runTests(t, m.name, selection)
+				require.Contains(t, output, "--- FAIL: "+m.script)
+				return
+			}
+			output, _ := runTests(t, m.name, "-test.run=^TestSeedsPass$", fmt.Sprint("-seeds=", max(*mutantSeedCount, 20000)))
+			failure := failedSeedPattern.FindString(output)
+			require.NotEmpty(t, failure, "no seed failed:\n%s", output)
+			require.NotContains(t, failure, string(CheckPanic))
+			t.Log(failure)
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seedCount = flag.Uint64("seeds", 1500, "number of seeds that TestSeedsPass runs")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	m.Run()
+}
+
+func TestSeedsPass(t *testing.T) {
+	summary := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailures: 1}.Run(t.Context())
+	for _, failure := range summary.Failures {
+		t.Errorf("seed %d: %v\nreplay: %s", failure.Seed, failure.Violation, failure.FormatReplayCommand())
+	}
+	require.Equal(t, *seedCount, summary.SeedCount)
+
+	// A simulation that no longer reaches the rare branches would pass for the wrong reason.
+	expected := []string{
+		"catch-up: abstained from a key", "catch-up: dropped a marker whose tombstone is gone", "catch-up: resolved a key by a read",
+		"collection: dropped abandoned fragments", "collection: reclaimed tombstones", "fault: confirm lost in a crash",
+		"membership: former holder dropped a key", "membership: move completed", "membership: server joined",
+		"read: received fragments of several versions", "read: rejected a corrupt fragment", "read: returned cached bytes",
+		"read: used all 28 requests", "read: wrote a state back", "repair: rebuilt a fragment", "repair: rebuilt a handoff fragment",
+		"server: refused a stale epoch", "server: refused an expired change", "server: sent a retired fragment",
+		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
+	}
+	for _, f := range faults {
+		expected = append(expected, f.name)
+	}
+	for _, name := range expected {
+		require.Positive(t, summary.Counters[name], name)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		var first, second bytes.Buffer
+		traced, _ := RunSeed(seed, &first)
+		RunSeed(seed, &second)
+		untraced, _ := RunSeed(seed, nil)
+		require.Greater(t, strings.Count(first.String(), "\n"), 100)
+		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), fmt.Sprint("two traces differ for seed ", seed))
+		require.Equal(t, traced, untraced)
+	}
+}
+
+func BenchmarkRunSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		RunSeed(seed, nil)
+	}
+}
