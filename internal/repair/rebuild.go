@@ -82,6 +82,9 @@ func (r *rebuilder) run() error {
 	if err != nil || local.Confirmed.Version.Compare(r.State.ID.Version) > 0 {
 		return err // An overwrite has made the fragment pointless.
 	}
+	if err := s.diskBreaker.check(s.Timing.GetRecoveryInterval()); err != nil {
+		return err
+	}
 	layout := erasure.NewLayout(r.State.Marker)
 	memory := protocol.SlotCount * min(layout.GetFragmentSize(), maxPieceLength)
 	if err := s.rebuildMemory.Acquire(s.ctx, memory); err != nil {
@@ -156,7 +159,8 @@ func (r *rebuilder) landPiece(stripes []erasure.Stripe, more bool) error {
 	s, version := r.worker.service, r.State.ID.Version.ID
 	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: version, Index: r.Index, Landed: r.worker.Now()}}
 	upload := protocol.Upload{Version: version, Index: r.Index, Offset: stripes[0].FragmentOffset, Data: data, More: more}
-	if err := s.store.Apply(r.Key, r.worker.id, &land, &upload); err != nil {
+	err = s.store.Apply(r.Key, r.worker.id, &land, &upload)
+	if s.diskBreaker.record(err); err != nil {
 		return err
 	}
 	s.metrics.rebuiltBytes.Add(int64(len(data)))

@@ -57,9 +57,10 @@ type Config struct {
 // Service is the background work of one storage server during one boot.
 type Service struct {
 	Config
-	store   *store.Store
-	cluster *coordinator.Cluster
-	pacer   *pacer
+	store       *store.Store
+	cluster     *coordinator.Cluster
+	pacer       *pacer
+	diskBreaker circuitBreaker
 
 	ctx  context.Context
 	stop context.CancelFunc

@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacerYieldsToClientsAndAlwaysProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 1 << 20
+		p := newPacer(bytesPerSecond)
+		var requestCount uint64
+		for _, test := range []struct{ requestRate, expectedSeconds float64 }{{0, 1}, {halvingRequestRate, 2}, {1e9, 1 / minShare}} {
+			p.recordLoad(requestCount, time.Now().Add(time.Nanosecond))
+			time.Sleep(time.Second)
+			requestCount += uint64(test.requestRate)
+			p.recordLoad(requestCount, time.Now())
+			start := time.Now()
+			require.NoError(t, p.wait(t.Context(), bytesPerSecond))
+			require.InEpsilon(t, test.expectedSeconds, time.Since(start).Seconds(), 0.05)
+		}
+	})
+}
+
+func TestGateAdmitsLeastRedundancyFirstWithoutStarvation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(1)
+		require.NoError(t, g.enter(t.Context(), 0))
+		priorities := []int{13, 12}
+		for range fairTurnInterval {
+			priorities = append(priorities, 10)
+		}
+		admitted := make(chan int, len(priorities))
+		for _, priority := range priorities {
+			go func() {
+				if g.enter(t.Context(), priority) == nil {
+					admitted <- priority
+					g.leave()
+				}
+			}()
+		}
+		synctest.Wait()
+		g.leave()
+		for range fairTurnInterval - 1 {
+			require.Equal(t, 10, <-admitted)
+		}
+		require.Equal(t, []int{13, 10, 12}, []int{<-admitted, <-admitted, <-admitted})
+	})
+}
