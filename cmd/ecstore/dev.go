@@ -86,7 +86,7 @@ func newDevAddNodeCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		processes, err := devcluster.AddNodes(command.Context(), directory, count)
 		for _, added := range processes {
-			fmt.Fprintf(command.OutOrStdout(), "Started %s at %s in %s.\n", added.ID, added.Address, added.Rack)
+			fmt.Fprintf(command.OutOrStdout(), "Started %s at %s.\n", added.ID, added.Address)
 		}
 		return err
 	}

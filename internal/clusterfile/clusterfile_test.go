@@ -26,14 +26,14 @@ func TestWriteThenRead(t *testing.T) {
 
 func TestStartAppliesEnvironmentAndProcessGroup(t *testing.T) {
 	process := Process{ID: "shell", Argv: []string{"sh", "-c", "echo $VALUE"},
-		Env: map[string]string{"VALUE": "42"}, LogFile: filepath.Join(t.TempDir(), "logs", "shell.log")}
+		Env: map[string]string{"VALUE": "42"}, DataDirectory: filepath.Join(t.TempDir(), "shell")}
 	command, err := process.Start()
 	require.NoError(t, err)
 	groupID, err := syscall.Getpgid(process.PID)
 	require.NoError(t, err)
 	require.Equal(t, process.PID, groupID)
 	require.NoError(t, command.Wait())
-	output, err := os.ReadFile(process.LogFile)
+	output, err := os.ReadFile(process.GetLogPath())
 	require.NoError(t, err)
 	require.Equal(t, "42\n", string(output))
 }

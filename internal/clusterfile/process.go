@@ -15,13 +15,18 @@ type Process struct {
 	ID            string            `json:"id"`
 	PID           int               `json:"pid"`
 	Address       string            `json:"address"`
-	DataDirectory string            `json:"data_directory,omitempty"`
+	DataDirectory string            `json:"data_directory"`
 	Argv          []string          `json:"argv"`
 	Env           map[string]string `json:"env"`
-	// Rack is the failure domain of a storage server, if the launcher assigns one.
-	Rack string `json:"rack,omitempty"`
-	// LogFile receives the standard output and error. If empty, both are discarded.
-	LogFile string `json:"log_file,omitempty"`
+}
+
+// GetLogPath returns logs/ID.log beside DataDirectory, the file to which Start appends the standard
+// output and error. Without a DataDirectory it returns "", and the output is discarded.
+func (p *Process) GetLogPath() string {
+	if p.DataDirectory == "" {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(p.DataDirectory), "logs", p.ID+".log")
 }
 
 // Start runs Argv with Env added to the environment, in a new process group,
@@ -37,8 +42,8 @@ func (p *Process) Start() (*exec.Cmd, error) {
 	for name, value := range p.Env {
 		command.Env = append(command.Env, name+"="+value)
 	}
-	if p.LogFile != "" {
-		logFile, err := openLogFile(p.LogFile)
+	if logPath := p.GetLogPath(); logPath != "" {
+		logFile, err := openLogFile(logPath)
 		if err != nil {
 			return nil, fmt.Errorf("start process %s: %w", p.ID, err)
 		}

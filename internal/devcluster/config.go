@@ -67,6 +67,9 @@ func ReadConfig(directory string) (*Config, error) {
 	if err := json.Unmarshal(data, config); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return config, nil
 }
 

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -24,6 +25,7 @@ const (
 
 const (
 	faultDirectoryName = "faults"
+	storageNameFormat  = "storage-%d"
 	// Above largeNodeCount nodes, the caches of all storage servers share storageBudget bytes, and so
 	// do their active segments.
 	largeNodeCount = 28
@@ -53,13 +55,35 @@ func (c *Config) describeNodes(firstIndex, count int) []placement.Node {
 	var nodes []placement.Node
 	for index := firstIndex; index < firstIndex+count; index++ {
 		nodes = append(nodes, placement.Node{
-			Name:         fmt.Sprintf("storage-%d", index),
+			Name:         fmt.Sprintf(storageNameFormat, index),
 			Address:      c.formatAddress(storageOffset + 2*index),
 			AdminAddress: c.formatAddress(storageOffset + 2*index + 1),
 			Rack:         fmt.Sprintf("rack-%d", index%c.RackCount),
 		})
 	}
 	return nodes
+}
+
+// ReadRacks returns the IDs of the storage processes in each rack of a dev cluster.
+func ReadRacks(cluster *clusterfile.Cluster) (map[string][]string, error) {
+	servers := cluster.FilterByRole(clusterfile.RoleStorage)
+	if len(servers) == 0 {
+		return nil, errors.New("the cluster file lists no storage process")
+	}
+	config, err := ReadConfig(filepath.Dir(servers[0].DataDirectory))
+	if err != nil {
+		return nil, err
+	}
+	racks := make(map[string][]string)
+	for _, server := range servers {
+		var index int
+		if _, err := fmt.Sscanf(server.ID, storageNameFormat, &index); err != nil {
+			return nil, fmt.Errorf("process %q is not a storage server of a dev cluster: %w", server.ID, err)
+		}
+		rack := config.describeNodes(index, 1)[0].Rack
+		racks[rack] = append(racks[rack], server.ID)
+	}
+	return racks, nil
 }
 
 func (c *Config) describeProcess(role, name, address, adminAddress string, threadCount int) clusterfile.Process {
@@ -70,8 +94,7 @@ func (c *Config) describeProcess(role, name, address, adminAddress string, threa
 			c.getExecutablePath(), role, "--name", name, "--dir", directory, "--listen", address,
 			"--admin-address", adminAddress, "--secret-file", c.GetSecretFile(),
 		},
-		Env:     map[string]string{"GOMAXPROCS": strconv.Itoa(max(threadCount, 2))},
-		LogFile: filepath.Join(c.Directory, "logs", name+".log"),
+		Env: map[string]string{"GOMAXPROCS": strconv.Itoa(max(threadCount, 2))},
 	}
 	if role != clusterfile.RoleControl {
 		process.Argv = append(process.Argv, "--control", strings.Join(c.GetControlEndpoints(), ","),
@@ -121,7 +144,6 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size)
 		}
 		process.Argv = slices.Concat(process.Argv, c.StorageFlags)
-		process.Rack = node.Rack
 		maps.Copy(process.Env, c.StorageEnvironment)
 		processes = append(processes, process)
 	}

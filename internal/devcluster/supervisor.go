@@ -93,12 +93,12 @@ func (s *supervisor) waitUntilReady(ctx context.Context, children []*child) erro
 }
 
 func readLogTail(process *clusterfile.Process) string {
-	data, err := os.ReadFile(process.LogFile)
+	data, err := os.ReadFile(process.GetLogPath())
 	if err != nil {
 		return err.Error()
 	}
 	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
-	return process.LogFile + " ends with:\n" + strings.Join(lines[max(len(lines)-logTailLineCount, 0):], "\n")
+	return process.GetLogPath() + " ends with:\n" + strings.Join(lines[max(len(lines)-logTailLineCount, 0):], "\n")
 }
 
 // stopProcesses ends the children and the current instance of each listed process, which another

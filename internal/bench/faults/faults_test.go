@@ -29,11 +29,16 @@ func parseScript(t *testing.T, lines ...string) []Fault {
 	return script
 }
 
-func describeCluster(serverCount int) *clusterfile.Cluster {
+// describeCluster returns a dev cluster with 7 racks that is not running.
+func describeCluster(t *testing.T, serverCount int) *clusterfile.Cluster {
+	directory := t.TempDir()
+	config := fmt.Sprintf(`{"nodes": %d, "proxies": 2, "controls": 3, "racks": 7, "base_port": 9000}`, serverCount)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "dev.json"), []byte(config), 0o600))
 	cluster := &clusterfile.Cluster{}
 	for role, count := range map[string]int{clusterfile.RoleStorage: serverCount, clusterfile.RoleProxy: 2, clusterfile.RoleControl: 3} {
 		for index := range count {
-			cluster.Processes = append(cluster.Processes, clusterfile.Process{Role: role, ID: fmt.Sprint(role, "-", index), Rack: fmt.Sprint(index % 7)})
+			id := fmt.Sprint(role, "-", index)
+			cluster.Processes = append(cluster.Processes, clusterfile.Process{Role: role, ID: id, DataDirectory: filepath.Join(directory, id)})
 		}
 	}
 	return cluster
@@ -65,7 +70,7 @@ func FuzzParse(f *testing.F) {
 
 func TestResolveTargets(t *testing.T) {
 	resolve := func(lines ...string) ([]Fault, error) {
-		return resolveTargets(parseScript(t, lines...), describeCluster(14), rand.New(rand.NewPCG(1, 0)))
+		return resolveTargets(parseScript(t, lines...), describeCluster(t, 14), rand.New(rand.NewPCG(1, 0)))
 	}
 	script, err := resolve("kind=kill,racks=2", "kind=lag,servers=9", "kind=pause,ids=storage-3")
 	require.NoError(t, err)
@@ -81,7 +86,7 @@ func TestResolveTargets(t *testing.T) {
 
 func TestEpisodesRespectLimits(t *testing.T) {
 	const episodeCount = 3000
-	cluster, seen, exceedingCount := describeCluster(14), map[string]bool{}, 0
+	cluster, seen, exceedingCount := describeCluster(t, 14), map[string]bool{}, 0
 	for seed := range uint64(episodeCount) {
 		episode := generateEpisode(cluster, kinds, rand.New(rand.NewPCG(seed, 0)))
 		require.Equal(t, episode, generateEpisode(cluster, kinds, rand.New(rand.NewPCG(seed, 0))))

@@ -225,7 +225,7 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		t := i.targets[process.ID]
 		summary.ReplacedDiskCount += t.replacedDiskCount.Load()
 		if !t.isRunning() {
-			summary.Errors = append(summary.Errors, errors.Join(fmt.Errorf("%s exited by itself; see %s", t.ID, t.LogFile), t.start()).Error())
+			summary.Errors = append(summary.Errors, errors.Join(fmt.Errorf("%s exited by itself; see %s", t.ID, t.GetLogPath()), t.start()).Error())
 		}
 	}
 	i.classifier.timeout = timeout

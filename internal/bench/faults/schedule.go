@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/clusterfile"
+	"ecstore/internal/devcluster"
 )
 
 // The store's documented tolerances, which the schedules and the refusal rules rely on.
@@ -73,12 +74,12 @@ func shuffleIDs(random *rand.Rand, ids []string) []string {
 }
 
 func chooseRackMembers(random *rand.Rand, cluster *clusterfile.Cluster, rackCount int, busy map[string]bool) ([]string, error) {
-	members := map[string][]string{}
-	for _, server := range cluster.FilterByRole(clusterfile.RoleStorage) {
-		members[server.Rack] = append(members[server.Rack], server.ID)
+	members, err := devcluster.ReadRacks(cluster)
+	if err != nil {
+		return nil, err
 	}
-	maps.DeleteFunc(members, func(rack string, ids []string) bool {
-		return rack == "" || slices.ContainsFunc(ids, func(id string) bool { return busy[id] })
+	maps.DeleteFunc(members, func(_ string, ids []string) bool {
+		return slices.ContainsFunc(ids, func(id string) bool { return busy[id] })
 	})
 	racks, err := chooseSubset(random, slices.Sorted(maps.Keys(members)), rackCount, "racks")
 	var ids []string
