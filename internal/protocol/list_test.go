@@ -93,7 +93,7 @@ func TestListRoundMerge(t *testing.T) {
 				{count: 4, records: []listedRecord{{key: "p/1", timestamp: 1}}}, {count: 4},
 				{count: 1, records: []listedRecord{{key: "p/2", timestamp: 2}}},
 			},
-			expected: map[string]int64{"p/2": undecided},
+			expected: map[string]int64{"p/2": undecided}, expectedEnd: "p/2\x00",
 		},
 		"a replaced voter counts for nothing": {
 			groups: []listedGroup{{count: 4}, {count: 1, exceptions: []ListException{{Epoch: 2, Assignment: &moved}}}},
