@@ -29,6 +29,23 @@ func (p *Placements) SurvivesTwoLosses() bool {
 	return true
 }
 
+// matchHandoffs relies on each slot for its home fragment and at most one other. It returns the
+// indexes that this leaves missing, and the slots that could take one of them.
+func (p *Placements) matchHandoffs() (missing, free SlotSet) {
+	missing = AllSlots
+	for slot, indexes := range p {
+		missing &^= indexes & (1 << slot)
+	}
+	for slot, indexes := range p {
+		if needed := indexes & missing; needed != 0 {
+			missing.Remove(needed.GetLowest())
+		} else {
+			free.Add(Slot(slot))
+		}
+	}
+	return missing, free
+}
+
 // findUnion returns the indexes that slots hold.
 func (p *Placements) findUnion(slots SlotSet) (indexes SlotSet) {
 	for slot := range slots.All() {

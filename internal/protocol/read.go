@@ -211,7 +211,6 @@ func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
 // sendSecondRequests asks every slot that can help the target and has not been asked twice. It
 // reports whether every request was sent.
 func (r *Read) sendSecondRequests(target *assessment) bool {
-	r.target, r.hasTarget = target.state.ID.Version, true
 	var fetch, behind SlotSet
 	if target.needsBytes {
 		fetch = ^target.delivered
@@ -221,6 +220,10 @@ func (r *Read) sendSecondRequests(target *assessment) bool {
 		behind = ^r.findHolders(&target.state.ID)
 	}
 	slots := (fetch | behind) & r.replied &^ r.failed &^ r.secondSent
+	if slots == 0 {
+		return true
+	}
+	r.target, r.hasTarget = target.state.ID.Version, true
 	r.secondSent |= slots
 	target.fetched |= slots & fetch
 	for slot := range slots.All() {

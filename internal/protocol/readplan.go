@@ -30,6 +30,9 @@ type readPlan struct {
 	// target is an attainable state, if hasTarget.
 	target    assessment
 	hasTarget bool
+	// fallback is the oldest current state that late fragments could make attainable, or oldest.
+	fallback    assessment
+	hasFallback bool
 }
 
 // advance returns the result if the evidence allows one, and otherwise sends what can bring it
@@ -86,7 +89,10 @@ func (r *Read) buildPlan(plan *readPlan) {
 			return
 		}
 		if !plan.hasCurrent {
-			plan.oldest, plan.hasCurrent = a, true
+			plan.oldest, plan.fallback, plan.hasCurrent = a, a, true
+		}
+		if exhausted && !plan.hasFallback && r.mayLandLate(&a) {
+			plan.fallback, plan.hasFallback = a, true
 		}
 		// Second requests stay with one target, because two targets would split their budget.
 		isTarget := r.hasTarget && c.version == r.target
@@ -110,6 +116,18 @@ func (r *Read) assess(a *assessment) {
 		a.counted = r.countObtainable(a.candidate, &a.state)
 	}
 	a.mayWriteBack = r.mayWriteBack(&a.state, a.counted)
+}
+
+// mayLandLate reports whether a has enough indexes if each slot that reported an older version has
+// received its home fragment since.
+func (r *Read) mayLandLate(a *assessment) bool {
+	indexes := a.counted
+	for slot := range (r.replied &^ r.failed &^ a.delivered).All() {
+		if r.first[slot].ID.Version.Compare(a.version) < 0 {
+			indexes.Add(slot)
+		}
+	}
+	return indexes.Count() >= DataFragmentCount
 }
 
 func (r *Read) lacksBytes(c *candidate, state *State) bool {
@@ -210,7 +228,7 @@ func (r *Read) startSecondRound(plan *readPlan) bool {
 		return r.sendSecondRequests(&plan.target)
 	case !plan.hasTarget && plan.hasCurrent && r.isExhausted():
 		// Inventories are bounded and fragments land late, so asking can still find enough.
-		return r.sendSecondRequests(&plan.oldest)
+		return r.sendSecondRequests(&plan.fallback)
 	}
 	return true
 }

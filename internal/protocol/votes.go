@@ -98,16 +98,14 @@ func (v *votes) findReporters(version Version) (reporters SlotSet) {
 
 // mayBeReclaimed reports whether version may have been deleted by a tombstone that is gone. That is
 // so when it could stem from restored old disks alone, and a server without a marker has reclaimed
-// a tombstone at least as new. Such a version is newer than every reply, yet not current. A
-// tombstone is exempt, because it says the same as the absence that it may have turned into.
+// a tombstone at least as new. Such a version is newer than every reply, yet not current.
+// That goes for a tombstone too: written back, it would hide the absence that exposes a live marker
+// between it and the reclaimed one.
 func (v *votes) mayBeReclaimed(version Version) bool {
 	if version.IsZero() || v.absentReclaimed.Compare(version.Timestamp) < 0 {
 		return false
 	}
 	reporters := v.findReporters(version)
-	if reporters == 0 || !v.first[reporters.GetLowest()].IsLive() {
-		return false
-	}
 	return reporters&v.voters == 0 && reporters.Count() <= MaxStaleServers
 }
 

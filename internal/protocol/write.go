@@ -1,5 +1,8 @@
 package protocol
 
+// maxHandoffsPerSlot bounds the handoff fragments that one Write sends to a slot.
+const maxHandoffsPerSlot = 3
+
 // WriteOptions configures a Write.
 type WriteOptions struct {
 	Version VersionID
@@ -148,28 +151,47 @@ func (w *Write) advanceLanding() {
 	}
 }
 
-// handOffFragments sends the fragments of slow and failed slots to other slots, one to each, unless
-// the healthy slots suffice. It waits while more slots are suspect than handoffs can make up for,
-// which also keeps a cluster that is slow as a whole from getting extra load.
+// handOffFragments sends the fragments of slow and failed slots to other slots, unless the healthy
+// slots suffice. It waits while more slots are suspect than handoffs can make up for, which also
+// keeps a cluster that is slow as a whole from getting extra load.
 func (w *Write) handOffFragments() {
 	for {
-		suspects := w.Slow | w.failed
-		expected := w.landed
-		var hosts SlotSet
-		for slot := range (AllSlots &^ suspects).All() {
+		healthy, expected := AllSlots&^w.Slow&^w.failed, w.landed
+		for slot := range healthy.All() {
 			expected[slot] |= w.outstanding[slot]
-			if w.sent[slot].Count() == 1 {
+		}
+		if expected.SurvivesTwoLosses() {
+			return
+		}
+		missing, free := expected.matchHandoffs()
+		if missing == 0 || missing.Count() > SlotCount-CommitQuorum {
+			return
+		}
+		host, exists := w.chooseHost(free&healthy, missing.GetLowest())
+		if !exists {
+			return
+		}
+		w.sendFragment(host, missing.GetLowest())
+	}
+}
+
+// chooseHost prefers a slot that has been sent no handoff fragment. One whose handoff proved
+// unnecessary gets another only after those, so that false suspicions cannot use up the hosts.
+func (w *Write) chooseHost(free SlotSet, index Slot) (_ Slot, exists bool) {
+	// The version ID is random, so it spreads handoffs over the hosts.
+	w.Rotation = Slot(w.options.Version[0] % SlotCount)
+	for sentCount := 1; sentCount <= maxHandoffsPerSlot; sentCount++ {
+		var hosts SlotSet
+		for slot := range free.All() {
+			if w.sent[slot].Count() == sentCount && !w.sent[slot].Contains(index) {
 				hosts.Add(slot)
 			}
 		}
-		missing := AllSlots &^ expected.findUnion(AllSlots)
-		if missing == 0 || missing.Count() > SlotCount-CommitQuorum || hosts == 0 || expected.SurvivesTwoLosses() {
-			return
+		if hosts != 0 {
+			return w.chooseSlots(hosts, 1).GetLowest(), true
 		}
-		// The version ID is random, so it spreads handoffs over the hosts.
-		w.Rotation = Slot(w.options.Version[0] % SlotCount)
-		w.sendFragment(w.chooseSlots(hosts, 1).GetLowest(), missing.GetLowest())
 	}
+	return 0, false
 }
 
 func (w *Write) buildState() State {

@@ -130,3 +130,37 @@ func TestEverybodyRestartsBesideFiveUnrebuildableMarkers(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+// Five markers and nine servers without one are also what remains of an acknowledged V1 after five
+// old disks were restored, so 404 could break the first promise.
+func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		withV1 := s.now
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		s.restart(span(5, 13))
+		s.restoreDisks(span(0, 4), withV1)
+		s.wait(timing.ReclaimAge)
+		s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+		s.change(0, requestDelete)
+		s.requireNotFound()
+		s.requireConvergence()
+	})
+}
+
+func TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseFragments(only(0))
+		// V1 has nine reachable fragments. Slots 0-4 report it, and only then receive V2.
+		cut := s.hold(s.via(1, repliesFrom(span(10, 13))))
+		firstReads := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(5, 9))))
+		get := s.begin(1, requestGet)
+		lands := s.hold(landsTo(span(3, 4)))
+		v2 := s.put()
+		lands.release()
+		firstReads.release()
+		s.requireState(get, v2, v2)
+		cut.discard()
+	})
+}

@@ -43,6 +43,8 @@ type cluster struct {
 	isRepairDisabled bool
 	// mayLackQuorum says that faults have left too few disks for catch-up to be certain.
 	mayLackQuorum bool
+	// hasReachedStaleLimit says that too few intact disks were left to disprove an old marker.
+	hasReachedStaleLimit bool
 
 	// requests is indexed by request ID less one.
 	requests []*clientRequest

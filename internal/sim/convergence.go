@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -31,15 +32,21 @@ func (c *cluster) checkFinalState() {
 	}
 }
 
-// overwriteUnreadableKeys requires that a new write repairs a key that has lost too many fragments.
+// overwriteUnreadableKeys requires that a new write repairs a key that has lost too many fragments,
+// or whose reclaimed tombstone can no longer be proved.
 func (c *cluster) overwriteUnreadableKeys() {
+	if c.hasReachedStaleLimit || slices.ContainsFunc(c.keys, func(k *key) bool { return k.mayBeUnreadable }) {
+		c.runUntil(6*timing.Deadline, nil)
+	}
 	for _, k := range c.keys {
-		if !k.mayBeUnreadable {
+		if !k.mayBeUnreadable && (!c.hasReachedStaleLimit || k.reclaimed.IsZero()) {
 			continue
 		}
-		c.counters.add("end: overwrote a key that faults may have destroyed")
-		c.runUntil(6*timing.Deadline, nil)
-		c.runRequest(c.proxies[0], c.newRequest(requestGet, k))
+		if get := c.runRequest(c.proxies[0], c.newRequest(requestGet, k)); !k.mayBeUnreadable && get.outcome != outcomeRefused {
+			continue
+		}
+		c.counters.addIf(k.mayBeUnreadable, "end: overwrote a key that faults may have destroyed")
+		c.counters.addIf(!k.mayBeUnreadable, "end: overwrote a deleted key that old disks left undecidable")
 		// The write must be newer than every unfinished one, which it need not see.
 		c.proxies[0].wallSkew = 2 * time.Hour
 		for end := c.now + convergenceTimeout; c.runRequest(c.proxies[0], c.newRequest(requestPut, k)).outcome != outcomeSuccess; {

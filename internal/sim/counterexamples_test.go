@@ -140,16 +140,25 @@ func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 	})
 }
 
-func TestOldDisksWithReclaimedTombstoneWhileNobodyVotes(t *testing.T) {
+func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
 		s.change(0, requestDelete)
-		withTombstone := s.now
+		withOldTombstone := s.now
+		s.wait(time.Millisecond)
+		s.put()
+		withV2 := s.now
+		s.wait(time.Millisecond)
+		s.change(0, requestDelete)
 		s.waitForReclaim(allSlots)
+		s.stop(span(0, 3))
 		s.restart(span(5, 13))
-		s.restoreDisks(span(0, 4), withTombstone)
-		s.requireNotFound()
-		s.requireConvergence()
+		s.restoreDisks(only(4), withOldTombstone)
+		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.restoreDisks(span(0, 3), withV2)
+		s.wait(timing.ReclaimAge)
+		require.NotEqual(s.t, outcomeSuccess, s.begin(0, requestHead).outcome)
+		require.Equal(s.t, span(0, 4), s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.State.Marker != nil }))
 	})
 }
 

@@ -69,6 +69,10 @@ var mutants = []mutant{
 			"if BROKEN { v.highest = v.highest.Max(reply.State.ID.Version.Timestamp) } else { OLD }"}}},
 	{name: "old disks outvote a reclaimed tombstone", script: "TestOldDisksOutliveTombstoneWhileNobodyVotes", edits: []edit{
 		{"votes.go", "mayBeReclaimed(version Version) bool {", "OLD if BROKEN { return false };"}}},
+	{name: "old tombstone written back", script: "TestOldTombstoneDoesNotResurrectNewerVersion", edits: []edit{
+		{"readplan.go", "r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
+	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
+		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
 		{"operation.go", "e.replaced.Add(s)", "if !BROKEN { OLD }"}}},
 	{name: "handoff dropped at any confirm", script: "TestHandoffFragmentsDroppedJustAfterDiskLosses", edits: []edit{

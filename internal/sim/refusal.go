@@ -157,8 +157,8 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
-	if state.IsLive() && version.Compare(r.key.reclaimed) < 0 {
-		return false // The marker is from an old disk, and has outlived its tombstone.
+	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {
+		return false // The marker is from old disks, and has outlived its tombstone.
 	}
 	if !state.IsLive() || c.canRebuild(views, version.ID) {
 		return true
@@ -168,6 +168,10 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 		isConfirmed = isConfirmed || v.Confirmed.Version.Compare(version) >= 0
 	}
 	return !r.needsFragments(version.ID) && (isConfirmed || countHolders(views, version) >= commitQuorum)
+}
+
+func hasVoterWith(views []slotView, version protocol.Version) bool {
+	return slices.ContainsFunc(views, func(v slotView) bool { return v.standing == protocol.StandingVoter && v.State.ID.Version == version })
 }
 
 // canReadConfirmed reports whether a current state can be served without a commit quorum.

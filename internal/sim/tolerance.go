@@ -34,6 +34,7 @@ func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
 		return false
 	}
 	c.mayLackQuorum = c.mayLackQuorum || mayLackQuorum
+	c.hasReachedStaleLimit = c.hasReachedStaleLimit || staleCount == maxStaleServers
 	return true
 }
 

@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type sentLand struct {
+	slot Slot
+	tag  Tag
+}
+
+// landQueue is a Sender that keeps the outstanding lands.
+type landQueue []sentLand
+
+func (q *landQueue) Send(slot Slot, tag Tag, _ *Request) bool {
+	*q = append(*q, sentLand{slot, tag})
+	return true
+}
+
+// Wrong hints and early hedges send handoff fragments that prove unnecessary. They must not use up
+// the hosts that the fragments of failed slots need.
+func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawSlots := func(count int) (slots SlotSet) {
+		for slots.Count() < count {
+			slots.Add(Slot(random.IntN(SlotCount)))
+		}
+		return slots
+	}
+	for iteration := range 20000 {
+		var queue landQueue
+		var write Write
+		failing := drawSlots(4)
+		write.Init(Route{Sender: &queue, Slow: drawSlots(random.IntN(7))}, WriteOptions{Version: VersionID{byte(iteration)}, LandOnly: true})
+		for write.Start(); !write.IsDone(); {
+			if random.IntN(6) == 0 {
+				write.HandleTimer(TimerHedge)
+			}
+			index := random.IntN(len(queue))
+			land := queue[index]
+			if queue = slices.Delete(queue, index, index+1); failing.Contains(land.slot) {
+				write.HandleError(land.slot, land.tag)
+			} else {
+				write.HandleReply(land.slot, land.tag, &Reply{Clock: Instant{Boot: 1}})
+			}
+		}
+		require.NoError(t, write.Err(), "iteration=%d failing=%014b sent=%v", iteration, failing, write.sent)
+	}
+}
