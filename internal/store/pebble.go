@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 const (
@@ -32,30 +31,37 @@ const (
 // from its first failure on, its file system refuses every change. The directory then looks as after
 // a crash at that moment, and a new instance recovers it.
 type indexInstance struct {
-	owner *index
-	db    *pebble.DB
-	users sync.WaitGroup
+	owner     *index
+	db        *pebble.DB
+	users     sync.WaitGroup
+	scheduler compactionScheduler
 	// fenced is cancelled with the first failure.
 	fenced context.Context
 	fence  context.CancelCauseFunc
+	isOpen atomic.Bool
 }
 
 func openIndexInstance(owner *index) (_ *indexInstance, err error) {
 	instance := &indexInstance{owner: owner}
 	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
+	instance.scheduler.fenced = instance.fenced
+	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
+	instance.scheduler.isRunning.Store(true)
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
 		return nil, errors.Join(err, instance.getFailure())
 	}
+	instance.isOpen.Store(true)
 	if err := instance.getFailure(); err != nil {
 		instance.close()
 		return nil, err
 	}
+	instance.scheduler.Done()
 	return instance, nil
 }
 
 func (i *indexInstance) buildOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          fencedFS{errorfs.Wrap(i.owner.fs, errorfs.InjectorFunc(i.refuseChangeIfFenced)), i},
+		FS:                          newFencedFS(i),
 		Logger:                      i,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
@@ -73,7 +79,7 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.Experimental.CompactionScheduler = &compactionScheduler{fenced: i.fenced}
+	options.Experimental.CompactionScheduler = &i.scheduler
 	return options
 }
 
@@ -123,18 +129,19 @@ func (i *indexInstance) classifyError(err error) error {
 	if err == nil || (!pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt)) {
 		return err
 	}
-	if i.getFailure() != nil {
-		// The successor of this instance may have deleted the file.
+	if !i.reportDamage(err) {
 		return fmt.Errorf("the index is being reopened: %v", err)
 	}
-	i.reportDamage(err)
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-func (i *indexInstance) reportDamage(err error) {
-	if i.getFailure() == nil {
-		i.owner.onDamage(err)
+// reportDamage returns false for a file that the successor of a fenced instance may have deleted.
+func (i *indexInstance) reportDamage(err error) bool {
+	if i.getFailure() != nil && errors.Is(err, fs.ErrNotExist) {
+		return false
 	}
+	i.owner.onDamage(err)
+	return true
 }
 
 func (i *indexInstance) handleBackgroundError(err error) {
@@ -163,84 +170,3 @@ func (i *indexInstance) Fatalf(format string, arguments ...any) {
 	}
 	i.fence(fmt.Errorf(format, arguments...))
 }
-
-func (i *indexInstance) refuseChangeIfFenced(operation errorfs.Op) error {
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-		return i.getFailure()
-	}
-	return nil
-}
-
-type fencedFS struct {
-	vfs.FS
-	instance *indexInstance
-}
-
-// Lock does nothing: the store has locked the parent directory, and a fenced instance stays open
-// until its successor is.
-func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-func (f fencedFS) OpenDir(name string) (vfs.File, error) {
-	directory, err := f.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return fencedDirectory{directory, f.instance}, nil
-}
-
-type fencedDirectory struct {
-	vfs.File
-	instance *indexInstance
-}
-
-// Sync hides an error from Pebble, which would panic. The fence keeps it from acting on the success.
-func (d fencedDirectory) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.instance.fence(err)
-	}
-	return nil
-}
-
-// compactionScheduler runs one compaction at a time. Unlike the default one, it has no ticker.
-type compactionScheduler struct {
-	fenced    context.Context
-	db        pebble.DBForCompaction
-	isRunning atomic.Bool
-
-	// mutex is held while a compaction is being started from Done.
-	mutex          sync.Mutex
-	isUnregistered bool
-}
-
-func (c *compactionScheduler) Register(_ int, db pebble.DBForCompaction) { c.db = db }
-
-func (c *compactionScheduler) Unregister() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isUnregistered = true
-}
-
-func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return c.fenced.Err() == nil && c.isRunning.CompareAndSwap(false, true), c
-}
-
-// Done starts the compaction that TrySchedule has refused in the meantime, if any.
-func (c *compactionScheduler) Done() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isRunning.Store(false)
-	for !c.isUnregistered {
-		if isWaiting, _ := c.db.GetWaitingCompaction(); !isWaiting {
-			return
-		}
-		if isGranted, _ := c.TrySchedule(); !isGranted || c.db.Schedule(c) {
-			return
-		}
-		c.isRunning.Store(false)
-	}
-}
-
-func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
-func (*compactionScheduler) Started()                                          {}
-func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -71,7 +71,7 @@ type Store struct {
 	lastBlobID        atomic.Uint64
 	// lastChange is the uptime of the latest change that a caller waited for.
 	lastChange                                      atomic.Int64
-	isStarted, isClosed                             atomic.Bool
+	isClosed                                        atomic.Bool
 	isLowOnSpace, isBacklogged, isCheckpointFailing atomic.Bool
 	counters                                        counters
 
@@ -79,6 +79,7 @@ type Store struct {
 	closing, committerStopped                             chan struct{}
 	background                                            sync.WaitGroup
 	damageOnce                                            sync.Once
+	indexDamage                                           chan error
 	failureLog                                            rate.Sometimes
 }
 
@@ -109,7 +110,7 @@ func newStore(options Options, root directory) *Store {
 
 		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(),
 		closing: make(chan struct{}), committerStopped: make(chan struct{}),
-		failureLog: rate.Sometimes{Interval: 5 * time.Second},
+		indexDamage: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.index = &index{
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
@@ -129,7 +130,9 @@ func (s *Store) start() {
 	})
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runMaintenance)
-	s.isStarted.Store(true)
+	if s.options.OnIndexDamage != nil {
+		go s.forwardIndexDamage()
+	}
 }
 
 // Close completes the submitted changes, writes a checkpoint and unlocks the directory. It waits for
@@ -165,8 +168,15 @@ func (s *Store) handleIndexDamage(cause error) {
 		err := s.root.writeFile(rebuildFileName, cause.Error())
 		s.options.Logger.Error("the index is corrupt, and is rebuilt at the next start",
 			"directory", s.options.Directory, "error", errors.Join(cause, err))
-		if s.options.OnIndexDamage != nil && s.isStarted.Load() {
-			go s.options.OnIndexDamage(cause)
-		}
+		s.indexDamage <- cause
 	})
+}
+
+// forwardIndexDamage is not in s.background, so that the callback can call Close.
+func (s *Store) forwardIndexDamage() {
+	select {
+	case cause := <-s.indexDamage:
+		s.options.OnIndexDamage(cause)
+	case <-s.closing:
+	}
 }

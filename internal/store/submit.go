@@ -129,7 +129,6 @@ func (s *Store) checkRedundantCommit(o *operation) (isRedundant, needsRecord boo
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
 	if s.isLowOnSpace.Load() {
-		s.maintenanceWakeup.notify()
 		return fmt.Errorf("%w: reserve_bytes=%d", ErrNoSpace, s.options.ReserveBytes)
 	}
 	o := newOperation(len(key) + len(upload.Data))
