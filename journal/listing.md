@@ -1,0 +1,83 @@
+# Listing
+
+## Problem
+
+Keys hash to partitions, so consecutive keys lie on all servers. A page must show every acknowledged
+write and delete, cost the write path no message, and cost the same at any bucket size, also with a
+delimiter and behind many deleted keys. A missing reply must never look like a missing key.
+
+## Options
+
+Only the last one was built. The others were rejected by argument, and have no measurements.
+
+| Option | Why not |
+|---|---|
+| A replicated index per bucket, sharded by key range | Every write needs a second quorum commit, atomic with the first. Updating it afterwards hides acknowledged writes. |
+| The union of the servers' live keys | A lagging server revives deleted keys, and a commit that reached one server becomes visible. |
+| The union, then a metadata read of each key | Correct for present keys, but 5,000 or more requests per page. It still needs a rule for omissions. |
+| Servers send tombstones, and the newest state wins | A tombstone stays for an hour, so a page behind a million deletes steps over all of them. |
+| **Servers send their first entries; the proxy applies the read quorum to each key** | Chosen. |
+
+## Rules (`protocol.ListRound`)
+
+- A reply covers a range: from the start to the server's `End`. The round ends at the highest bound up to
+  which every partition has the quorum of Current. With no such bound it fails, and the client gets 503.
+- A server omits a key if it has no marker, or a *confirmed* tombstone. If the omitting servers are a
+  quorum by themselves, the key is absent: one of them holds the last acknowledged write or something
+  newer, and that can only be a confirmed tombstone.
+- An unconfirmed tombstone must be sent. A delete that reached 5 servers and failed would otherwise hide
+  a key that later reads return.
+- If the servers with an entry are a quorum by themselves, `votes` and `evidence` decide as for a HEAD.
+- An omission has no timestamp, so omissions and entries cannot be mixed in one quorum. Such a key, and
+  one whose commit is in progress, gets an ordinary metadata read. With 10 voters that scanned the key, one
+  of the two groups always has 5.
+- Entries omit the tags register. Otherwise 20,000 tag updates a second would leave hot keys undecided.
+- With a delimiter, a server sends entries of a common prefix until one is live and confirmed, then seeks
+  past the prefix. If that key turns out deleted or undecided, the server counts as not having scanned the
+  rest of the prefix, and the round ends there unless others have.
+- The store keeps omitted records in a separate table, so the scan does not step over them. It still steps
+  over the index's own deletion markers until they are compacted.
+
+Each server is asked for its expected share of the page plus one standard deviation. A round that leaves
+the page short is followed by one with four times the share, up to 65,536 entries over all servers. Once
+it has a quorum, a round waits as long again for the healthy servers, and not at all for those known to be slow.
+
+## Measurements
+
+Pages of 1,000 entries, from `go test ./internal/listing -run '^$' -bench Page -benchtime 30x` with
+`-nodes`, `-partitions`, `-keys` and `-deleted`. All servers and the proxy run in one process with in-memory
+disks, so CPU time is their sum, and includes index compaction and garbage collection after the load. The 32
+cores were oversubscribed three to six times by other work, so wall times are not comparable between rows. One run each.
+
+| Servers | Live / deleted keys | Keys | Behind the deleted keys | 1,000 common prefixes |
+|---|---|---|---|---|
+| 14 | 10,000 / 10,000 | 1 round, 29 CPU-ms, 21 ms | 1 round, 32 CPU-ms, 26 ms | 1 round, 148 CPU-ms, 69 ms |
+| 14 | 500,000 / 300,000 | 1 round, 49 and 91 CPU-ms, 15 and 12 ms (two runs) | 1 round, 42 CPU-ms, 11 ms | 1 round, 188 CPU-ms, 25 ms |
+| 600 | 100,000 / 10,000 | 1 round, 126 CPU-ms, 81 ms | 1 round, 121 CPU-ms, 102 ms | 8 rounds, 2,850 CPU-ms, 1.8 s |
+
+Ten million keys were not run. A page of large common prefixes is the expensive case: almost every server
+has a key in every prefix and must seek to prove that it has none in between, so the cost is servers times
+prefixes. It does not grow further with the bucket.
+
+**Effect on reads.** 14 server processes and one proxy served 3,000 operations a second, without and with two
+clients listing back to back (50-60 pages a second), on the same loaded machine:
+
+| Run | GET p50, ms | GET p99, ms |
+|---|---|---|
+| 1 | 1.2 → 1.6 | 7.8 → 12.5 |
+| 2 | 0.9 → 1.7 | 6.9 → 20.2 |
+| 3 | 0.9 → 1.5 | 3.5 → 10.2 |
+| 4 | 1.2 → 2.3 | 10.4 → 19.6 |
+| 5 | 5.1 → 4.2 | 17.4 → 23.0 |
+
+Scans have their own connection and at most half of a server's processors, so no read queues behind one. The
+profiles show 0.15 core of scanning per server and 0.9 core in the proxy. The added latency is probably competition
+for the shared cores and more frequent garbage collection in the proxy; that was not isolated. Asking only enough
+servers for 6 voters per partition would remove over half of the work at 14 servers, at the price of a hedging round.
+
+## Wrong guesses
+
+The randomized comparison with a model (4 servers cut off, 4 down, only non-voters) passed at once, and seemed
+thorough. Of 8 deliberate faults in the merge it caught 3 together with the other multi-server tests: replies
+from 10 or more servers leave so much redundancy that abstentions, replaced servers and skipped prefixes never
+decided a result. `TestListRoundMerge` scripts each with a minimal quorum, and catches the other 5.
