@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,7 +12,12 @@ import (
 	"ecstore/internal/clusterfile"
 )
 
-const statusPollInterval = 200 * time.Millisecond
+const (
+	statusPollInterval = 200 * time.Millisecond
+	// backlogDelay is how long a missed write can take to appear in unsettled_keys,
+	// which leaves out the writes of the latest second.
+	backlogDelay = Instant(2 * time.Second)
+)
 
 // recovery follows one storage server from the end of a fault to full redundancy.
 type recovery struct {
@@ -64,7 +70,7 @@ func (r *recovery) checkProgress(ctx context.Context) (err error) {
 	if r.caughtUpTime == 0 && (status.UnsettledKeys > 0 || status.ScrubGeneration < r.scrubGeneration) {
 		return fmt.Errorf("unsettled_keys=%d, scrub_generation=%d of %d", status.UnsettledKeys, status.ScrubGeneration, r.scrubGeneration)
 	}
-	r.caughtUpTime = cmp.Or(r.caughtUpTime, r.readClock())
+	r.caughtUpTime = cmp.Or(r.caughtUpTime, max(r.readClock(), r.event.Available+backlogDelay))
 	return r.backlogs.checkDrainedSince(ctx, r.caughtUpTime)
 }
 
@@ -98,6 +104,9 @@ type backlogTracker struct {
 // backlog at or after since. Other servers hold the handoff fragments of a
 // server that was down, so its own backlog does not prove full redundancy.
 func (b *backlogTracker) checkDrainedSince(ctx context.Context, since Instant) error {
+	if b.readClock() < since {
+		return errors.New("the backlogs do not include the latest writes yet")
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, server := range b.servers {

@@ -75,7 +75,7 @@ func Lookup(name string) (Workload, error) {
 	case "contended":
 		workload.ReadSkew, workload.WriteSkew, workload.TagSkew = 0.99, 0.99, 0.99
 	case "cold":
-		workload.KeyCount = 120_000 // 2.5 GiB
+		workload.KeyCount = 480_000 // 10 GiB, ten times the default proxy cache
 	case "layers":
 		workload.ReadSkew, workload.WriteSkew, workload.TagSkew = 0.8, 0.8, 0.8
 		workload.KeyCount, workload.LargeKeyCount, workload.RangeFraction = 500, 4, 0.5

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/bench/faults"
+	"ecstore/internal/bench/report"
+	"ecstore/internal/clusterfile"
+	"ecstore/internal/devcluster/devclustertest"
+)
+
+func runBenchCommand(t *testing.T, arguments ...string) *report.Report {
+	var output, progress bytes.Buffer
+	command := newBenchCommand()
+	command.SetArgs(append(arguments, "--json", "-"))
+	command.SetOut(&output)
+	command.SetErr(&progress)
+	require.NoError(t, command.ExecuteContext(t.Context()), "%s", &progress)
+	result := new(report.Report)
+	require.NoError(t, json.Unmarshal(output.Bytes(), result))
+	return result
+}
+
+func TestBenchChecksHistoryThroughFaultsAndClusterCrash(t *testing.T) {
+	// With 15 servers, refusals are classified by the cluster map.
+	cluster := devclustertest.Start(t, devclustertest.Options{NodeCount: 15})
+	historyPath := filepath.Join(t.TempDir(), "history")
+	result := runBenchCommand(t, "--cluster", cluster.Directory, "--workload", "contended", "--keys", "40", "--rate", "100",
+		"--mix", "get=60,head=5,put=15,tag=15,delete=5", "--warmup", "0", "--duration", "4s", "--save-history", historyPath,
+		"--fault", "kind=lag,servers=1,delay=50ms", "--fault", "kind=wipe,servers=1", "--fault", "kind=pause,servers=1,for=1s",
+		"--fault", "kind=kill,role=proxy,servers=1,for=1s")
+	require.EqualValues(t, 400, result.Load.OperationCount)
+	require.Positive(t, result.Load.BackendRequests.Mean)
+	require.Positive(t, result.Load.Roles[clusterfile.RoleStorage].CPUMicroseconds)
+	require.Positive(t, result.Load.Roles[clusterfile.RoleProxy].PeakRSSBytes)
+	require.Len(t, result.Load.Faults.Events, 4)
+	for _, event := range result.Load.Faults.Events {
+		if event.Kind == faults.Wipe {
+			require.IsNonDecreasing(t, []faults.Instant{event.Began, event.Ending, event.Available, event.Voter, event.Redundant})
+		}
+	}
+
+	cluster.Reload()
+	cluster.KillAll()
+	cluster.Launch()
+	resumed := runBenchCommand(t, "--cluster", cluster.Directory, "--resume-history", historyPath, "--duration", "0")
+	require.Equal(t, result.Check.OperationCount+resumed.FinalRead.RequestCount, resumed.Check.OperationCount)
+}
+
+func TestBenchFlagsOverrideOnlyWhatIsSet(t *testing.T) {
+	flags := newBenchCommand().Flags()
+	require.NoError(t, flags.Parse([]string{"--read-skew", "0", "--size", "100", "--range-size", "1KiB"}))
+	actual, err := buildWorkload("layers", flags)
+	require.NoError(t, err)
+	require.Equal(t, []any{0.0, 0.8, int64(100), int64(1024), 500},
+		[]any{actual.ReadSkew, actual.WriteSkew, actual.Sizes.Max, actual.RangeSize, actual.KeyCount})
+}
