@@ -140,3 +140,16 @@ func TestAnonymousReads(t *testing.T) {
 	requireStatuses(map[string]int{"GET /tiles": 403})
 	f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles?acl", "", "x-amz-acl: public-read-write"))
 }
+
+func TestObjectACLIsPrivate(t *testing.T) {
+	f := newFixture(t)
+	f.requireError(404, "NoSuchKey", f.sendSigned("PUT", "/tiles/a?acl", "", "x-amz-acl: private"))
+	f.putObject("a", []byte("data"))
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles/a?acl", "", "x-amz-acl: private"))
+	f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles/a?acl", "", "x-amz-acl: public-read"))
+	acl, err := f.client.GetObjectAcl(t.Context(), &awss3.GetObjectAclInput{Bucket: bucket, Key: aws.String("a")})
+	require.NoError(t, err)
+	require.Len(t, acl.Grants, 1)
+	require.Equal(t, types.PermissionFullControl, acl.Grants[0].Permission)
+	f.requireContent("a", []byte("data"))
+}

@@ -30,6 +30,7 @@ func TestBucketLifecycle(t *testing.T) {
 	require.Equal(t, []string{"layers", "tiles"}, names)
 	require.Contains(t, f.sendSigned("GET", "/tiles?versioning", "").body, "<VersioningConfiguration")
 	f.requireError(404, "ObjectLockConfigurationNotFoundError", f.sendSigned("GET", "/tiles?object-lock", ""))
+	require.Equal(t, s3.DefaultRegion, f.requireStatus(200, f.sendSigned("HEAD", "/tiles", "")).Header.Get("x-amz-bucket-region"))
 
 	f.putObject("a", nil)
 	f.createUpload("b", "", "")
