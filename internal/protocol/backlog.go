@@ -187,10 +187,13 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 		s.outageStart = now
 	}
 	peers.needsHandoffs = s.outageStart != 0 && now-s.outageStart >= longOutageDeadlines*r.timing.Deadline
-	if s.isWaiting && (peers.ready != s.peers.ready || peers.needsHandoffs != s.peers.needsHandoffs) {
+	previous, previousRank := s.peers, r.getRank(p)
+	s.peers, s.nextProbe = peers, now+3*r.timing.GetRecoveryInterval()/2
+	// The loss of a peer makes no new work possible, unless this server inherits its turn.
+	inheritsTurn := previousRank >= degradedRanks && r.getRank(p) < degradedRanks
+	if s.isWaiting && (peers.ready&^previous.ready != 0 || peers.needsHandoffs != previous.needsHandoffs || inheritsTurn) {
 		s.peersChanged = true
 	}
-	s.peers, s.nextProbe = peers, now+3*r.timing.GetRecoveryInterval()/2
 }
 
 // getFirstSlot returns the slot that goes first in this partition.

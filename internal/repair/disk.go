@@ -17,7 +17,6 @@ func (w *worker) GetNodeID() protocol.NodeID        { return w.service.Node }
 func (w *worker) Now() protocol.Instant             { return w.service.Server.Now() }
 func (w *worker) GetPartition() *protocol.Partition { return w.service.Server.GetPartition(w.id) }
 func (w *worker) Barrier() error                    { return w.service.Server.Barrier() }
-func (w *worker) IsRebuilding() bool                { return w.getProgress().Rebuilding }
 func (w *worker) DropPartition() error              { return w.service.store.DropPartition(w.service.ctx, w.id) }
 
 func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.service.store.GetState(key) }
@@ -92,7 +91,7 @@ func (w *worker) listRecords(filter store.Filter, after uint64, limit int) (reco
 }
 
 func (w *worker) Execute(requests []protocol.Request) error {
-	var group changeGroup
+	group := changeGroup{observe: w.observeChange}
 	for i := range requests {
 		group.pending.Add(1)
 		if status := w.service.Server.SubmitChange(&requests[i], &group); status != protocol.StatusOK {
@@ -134,12 +133,16 @@ type changeGroup struct {
 	pending    sync.WaitGroup
 	once       sync.Once
 	firstError error
+	// observe, if set, sees the state after each change. It must not block.
+	observe func(*protocol.KeyState)
 }
 
 // Complete implements store.Completion.
-func (g *changeGroup) Complete(_ *protocol.KeyState, err error) store.Flusher {
+func (g *changeGroup) Complete(state *protocol.KeyState, err error) store.Flusher {
 	if err != nil {
 		g.once.Do(func() { g.firstError = err })
+	} else if g.observe != nil {
+		g.observe(state)
 	}
 	g.pending.Done()
 	return nil

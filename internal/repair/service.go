@@ -84,8 +84,10 @@ type Service struct {
 
 	// reportsDue and scrubDue wake the goroutines that report to the control plane and scrub.
 	reportsDue, scrubDue chan struct{}
-	metrics              metrics
-	logLimiter           rate.Sometimes
+	// storeChanged ends the long poll of an idle server.
+	storeChanged chan struct{}
+	metrics      metrics
+	logLimiter   rate.Sometimes
 }
 
 // Start publishes the server's partitions and starts the background work. It must be called before
@@ -105,6 +107,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		runningScans:  semaphore.NewWeighted(maxRunningScans),
 		acceptedScans: semaphore.NewWeighted(maxAcceptedScans),
 		reportsDue:    make(chan struct{}, 1),
+		storeChanged:  make(chan struct{}, 1),
 		scrubDue:      make(chan struct{}, 1),
 		logLimiter:    rate.Sometimes{Interval: 5 * time.Second},
 	}
@@ -169,18 +172,18 @@ func signal(channel chan<- struct{}) {
 }
 
 // watchStore ages the changes, measures the client load, and starts the workers of partitions that
-// have keys to settle. An idle server polls only once per deadline.
+// have keys to settle. An idle server polls only about once per deadline.
 func (s *Service) watchStore() {
 	interval := s.Timing.GetRecoveryInterval()
 	schedule := cursorSchedule{refreshed: time.Now()}
 	previous, nextReclaim := s.recordHistory(), time.Now()
-	for delay := interval; s.waitFor(nil, delay); {
+	for idleDelay := time.Duration(0); s.waitFor(nil, interval) && s.waitFor(s.storeChanged, idleDelay); {
 		sequence := s.recordHistory()
 		s.pacer.recordLoad(s.Server.GetClientRequestCount(), time.Now())
 		due := s.store.ListPartitions(store.FilterNeedsRepair)
 		isQuiet := sequence == previous
-		if previous, delay = sequence, interval; isQuiet && len(due) == 0 {
-			delay = s.Timing.Deadline
+		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {
+			idleDelay = s.Timing.Deadline - interval
 		}
 		if time.Now().After(nextReclaim) {
 			due = append(due, s.store.ListPartitions(store.FilterReclaimable)...)

@@ -3,6 +3,7 @@ package repair
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"ecstore/internal/protocol"
 )
@@ -19,6 +20,8 @@ type worker struct {
 	changed  chan struct{}
 	// updateMutex serializes UpdatePartition.
 	updateMutex sync.Mutex
+	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
+	defectExpiry atomic.Int64
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -102,6 +105,20 @@ func (w *worker) recordProgress(progress *protocol.Progress) (isIdle bool) {
 	w.progress = *progress
 	w.isRunning = !progress.Idle || len(w.changed) > 0
 	return !w.isRunning
+}
+
+// observeChange notices at once that a write-back has left the server without its fragment, so that
+// the other servers hold back their surveys before this one has made a pass.
+func (w *worker) observeChange(state *protocol.KeyState) {
+	if state.IsDefective(w.GetPartition().Slot) {
+		w.defectExpiry.Store(int64(w.Now().Uptime + 3*w.service.Timing.GetRecoveryInterval()))
+		signal(w.service.storeChanged)
+	}
+}
+
+// IsRebuilding implements protocol.LocalHost.
+func (w *worker) IsRebuilding() bool {
+	return w.getProgress().Rebuilding || int64(w.Now().Uptime) < w.defectExpiry.Load()
 }
 
 func (w *worker) getProgress() protocol.Progress {
