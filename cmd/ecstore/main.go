@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newControlCommand())
+	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimulateCommand())
