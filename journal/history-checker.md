@@ -24,7 +24,8 @@ need one writer per key, which removes the concurrent overwrites that the protoc
 that it observed. A write and its reads are adjacent in any linearization, and two numbers describe the group: the
 earliest end and the latest start. An order exists unless two such zones must each precede the other, which a sort
 finds. One key with 1,000,000 operations and 300 in flight takes 0.57 s. A 1.84-million-operation `contended` run
-takes 0.4 s on 32 cores.
+takes 0.4 s on 32 cores. A synthetic history of 20 million operations, 2 million of them on one key, takes 2.2 s, with a peak RSS
+of 2.2 GiB.
 
 ## Extending zones to this object
 

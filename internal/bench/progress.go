@@ -2,7 +2,9 @@ package bench
 
 import (
 	"fmt"
+	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/vbauerster/mpb/v8"
@@ -15,12 +17,31 @@ const (
 	progressSteps    = 1000
 )
 
+// progressWriter prints lines above the progress bar if there is one, whose
+// next refresh would otherwise overwrite them. It is safe for concurrent use.
+type progressWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+func (w *progressWriter) Write(line []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.output.Write(line)
+}
+
+func (w *progressWriter) setOutput(output io.Writer) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.output = output
+}
+
 // showProgress displays a phase until the returned function is called.
 // getFraction returns the completed share of the phase.
 func (r *runner) showProgress(label string, getFraction func() float64) (stop func()) {
 	file, isFile := r.config.Progress.(*os.File)
 	if !isFile || !term.IsTerminal(int(file.Fd())) {
-		fmt.Fprintln(r.config.Progress, label)
+		fmt.Fprintln(&r.progress, label)
 		return func() {}
 	}
 	start, firstIndex, earlierErrors := r.log.Now(), r.log.Len(), r.errors.CountErrors()
@@ -30,6 +51,7 @@ func (r *runner) showProgress(label string, getFraction func() float64) (stop fu
 			rate := float64(r.log.Len()-firstIndex) / (r.log.Now() - start).Seconds()
 			return fmt.Sprintf("%.0f/s, %d errors", rate, r.errors.CountErrors()-earlierErrors)
 		})))
+	r.progress.setOutput(display)
 	stopped := make(chan struct{})
 	go func() {
 		for {
@@ -43,6 +65,7 @@ func (r *runner) showProgress(label string, getFraction func() float64) (stop fu
 		}
 	}()
 	return func() {
+		r.progress.setOutput(file)
 		close(stopped)
 		display.Wait()
 	}

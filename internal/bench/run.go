@@ -19,10 +19,11 @@ import (
 
 // runner holds the state that the phases of one run share.
 type runner struct {
-	config  Config
-	log     *history.Log
-	threads []thread
-	sampler *workload.Sampler
+	config   Config
+	log      *history.Log
+	progress progressWriter
+	threads  []thread
+	sampler  *workload.Sampler
 	// injector is nil in a run without faults.
 	injector *faults.Injector
 	errors   report.ErrorSampler
@@ -74,7 +75,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 }
 
 func newRunner(config Config) (*runner, error) {
-	r := &runner{config: config, log: history.NewLog()}
+	r := &runner{config: config, log: history.NewLog(), progress: progressWriter{output: config.Progress}}
 	dataset := &r.config.Workload.Dataset
 	dataset.Nonce = rand.Uint64()
 	var err error
@@ -139,13 +140,13 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 	}
 	var finishFaults func()
 	if r.injector != nil {
-		finishFaults = r.injector.Start(ctx, r.config.Progress)
+		finishFaults = r.injector.Start(ctx, &r.progress)
 	}
 	r.generateLoad(ctx, "load", rate, duration)
 	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
 	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
 	if r.injector != nil {
-		fmt.Fprintln(r.config.Progress, "recovery")
+		fmt.Fprintln(&r.progress, "recovery")
 		finishFaults()
 		phase.Faults = r.injector.Summarize(r.log.IterateFrom(firstIndex), r.config.Timeout)
 	}
