@@ -39,6 +39,7 @@ type benchmarkTarget interface {
 // loadDriver offers the load open-loop. Completions submit the next step of a write themselves.
 type loadDriver struct {
 	target   benchmarkTarget
+	keyCount int
 	keys     []string
 	data     []byte
 	holders  [protocol.SlotCount]protocol.Holder
@@ -60,20 +61,28 @@ type loadWrite struct {
 
 func newLoadDriver(target benchmarkTarget, keyCount, fragmentBytes int) *loadDriver {
 	d := &loadDriver{
-		target: target, keys: make([]string, keyCount), latency: hdrhistogram.New(1, 60e6, 2),
+		target: target, keyCount: keyCount, latency: hdrhistogram.New(1, 60e6, 2),
 		data: generateBytes(protocol.VersionID{}, 0, int64(fragmentBytes)),
 	}
 	for slot := range d.holders {
 		d.holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: protocol.BootID(rand.Uint64())}
 	}
-	for index := range d.keys {
-		d.keys[index] = fmt.Sprintf("tiles/satellite/17/%d/%d.jpg", index%997, index)
+	for index := range min(keyCount, peakKeyCount) {
+		d.keys = append(d.keys, d.getKey(index))
 	}
 	return d
 }
 
+// getKey keeps only the first keys in memory, so that the heap of a large fill is that of the store.
+func (d *loadDriver) getKey(index int) string {
+	if index < len(d.keys) {
+		return d.keys[index]
+	}
+	return fmt.Sprintf("tiles/satellite/17/%d/%d.jpg", index%997, index)
+}
+
 func (d *loadDriver) submit(keyIndex int, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) {
-	d.noteError(d.target.Submit(d.keys[keyIndex], protocol.PartitionID(keyIndex%256), mutation, upload, completion))
+	d.noteError(d.target.Submit(d.getKey(keyIndex), protocol.PartitionID(keyIndex%256), mutation, upload, completion))
 }
 
 func (d *loadDriver) noteError(err error) {
@@ -98,7 +107,7 @@ func (d *loadDriver) startTagUpdate(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, isLanded: true}
-	d.noteError(d.target.View(d.keys[keyIndex], func(state *protocol.KeyState) { write.state = state.State }))
+	d.noteError(d.target.View(d.getKey(keyIndex), func(state *protocol.KeyState) { write.state = state.State }))
 	write.state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 	d.submit(keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: write.state}, nil, write)
 }
@@ -119,9 +128,9 @@ func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
 // read looks a key up, and with shouldFetch also reads and checks its fragment.
 func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
 	var fragment protocol.Fragment
-	err := d.target.View(d.keys[keyIndex], func(state *protocol.KeyState) { fragment = state.Fragments[0] })
+	err := d.target.View(d.getKey(keyIndex), func(state *protocol.KeyState) { fragment = state.Fragments[0] })
 	if err == nil && shouldFetch {
-		if d.buffer, err = d.target.ReadFragment(d.buffer[:0], d.keys[keyIndex], &fragment); err == nil && string(d.buffer) != string(d.data) {
+		if d.buffer, err = d.target.ReadFragment(d.buffer[:0], d.getKey(keyIndex), &fragment); err == nil && string(d.buffer) != string(d.data) {
 			err = errors.New("the fragment has the wrong bytes")
 		}
 	}
@@ -138,9 +147,9 @@ func (d *loadDriver) waitForInFlight(b *testing.B, limit int64) {
 }
 
 func (d *loadDriver) fill(b *testing.B) {
-	for index := range d.keys {
+	for index := range d.keyCount {
 		d.waitForInFlight(b, 4000)
-		d.startOverwrite(index * 7919 % len(d.keys))
+		d.startOverwrite(index * 7919 % d.keyCount)
 	}
 	d.waitForInFlight(b, 0)
 	d.latency.Reset()
@@ -181,6 +190,7 @@ func runPeakLoad(b *testing.B, target benchmarkTarget) {
 	b.ReportMetric((endCPU-startCPU).Seconds()/seconds, "cores")
 	b.ReportMetric(float64(target.GetStats().CommitCount-startStats.CommitCount)/seconds, "syncs/s")
 	b.ReportMetric(float64(endWritten-startWritten)/1e6/seconds, "written-MB/s")
+	b.ReportMetric(float64(target.GetStats().CommitBytes-startStats.CommitBytes)/1e6/seconds, "log-MB/s")
 	b.ReportMetric(float64(peakDiskBytes)/1e6, "peak-disk-MB")
 	b.ReportMetric(float64(d.latency.ValueAtQuantile(50)), "land-p50-us")
 	b.ReportMetric(float64(d.latency.ValueAtQuantile(99)), "land-p99-us")
