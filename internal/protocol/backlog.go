@@ -29,6 +29,8 @@ type repairPass struct {
 	isActive bool
 	// isRetry includes the keys that an earlier pass has examined.
 	isRetry bool
+	// resurveys also includes those that only wait for a server.
+	resurveys bool
 	// hasProbed says that the pass had a reason to look at the peers.
 	hasProbed, hasRecords bool
 	after                 uint64
@@ -54,7 +56,7 @@ type repairState struct {
 	isWaiting bool
 
 	peers peerView
-	// peersChanged makes the next pass look at every key again.
+	// peersChanged makes the next retry look at every key again.
 	peersChanged bool
 	// outageStart is since when too many slots are unreachable for two more losses, or 0.
 	outageStart time.Duration
@@ -113,9 +115,14 @@ func (r *Recovery) beginPass(p *Partition) error {
 			return err
 		}
 	}
-	s.pass.isActive, s.pass.isRetry = true, !s.isWaiting || s.peersChanged || r.host.Now().Uptime >= s.nextRetry
-	if s.peersChanged || !s.isWaiting {
-		s.peersChanged, s.examinedShared, s.retryDelay = false, 0, 0
+	// Peers that come and go during an outage, as under overload, get no more than the usual retries.
+	startsOver := !s.isWaiting || s.peersChanged && s.peers.ready == AllSlots
+	s.pass.isActive, s.pass.isRetry = true, startsOver || r.host.Now().Uptime >= s.nextRetry
+	if startsOver {
+		s.retryDelay = 0
+	}
+	if s.pass.resurveys = startsOver || s.pass.isRetry && s.peersChanged; s.pass.resurveys {
+		s.peersChanged, s.examinedShared = false, 0
 	}
 	if !s.pass.isRetry {
 		s.pass.after = min(s.examinedAged, s.examinedShared)
@@ -136,7 +143,7 @@ func (r *Recovery) endPass() {
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
 		s.outageStart = 0
-	} else if !pass.isRetry || s.peers.ready != AllSlots && s.retryDelay > 2*interval {
+	} else if !pass.isRetry || s.peers.ready != AllSlots && !pass.resurveys {
 		// The pass has not surveyed the keys that earlier ones counted.
 		for count, objects := range s.summary.ByFragments {
 			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)

@@ -279,9 +279,12 @@ func TestBacklogWaitsForADownServerWithoutWork(t *testing.T) {
 		return count
 	}
 	c.waitUntil(func(t require.TestingT) { require.GreaterOrEqual(t, countExamined(), int64(keyCount)) })
-	time.Sleep(4 * c.timing.Deadline)
-	// Spinning would examine every key on 13 servers in every pass.
-	require.Less(t, countExamined(), int64(13*keyCount))
+	// A probe that times out on a busy machine causes another survey, so a quiet period may come late.
+	c.waitUntil(func(t require.TestingT) {
+		before := countExamined()
+		time.Sleep(3 * c.timing.Deadline)
+		require.Equal(t, before, countExamined())
+	})
 	require.EqualValues(t, keyCount, c.servers[1].service.GetStatus().UnsettledKeys)
 }
 
