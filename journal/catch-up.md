@@ -1,0 +1,84 @@
+# Catch-up
+
+## Problem
+
+A restarted server may have an old disk, cannot know that, and must not vote until it has every committed
+state that it once acknowledged. It holds 47 million keys and should vote within 15 s. An earlier model of the
+protocol also showed that catch-up could make objects unreadable, by adopting a newer marker whose fragments
+were gone (93 objects in 120,000 runs).
+
+## Options
+
+| Option | Cost of a restart | Cost in steady state | Outcome |
+|---|---|---|---|
+| Scan all keys of 5 peers | Stored keys x 5 | None | Measured below. Remains the path of an empty disk. |
+| Merkle trees per partition | Differing leaves x keys per leaf | A hash update on every commit and tag update | Not built: under 32,000 changes/s the leaves of two healthy servers differ all the time |
+| Peers log what a down server missed | Missed keys | None | Not built: an old disk has lost writes that nobody saw it miss |
+| Cursors into the peers' change feeds | Changed keys x 5 | One probe per peer now and then | Chosen |
+
+14 servers in one process, 16 partitions, deadline 2 s; one server misses 200 new keys. One run each; the
+counts follow from the data, and the times come from a loaded machine.
+
+| Stored keys | Entries without cursors | Time after the deadline wait | Entries with cursors | Time |
+|---|---|---|---|---|
+| 4,000 | 22,000 | 0.28 s | 2,000 | 0.23 s |
+| 40,000 | 202,000 | 1.17 s | 2,000 | 0.03 s |
+
+Each missed key costs 10 entries, because 5 sources list it in their backlog and again in their feed.
+On a cluster of processes under load, the time to vote was 5.6 to 6.9 s with 14 servers (up to 108,000
+entries), and 6.5 to 7.4 s for 11 of 150 restarted at once. 5.1 s of that is the deadline wait.
+
+## Why a cursor alone is wrong
+
+A peer can receive a state *before* the cursor is taken, and this server acknowledge it *after* its disk was
+copied: a slow commit, or a write-back an hour later. The feed after the cursor then lacks it. Scanning the
+peer's unconfirmed keys does not close the gap, because the state may be confirmed by 10 servers that include
+the lost acknowledgement. What does close it is the *complete* flag:
+
+- a state that is not complete on the peer is in its backlog, which is always scanned;
+- one that became complete after the cursor is in the feed, provided that setting the flag is a change;
+- one that was complete before the cursor was on this disk before the cursor was.
+
+Two orderings follow. The backlog is scanned before the feed, or a key that completes in between is in neither.
+The feed is scanned to its real end and not to the position at the start of the scan, or a key that is
+overwritten meanwhile moves out of range.
+
+Cursors are per peer, not per partition, which keeps them in one record. The first rule was to freeze only the
+cursors of a stale partition's peers. But an old disk also has an old assignment, and does not know all those
+peers, so one stale partition freezes every cursor.
+
+A refresh connects to about 150 peers, which for 1,000 servers on one machine is 150,000 connections. It is
+therefore driven by local changes and not by a timer: 50,000 changes bound the next catch-up at about 250,000
+entries, or 1.5 s at the rate above.
+
+## Unrebuildable markers
+
+Adopting "the oldest current state" spreads an unrebuildable marker when too few voters are left to prove an
+older state current. Catch-up now adopts only committed states: a voter's confirmed entry, or the result of a
+read. If the read fails, the key gets an abstention and the partition votes anyway. Failing the whole partition
+instead would let one such key keep every restarted server from voting.
+
+An entry of a source that abstains is no evidence, whatever it says, so it always leads to a read.
+
+## Reclaimed tombstones
+
+A restored marker whose tombstone is gone appears in no feed. Each partition keeps the highest sequence that it
+has reclaimed, and a scan from an older cursor says so. The server then looks up those of its own markers that
+are not newer than the highest reclaimed timestamp. A server that learns of reclaimed tombstones this way
+raises its own sequence, because its feed never held them.
+
+Dropping a marker is a loss of data to any operation in flight. The first design waited another deadline and
+scanned the partition again. An abstention on the dropped key alone has the same effect, delays no other key,
+and also covers a drop by a later retry, when the server is already a voter. It lasts two deadlines, as the
+uptime rule of collection does, since both protect a survey against a write-back of the lost marker.
+
+## Sequential code in place of state machines
+
+Reads and writes are event-driven state machines. Recovery has a dozen dependent steps, so it is sequential
+code over a `Host` interface, which the server runs on goroutines and the simulator on coroutines. The
+simulator therefore checks the order of the steps too. It found that a server which gained and lost a slot
+between two steps never dropped its keys, and that five restored disks with a reclaimed tombstone left a key
+without votes (both fixed in b386790).
+
+Scans are per partition, not batched per peer: the feed is indexed by partition, and the transport already
+shares system calls between concurrent requests.

@@ -1,0 +1,90 @@
+# Repair
+
+## Problem
+
+Repair has to find the few keys among 47 million that lack a marker or a fragment, without comparing the rest,
+while up to 14 servers see each of them and most are about to be overwritten.
+
+## The work list
+
+Writers know when all 14 slots have a state and their fragments, and say so in the confirm that they send
+anyway. Everything else is the backlog, which the store indexes. There is no periodic comparison.
+
+Only that confirm drops handoff fragments. The earlier rule dropped one as soon as the version survived two
+losses without it, and lost objects in the model when two slots had just restarted without their fragments.
+With all 14 at home, four such unnoticed losses are harmless.
+
+The cost: a complete object is in no backlog when its server dies, so it waits for the replacement.
+
+## Pull, not push
+
+One server could decode a stripe once and push all missing fragments: 10 reads and 3 writes for 4 missing
+fragments, against 40 reads when each server fetches its own. Pull was chosen without building push. The common
+case is one missing fragment, where pull moves 10 fragments and push 11; the replacements of a dead server
+share the work without coordination; and each paces its own disk. Handoff fragments during a long outage are
+pulled too, by pairing missing indexes with free slots in a fixed order.
+
+Where a copy exists, it is used. Filling a new slot with 1,000 objects of 20,000 bytes:
+
+| | Bytes fetched | Bytes stored |
+|---|---|---|
+| Decoding, after a loss | 20,040,000 | 2,004,000 |
+| Copying from the holder, in a planned move | 2,004,000 | 2,004,000 |
+
+## Who surveys
+
+A survey asks all 14 slots about a key. Surveys per key over the whole cluster, for 2,000 keys that one of 14
+servers missed (in one process, deadline 2 s; one run each, two for the last row):
+
+| Design | Server was cut off from the proxy | Server was down for 15 s |
+|---|---|---|
+| Every server examines its backlog | 34.2 | 14.0 |
+| Wait by rank; only two ranks while a peer is down or rebuilding | 10.6 | 3.0 |
+| And the server announces a rebuild as soon as a write-back needs one | 3.0 and 3.7 | 3.0 |
+
+The least possible is 2 for the first column (one server writes back, the other rebuilds) and 1 for the second.
+
+The wrong guess was that a stagger of one second would do. The lagging server lets a key age for a deadline
+before it rebuilds, and in that time every other rank surveyed it, found the fragment missing, and could do
+nothing. A `Rebuilding` flag in scan replies stops that, but when it was set only by the server's next pass it
+came up to 5 s late. The last row also stopped restarting the pass when a peer was *lost*, which makes no new
+work possible; the two changes were not measured apart.
+
+Restarting the pass whenever a peer came back was a feedback loop: on an overloaded machine, with one server
+down, probes timed out at random and 50 keys were surveyed 2,058 times in 77 s. A restart is now immediate only
+when all 14 servers are ready, and otherwise waits for the next retry, which backs off.
+
+The rank depends on the partition and not on the key, so that surveys batch.
+
+The first version walked the backlog in key order and slowed down in proportion to its size while a server was
+down. In change order (8e9328a) a pass starts behind what it has examined, and waiting costs one probe of each
+peer every 2 s.
+
+## Hot keys
+
+A key is left alone until it has not changed for a deadline. Three things cannot wait for that:
+
+- A fragment that is missing under constant tag updates, which change the record but land nothing. Repair
+  remembers since when it lacks that version.
+- Abandoned fragments. The original rule needs all 14 slots to report the same version, which a hot key never
+  does. It now suffices that no slot reports the fragment's version and that the newest reported version is
+  confirmed or unanimous: a slot that had the marker during the survey has moved on to a newer version, so the
+  newest one supersedes it.
+- Abstentions, which are retried by time.
+
+## Only voters propose
+
+The slot list counts fragments on servers that still run in the same boot, even after a delete has removed
+them. A restored marker can therefore pass the write-back rule, so repair takes its target from voters only.
+
+## A full disk
+
+Commits still fit in the reserve when fragments do not, so every key joins the server's backlog, and each retry
+would fetch 10 fragments per key only to fail. After a failed write, one rebuild per second probes the disk and
+the others fail without fetching.
+
+## Pacing
+
+A token bucket in bytes, with 2 KiB added per request because a tile's fragment is smaller than the cost of
+asking for it. Client load scales the rate down to at most an eighth. Waiters reserve one burst at a time, since
+reservations made at a low rate would otherwise outlive a change of the setting.
