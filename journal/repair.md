@@ -88,3 +88,12 @@ the others fail without fetching.
 A token bucket in bytes, with 2 KiB added per request because a tile's fragment is smaller than the cost of
 asking for it. Client load scales the rate down to at most an eighth. Waiters reserve one burst at a time, since
 reservations made at a low rate would otherwise outlive a change of the setting.
+
+Four of 14 servers wiped under `tiles` at 5,000 operations/s (20,000 keys), alternating runs of
+`ecstore bench --rate 5000 --duration 20s --fault at=1s,for=1s,kind=wipe,servers=4`. Other work kept the load
+average of the 32 cores between 139 and 440, so the latencies do not separate the two settings.
+
+| Rate | Time to full redundancy, s | GET p99, ms |
+|---|---|---|
+| 64 MiB/s | 24.2, 24.2, 28.1 | 17, 15, 198 |
+| Unpaced | 24.4, 18.6, 21.9 | 142, 60, 110 |
