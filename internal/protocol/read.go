@@ -214,6 +214,10 @@ func (r *Read) sendSecondRequests(target *assessment) bool {
 	var fetch, behind SlotSet
 	if target.needsBytes {
 		fetch = ^target.delivered
+		if target.isAttainable() && !r.timedOut {
+			// These slots can only help if a fragment lands late, and may be needed for another target.
+			fetch &^= r.findEmptyReporters(target.version)
+		}
 	}
 	if !target.committed {
 		// Where a write-back is not allowed, asking again still finds a commit that has arrived since.

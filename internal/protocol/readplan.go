@@ -79,7 +79,14 @@ func (r *Read) buildPlan(plan *readPlan) {
 	keepsTarget := false
 	for i := range r.candidates {
 		c := &r.candidates[i]
-		if c.version.Compare(floors[0].ID.Version) < 0 || r.findReporters(c.version) == 0 || r.mayBeReclaimed(c.version) {
+		if c.version.Compare(floors[0].ID.Version) < 0 || r.findReporters(c.version) == 0 {
+			continue
+		}
+		if r.mayBeReclaimed(c.version) {
+			if r.provesAbsence(c.version) {
+				r.finish(nil)
+				return
+			}
 			continue
 		}
 		a := assessment{candidate: c, state: r.assembleState(c.version, &floors)}

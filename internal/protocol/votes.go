@@ -109,6 +109,21 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 	return reporters&v.voters == 0 && reporters.Count() <= MaxStaleServers
 }
 
+// provesAbsence reports whether a current version that mayBeReclaimed leaves the key absent either
+// way: it is a tombstone, and no slot can bring back a marker that it covers. Servers that restart
+// while they reclaim a tombstone one by one are in that state.
+func (v *votes) provesAbsence(version Version) bool {
+	if v.replied != AllSlots || v.first[v.findReporters(version).GetLowest()].IsLive() {
+		return false
+	}
+	for slot := range v.voters.All() {
+		if state := &v.first[slot]; state.Marker != nil && state.ID.Version.Compare(version) < 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // assembleState returns the oldest current state of version, which must be reported and at or above
 // the floors. The oldest is the one most likely to be committed.
 func (v *votes) assembleState(version Version, floors *[RegisterCount]*State) State {

@@ -131,6 +131,20 @@ func TestEverybodyRestartsBesideFiveUnrebuildableMarkers(t *testing.T) {
 	})
 }
 
+func TestEverybodyRestartsDuringReclaim(t *testing.T) {
+	for remainingCount := range protocol.Slot(protocol.SlotCount - 1) {
+		runScript(t, func(s *script) {
+			s.enableRepair()
+			s.change(0, requestDelete)
+			s.stop(span(0, remainingCount))
+			s.waitForReclaim(span(remainingCount+1, 13))
+			s.restart(allSlots)
+			s.requireNotFound()
+			s.requireConvergence()
+		})
+	}
+}
+
 // Five markers and nine servers without one are also what remains of an acknowledged V1 after five
 // old disks were restored, so 404 could break the first promise.
 func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {

@@ -25,6 +25,7 @@ type Check string
 // The checks.
 const (
 	CheckLinearizability Check = "linearizability"
+	CheckVotes           Check = "votes"
 	CheckBytes           Check = "bytes"
 	CheckBudget          Check = "budget"
 	CheckDurability      Check = "durability"
@@ -175,5 +176,27 @@ func (c *cluster) checkCommit(s *server, k *key, state *protocol.State) {
 	if holderCount < commitQuorum {
 		c.fail(CheckDurability, "%v admitted the marker of %s v%d, which has holder_count=%d and indexes=%s",
 			s, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
+	}
+}
+
+// checkVoters requires that no quorum of voters could vote for a state older than one that a client
+// has been given. That fails long before any read happens to ask exactly those voters.
+func (c *cluster) checkVoters(k *key) {
+	for register := range protocol.RegisterCount {
+		returned := protocol.StateID{Version: k.returned.Version}
+		returned.Metadata[register] = k.returned.Metadata[register]
+		var outdated protocol.SlotSet
+		for slot := range protocol.AllSlots.All() {
+			s := c.getHolder(slot)
+			state, partition := s.records[k.index], s.disk.partition
+			isVoter := s.isUp && partition.IsVoter() && partition.Assignment.Epoch >= c.slotEpochs[slot] && state.Abstention == protocol.StandingVoter
+			isReclaimed := state.State.Marker == nil && k.reclaimed.Compare(returned.Version) >= 0
+			if isVoter && !isReclaimed && !state.State.ID.Covers(&returned) {
+				outdated.Add(slot)
+			}
+		}
+		if outdated.Count() >= voteQuorum {
+			c.fail(CheckVotes, "voters %s lack %s of key %s, which a client was given", formatSlots(outdated), formatStateID(&returned), k.name)
+		}
 	}
 }

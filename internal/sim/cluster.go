@@ -39,6 +39,8 @@ type cluster struct {
 	assignmentChangedAt time.Duration
 
 	tasks, idleTasks []*task
+	// isHealing says that no further fault may begin.
+	isHealing bool
 	// isRepairDisabled stops the background work of voters. Catch-up continues.
 	isRepairDisabled bool
 	// mayLackQuorum says that faults have left too few disks for catch-up to be certain.
@@ -69,6 +71,8 @@ type key struct {
 	history []*clientRequest
 	// committed is the newest version that any coordinator has acted on as committed.
 	committed protocol.Version
+	// returned merges the states that clients have been given.
+	returned protocol.StateID
 	// reclaimed is the newest tombstone that a server has reclaimed.
 	reclaimed protocol.Version
 	// mayBeUnreadable says that faults destroyed more fragments than the protocol tolerates.

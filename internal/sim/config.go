@@ -38,7 +38,9 @@ type config struct {
 	// shortFaultRate is the share of faults that end by a timer rather than between two rounds.
 	shortFaultRate, disturbanceRate float64
 	maxFaultsInRound                int
-	interruptionRate                float64
+	// interruptionRate is the share of requests whose commit is interrupted, and rollbackRate the
+	// share of those in which a server also forgets the commit.
+	interruptionRate, rollbackRate float64
 	// exceedsTolerance lets faults destroy any number of fragments. Objects may then become
 	// unreadable, but no answer may be wrong.
 	exceedsTolerance bool
@@ -124,5 +126,5 @@ func (c *config) focusOnLostMarkers(random *rand.Rand) {
 	c.keyCount, c.interruptionRate, c.maxFaultsInRound, c.shortFaultRate = 1, 0.6, 4, 1
 	c.faultWeights[drawOne(random, faultWipedDisks, faultOldDisks, faultReplacedServers)] = 20
 	c.faultWeights[faultMassRestart] = drawOne(random, 0, 10)
-	c.exceedsTolerance = random.IntN(2) == 0
+	c.rollbackRate, c.exceedsTolerance = drawOne(random, 0, 0.5), random.IntN(2) == 0
 }

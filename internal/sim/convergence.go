@@ -39,7 +39,7 @@ func (c *cluster) overwriteUnreadableKeys() {
 		c.runUntil(6*timing.Deadline, nil)
 	}
 	for _, k := range c.keys {
-		if !k.mayBeUnreadable && (!c.hasReachedStaleLimit || k.reclaimed.IsZero()) {
+		if !k.mayBeUnreadable && (!c.hasReachedStaleLimit || !c.hasDeletedMarker(k)) {
 			continue
 		}
 		if get := c.runRequest(c.proxies[0], c.newRequest(requestGet, k)); !k.mayBeUnreadable && get.outcome != outcomeRefused {
@@ -56,6 +56,14 @@ func (c *cluster) overwriteUnreadableKeys() {
 			}
 		}
 	}
+}
+
+// hasDeletedMarker reports whether a live marker has outlived its tombstone.
+func (c *cluster) hasDeletedMarker(k *key) bool {
+	return slices.ContainsFunc(c.servers, func(s *server) bool {
+		state := &s.records[k.index].State
+		return state.IsLive() && state.ID.Version.Compare(k.reclaimed) < 0
+	})
 }
 
 func (c *cluster) checkConvergence() {

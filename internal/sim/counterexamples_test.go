@@ -156,9 +156,8 @@ func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 		s.restoreDisks(only(4), withOldTombstone)
 		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
 		s.restoreDisks(span(0, 3), withV2)
-		s.wait(timing.ReclaimAge)
-		require.NotEqual(s.t, outcomeSuccess, s.begin(0, requestHead).outcome)
-		require.Equal(s.t, span(0, 4), s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.State.Marker != nil }))
+		s.requireNotFound()
+		s.requireConvergence()
 	})
 }
 

@@ -70,6 +70,9 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 			c.log("%v is %s: %+v", s, formatStanding(partition.Standing), *partition)
 		}
 		s.editDisk().partition = partition
+		for _, k := range c.keys {
+			c.checkVoters(k)
+		}
 		s.notifyChange()
 	}
 }
@@ -178,6 +181,9 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 		s.retired[k.index] = append(s.retired[k.index], retiredFragment{fragment, now + timing.GetGracePeriod()})
 	}
 	c.checkRetirement(s, k, retired)
+	if mutation.Kind == protocol.MutationAbstain {
+		c.checkVoters(k)
+	}
 }
 
 // readFragments adds to reply every readable fragment of version, each index once.

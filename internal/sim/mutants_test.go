@@ -70,7 +70,9 @@ var mutants = []mutant{
 	{name: "old disks outvote a reclaimed tombstone", script: "TestOldDisksOutliveTombstoneWhileNobodyVotes", edits: []edit{
 		{"votes.go", "mayBeReclaimed(version Version) bool {", "OLD if BROKEN { return false };"}}},
 	{name: "old tombstone written back", script: "TestOldTombstoneDoesNotResurrectNewerVersion", edits: []edit{
-		{"readplan.go", "r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
+		{"readplan.go", "if r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
+	{name: "partly reclaimed tombstone never resolves", script: "TestEverybodyRestartsDuringReclaim", edits: []edit{
+		{"readplan.go", "r.provesAbsence(c.version)", "OLD && !BROKEN"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{

@@ -159,39 +159,26 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		r.observedData = getRequestID(state.ID.Version.ID)
 	}
 	r.key.recordCommitted(state.ID.Version)
+	r.key.returned.Merge(&state.ID)
+	p.cluster.checkVoters(r.key)
 	hasBytes := r.kind == requestPut || r.received[state.ID.Version.ID].Count() >= dataFragmentCount ||
 		r.cachedData == getRequestID(state.ID.Version.ID)
 	p.cache[r.key.index] = cacheEntry{*state, hasBytes && state.IsLive() && p.cluster.config.cachesBytes, p.getUptime()}
 	r.recordReturn(outcome)
 }
 
-// interruption lets a commit or a write-back reach some slots only. The proxy then crashes, or the
-// other messages are late by delay.
-type interruption struct {
-	reached protocol.SlotSet
-	delay   time.Duration
-}
-
 func (r *clientRequest) observeSend(m *message) bool {
-	c, request := r.cluster, &m.call.request
+	request := &m.call.request
 	if request.Kind != protocol.RequestCommit {
 		return true
 	}
-	i := r.interruption
-	if !r.isCommitSent && i != nil && i.delay == 0 {
-		r.proxy.startTimer(0, r.proxy.crash)
-		c.schedule(c.drawScale(time.Millisecond, 100*time.Millisecond), r.proxy.restart)
+	if !r.isCommitSent && r.interruption != nil {
+		r.interruption.begin(r)
 	}
 	if r.isCommitSent = true; r.kind == requestPut || r.kind == requestDelete {
 		r.version = request.State.ID.Version
 	}
-	if i == nil || i.reached.Contains(m.call.slot) {
-		return true
-	}
-	if i.delay > 0 {
-		c.schedule(i.delay, func() { c.transmit(m) })
-	}
-	return false
+	return r.interruption == nil || r.interruption.admitCommit(m)
 }
 
 func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {

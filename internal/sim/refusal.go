@@ -158,7 +158,8 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 		return false
 	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {
-		return false // The marker is from old disks, and has outlived its tombstone.
+		// The marker has outlived a tombstone. Only a tombstone that everybody has answered is harmless.
+		return !state.IsLive() && len(views) == protocol.SlotCount
 	}
 	if !state.IsLive() || c.canRebuild(views, version.ID) {
 		return true

@@ -44,7 +44,7 @@ func (c *cluster) runSchedule() {
 		}
 		s.runRound(faultCount)
 	}
-	s.disturbanceBudget = 0
+	s.disturbanceBudget, c.isHealing = 0, true
 	c.runUntil(time.Second, nil)
 	for _, end := range s.endFaults {
 		end()
@@ -163,10 +163,7 @@ func (c *cluster) drawRequest() *clientRequest {
 		r.unchangedData = drawOne(c.random, getRequestID(r.key.committed.ID), c.random.IntN(r.id))
 	}
 	if c.drawChance(c.config.interruptionRate) {
-		r.interruption = &interruption{reached: c.drawSlots(c.random.IntN(12))}
-		if c.drawChance(0.5) {
-			r.interruption.delay = c.drawScale(time.Millisecond, 64*time.Second)
-		}
+		r.interruption = c.drawInterruption()
 	}
 	return r
 }
