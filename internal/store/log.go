@@ -10,6 +10,8 @@ import (
 	"ecstore/internal/protocol"
 )
 
+const writebackChunkBytes = 512 << 10
+
 // logWriter is the append side of the log. Only the committer uses it.
 type logWriter struct {
 	// active is nil until the next group needs a segment. A segment is never appended to after a
@@ -33,10 +35,7 @@ func (s *Store) appendGroup(operations []*operation) error {
 		}
 	}
 	group := w.buildGroup(operations)
-	_, err := w.file.WriteAt(group, int64(w.offset))
-	if err == nil {
-		err = w.file.SyncData()
-	}
+	err := w.writeAndSync(group)
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(group)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -54,6 +53,20 @@ func (s *Store) appendGroup(operations []*operation) error {
 	w.offset += uint32(len(group))
 	s.counters.commitBytes.Add(int64(len(group)))
 	return nil
+}
+
+// writeAndSync starts the writeback of each chunk of a large group while it copies the next one.
+func (w *logWriter) writeAndSync(group []byte) error {
+	for offset := int64(w.offset); ; offset += writebackChunkBytes {
+		chunk := group[:min(len(group), writebackChunkBytes)]
+		if _, err := w.file.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+		if group = group[len(chunk):]; len(group) == 0 {
+			return w.file.SyncData()
+		}
+		startWriteback(w.file, offset, writebackChunkBytes)
+	}
 }
 
 func (w *logWriter) buildGroup(operations []*operation) []byte {

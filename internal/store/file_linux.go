@@ -16,3 +16,10 @@ func tryReadCached(file vfs.File, buffer []byte, offset int64) bool {
 	}
 	return count == len(buffer)
 }
+
+// startWriteback is a hint that does not wait. The following fdatasync reports any error.
+func startWriteback(file vfs.File, offset, length int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.SyncFileRange(int(descriptor), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	}
+}

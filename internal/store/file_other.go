@@ -6,3 +6,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // tryReadCached always fails, because only Linux has a non-blocking read of regular files.
 func tryReadCached(vfs.File, []byte, int64) bool { return false }
+
+func startWriteback(vfs.File, int64, int64) {}
