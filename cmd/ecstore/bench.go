@@ -91,7 +91,8 @@ func (o *benchOptions) addFaultFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&options.Random, "random-faults", false, "inject a seeded random schedule of faults; some destroy data in the cluster")
 	flags.StringSliceVar(&options.RandomKinds, "fault-kinds", nil, "kinds that --random-faults may use (default all)")
 	flags.Uint64Var(&options.Seed, "fault-seed", options.Seed, "seed of the random schedule and of the choice of servers")
-	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on the time to full redundancy after the last fault")
+	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on the time to full redundancy after the last fault, and on the audit")
+	flags.BoolVar(&o.config.Audit, "audit", false, "finally require 14 fragments of every object, and a disk use of at most 1.3 times the coded size")
 }
 
 func (o *benchOptions) addOutputFlags(flags *pflag.FlagSet) {

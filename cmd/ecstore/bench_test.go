@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -59,4 +60,20 @@ func TestBenchFlagsOverrideOnlyWhatIsSet(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{0.0, 0.8, int64(100), int64(1024), 500},
 		[]any{actual.ReadSkew, actual.WriteSkew, actual.Sizes.Max, actual.RangeSize, actual.KeyCount})
+}
+
+func TestAuditFailsOnMissingFragmentsAndOnSurplusDiskUse(t *testing.T) {
+	cluster := devclustertest.Start(t, devclustertest.Options{})
+	result := runBenchCommand(t, "--cluster", cluster.Directory, "--keys", "20", "--size", "8MiB", "--duration", "0", "--audit")
+	require.Equal(t, 20, result.Audit.CompleteKeyCount)
+	require.Greater(t, result.Audit.DiskBytes, result.Audit.CodedBytes)
+	audit := func() *faults.Audit {
+		return faults.AuditCluster(t.Context(), cluster.Directory, &result.Workload.Dataset, 0)
+	}
+
+	surplusPath := filepath.Join(cluster.GetProcess("storage-0").DataDirectory, "surplus")
+	require.NoError(t, os.WriteFile(surplusPath, bytes.Repeat([]byte{1}, int(result.Audit.CodedBytes/3)), 0o600))
+	require.Contains(t, audit().Error, "disk_bytes")
+	cluster.Kill("storage-3")
+	require.Contains(t, audit().Error, "20 keys are neither complete nor absent")
 }

@@ -49,6 +49,8 @@ type Config struct {
 	AllowRefusals bool
 
 	Faults faults.Options
+	// Audit examines the servers' fragments and disk use after the final read.
+	Audit bool
 
 	// ResumeHistoryPath names a saved history whose dataset replaces the
 	// workload's and whose objects replace the preload.
@@ -88,6 +90,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("a capacity search needs a positive probe_duration=%s and duration=%s", c.ProbeDuration, c.Duration)
 	case c.Faults.IsEnabled() && (c.SearchCapacity || c.Duration == 0):
 		return errors.New("faults need a positive duration and cannot be combined with a capacity search")
+	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):
+		return errors.New("an audit needs a cluster file that lists the storage servers")
 	}
 	for _, scripted := range c.Faults.Script {
 		if scripted.At >= c.Duration {

@@ -61,6 +61,10 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
 	}
 	result.FinalRead = r.readAllKeys(ctx)
+	if config.Audit {
+		fmt.Fprintln(config.Progress, "audit")
+		result.Audit = faults.AuditCluster(ctx, config.ClusterPath, &r.config.Workload.Dataset, config.Faults.RecoveryTimeout)
+	}
 	result.Interrupted = ctx.Err() != nil
 	if config.SaveHistoryPath != "" {
 		err = r.log.Save(config.SaveHistoryPath, &r.config.Workload.Dataset)

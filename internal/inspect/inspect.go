@@ -121,10 +121,19 @@ func convertNanos(nanos uint64) time.Time {
 	return time.Unix(0, int64(nanos)).UTC()
 }
 
-// IsComplete reports whether every server has the same live version, and only its own fragment.
+// IsComplete reports whether every server has the same live version and metadata, and only its own
+// fragment.
 func (r *Report) IsComplete() bool {
 	first := r.Slots[0].Marker
 	return first != nil && !slices.ContainsFunc(r.Slots, func(s SlotReport) bool {
-		return !slices.Equal(s.Fragments, []FragmentReport{{first.Version, s.Slot, true}})
+		return !slices.Equal(s.Fragments, []FragmentReport{{first.Version, s.Slot, true}}) ||
+			!s.Marker.HeadersTimestamp.Equal(first.HeadersTimestamp) || !s.Marker.TagsTimestamp.Equal(first.TagsTimestamp)
+	})
+}
+
+// IsAbsent reports whether every server replied with neither a live marker nor a fragment.
+func (r *Report) IsAbsent() bool {
+	return !slices.ContainsFunc(r.Slots, func(s SlotReport) bool {
+		return s.Error != "" || len(s.Fragments) > 0 || s.Marker != nil && !s.Marker.Deleted
 	})
 }

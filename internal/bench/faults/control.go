@@ -16,11 +16,15 @@ import (
 
 const controlTimeout = 10 * time.Second
 
+func loadCredentials(server *clusterfile.Process) (*security.Credentials, error) {
+	secretFile, _ := server.LookupFlag("--secret-file")
+	return security.LoadCredentials(secretFile)
+}
+
 // callControlPlane connects to the control plane with the flags in a storage server's argv.
 func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, call func(context.Context, *control.Operator) (*T, error)) (*T, error) {
 	endpoints, _ := server.LookupFlag("--control")
-	secretFile, _ := server.LookupFlag("--secret-file")
-	credentials, err := security.LoadCredentials(secretFile)
+	credentials, err := loadCredentials(server)
 	if err != nil {
 		return nil, err
 	}
@@ -45,19 +49,27 @@ func requestScrub(ctx context.Context, server *clusterfile.Process) (uint64, err
 	return settings.ScrubGeneration, nil
 }
 
-// readPlacement returns a function that lists the servers of a key in the current cluster map.
-func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+func readMap(ctx context.Context, server *clusterfile.Process) (*placement.Map, error) {
 	clusterMap, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*placement.Map, error) {
 		return operator.ReadMap(ctx)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}
+	return clusterMap, nil
+}
+
+func formatStoreKey(dataset *workload.Dataset, key uint32) string {
+	return object.FormatKey(dataset.Bucket, string(dataset.AppendKeyName(nil, key)))
+}
+
+// readPlacement returns a function that lists the servers of a key in the current cluster map.
+func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+	clusterMap, err := readMap(ctx, server)
 	return func(key uint32) (names []string) {
-		partition := clusterMap.GetPartition(object.FormatKey(dataset.Bucket, string(dataset.AppendKeyName(nil, key))))
-		for _, id := range clusterMap.Partitions[partition].Nodes {
+		for _, id := range clusterMap.Partitions[clusterMap.GetPartition(formatStoreKey(dataset, key))].Nodes {
 			names = append(names, clusterMap.GetNode(id).Name)
 		}
 		return names
-	}, nil
+	}, err
 }

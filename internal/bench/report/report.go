@@ -25,6 +25,7 @@ type Report struct {
 	Capacity     *Capacity         `json:"capacity,omitempty"`
 	Load         *Load             `json:"load,omitempty"`
 	FinalRead    *Scan             `json:"final_read"`
+	Audit        *faults.Audit     `json:"audit,omitempty"`
 	Check        history.Result    `json:"check"`
 	CheckSeconds float64           `json:"check_seconds"`
 	// Errors covers every phase.
@@ -102,6 +103,9 @@ func (r *Report) ListFailures(allowRefusals bool) {
 		return
 	}
 	addFailure(r.FinalRead.UnansweredKeyCount, "keys were not read back")
+	if r.Audit != nil && r.Audit.Error != "" {
+		r.Failures = append(r.Failures, "audit: "+r.Audit.Error)
+	}
 	if r.Capacity != nil && r.Capacity.Rate == 0 {
 		r.Failures = append(r.Failures, "no rate met the capacity limits")
 	}

@@ -123,6 +123,10 @@ func (r *Report) writeVerdict(table io.Writer) {
 	}
 	fmt.Fprintf(table, "History: %d operations checked in %.1f s, %d violations; %d of %d keys read back\n", r.Check.OperationCount,
 		r.CheckSeconds, r.Check.ViolationCount, r.FinalRead.KeyCount-r.FinalRead.UnansweredKeyCount, r.FinalRead.KeyCount)
+	if audit := r.Audit; audit != nil {
+		fmt.Fprintf(table, "Audit after %.0f s: %d objects with 14 fragments, %d absent keys, %d incomplete keys; disk use %.3f times the coded size of %d MiB\n",
+			audit.Seconds, audit.CompleteKeyCount, audit.AbsentKeyCount, audit.IncompleteKeyCount, float64(audit.DiskBytes)/float64(audit.CodedBytes), audit.CodedBytes>>20)
+	}
 	if len(r.Failures) == 0 {
 		fmt.Fprintln(table, "PASSED")
 	} else {
