@@ -123,6 +123,9 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.recordHistory()
 	changes, unsubscribe := s.Control.Subscribe()
 	isAdopted := s.adoptMap()
+	if status := s.Server.GetStatus(); status.VoterPartitions == status.Partitions {
+		s.metrics.caughtUp.Do(func() {}) // A slot that joins later is not the catch-up of this start.
+	}
 	for id := range s.listPartitions() {
 		s.getWorker(id).wake()
 	}
