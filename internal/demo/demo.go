@@ -39,6 +39,8 @@ func Run(ctx context.Context, config Config, output io.Writer) (err error) {
 	defer listener.Close()
 	clusterConfig := devcluster.DefaultConfig
 	clusterConfig.BasePort = config.BasePort
+	// A busy server keeps several segments of overwritten data, and the tiles total only 2 MiB.
+	clusterConfig.StorageFlags = []string{"--segment-size", "4MiB"}
 	if clusterConfig.Directory, err = os.MkdirTemp("", "ecstore-demo-"); err != nil {
 		return err
 	}
