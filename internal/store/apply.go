@@ -35,8 +35,8 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	if o.entry == nil || o.err != nil || o.completion == nil {
 		return nil
 	}
-	copyKeyState(&o.state, &o.entry.state)
-	return &o.state
+	copyKeyState(&s.completedState, &o.entry.state)
+	return &s.completedState
 }
 
 // applyMutation is the only function that changes the protocol state of a key. e must be pinned. It

@@ -126,32 +126,33 @@ func (s *Store) captureEntry(e *entry) {
 }
 
 func (s *Store) runCheckpointer() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-timer.C:
-		case <-s.checkpointDue:
-			if s.isCheckpointFailing.Load() {
-				continue
-			}
-		case <-s.committerStopped:
-			return
-		}
+	// The first checkpoint records this boot, so that its positions can be resolved after a crash.
+	for isDue := s.getDurableGeneration() == 0; isDue || s.waitUntilCheckpointDue(); isDue = false {
 		err := s.writeCheckpoint()
-		s.isCheckpointFailing.Store(err != nil)
-		if err != nil {
+		if s.isCheckpointFailing.Store(err != nil); err != nil {
 			s.logFailure("checkpoint failed", err)
-			timer.Reset(min(time.Second, s.options.CheckpointInterval))
-			continue
-		}
-		select {
-		case <-s.checkpointScheduled:
-			timer.Reset(s.options.CheckpointInterval)
-		case <-s.committerStopped:
-			return
 		}
 	}
+}
+
+// waitUntilCheckpointDue returns false when the store is closing.
+func (s *Store) waitUntilCheckpointDue() bool {
+	delay, due := min(time.Second, s.options.CheckpointInterval), signal(nil)
+	if !s.isCheckpointFailing.Load() {
+		delay, due = s.options.CheckpointInterval, s.checkpointDue
+		select {
+		case <-s.checkpointScheduled:
+		case <-s.committerStopped:
+			return false
+		}
+	}
+	select {
+	case <-time.After(delay):
+	case <-due:
+	case <-s.committerStopped:
+		return false
+	}
+	return true
 }
 
 // writeCheckpoint makes every applied change durable in the index. One goroutine calls it at a time.

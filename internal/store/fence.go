@@ -24,37 +24,24 @@ func newFencedFS(instance *indexInstance) fencedFS {
 	})), instance}
 }
 
-// handleWriteError fences the instance, and hides the error while pebble.Open is running: Open waits
-// for a manifest write that it retries forever. The instance is discarded when Open returns.
-func (i *indexInstance) handleWriteError(err error) error {
-	if err == nil {
-		return nil
-	}
-	if i.fence(err); i.isOpen.Load() {
-		return err
-	}
-	return nil
-}
-
 // Lock does nothing: the store has locked the parent directory, and a fenced instance stays open
 // until its successor is.
 func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
+// Create leaves only the errors of tables to Pebble, which recovers from those.
 func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return f.FS.Create(name, category)
+	}
 	// Pebble does not sync the directory between creating a manifest and the marker that names it.
 	if strings.HasPrefix(f.PathBase(name), "marker.") {
-		if err := syncDirectory(f, f.PathDir(name)); err != nil {
-			f.instance.fence(err)
-		}
+		f.instance.fenceIfFailed(syncDirectory(f, f.PathDir(name)))
 	}
 	file, err := f.FS.Create(name, category)
-	if err == nil {
-		return fencedFile{file, f.instance}, nil
+	if f.instance.fenceIfFailed(err); err != nil {
+		return vfs.NewMem().Create("discarded", category)
 	}
-	if err = f.instance.handleWriteError(err); err != nil {
-		return nil, err
-	}
-	return vfs.NewMem().Create("discarded", category)
+	return fencedFile{file, f.instance}, nil
 }
 
 func (f fencedFS) OpenDir(name string) (vfs.File, error) {
@@ -62,33 +49,34 @@ func (f fencedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fencedDirectory{directory, f.instance}, nil
+	return fencedFile{directory, f.instance}, nil
 }
 
+// fencedFile fences its instance instead of returning a write error. After such an error in a
+// manifest or a directory, Pebble panics, retries forever or continues with inconsistent metadata.
 type fencedFile struct {
 	vfs.File
 	instance *indexInstance
 }
 
 func (f fencedFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	if err = f.instance.handleWriteError(err); err != nil {
-		return count, err
-	}
+	_, err := f.File.Write(data)
+	f.instance.fenceIfFailed(err)
 	return len(data), nil
 }
 
-func (f fencedFile) Sync() error { return f.instance.handleWriteError(f.File.Sync()) }
-
-func (f fencedFile) SyncData() error { return f.instance.handleWriteError(f.File.SyncData()) }
-
-type fencedDirectory struct {
-	vfs.File
-	instance *indexInstance
+func (f fencedFile) Sync() error {
+	f.instance.fenceIfFailed(f.File.Sync())
+	return nil
 }
 
-// Sync always hides an error, at which Pebble would panic.
-func (d fencedDirectory) Sync() error {
-	_ = d.instance.handleWriteError(d.File.Sync())
+func (f fencedFile) SyncData() error {
+	f.instance.fenceIfFailed(f.File.SyncData())
 	return nil
+}
+
+func (i *indexInstance) fenceIfFailed(err error) {
+	if err != nil {
+		i.fence(err)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,7 +37,6 @@ type indexInstance struct {
 	// fenced is cancelled with the first failure.
 	fenced context.Context
 	fence  context.CancelCauseFunc
-	isOpen atomic.Bool
 }
 
 func openIndexInstance(owner *index) (_ *indexInstance, err error) {
@@ -50,7 +48,6 @@ func openIndexInstance(owner *index) (_ *indexInstance, err error) {
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
 		return nil, errors.Join(err, instance.getFailure())
 	}
-	instance.isOpen.Store(true)
 	if err := instance.getFailure(); err != nil {
 		instance.close()
 		return nil, err
@@ -161,12 +158,7 @@ func (i *indexInstance) Errorf(format string, arguments ...any) {
 	}
 }
 
-// Fatalf implements pebble.Logger. It returns, and Pebble then fails the flush or the compaction.
+// Fatalf implements pebble.Logger. No I/O error reaches it, so it reports a bug.
 func (i *indexInstance) Fatalf(format string, arguments ...any) {
-	for _, argument := range arguments {
-		if err, isError := argument.(error); isError {
-			i.fence(err)
-		}
-	}
-	i.fence(fmt.Errorf(format, arguments...))
+	panic(fmt.Sprintf(format, arguments...))
 }

@@ -34,8 +34,6 @@ type operation struct {
 	blobs    []*blob
 	location protocol.Location
 	err      error
-	// state is the copy that the completion receives.
-	state protocol.KeyState
 
 	sizeClass int
 }
@@ -62,10 +60,8 @@ func (s *Store) releaseOperation(o *operation) {
 	for _, b := range o.blobs {
 		s.unpinBlob(b)
 	}
-	encoded, fragments, sizeClass := o.encoded[:0], o.state.Fragments[:0], o.sizeClass
-	*o = operation{}
-	o.encoded, o.state.Fragments, o.sizeClass = encoded, fragments, sizeClass
-	operationPools[sizeClass].Put(o)
+	*o = operation{encoded: o.encoded[:0], sizeClass: o.sizeClass}
+	operationPools[o.sizeClass].Put(o)
 }
 
 // operationQueue orders operations. Its order is that of the log.

@@ -46,6 +46,8 @@ type Store struct {
 	log       logWriter
 	lazyTimer *time.Timer
 	flushers  []Flusher
+	// completedState is the copy that the current completion receives.
+	completedState protocol.KeyState
 
 	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
 	applyMutex sync.Mutex

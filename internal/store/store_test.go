@@ -28,13 +28,10 @@ func (g *syncGate) injectFault(operation FileOperation) error {
 	return nil
 }
 
-// openGatedStore returns a store whose first checkpoint has finished, so only commits wait at the gate.
 func openGatedStore(t *testing.T) (*Store, *syncGate) {
-	gate, options := new(syncGate), newManualOptions(vfs.NewMem())
-	options.InjectFault = gate.injectFault
-	s := openStore(t, options)
-	requestCheckpoint(t, s)
-	return s, gate
+	gate, options := new(syncGate), newManualOptions(vfs.Default)
+	options.Directory, options.ReserveBytes, options.InjectFault = t.TempDir(), 1, gate.injectFault
+	return openStore(t, options), gate
 }
 
 // countingCompletion is also its own Flusher.
@@ -157,7 +154,7 @@ func TestDirectoryIsLockedAndVersioned(t *testing.T) {
 func TestCachedReadDoesNotAllocate(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
 	writeVersion(t, s, "key", 1, 2000)
-	requestCheckpoint(t, s)
+	waitForBarrier(t, s)
 	buffer, fragments := make([]byte, 2, 2+2000+len("key")+ReadOverheadBytes), make([]protocol.Fragment, 0, 1)
 	var err error
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
@@ -321,4 +318,24 @@ func TestCacheEvictsCleanEntries(t *testing.T) {
 		getState(t, s, fmt.Sprint("key", number))
 	}
 	require.LessOrEqual(t, s.GetStats().CacheBytes, options.CacheBytes)
+}
+
+// fragmentCounter records the distinct arrays through which completions see the fragments of a key.
+type fragmentCounter map[*protocol.Fragment]bool
+
+func (c fragmentCounter) Complete(state *protocol.KeyState, _ error) Flusher {
+	c[&state.Fragments[0]] = true
+	return nil
+}
+
+func TestQueuedChangesShareOneStateCopy(t *testing.T) {
+	s, gate := openGatedStore(t)
+	arrays := make(fragmentCounter)
+	gate.Lock()
+	for number := range uint64(1000) {
+		require.NoError(t, s.Submit("hot", testPartition, newLand(number+1, 0), &protocol.Upload{}, arrays))
+	}
+	gate.Unlock()
+	waitForBarrier(t, s)
+	require.Less(t, len(arrays), 50, "memory is quadratic in the queue length")
 }

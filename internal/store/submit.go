@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"strings"
+	"sync"
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -11,6 +12,10 @@ import (
 
 // controlQueueBytes admits barriers, named records and compaction when client changes fill the queue.
 const controlQueueBytes = maxQueuedBytes + maxQueuedBytes/2
+
+// statePool holds the copies for the completions that Submit calls. A copy is not part of its
+// operation, because the state of a hot key can have thousands of fragments while the queue is long.
+var statePool = sync.Pool{New: func() any { return new(protocol.KeyState) }}
 
 // Submit orders a change of key after everything submitted before, without I/O. If it returns an
 // error, completion is not called. Otherwise completion, which may be nil, is called once the change
@@ -34,20 +39,22 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	}
 	o := newOperation(len(key) + getStateBytes(&mutation.State))
 	o.kind, o.key, o.partition, o.mutation = recordMutation, key, partition, *mutation
+	state := statePool.Get().(*protocol.KeyState)
+	defer statePool.Put(state)
 	var isAnswered, needsRecord bool
 	switch mutation.Kind {
 	case protocol.MutationConfirm:
-		isAnswered, needsRecord = s.tryApplyConfirm(o), true
+		isAnswered, needsRecord = s.tryApplyConfirm(o, state), true
 		o.isLazy = completion == nil
 	case protocol.MutationCommit:
-		isAnswered, needsRecord = s.checkRedundantCommit(o)
+		isAnswered, needsRecord = s.checkRedundantCommit(o, state)
 	}
 	if !isAnswered {
 		o.completion = completion
 		return s.enqueue(o, maxQueuedBytes)
 	}
 	if completion != nil {
-		if flusher := completion.Complete(&o.state, nil); flusher != nil {
+		if flusher := completion.Complete(state, nil); flusher != nil {
 			flusher.Flush()
 		}
 	}
@@ -93,7 +100,7 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 // tryApplyConfirm applies a confirm ahead of the log if its key is cached. The committer applies it
 // again in log order, like a duplicated message: that covers a commit that it has overtaken here,
 // and keeps the result equal to that of a replay.
-func (s *Store) tryApplyConfirm(o *operation) bool {
+func (s *Store) tryApplyConfirm(o *operation, result *protocol.KeyState) bool {
 	if s.isBacklogged.Load() {
 		return false
 	}
@@ -104,27 +111,27 @@ func (s *Store) tryApplyConfirm(o *operation) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.applyMutation(o.entry, o.partition, &o.mutation, now)
-	copyKeyState(&o.state, &o.entry.state)
+	copyKeyState(result, &o.entry.state)
 	return true
 }
 
-// checkRedundantCommit reports whether the commit o changes nothing, and then sets o.state. It still
+// checkRedundantCommit reports whether the commit o changes nothing, and then sets result. It still
 // needs a record if a fragment of its version may be in the queue, to give that its timestamp.
-func (s *Store) checkRedundantCommit(o *operation) (isRedundant, needsRecord bool) {
+func (s *Store) checkRedundantCommit(o *operation, result *protocol.KeyState) (isRedundant, needsRecord bool) {
 	committed := &o.mutation.State
 	s.TryView(o.key, func(state *protocol.KeyState) {
 		if isRedundant = state.State.ID.Covers(&committed.ID); isRedundant {
-			copyKeyState(&o.state, state)
+			copyKeyState(result, state)
 		}
 	})
 	if !isRedundant {
 		return false, true
 	}
-	if _, changed := o.state.Apply(&o.mutation, nil); changed {
+	if _, changed := result.Apply(&o.mutation, nil); changed {
 		return false, true
 	}
-	isSuperseded := o.state.State.ID.Version != committed.ID.Version
-	return true, isSuperseded && committed.IsLive() && o.state.GetHeld(committed.ID.Version.ID) == 0
+	isSuperseded := result.State.ID.Version != committed.ID.Version
+	return true, isSuperseded && committed.IsLive() && result.GetHeld(committed.ID.Version.ID) == 0
 }
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
