@@ -48,6 +48,9 @@ func TestSizesAndRangesAreExactAtEveryBoundary(t *testing.T) {
 	}
 	_, _, err := h.tryGet(0, "0", "bytes=0-99")
 	require.Equal(t, http.StatusRequestedRangeNotSatisfiable, getStatusCode(err))
+	data, _, err := h.tryGet(0, "0", "bytes=-99")
+	require.Contains(t, []int{http.StatusOK, http.StatusRequestedRangeNotSatisfiable}, getStatusCode(err))
+	require.Empty(t, data)
 }
 
 func TestDownloadOutlivesStalledServersAndAnOverwrite(t *testing.T) {

@@ -50,10 +50,11 @@ func TestMain(m *testing.M) {
 
 // fakeControl is a control plane whose controller acts on every change at once.
 type fakeControl struct {
-	mutex       sync.Mutex
-	clusterMap  *placement.Map
-	settings    control.Settings
-	started     map[protocol.NodeID]bool
+	mutex      sync.Mutex
+	clusterMap *placement.Map
+	settings   control.Settings
+	// unstarted holds the initial servers that have never run.
+	unstarted   map[protocol.NodeID]bool
 	subscribers map[chan struct{}]bool
 }
 
@@ -86,8 +87,8 @@ func (c *fakeControl) RequestRefresh() {}
 func (c *fakeControl) ClaimFirstStart(_ context.Context, node protocol.NodeID) (bool, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isFirst := node <= protocol.SlotCount && !c.started[node]
-	c.started[node] = true
+	isFirst := c.unstarted[node]
+	delete(c.unstarted, node)
 	return isFirst, nil
 }
 
@@ -160,20 +161,26 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, partitionCount int, timing protocol.Timing) *testCluster {
+	return startClusterOfSize(t, protocol.SlotCount, partitionCount, timing)
+}
+
+// startClusterOfSize fills 14 racks round-robin.
+func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing) *testCluster {
 	t.Parallel()
 	c := &testCluster{
-		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, protocol.SlotCount+2),
+		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, serverCount+2),
 		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte),
 	}
 	var nodes []placement.Node
-	for index := range protocol.SlotCount {
+	for index := range serverCount {
 		nodes = append(nodes, c.describeNode(index))
 	}
 	clusterMap, err := placement.BuildMap(nodes, partitionCount)
 	require.NoError(t, err)
-	c.control = &fakeControl{clusterMap: clusterMap, started: map[protocol.NodeID]bool{}, subscribers: map[chan struct{}]bool{}}
+	c.control = &fakeControl{clusterMap: clusterMap, unstarted: map[protocol.NodeID]bool{}, subscribers: map[chan struct{}]bool{}}
 	t.Cleanup(func() { c.stop(c.servers...) })
 	for _, node := range clusterMap.Nodes {
+		c.control.unstarted[node.ID] = true
 		c.servers = append(c.servers, &testServer{node: node, disk: vfs.NewMem(), faults: fault.NewInjector(fault.Settings{})})
 	}
 	c.start(c.servers...)
@@ -185,7 +192,9 @@ func startCluster(t *testing.T, partitionCount int, timing protocol.Timing) *tes
 }
 
 func (c *testCluster) describeNode(index int) placement.Node {
-	return placement.Node{Name: fmt.Sprintf("storage-%d", index), Address: fmt.Sprintf("127.0.0.1:%d", c.firstPort+index)}
+	return placement.Node{
+		Name: fmt.Sprintf("storage-%d", index), Address: fmt.Sprintf("127.0.0.1:%d", c.firstPort+index), Rack: fmt.Sprint(index % protocol.SlotCount),
+	}
 }
 
 // addServer starts a new server with the given faults, and then makes change to the map.
