@@ -14,6 +14,9 @@ type evidence struct {
 	inventory []InventoryEntry
 	// inventorySpans locates the entries of each slot in inventory.
 	inventorySpans [SlotCount]struct{ start, end int32 }
+	// trustsInventories ignores the slot list beside a complete inventory. The list also counts a
+	// fragment that a scrub has dropped, but a read needs it for one that lands after the first reply.
+	trustsInventories bool
 }
 
 // recordReply adds a usable reply, whose omitted marker and values have been restored.
@@ -65,6 +68,9 @@ func (e *evidence) findIndexes(slot Slot, state *State) (indexes SlotSet) {
 		if entry.Version == state.ID.Version.ID {
 			indexes.Add(entry.Index)
 		}
+	}
+	if e.trustsInventories && span.end-span.start < MaxInventory {
+		return indexes
 	}
 	for index, holder := range &state.Marker.Holders {
 		if holder == (Holder{slot, e.boots[slot]}) {

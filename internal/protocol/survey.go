@@ -96,6 +96,7 @@ type finding struct {
 // getFinding evaluates the key with the given index.
 func (s *survey) getFinding(index int) *finding {
 	f := &finding{key: s.keys[index], survey: s, index: index}
+	f.trustsInventories = true
 	for slot := range s.replied.All() {
 		entry := f.getEntry(slot)
 		f.recordReply(slot, max(s.standings[slot], entry.Abstention), &Reply{

@@ -163,6 +163,20 @@ func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
 	})
 }
 
+func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		s.stop(span(10, 13))
+		s.put()
+		lost := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 1 })
+		lost.Remove(lost.GetLowest())
+		s.loseFragments(lost)
+		// V1 has nine fragments, and the slot list promises a tenth on the slot with the tombstone.
+		// Once that proves wrong, the read needs every reachable slot to commit the tombstone.
+		s.interrupt(requestDelete, 0, only(lost.GetLowest()))
+		s.requireOutcome(s.begin(1, requestGet), outcomeNotFound)
+	})
+}
+
 func TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.loseFragments(only(0))

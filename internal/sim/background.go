@@ -103,7 +103,7 @@ func (s *server) startScrub() {
 				for _, f := range s.records[k.index].Fragments {
 					if isCorrupt(c.payloads[f.Location.Offset]) {
 						s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: f})
-						s.faultAt, k.lossAt = c.now, c.now
+						s.scrubbed, s.faultAt, k.lossAt = append(s.scrubbed, f), c.now, c.now
 					}
 				}
 			}

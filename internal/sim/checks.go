@@ -153,8 +153,10 @@ func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment
 }
 
 // checkCommit requires that nobody spreads the marker of a version that is neither committed nor
-// rebuildable, unless a fault has only just made it so.
-func (c *cluster) checkCommit(s *server, k *key, state *protocol.State) {
+// rebuildable, unless a fault has only just made it so. With mayUseSlotList, a fragment that was
+// corrupted in the present boot of its server counts, as it did before the scrub found it.
+func (c *cluster) checkCommit(s *server, k *key, request *protocol.Request, mayUseSlotList bool) {
+	state := &request.State
 	version := state.ID.Version
 	if !state.IsLive() || version.Compare(k.committed) <= 0 || version.Compare(s.records[k.index].State.ID.Version) <= 0 ||
 		c.now-k.lossAt < 2*timing.Deadline {
@@ -163,6 +165,11 @@ func (c *cluster) checkCommit(s *server, k *key, state *protocol.State) {
 	var indexes protocol.SlotSet
 	for _, other := range c.servers {
 		indexes |= other.records[k.index].GetHeld(version.ID)
+		for _, f := range other.scrubbed {
+			if mayUseSlotList && f.Version == version.ID && f.Landed.Boot == other.disk.boot {
+				indexes.Add(f.Index)
+			}
+		}
 	}
 	if indexes.Count() >= dataFragmentCount {
 		return

@@ -33,6 +33,15 @@ func (s *script) requireRepairDoesNotSpread(put *clientRequest) {
 	require.Equal(s.t, markers, s.findMarkers(put))
 }
 
+func TestRepairDoesNotCountScrubbedFragments(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		s.loseFragments(span(9, 11))
+		s.requireRepairDoesNotSpread(v2)
+		s.requireData(s.v1)
+	})
+}
+
 func TestReaderThatMissesSlotLeavesOldVersionReadable(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))

@@ -73,9 +73,10 @@ func (h host) Execute(requests []protocol.Request) (err error) {
 	for i := range requests {
 		request, k := &requests[i], h.cluster.getKey(requests[i].Key)
 		k.recordCommitted(request.Confirmed.Version)
-		if status := h.admitRequest(k, request); status != protocol.StatusOK {
+		if status := h.admitRequest(request); status != protocol.StatusOK {
 			err = fmt.Errorf("execute a change of %s: status=%d", k.name, status)
 		} else {
+			h.cluster.checkCommit(h.server, k, request, false)
 			h.enqueueChange(k, request, nil)
 		}
 	}

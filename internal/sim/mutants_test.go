@@ -73,6 +73,10 @@ var mutants = []mutant{
 		{"readplan.go", "if r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
 	{name: "partly reclaimed tombstone never resolves", script: "TestEverybodyRestartsDuringReclaim", edits: []edit{
 		{"readplan.go", "r.provesAbsence(c.version)", "OLD && !BROKEN"}}},
+	{name: "repair counts the slot list", script: "TestRepairDoesNotCountScrubbedFragments", edits: []edit{
+		{"survey.go", "f.trustsInventories = true", "OLD && !BROKEN"}}},
+	{name: "fetch from slots without fragments", script: "TestSlotWithoutFragmentKeepsItsSecondRequest", edits: []edit{
+		{"read.go", "if target.isAttainable() && !r.timedOut", "OLD && !BROKEN"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{

@@ -32,6 +32,8 @@ type memory struct {
 	log      []logEntry
 	// retired is indexed by key.
 	retired [maxKeyCount][]retiredFragment
+	// scrubbed holds the corrupt fragments dropped in this boot.
+	scrubbed []protocol.Fragment
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
 
@@ -108,22 +110,20 @@ func (s *server) getPosition() protocol.Position {
 	return protocol.Position{Boot: s.disk.boot, Sequence: s.sequence}
 }
 
-func (s *server) admitRequest(k *key, request *protocol.Request) protocol.Status {
+func (s *server) admitRequest(request *protocol.Request) protocol.Status {
 	status := s.disk.partition.Admit(request, s.getInstant())
 	if status == protocol.StatusOK && request.Kind != protocol.RequestRead && s.isDiskFull {
 		status = protocol.StatusFailed
 	}
 	if status != protocol.StatusOK {
 		s.cluster.counters.add(statusCounters[status])
-	} else if request.Kind == protocol.RequestCommit {
-		s.cluster.checkCommit(s, k, &request.State)
 	}
 	return status
 }
 
 func (s *server) handleRequest(call *call) {
 	request, k := &call.request, call.driver.key
-	status := s.admitRequest(k, request)
+	status := s.admitRequest(request)
 	switch {
 	case request.Kind == protocol.RequestConfirm:
 		if status == protocol.StatusOK {
@@ -132,6 +132,7 @@ func (s *server) handleRequest(call *call) {
 	case request.Kind == protocol.RequestRead || status != protocol.StatusOK:
 		s.sendReply(call, status)
 	default:
+		s.cluster.checkCommit(s, k, request, true)
 		s.waiting = append(s.waiting, call)
 		s.enqueueChange(k, request, func() {
 			s.waiting = slices.Delete(s.waiting, 0, 1)
