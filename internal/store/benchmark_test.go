@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -26,19 +25,13 @@ const (
 	viewsPerTick      = 45
 	peakKeyCount      = 20_000
 	peakFragmentBytes = 2300
-)
 
-// benchmarkTarget is the part of a store that the peak load uses.
-type benchmarkTarget interface {
-	Submit(string, protocol.PartitionID, *protocol.Mutation, *protocol.Upload, Completion) error
-	View(string, func(*protocol.KeyState)) error
-	ReadFragment([]byte, string, *protocol.Fragment) ([]byte, error)
-	GetStats() Stats
-}
+	loadPartitionCount = 256
+)
 
 // loadDriver offers the load open-loop. Completions submit the next step of a write themselves.
 type loadDriver struct {
-	target   benchmarkTarget
+	target   *Store
 	keyCount int
 	keys     []string
 	data     []byte
@@ -59,7 +52,7 @@ type loadWrite struct {
 	isLanded bool
 }
 
-func newLoadDriver(target benchmarkTarget, keyCount, fragmentBytes int) *loadDriver {
+func newLoadDriver(target *Store, keyCount, fragmentBytes int) *loadDriver {
 	d := &loadDriver{
 		target: target, keyCount: keyCount, latency: hdrhistogram.New(1, 60e6, 2),
 		data: generateBytes(protocol.VersionID{}, 0, int64(fragmentBytes)),
@@ -78,11 +71,11 @@ func (d *loadDriver) getKey(index int) string {
 	if index < len(d.keys) {
 		return d.keys[index]
 	}
-	return fmt.Sprintf("tiles/satellite/17/%d/%d.jpg", index%997, index)
+	return fmt.Sprintf("tiles/satellite/17/%05d/%03d.jpg", index/1000, index%1000)
 }
 
 func (d *loadDriver) submit(keyIndex int, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) {
-	d.noteError(d.target.Submit(d.getKey(keyIndex), protocol.PartitionID(keyIndex%256), mutation, upload, completion))
+	d.noteError(d.target.Submit(d.getKey(keyIndex), protocol.PartitionID(keyIndex%loadPartitionCount), mutation, upload, completion))
 }
 
 func (d *loadDriver) noteError(err error) {
@@ -92,14 +85,18 @@ func (d *loadDriver) noteError(err error) {
 	}
 }
 
+func (d *loadDriver) newState(number uint64) protocol.State {
+	return protocol.State{
+		ID:     newStateID(number),
+		Marker: &protocol.Marker{Size: 23_000, Checksum: rand.Uint64(), Seed: rand.Uint64(), Attributes: "0123456789abcdef", Holders: d.holders},
+		Values: [protocol.RegisterCount]string{"content-type:image/jpeg", "layer=satellite"},
+	}
+}
+
 func (d *loadDriver) startOverwrite(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
-	write := &loadWrite{driver: d, keyIndex: keyIndex, started: time.Now(), state: protocol.State{
-		ID:     newStateID(d.clock),
-		Marker: &protocol.Marker{Size: 23_000, Checksum: rand.Uint64(), Seed: rand.Uint64(), Attributes: "0123456789abcdef", Holders: d.holders},
-		Values: [protocol.RegisterCount]string{"content-type:image/jpeg", "layer=satellite"},
-	}}
+	write := &loadWrite{driver: d, keyIndex: keyIndex, started: time.Now(), state: d.newState(d.clock)}
 	d.submit(keyIndex, newLand(d.clock, 0), &protocol.Upload{Data: d.data}, write)
 }
 
@@ -162,7 +159,7 @@ func getResourceUsage(b *testing.B) (cpu time.Duration, writtenBytes int64) {
 }
 
 // runPeakLoad offers one millisecond of load per iteration, to keys with a Zipf distribution.
-func runPeakLoad(b *testing.B, target benchmarkTarget) {
+func runPeakLoad(b *testing.B, target *Store) {
 	d := newLoadDriver(target, peakKeyCount, peakFragmentBytes)
 	d.fill(b)
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, peakKeyCount-1)
@@ -229,37 +226,4 @@ func BenchmarkRawDisk(b *testing.B) {
 		}
 		require.NoError(b, err)
 	}
-}
-
-// BenchmarkFillAndRestart writes b.N keys in scattered order, stops without a checkpoint, and reopens.
-func BenchmarkFillAndRestart(b *testing.B) {
-	var hasCrashed atomic.Bool
-	options := Options{Directory: b.TempDir(), InjectFault: func(FileOperation) error {
-		if hasCrashed.Load() {
-			return syscall.EIO
-		}
-		return nil
-	}}
-	s := openStore(b, options)
-	d := newLoadDriver(s, b.N, 16)
-	d.fill(b)
-	b.StopTimer()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapSys)/(1<<20), "peak-heap-MiB")
-	b.ReportMetric(float64(s.counters.indexBytes.Load())/float64(b.N), "index-B/key")
-	hasCrashed.Store(true)
-	require.ErrorIs(b, s.Close(), syscall.EIO)
-
-	start := time.Now()
-	reopened := openStore(b, Options{Directory: options.Directory})
-	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
-	require.EqualValues(b, b.N, reopened.GetStats().KeyCount)
-	const readCount = 20_000
-	d.target, start = reopened, time.Now()
-	for range readCount {
-		d.read(rand.IntN(b.N), true)
-	}
-	b.ReportMetric(float64(time.Since(start).Microseconds())/readCount, "uncached-read-us")
-	d.waitForInFlight(b, 0)
 }

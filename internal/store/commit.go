@@ -67,9 +67,7 @@ func (s *Store) runCommitter() {
 				urgentCount++
 			}
 		}
-		if pacer.observe(start, urgentCount); urgentCount != 0 {
-			s.lastChange.Store(int64(start))
-		}
+		pacer.observe(start, urgentCount)
 		for remaining := operations; len(remaining) != 0; {
 			length := getGroupLength(remaining)
 			s.commitGroup(remaining[:length])

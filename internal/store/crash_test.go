@@ -206,3 +206,21 @@ func TestReserveRefusesFragmentsButNotDeletes(t *testing.T) {
 	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
 	waitUntil(t, "a write after space returned", func() bool { return landInPieces(s, "other", 2, 100, 100) == nil })
 }
+
+func TestCheckpointExcludesLaterChanges(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeVersion(t, s, "key", 1, 100)
+	s.beginCheckpoint()
+	writeVersion(t, s, "key", 2, 200)
+	waitForBarrier(t, s)
+	s.visitInChunks(s.unfinished.entries, s.captureEntry)
+	require.NoError(t, s.finishCheckpoint())
+
+	indexed, _, err := s.index.getKeyState("key")
+	require.NoError(t, err)
+	require.Equal(t, newStateID(1), indexed.State.ID)
+	restarted := openStore(t, newTestOptions(cloneSynced(fileSystem)))
+	requireVersion(t, restarted, "key", 2, 200)
+	requireNoLeak(t, restarted)
+}

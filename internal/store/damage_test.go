@@ -205,11 +205,14 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	options, notifications := newManualOptions(fileSystem), make(chan error, 1)
 	options.OnIndexDamage = func(cause error) { notifications <- cause }
 	s = openStore(t, options)
-	for _, path := range listFiles(t, fileSystem, indexDirectoryName) {
-		if info, err := fileSystem.Stat(path); err == nil && strings.HasSuffix(path, ".sst") && info.Size() > 4*blockBytes {
-			flipBit(t, fileSystem, path, info.Size()/2, 0)
-		}
-	}
+	// With everything in one table, no compaction can replace the damaged block.
+	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
+	require.NoError(t, s.index.current.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+	levels, err := s.index.current.db.SSTables()
+	require.NoError(t, err)
+	tables := slices.Concat(levels...)
+	require.Len(t, tables, 1)
+	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
 	var unreadableKey string
 	for number := range uint64(500) {
 		key := fmt.Sprint("key", number)
@@ -220,6 +223,7 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 			require.Equal(t, newStateID(number+1), state.State.ID)
 		}
 	}
+	require.NotEmpty(t, unreadableKey)
 	require.ErrorIs(t, s.Apply(unreadableKey, testPartition, newDelete(1000), nil), ErrCorrupt)
 	require.Error(t, <-notifications)
 	_ = s.Close()

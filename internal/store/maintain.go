@@ -1,6 +1,36 @@
 package store
 
-import "time"
+import (
+	"sync"
+	"time"
+)
+
+// A store is busy while it writes busyBytesPerSecond, or busyBytes within one window. Below that it
+// is idle, so that a trickle of changes, such as the cursors of repair, does not keep space allocated.
+const (
+	busyBytesPerSecond = 200 << 10
+	busyBytes          = 1 << 20
+)
+
+type activityMeter struct {
+	mutex                 sync.Mutex
+	windowStart, lastBusy time.Duration
+	bytesAtWindowStart    int64
+}
+
+// isIdle takes the bytes written since Open, and reports whether a whole window has not been busy.
+func (m *activityMeter) isIdle(now time.Duration, writtenBytes int64, window time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isBusy := writtenBytes-m.bytesAtWindowStart > min(busyBytes, int64(window.Seconds()*busyBytesPerSecond))
+	if isBusy {
+		m.lastBusy = now
+	}
+	if isBusy || now-m.windowStart >= window {
+		m.windowStart, m.bytesAtWindowStart = now, writtenBytes
+	}
+	return now-m.lastBusy >= window
+}
 
 // runMaintenance expires, frees and compacts. With nothing left to wait for it sleeps without a timer.
 func (s *Store) runMaintenance() {
@@ -30,7 +60,8 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	s.freeEmptySegments(now)
 
 	// Under load, free files and some garbage are kept, because both make writes cheaper.
-	isIdle := now-time.Duration(s.lastChange.Load()) >= s.options.CheckpointInterval
+	writtenBytes := s.counters.commitBytes.Load() - s.counters.compactedBytes.Load()
+	isIdle := s.activity.isIdle(now, writtenBytes, s.options.CheckpointInterval)
 	shouldShrink := isIdle || s.isLowOnSpace.Load() || s.isCheckpointFailing.Load()
 	if shouldShrink {
 		s.deleteFreeFiles(now)

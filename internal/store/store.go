@@ -49,6 +49,8 @@ type Store struct {
 	// completedState is the copy that the current completion receives.
 	completedState protocol.KeyState
 
+	activity activityMeter
+
 	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
 	applyMutex sync.Mutex
 
@@ -69,10 +71,8 @@ type Store struct {
 	unfinished    *checkpoint
 	retiredBuffer []protocol.Fragment
 
-	durableGeneration atomic.Uint64
-	lastBlobID        atomic.Uint64
-	// lastChange is the uptime of the latest change that a caller waited for.
-	lastChange                                      atomic.Int64
+	durableGeneration                               atomic.Uint64
+	lastBlobID                                      atomic.Uint64
 	isClosed                                        atomic.Bool
 	isLowOnSpace, isBacklogged, isCheckpointFailing atomic.Bool
 	counters                                        counters
@@ -161,7 +161,7 @@ func (s *Store) getUptime() time.Duration { return time.Since(s.opened) }
 
 // logFailure is rate limited, because a failing disk fails every retry.
 func (s *Store) logFailure(message string, err error) {
-	s.failureLog.Do(func() { s.options.Logger.Error(message, "directory", s.options.Directory, "error", err) })
+	s.failureLog.Do(func() { s.options.Logger.Error(message, "directory", s.options.Directory, "error", err.Error()) })
 }
 
 // handleIndexDamage makes the next Open rebuild the index.

@@ -339,3 +339,16 @@ func TestQueuedChangesShareOneStateCopy(t *testing.T) {
 	waitForBarrier(t, s)
 	require.Less(t, len(arrays), 50, "memory is quadratic in the queue length")
 }
+
+func TestTrickleOfChangesDoesNotPreventShrinking(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.SegmentBytes, options.CheckpointInterval = 8<<20, 200*time.Millisecond
+	s := openStore(t, options)
+	for number := range uint64(40) {
+		writeVersion(t, s, "key", number+1, 100<<10)
+	}
+	require.Eventually(t, func() bool {
+		return putRecord(s, "cursor", "1") == nil && s.GetStats().DiskBytes < 2<<20
+	}, testTimeout, 50*time.Millisecond)
+	requireVersion(t, s, "key", 40, 100<<10)
+}
