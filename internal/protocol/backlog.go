@@ -264,7 +264,10 @@ func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recor
 			pass.summary.OldestNonDurable = max(pass.summary.OldestNonDurable, f.getAge(now))
 		}
 	}
-	needs.hasExpiredFragments = len(record.findExpiredFragments(now, r.timing)) > 0
+	// During an overwrite the superseded fragment is expired too, but the writer's confirm retires it.
+	for _, f := range record.findExpiredFragments(now, r.timing) {
+		needs.hasExpiredFragments = needs.hasExpiredFragments || needs.isAged || f.Timestamp.IsZero()
+	}
 	if !record.lacksFragment(p.Slot) {
 		return needs
 	}
