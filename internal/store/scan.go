@@ -84,7 +84,7 @@ type feedSnapshot struct {
 	// recent holds the oldest changes that the index may lack, and isTruncated says that there are more.
 	recent      []change
 	isTruncated bool
-	// indexed is nil if nothing matches.
+	// indexed is nil if no other key matches.
 	indexed *indexIterator
 }
 
@@ -100,12 +100,14 @@ func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, aft
 	if err != nil {
 		return Page{}, err
 	}
-	if feed.indexed == nil {
-		return Page{Next: Position{s.options.Boot, feed.end}}, nil
+	if feed.indexed != nil {
+		feed.indexed.SeekGE(appendFeedKey(nil, filter, partition, start+1))
 	}
-	feed.indexed.SeekGE(appendFeedKey(nil, filter, partition, start+1))
 	page, err := s.fillPage(&feed, filter, start, limit)
-	if err = errors.Join(err, feed.indexed.close()); err != nil {
+	if feed.indexed != nil {
+		err = errors.Join(err, feed.indexed.close())
+	}
+	if err != nil {
 		return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
 	}
 	return page, nil
@@ -125,8 +127,12 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, star
 		}
 	}
 	slices.Reverse(feed.recent)
+	hasAllKeys := int64(len(feed.recent)) == p.keyCounts[filter]
 	if feed.isTruncated = len(feed.recent) > limit; feed.isTruncated {
 		feed.recent = feed.recent[:limit]
+	}
+	if hasAllKeys {
+		return feed, nil // The usual case for a backlog of writes in flight.
 	}
 	// An entry leaves the list, under s.mutex, only after the index has it.
 	feed.indexed, err = s.index.newIterator(appendFeedKey(nil, filter, partition, 0), appendFeedKey(nil, filter, partition, feed.end+1))
@@ -138,7 +144,7 @@ func (f *feedSnapshot) takeChange() (next change, isFound bool) {
 	if len(f.recent) == 0 && f.isTruncated {
 		return change{}, false
 	}
-	if f.indexed.Valid() {
+	if f.indexed != nil && f.indexed.Valid() {
 		indexKey := f.indexed.Key()
 		sequence := Sequence(binary.BigEndian.Uint64(indexKey[len(indexKey)-8:]))
 		if len(f.recent) == 0 || sequence <= f.recent[0].sequence {
