@@ -18,6 +18,8 @@ const (
 	busyRefreshChanges  = 50_000
 	quietRefreshChanges = 5_000
 	maxCursorProbes     = 8
+	// Under an even load all servers refresh at once, so each spreads its connection setups over time.
+	cursorProbesPerDeadline = 50
 )
 
 // cursorSchedule remembers the latest refresh.
@@ -57,6 +59,7 @@ func (s *Service) refreshCursors() error {
 	var probes errgroup.Group
 	probes.SetLimit(maxCursorProbes)
 	for peer, request := range s.listPeerProbes() {
+		s.waitFor(nil, s.Timing.Deadline/cursorProbesPerDeadline)
 		probes.Go(func() error {
 			position := previous[peer]
 			if reply := s.scanPeer(peer, request); reply != nil && reply.Status == protocol.StatusOK {
