@@ -14,7 +14,8 @@ import (
 const (
 	defaultStallTimeout = 10 * time.Second
 	// notificationDelay is how long a one-way message waits for a request to share its write.
-	notificationDelay = time.Millisecond
+	// It exceeds the gap between requests on a connection of a large cluster (journal/scale.md).
+	notificationDelay = 20 * time.Millisecond
 	// ticksPerStallTimeout sets the watchdog period, and so the precision of all timeouts.
 	ticksPerStallTimeout = 5
 )

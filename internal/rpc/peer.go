@@ -34,7 +34,7 @@ func (p *Peer) Call(lane Lane, encoder Encoder, receiver Receiver, token uint32)
 }
 
 // Notify queues a one-way message, which is lost if the connection fails. It
-// is sent with the lane's next request, or after about 1 ms. It never blocks.
+// is sent with the lane's next request, or after about 20 ms. It never blocks.
 func (p *Peer) Notify(lane Lane, encoder Encoder) error {
 	return p.sendMessage(lane, encoder, nil, 0)
 }
