@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,12 +23,14 @@ var errIndexDamage = errors.New("the index is damaged")
 
 func newStorageCommand() *cobra.Command {
 	cacheSize, segmentSize := byteSize(256<<20), byteSize(32<<20)
+	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		node, err := p.waitForOwnNode(ctx)
 		if err != nil {
 			return err
 		}
 		options := store.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
+		options.MinCommitInterval = commitInterval
 		for {
 			if err := serveStorageBoot(ctx, p, node, options); !errors.Is(err, errIndexDamage) {
 				return err
@@ -38,6 +41,7 @@ func newStorageCommand() *cobra.Command {
 	})
 	command.Flags().Var(&cacheSize, "cache-size", "memory for cached key records and index blocks")
 	command.Flags().Var(&segmentSize, "segment-size", "size of a log segment file")
+	command.Flags().DurationVar(&commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
 	return command
 }
 

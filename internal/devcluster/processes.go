@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"ecstore/internal/clusterfile"
 	"ecstore/internal/placement"
@@ -30,6 +31,8 @@ const (
 	// do their active segments.
 	largeNodeCount = 28
 	storageBudget  = 1 << 30
+	// syncBudget is the rate of log syncs per second that the servers of a large cluster share.
+	syncBudget = 10_000
 )
 
 // CountPorts returns how many ports a cluster of nodeCount storage servers uses from its base port.
@@ -141,7 +144,10 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, 2*runtime.GOMAXPROCS(0)/c.NodeCount)
 		if c.NodeCount > largeNodeCount {
 			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
-			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size)
+			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,
+				"--commit-interval", (time.Duration(c.NodeCount) * time.Second / syncBudget).String())
+			// With a second processor, the Go runtime polls throughout every sync (journal/scale.md).
+			process.Env["GOMAXPROCS"] = "1"
 		}
 		process.Argv = slices.Concat(process.Argv, c.StorageFlags)
 		maps.Copy(process.Env, c.StorageEnvironment)

@@ -58,7 +58,7 @@ func (s *Store) runCommitter() {
 			return
 		}
 		if status.byteCount < eagerQueueBytes {
-			time.Sleep(pacer.getNextStart(s.options.MaxCommitInterval) - s.getUptime())
+			time.Sleep(max(pacer.getNextStart(s.options.MaxCommitInterval), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
 		operations = s.queue.take(operations)
 		start, urgentCount := s.getUptime(), 0

@@ -61,6 +61,10 @@ type Options struct {
 	// MaxCommitInterval is the longest time between group commits, reached under heavy load. An idle
 	// store syncs at once. Default: 2 ms.
 	MaxCommitInterval time.Duration
+	// MinCommitInterval is the shortest time between group commits at any load. It bounds the sync
+	// rate of stores that share a disk, and adds up to that much latency, so the default is 0.
+	// journal/scale.md has the gain.
+	MinCommitInterval time.Duration
 	// InjectFault, if set, is called before every write and sync. An error fails that call.
 	InjectFault func(FileOperation) error
 	// OnIndexDamage, if set, is called once, on a new goroutine, when the open store finds its index
@@ -95,9 +99,9 @@ func (o *Options) validate() error {
 		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
 	case o.ReserveBytes < 0:
 		return fmt.Errorf("%w: reserve_bytes=%d is negative", ErrInvalid, o.ReserveBytes)
-	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MaxCommitInterval) < 0:
-		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v max_commit_interval=%v",
-			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MaxCommitInterval)
+	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval) < 0:
+		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v min_commit_interval=%v max_commit_interval=%v",
+			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval)
 	}
 	return nil
 }
