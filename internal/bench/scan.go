@@ -15,9 +15,10 @@ import (
 
 const (
 	// A scan keeps up to maxScanConcurrency requests and about scanBytesInFlight in flight.
-	maxScanConcurrency = 128
-	minScanConcurrency = 4
-	scanBytesInFlight  = 64 << 20
+	maxScanConcurrency  = 1024
+	baseScanConcurrency = 128
+	minScanConcurrency  = 4
+	scanBytesInFlight   = 64 << 20
 	// A key is retried with a doubling delay for at most twice the request timeout.
 	firstRetryDelay = 10 * time.Millisecond
 )
@@ -53,7 +54,9 @@ func (r *runner) scanKeys(ctx context.Context, name string, kind history.Kind) (
 		func() float64 { return float64(answeredCount.Load()) / float64(keyCount) })()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	concurrency := int(min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), maxScanConcurrency))
+	// A cluster that is meant for a high rate can take the requests of a tenth of a second at once.
+	limit := min(max(int64(r.config.Rate/10), baseScanConcurrency), maxScanConcurrency)
+	concurrency := int(min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), limit))
 	r.runSessions(concurrency, func(task *eventloop.Task, session *client.Session) {
 		for key := nextKey.Add(1) - 1; key < keyCount && ctx.Err() == nil; key = nextKey.Add(1) - 1 {
 			if err := r.executeWithRetries(ctx, task, session, workload.Request{Kind: kind, Key: uint32(key)}); err != nil {
