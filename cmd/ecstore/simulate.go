@@ -72,15 +72,16 @@ func simulateBatch(ctx context.Context, output, progressOutput io.Writer, batch 
 	progress := mpb.New(mpb.WithOutput(progressOutput))
 	bar := progress.AddBar(int64(batch.SeedCount), mpb.PrependDecorators(decor.CountersNoUnit("%d / %d seeds")),
 		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
-	batch.OnSeed = bar.Increment
+	batch.OnSeed = func(failure *sim.Failure) {
+		if bar.Increment(); failure != nil {
+			fmt.Fprintf(output, "\nseed %d: %v\n  replay: %s\n\n", failure.Seed, failure.Violation, failure.FormatReplayCommand())
+		}
+	}
 	started := time.Now()
 	summary := batch.Run(ctx)
 	progress.Shutdown()
 
 	printCounters(output, summary.Counters)
-	for _, failure := range summary.Failures {
-		fmt.Fprintf(output, "seed %d: %v\n  replay: %s\n", failure.Seed, failure.Violation, failure.FormatReplayCommand())
-	}
 	if len(summary.Failures) > 0 {
 		return fmt.Errorf("%d of %d seeds failed", len(summary.Failures), summary.SeedCount)
 	}

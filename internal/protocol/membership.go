@@ -22,15 +22,18 @@ func (p *Partition) Restart() *Partition {
 // Adopt returns the view of the server self after it has seen next, or p itself if next is nothing
 // new. p is nil if the server has no record of the partition.
 func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
+	var previous Assignment
+	if p != nil {
+		previous = p.Assignment
+	}
+	if next.Epoch < previous.Epoch || next.Epoch == previous.Epoch && previous.Joining&^next.Joining == 0 {
+		return p
+	}
 	var adopted Partition
 	if p != nil {
 		adopted = *p
 	}
-	previous := adopted.Assignment
-	if next.Epoch <= previous.Epoch {
-		if next.Epoch < previous.Epoch || previous.Joining&^next.Joining == 0 {
-			return p
-		}
+	if next.Epoch == previous.Epoch {
 		adopted.Assignment.Joining &= next.Joining
 		return &adopted
 	}

@@ -75,7 +75,8 @@ func (s *server) recordProgress(progress *protocol.Progress) {
 	s.hasLostData = s.hasLostData && !s.isCaughtUp()
 	c.counters.addIf(progress.AbandonedFragments > 0, "collection: dropped abandoned fragments")
 	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
-	if report := *progress; report.Joined || report.Copied {
+	if progress.Joined || progress.Copied {
+		report := *progress
 		c.schedule(c.drawMapDelay(), func() { c.handleReport(s, &report) })
 	}
 }

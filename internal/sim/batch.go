@@ -40,8 +40,8 @@ type Batch struct {
 	WorkerCount          int
 	// MaxFailures ends the batch early.
 	MaxFailures int
-	// OnSeed, if set, is called concurrently after each seed.
-	OnSeed func()
+	// OnSeed, if set, is called after each seed, by one worker at a time. failure is nil for a pass.
+	OnSeed func(failure *Failure)
 }
 
 // Summary is the outcome of a Batch.
@@ -67,10 +67,15 @@ func (b Batch) Run(ctx context.Context) Summary {
 		for name, count := range counters {
 			summary.Counters[name] += count
 		}
+		var failure *Failure
 		if violation != nil {
-			if summary.Failures = append(summary.Failures, Failure{seed, violation}); len(summary.Failures) >= b.MaxFailures {
+			failure = &Failure{seed, violation}
+			if summary.Failures = append(summary.Failures, *failure); len(summary.Failures) >= b.MaxFailures {
 				cancel()
 			}
+		}
+		if b.OnSeed != nil {
+			b.OnSeed(failure)
 		}
 	}
 	for range b.WorkerCount {
@@ -78,9 +83,7 @@ func (b Batch) Run(ctx context.Context) Summary {
 			for index := nextIndex.Add(1); index <= b.SeedCount && ctx.Err() == nil; index = nextIndex.Add(1) {
 				seed := b.FirstSeed + index - 1
 				counters, violation := RunSeed(seed, nil)
-				if record(seed, counters, violation); b.OnSeed != nil {
-					b.OnSeed()
-				}
+				record(seed, counters, violation)
 			}
 		})
 	}
