@@ -80,16 +80,6 @@ func (e *evidence) findIndexes(slot Slot, state *State) (indexes SlotSet) {
 	return indexes
 }
 
-// findEmptyReporters returns the slots that reported version without any fragment of it.
-func (e *evidence) findEmptyReporters(version Version) (slots SlotSet) {
-	for slot := range e.findReporters(version).All() {
-		if e.held[slot] == 0 {
-			slots.Add(slot)
-		}
-	}
-	return slots
-}
-
 // countIndexes returns the indexes of a live state's version on those of slots that replied.
 func (e *evidence) countIndexes(slots SlotSet, state *State) (indexes SlotSet) {
 	for slot := range (slots & e.replied).All() {

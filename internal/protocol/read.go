@@ -214,16 +214,12 @@ func (r *Read) sendSecondRequests(target *assessment) bool {
 	var fetch, behind SlotSet
 	if target.needsBytes {
 		fetch = ^target.delivered
-		if target.isAttainable() && !r.timedOut {
-			// These slots can only help if a fragment lands late, and may be needed for another target.
-			fetch &^= r.findEmptyReporters(target.version)
-		}
 	}
 	if !target.committed {
 		// Where a write-back is not allowed, asking again still finds a commit that has arrived since.
 		behind = ^r.findHolders(&target.state.ID)
 	}
-	slots := (fetch | behind) & r.replied &^ r.failed &^ r.secondSent
+	slots := (fetch&^r.findDispensable(target) | behind) & r.replied &^ r.failed &^ r.secondSent
 	if slots == 0 {
 		return true
 	}
@@ -241,6 +237,27 @@ func (r *Read) sendSecondRequests(target *assessment) bool {
 		r.sendCounted(slot, tagSecond, &r.secondPending)
 	}
 	return r.failed&slots == 0
+}
+
+// findDispensable returns the slots that are not known to hold a fragment of target, provided that
+// the healthy slots have enough. They keep their second request, in case another target needs it.
+func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
+	if !target.needsBytes {
+		return 0
+	}
+	expected := target.received
+	for slot := range (r.replied &^ r.failed &^ target.delivered).All() {
+		indexes := r.findIndexes(slot, &target.state)
+		if indexes == 0 {
+			slots.Add(slot)
+		} else if !r.Slow.Contains(slot) && (!r.secondSent.Contains(slot) || target.fetched.Contains(slot)) {
+			expected |= indexes
+		}
+	}
+	if expected.Count() < DataFragmentCount {
+		return 0
+	}
+	return slots
 }
 
 func (r *Read) sendCounted(slot Slot, tag Tag, pending *SlotSet) {

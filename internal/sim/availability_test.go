@@ -177,6 +177,23 @@ func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	})
 }
 
+func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		late := s.hold(landsTo(span(10, 13)))
+		s.put()
+		hosts := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 2 })
+		late.release()
+		s.requireConvergence()
+		s.isRepairDisabled = true
+		s.wait(2 * timing.GetGracePeriod())
+		// V1 has nine reachable fragments, and its slot list still names a handoff fragment.
+		s.loseFragments(only((span(0, 9) &^ hosts).GetLowest()))
+		s.interrupt(requestDelete, 0, only(hosts.GetLowest()))
+		s.stop(span(10, 13))
+		s.requireOutcome(s.begin(1, requestGet), outcomeNotFound)
+	})
+}
+
 func TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.loseFragments(only(0))

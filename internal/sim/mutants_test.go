@@ -76,7 +76,7 @@ var mutants = []mutant{
 	{name: "repair counts the slot list", script: "TestRepairDoesNotCountScrubbedFragments", edits: []edit{
 		{"survey.go", "f.trustsInventories = true", "OLD && !BROKEN"}}},
 	{name: "fetch from slots without fragments", script: "TestSlotWithoutFragmentKeepsItsSecondRequest", edits: []edit{
-		{"read.go", "if target.isAttainable() && !r.timedOut", "OLD && !BROKEN"}}},
+		{"read.go", "if expected.Count() < DataFragmentCount", "OLD || BROKEN"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
