@@ -88,6 +88,12 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, stream
 	for index := range d.open.All() {
 		d.streams.Spare.Remove(d.sources[index])
 	}
+	// A slot that the read asked twice may have opened its stream after the tenth reply.
+	for slot := range (streams.Contacted &^ streams.Spare &^ d.open).All() {
+		d.sources[slot] = slot
+		d.open.Add(slot)
+		d.slow.Add(slot)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.keepAlive = time.AfterFunc(pinDelay, d.keepStreamsOpen)

@@ -6,6 +6,7 @@ import (
 
 	"ecstore/internal/buffer"
 	"ecstore/internal/erasure"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/wire"
 )
@@ -113,8 +114,8 @@ func (d *Download) awaitFetch(f *stripeFetch) ([]byte, error) {
 			// The transport ends every call, so a stalled server cannot hold the stripe for ever.
 			if f.requestChunks(); f.pending|d.opening == 0 {
 				d.mutex.Unlock()
-				return nil, fmt.Errorf("%w: the stripe at offset %d has %d intact chunks",
-					protocol.ErrFewFragments, f.stripe.ObjectOffset, f.verified.Count())
+				return nil, fmt.Errorf("%w: %w: the stripe at offset %d has %d intact chunks",
+					object.ErrUnavailable, protocol.ErrFewFragments, f.stripe.ObjectOffset, f.verified.Count())
 			}
 		}
 		d.mutex.Unlock()

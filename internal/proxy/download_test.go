@@ -1,0 +1,58 @@
+package proxy
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/erasure"
+	"ecstore/internal/fault"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/storagetest"
+)
+
+func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T) {
+	const key = "b/layer"
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	newProxy := func() *Proxy {
+		return New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
+	}
+	expected := make([]byte, 2*erasure.MaxStripeLength)
+	rand.NewChaCha8([32]byte{}).Read(expected)
+	_, err := newProxy().Put(object.PutRequest{
+		Key: key, Body: bytes.NewReader(expected), Size: int64(len(expected)), Finish: func(uint64) (string, error) { return "", nil },
+	})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		for _, node := range cluster.Nodes {
+			if state, err := node.GetStore().GetState(key); err != nil || !state.Complete {
+				return false
+			}
+		}
+		return true
+	}, time.Minute, 10*time.Millisecond)
+
+	// The lag makes the read hedge to all slots, and the condition makes it ask for no bytes at first.
+	for _, node := range cluster.Nodes {
+		node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 300})
+	}
+	result, err := newProxy().Get(object.GetRequest{Key: key, NeedsBody: func(object.Info) bool { return true }})
+	require.NoError(t, err)
+	defer result.Body.Close()
+	for _, node := range cluster.Nodes[:4] {
+		node.Stop()
+	}
+	var actual bytes.Buffer
+	require.NoError(t, result.Body.WriteRange(&actual, 0, result.Size))
+	require.True(t, bytes.Equal(expected, actual.Bytes()))
+
+	cluster.Nodes[4].Stop()
+	require.ErrorIs(t, result.Body.WriteRange(io.Discard, 0, result.Size), object.ErrUnavailable)
+}
