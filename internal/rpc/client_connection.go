@@ -2,11 +2,15 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ecstore/internal/buffer"
 )
@@ -14,9 +18,12 @@ import (
 const (
 	// dialBackoff is how long calls fail immediately after a failed dial.
 	dialBackoff = 50 * time.Millisecond
-	// dialTimeout precedes the kernel's second SYN retransmission, which keeps
-	// the delay after a network heals at about one second.
-	dialTimeout = 2 * time.Second
+	// The kernel retransmits a SYN or a segment about 3 s after its first transmission, and
+	// ever more rarely afterwards. Both timeouts end just after that, so a call that follows
+	// the end of a network outage neither waits for a late retransmission, nor is likely to
+	// fail with a connection that had no further attempt (journal/fault-runs.md).
+	dialTimeout            = 3250 * time.Millisecond
+	acknowledgementTimeout = 3500 * time.Millisecond
 )
 
 var (
@@ -105,9 +112,16 @@ func (c *clientConnection) runConnection() {
 	failCalls(calls, context.Cause(c.lifetime))
 }
 
+func setAcknowledgementTimeout(_, _ string, raw syscall.RawConn) (err error) {
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
+}
+
 func (c *clientConnection) connectSocket() error {
 	// StallTimeout and IdleTimeout make TCP keep-alive redundant.
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: setAcknowledgementTimeout}
 	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.peer.address)
 	if err != nil {
 		return err

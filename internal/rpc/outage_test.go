@@ -1,0 +1,37 @@
+package rpc
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testport"
+)
+
+// recordingListener passes on every connection that it accepts.
+type recordingListener struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (l *recordingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- connection
+	}
+	return connection, err
+}
+
+// The kernel's retransmission interval grows with an outage, so the connection must not outlive one.
+func TestUnacknowledgedBytesCloseTheConnectionBeforeTheStallTimeout(t *testing.T) {
+	t.Parallel()
+	listener := &recordingListener{listenOnLoopback(t), make(chan net.Conn, 100)}
+	serveListener(t, listener, ServerConfig{}, echoHandler)
+	peer := newTestPeer(t, ClientConfig{StallTimeout: time.Hour}, listener.Addr().String())
+	waitUntilReachable(t, peer)
+	testport.DropPackets(t, awaitValue(t, listener.accepted))
+	require.ErrorIs(t, awaitValue(t, startCall(t, peer, "lost")).err, ErrConnectionLost)
+	waitUntilReachable(t, peer)
+}
