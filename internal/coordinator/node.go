@@ -70,6 +70,15 @@ func (n *Node) IsSlow() bool {
 // IsDown reports whether the last contact with the server failed.
 func (n *Node) IsDown() bool { return n.checkConditions(getUptime())&conditionDown != 0 }
 
+// IsSilent reports whether a reply on lane is not worth waiting for: the server is down, or has
+// left the lane without a byte for a whole reply timeout.
+func (n *Node) IsSilent(lane rpc.Lane) bool {
+	return n.IsDown() || n.Peer.GetOldestCallAge(lane, time.Now()) >= n.cluster.config.Timing.GetReplyTimeout()
+}
+
+// MarkDown makes the server count as down until it answers a probe.
+func (n *Node) MarkDown() { n.setConditions(conditionDown, true) }
+
 // checkConditions returns the hints, and starts a probe if one is due. Probes ride on traffic, so
 // an idle process sends none.
 func (n *Node) checkConditions(now time.Duration) condition {

@@ -265,8 +265,24 @@ func (r *Run) handleTimer() {
 		r.markStragglers(classWrite, conditionSlowWrites)
 		r.postponeHedge(2 * s.hedgeDelay)
 		r.operation.HandleTimer(protocol.TimerHedge)
+		if s.replyTimeout < s.deadline && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
+			s.replyTimeout = r.now
+		}
 	}
 	r.settle()
+}
+
+// awaitsOnlySilentServers reports whether earlier operations have already timed out on every server
+// that owes a reply. With fewer than five voters, each operation would otherwise repeat that wait.
+func (r *Run) awaitsOnlySilentServers() bool {
+	for _, slots := range r.outstanding {
+		for slot := range slots.All() {
+			if !r.Nodes[slot].IsSilent(r.lane) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // markStragglers blames the servers that owe a reply only if others have answered, since otherwise

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -65,19 +66,24 @@ func (s *Service) scanPeer(node protocol.NodeID, request *protocol.ScanRequest) 
 	return reply
 }
 
-// callPeer sends one message on the repair lane. A peer that has been silent for a reply timeout
-// fails at once, so a paused server delays one step and not every step of every partition.
+// callPeer sends one message on the repair lane. A silent peer fails at once, so a paused server or
+// a dead machine delays one step and not every step of every partition.
 func (s *Service) callPeer(id protocol.NodeID, message []byte, timeout time.Duration) ([]byte, error) {
 	node := s.cluster.GetNode(id)
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster map", id)
 	}
-	if age := node.Peer.GetOldestCallAge(rpc.LaneRepair, time.Now()); age > s.Timing.GetReplyTimeout() {
-		return nil, fmt.Errorf("node %d has not replied for %v", id, age)
+	if node.IsSilent(rpc.LaneRepair) {
+		return nil, fmt.Errorf("node %d is down or silent", id)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	return node.Peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(message))
+	payload, err := node.Peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(message))
+	if errors.Is(err, context.DeadlineExceeded) {
+		// The age of the calls starts again with each new connection, so it cannot show a dead machine.
+		node.MarkDown()
+	}
+	return payload, err
 }
 
 // RunReads implements protocol.Host. The reads are routed by the newest known assignment.
