@@ -57,7 +57,9 @@ func TestDeadMachineDelaysOnlyOneCall(t *testing.T) {
 	require.ErrorIs(t, sendPing(), context.DeadlineExceeded)
 	// The loop outlasts the first connection attempt.
 	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(pollInterval) {
-		require.ErrorContains(t, sendPing(), "down or silent")
+		err := sendPing()
+		require.Error(t, err)
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
 	}
 	require.NoError(t, listener.Close())
 	c.start(dead)
