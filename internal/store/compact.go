@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// Compaction runs while the garbage exceeds liveBytes/garbageDivisor plus an allowance. Some
-	// segment is then below maxVictimUtilization.
-	garbageDivisor       = 5
-	maxVictimUtilization = 0.85
-	busyAllowanceFactor  = 4
-	idleAllowanceBytes   = 1 << 20
+	// Compaction runs while the garbage exceeds a share of the live bytes plus an allowance. The idle
+	// share leaves room for the index within 1.3 times the size of the fragments (journal/fault-runs.md).
+	busyGarbageShare = 0.2
+	idleGarbageShare = 0.1
+	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
+	victimShareFactor   = 0.88
+	busyAllowanceFactor = 4
+	idleAllowanceBytes  = 1 << 20
 	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
 	minVictimGarbageBytes = 3 * blockBytes
 	victimSampleCount     = 1024
@@ -27,9 +29,9 @@ const (
 // chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage.
 // isPostponed says that a segment was passed over because its compaction has failed.
 func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segment, isPostponed bool) {
-	allowance := busyAllowanceFactor * s.options.SegmentBytes
+	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes
 	if shouldShrink {
-		allowance = min(s.options.SegmentBytes, idleAllowanceBytes)
+		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -37,10 +39,10 @@ func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segm
 	for g := range s.space.empty {
 		garbageBytes -= g.fileBytes
 	}
-	if garbageBytes <= s.space.liveBytes/garbageDivisor+allowance {
+	if garbageBytes <= int64(share*float64(s.space.liveBytes))+allowance {
 		return nil, false
 	}
-	lowest, sampleCount := maxVictimUtilization, 0
+	lowest, sampleCount := 1/(1+victimShareFactor*share), 0
 	for _, g := range s.segments.byID {
 		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
 			break
