@@ -106,10 +106,10 @@ func (n *Node) setConditions(conditions condition, present bool) {
 }
 
 // observeClock takes a sample if the last one is old, is of another boot, or led to a refusal.
-func (n *Node) observeClock(remote protocol.Instant, now time.Duration, wasRefused bool) {
+func (n *Node) observeClock(remote protocol.Instant, sentAt, now time.Duration, wasRefused bool) {
 	if last := n.clock.Load(); wasRefused || last.boot != remote.Boot || now-last.observed > clockSampleInterval {
 		next := &clockSample{last.PeerClock, remote.Boot, now}
-		next.Observe(remote, now)
+		next.Observe(remote, sentAt, now)
 		n.clock.Store(next)
 	}
 }
@@ -126,7 +126,7 @@ func (p *probeReceiver) Receive(_ uint32, payload []byte, err error) {
 	}
 	n.setConditions(conditionDown, err != nil)
 	if err == nil {
-		n.observeClock(reply.Clock, now, false)
+		n.observeClock(reply.Clock, now, now, false)
 		n.setConditions(conditionNonVoter, !reply.IsVoter)
 		n.setConditions(conditionSlowReads, now-n.probeSent > n.cluster.getHedgeDelay(classRead))
 	}

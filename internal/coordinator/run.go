@@ -202,7 +202,7 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
 
 func (r *Run) recordReply(slot protocol.Slot) {
 	node, reply := r.Nodes[slot], &r.reply
-	node.observeClock(reply.Clock, r.now, reply.Status == protocol.StatusExpired)
+	node.observeClock(reply.Clock, r.sentAt[slot], r.now, reply.Status == protocol.StatusExpired)
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}

@@ -46,10 +46,17 @@ func (t Timing) GetCacheExpiry() time.Duration { return t.ReclaimAge - 2*t.Deadl
 type PeerClock struct {
 	remote Instant
 	local  time.Duration
+	// latestSentAt is when the latest request was sent that the boot of remote has answered.
+	latestSentAt time.Duration
 }
 
-// Observe records that a reply stamped remote had arrived by the local monotonic time now.
-func (c *PeerClock) Observe(remote Instant, now time.Duration) {
+// Observe records that a reply stamped remote, to a request sent at the local monotonic time sentAt,
+// had arrived by now. A late reply from before a restart does not bring its boot back.
+func (c *PeerClock) Observe(remote Instant, sentAt, now time.Duration) {
+	if remote.Boot != c.remote.Boot && sentAt < c.latestSentAt {
+		return
+	}
+	c.latestSentAt = max(c.latestSentAt, sentAt)
 	if remote.Boot != c.remote.Boot || remote.Uptime > c.Translate(now).Uptime {
 		c.remote, c.local = remote, now
 	}

@@ -8,10 +8,11 @@ type evidence struct {
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
 
-	// boots, held and inventory come from first replies.
-	boots     [SlotCount]BootID
-	held      [SlotCount]SlotSet
-	inventory []InventoryEntry
+	// boots, confirmedVersions, held and inventory come from first replies.
+	confirmedVersions [SlotCount]VersionID
+	boots             [SlotCount]BootID
+	held              [SlotCount]SlotSet
+	inventory         []InventoryEntry
 	// inventorySpans locates the entries of each slot in inventory.
 	inventorySpans [SlotCount]struct{ start, end int32 }
 	// trustsInventories ignores the slot list beside a complete inventory. The list also counts a
@@ -22,7 +23,7 @@ type evidence struct {
 // recordReply adds a usable reply, whose omitted marker and values have been restored.
 func (e *evidence) recordReply(slot Slot, standing Standing, reply *Reply) {
 	if !e.replied.Contains(slot) {
-		e.boots[slot], e.held[slot] = reply.Clock.Boot, reply.Held
+		e.boots[slot], e.held[slot], e.confirmedVersions[slot] = reply.Clock.Boot, reply.Held, reply.Confirmed.Version.ID
 		span := &e.inventorySpans[slot]
 		span.start = int32(len(e.inventory))
 		e.inventory = append(e.inventory, reply.Inventory...)
@@ -69,7 +70,10 @@ func (e *evidence) findIndexes(slot Slot, state *State) (indexes SlotSet) {
 			indexes.Add(entry.Index)
 		}
 	}
-	if e.trustsInventories && span.end-span.start < MaxInventory {
+	// A server confirms a version after every land in its slot list, and has then retired none of
+	// them but handoff fragments.
+	isExact := e.trustsInventories || e.confirmedVersions[slot] == state.ID.Version.ID
+	if isExact && span.end-span.start < MaxInventory {
 		return indexes
 	}
 	for index, holder := range &state.Marker.Holders {

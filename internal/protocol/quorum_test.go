@@ -70,11 +70,20 @@ func TestTranslatedDeadlineIsNeverLate(t *testing.T) {
 		for range rapid.IntRange(1, 5).Draw(t, "sample_count") {
 			now += durationGenerator.Draw(t, "interval")
 			sentAt := max(now-durationGenerator.Draw(t, "latency"), 0)
-			clock.Observe(Instant{Boot: 1, Uptime: getRemoteUptime(sentAt)}, now)
+			clock.Observe(Instant{Boot: 1, Uptime: getRemoteUptime(sentAt)}, sentAt, now)
 		}
 		deadline := now + durationGenerator.Draw(t, "remaining")
 		require.LessOrEqual(t, clock.Translate(deadline).Uptime, getRemoteUptime(deadline))
 	})
+}
+
+func TestLateReplyDoesNotRestoreEarlierBoot(t *testing.T) {
+	var clock PeerClock
+	clock.Observe(Instant{Boot: 2, Uptime: time.Second}, 10*time.Second, 11*time.Second)
+	clock.Observe(Instant{Boot: 1, Uptime: time.Hour}, 8*time.Second, 12*time.Second)
+	require.Equal(t, BootID(2), clock.Translate(13*time.Second).Boot)
+	clock.Observe(Instant{Boot: 3, Uptime: time.Second}, 14*time.Second, 15*time.Second)
+	require.Equal(t, BootID(3), clock.Translate(16*time.Second).Boot)
 }
 
 func TestAdmit(t *testing.T) {

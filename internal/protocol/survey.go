@@ -73,7 +73,7 @@ func (s *survey) recordReply(slot Slot, reply *ScanReply, request *ScanRequest, 
 	}
 	if s.clocks[slot].Boot == 0 {
 		var clock PeerClock
-		clock.Observe(reply.Clock, now)
+		clock.Observe(reply.Clock, now, now)
 		s.clocks[slot], s.deadlines[slot] = reply.Clock, clock.Translate(deadline)
 	}
 	s.entries[slot] = append(s.entries[slot], reply.Entries...)

@@ -166,7 +166,9 @@ func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
 func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		s.stop(span(10, 13))
+		confirms := s.hold(confirmsTo(allSlots))
 		s.put()
+		confirms.discard()
 		lost := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 1 })
 		lost.Remove(lost.GetLowest())
 		s.loseFragments(lost)
@@ -186,11 +188,14 @@ func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 		s.requireConvergence()
 		s.isRepairDisabled = true
 		s.wait(2 * timing.GetGracePeriod())
-		// V1 has nine reachable fragments, and its slot list still names a handoff fragment.
+		// V1 has nine reachable fragments, and its slot list still names a handoff fragment. Writing
+		// its tags back would use up the second requests that V2 needs.
+		host := only((hosts & span(0, 9)).GetLowest())
 		s.loseFragments(only((span(0, 9) &^ hosts).GetLowest()))
-		s.interrupt(requestDelete, 0, only(hosts.GetLowest()))
+		s.interrupt(requestUpdateTags, 0, span(0, 5)|host)
+		v2 := s.interrupt(requestPut, allSlots, host)
 		s.stop(span(10, 13))
-		s.requireOutcome(s.begin(1, requestGet), outcomeNotFound)
+		s.requireState(s.begin(1, requestGet), v2, v2)
 	})
 }
 

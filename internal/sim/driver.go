@@ -16,6 +16,8 @@ type call struct {
 	request protocol.Request
 
 	sentAt, resolvedAt time.Duration
+	// sentUptime is sentAt on the sender's clock.
+	sentUptime time.Duration
 	// isResolved says that the Operation got the reply or an error, and status is then the reply's
 	// or StatusFailed.
 	isResolved bool
@@ -121,7 +123,7 @@ func (d *driver) markSlow() {
 func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
 	c := d.owner.cluster
 	s := c.getServer(d.assignment.Nodes[slot])
-	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now}
+	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now, sentUptime: d.owner.getUptime()}
 	if request.NeedsDeadline() {
 		call.request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
 	}
@@ -168,7 +170,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Du
 	if reply != nil {
 		call.status, call.servedAt = reply.Status, servedAt
 		call.isCorrupt = slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
-		owner.peerClocks[call.server.index].Observe(reply.Clock, owner.getUptime())
+		owner.peerClocks[call.server.index].Observe(reply.Clock, call.sentUptime, owner.getUptime())
 		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)
 		if reply.Assignment != nil {
 			d.joining |= reply.Assignment.Joining

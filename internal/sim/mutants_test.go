@@ -77,6 +77,8 @@ var mutants = []mutant{
 		{"survey.go", "f.trustsInventories = true", "OLD && !BROKEN"}}},
 	{name: "fetch from slots without fragments", script: "TestSlotWithoutFragmentKeepsItsSecondRequest", edits: []edit{
 		{"read.go", "if expected.Count() < DataFragmentCount", "OLD || BROKEN"}}},
+	{name: "slot list counts dropped handoff fragments", script: "TestSlotListNamesDroppedHandoffFragment", edits: []edit{
+		{"evidence.go", "e.confirmedVersions[slot] == state.ID.Version.ID", "OLD && !BROKEN"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{

@@ -29,6 +29,9 @@ func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
 	}
 	// Catch-up is certain only while commitQuorum servers count as having a disk.
 	mayLackQuorum := emptyCount > protocol.SlotCount-commitQuorum
+	if slot, isHolder := c.assignment.FindSlot(s.node); isHolder && !s.heldSlotAt(slot, at) {
+		at = -1 // The server drops what it has from before its tenure, unless it learns the map first.
+	}
 	if staleCount > maxStaleServers || mayLackQuorum && !c.config.exceedsTolerance ||
 		!c.tryLoseFragments(s, func(k *key) *protocol.KeyState { return &s.records[k.index].findAt(at).KeyState }) {
 		return false
@@ -38,11 +41,15 @@ func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
 	return true
 }
 
+// heldSlotAt reports whether the disk of time at is from the server's present tenure of slot.
+func (s *server) heldSlotAt(slot protocol.Slot, at time.Duration) bool {
+	p := s.disk.findAt(at).partition
+	return p != nil && p.IsHolder && p.Slot == slot && p.Assignment.Epoch >= s.cluster.slotEpochs[slot]
+}
+
 // isEmptyAt reports whether the disk of time at counts as empty for some key of slot.
 func (s *server) isEmptyAt(slot protocol.Slot, at time.Duration) bool {
-	p := s.disk.findAt(at).partition
-	return p == nil || !p.IsHolder || p.Slot != slot || p.Standing > protocol.StandingStale ||
-		p.Assignment.Epoch < s.cluster.slotEpochs[slot] ||
+	return !s.heldSlotAt(slot, at) || s.disk.findAt(at).partition.Standing > protocol.StandingStale ||
 		slices.ContainsFunc(s.records, func(r *record) bool { return r.findAt(at).Abstention > protocol.StandingStale })
 }
 
