@@ -1,0 +1,259 @@
+package storage_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/security"
+	"ecstore/internal/storage"
+	"ecstore/internal/store"
+	"ecstore/internal/wire"
+)
+
+// The messages that one server of 14 gets per millisecond at the peak of the tiles workload. An
+// overwrite is a land, a commit and a confirm; a tag update is a commit and a confirm.
+const (
+	overwritesPerTick = 12
+	tagUpdatesPerTick = 20
+	readsPerTick      = 44
+	messagesPerTick   = 3*overwritesPerTick + 2*tagUpdatesPerTick + readsPerTick
+
+	peakServerCount    = 4
+	peakKeyCount       = 20_000
+	peakPartitionCount = 128
+	peakFragmentBytes  = 2300
+	warmupTickCount    = 3000
+
+	serverDirectoryVariable = "ECSTORE_BENCHMARK_DIRECTORY"
+)
+
+// TestMain runs a server of BenchmarkPeakMessages in a child process.
+func TestMain(m *testing.M) {
+	directory := os.Getenv(serverDirectoryVariable)
+	if directory == "" {
+		os.Exit(m.Run())
+	}
+	if err := serveUntilEOF(directory); err != nil {
+		panic(err)
+	}
+}
+
+func serveUntilEOF(directory string) error {
+	credentials, err := security.LoadCredentials(filepath.Join(directory, "..", "secret"))
+	if err != nil {
+		return err
+	}
+	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: store.Options{Directory: directory}})
+	if err != nil {
+		return err
+	}
+	for id := range protocol.PartitionID(peakPartitionCount) {
+		server.PublishPartition(id, &protocol.Partition{IsHolder: true})
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	go rpc.NewServer(rpc.ServerConfig{NodeID: 1, Credentials: credentials}, server).Serve(listener)
+	fmt.Println(listener.Addr(), uint64(server.Now().Boot))
+	_, err = io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+// peakDriver sends every message to all servers, through one of two clients.
+type peakDriver struct {
+	b          *testing.B
+	processIDs []int
+	boots      []protocol.BootID
+	peers      [2][]*rpc.Peer
+	keys       []string
+	states     []atomic.Pointer[protocol.State]
+	data       []byte
+	clock      uint64
+	inFlight   atomic.Int64
+}
+
+func startPeakDriver(b *testing.B) *peakDriver {
+	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], peakKeyCount)}
+	for index := range peakKeyCount {
+		d.keys = append(d.keys, fmt.Sprintf("0123456789abcdef/tiles/17/%05d/%03d.jpg", index/1000, index%1000))
+	}
+	var addresses []string
+	root := b.TempDir()
+	require.NoError(b, security.GenerateSecretFile(filepath.Join(root, "secret")))
+	credentials, err := security.LoadCredentials(filepath.Join(root, "secret"))
+	require.NoError(b, err)
+	for index := range peakServerCount {
+		command := exec.Command(os.Args[0])
+		command.Env, command.Stderr = append(os.Environ(), fmt.Sprintf("%s=%s/%d", serverDirectoryVariable, root, index)), os.Stderr
+		input, err := command.StdinPipe()
+		require.NoError(b, err)
+		output, err := command.StdoutPipe()
+		require.NoError(b, err)
+		require.NoError(b, command.Start())
+		b.Cleanup(func() { _, _ = input.Close(), command.Wait() })
+		var address string
+		var boot protocol.BootID
+		_, err = fmt.Fscan(bufio.NewReader(output), &address, &boot)
+		require.NoError(b, err)
+		addresses, d.boots, d.processIDs = append(addresses, address), append(d.boots, boot), append(d.processIDs, command.Process.Pid)
+	}
+	for index := range d.peers {
+		for _, address := range addresses {
+			client := rpc.NewClient(rpc.ClientConfig{Name: "benchmark", Credentials: credentials})
+			b.Cleanup(client.Close)
+			d.peers[index] = append(d.peers[index], client.GetPeer(1, address))
+		}
+	}
+	return d
+}
+
+// peakOperation is a sequence of requests, each sent once all servers have answered the previous one.
+type peakOperation struct {
+	driver       *peakDriver
+	keyIndex     int
+	request      protocol.Request
+	pendingCount atomic.Int32
+}
+
+func (o *peakOperation) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, &o.request) }
+
+func (o *peakOperation) sendRequest(kind protocol.RequestKind) {
+	d := o.driver
+	o.request.Kind, o.request.Key, o.request.Partition = kind, d.keys[o.keyIndex], protocol.PartitionID(o.keyIndex%peakPartitionCount)
+	o.pendingCount.Store(peakServerCount)
+	for index, peer := range d.peers[o.keyIndex/peakPartitionCount%2] {
+		o.request.Deadline = protocol.Instant{Boot: d.boots[index], Uptime: time.Hour}
+		var err error
+		if kind == protocol.RequestConfirm {
+			err = peer.Notify(rpc.LaneInteractive, o)
+		} else {
+			err = peer.Call(rpc.LaneInteractive, o, o, 0)
+		}
+		if err != nil {
+			o.Receive(0, nil, err)
+		}
+	}
+}
+
+func (o *peakOperation) Receive(_ uint32, payload []byte, err error) {
+	if err != nil || protocol.Status(payload[1]) != protocol.StatusOK {
+		o.driver.b.Errorf("request failed: error=%v reply=%x", err, payload)
+	}
+	if o.pendingCount.Add(-1) != 0 {
+		return
+	}
+	switch o.request.Kind {
+	case protocol.RequestLand:
+		o.sendRequest(protocol.RequestCommit)
+		return
+	case protocol.RequestCommit:
+		o.driver.states[o.keyIndex].Store(new(o.request.State))
+		o.request.Confirmed, o.request.Complete = o.request.State.ID, true
+		o.sendRequest(protocol.RequestConfirm)
+	}
+	o.driver.inFlight.Add(-1)
+}
+
+func (d *peakDriver) newOperation(keyIndex int) *peakOperation {
+	d.clock++
+	d.inFlight.Add(1)
+	return &peakOperation{driver: d, keyIndex: keyIndex}
+}
+
+func (d *peakDriver) startOverwrite(keyIndex int) {
+	o := d.newOperation(keyIndex)
+	version := protocol.Version{Timestamp: protocol.NewDataTimestamp(d.clock), ID: protocol.VersionID(fmt.Appendf(nil, "%016x", d.clock))}
+	marker := &protocol.Marker{Size: 10 * peakFragmentBytes, Attributes: "0123456789abcdef0123456789abcdef"}
+	for slot := range marker.Holders {
+		marker.Holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: d.boots[0]}
+	}
+	o.request.State = protocol.State{ID: protocol.StateID{Version: version}, Marker: marker, Values: [2]string{"content-type:image/jpeg", "layer=satellite"}}
+	o.request.Fragment = protocol.Upload{Version: version.ID, Data: d.data}
+	o.sendRequest(protocol.RequestLand)
+}
+
+// drawKey returns a key index with an approximate Zipf distribution of an exponent below 1.
+func drawKey(exponent float64) int {
+	return int(math.Pow(1+rand.Float64()*(math.Pow(peakKeyCount, 1-exponent)-1), 1/(1-exponent))) - 1
+}
+
+func (d *peakDriver) offerTick() {
+	for range overwritesPerTick {
+		d.startOverwrite(rand.IntN(peakKeyCount))
+	}
+	for range tagUpdatesPerTick {
+		o := d.newOperation(drawKey(0.6))
+		o.request.State = *d.states[o.keyIndex].Load()
+		o.request.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
+		o.sendRequest(protocol.RequestCommit)
+	}
+	// One read in four misses the cache of the proxy, and half of those fetch the fragment.
+	for index := range readsPerTick {
+		o := d.newOperation(drawKey(0.99))
+		if o.request.Describe = true; index%4 != 0 {
+			o.request.Known = d.states[o.keyIndex].Load().ID
+		} else if o.keyIndex = drawKey(0.6); index%8 == 0 {
+			o.request.Fetch = fetchDurable
+		}
+		o.sendRequest(protocol.RequestRead)
+	}
+}
+
+func (d *peakDriver) waitForInFlight(limit int64) {
+	for d.inFlight.Load() > limit {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (d *peakDriver) offerTicks(tickCount int) {
+	start := time.Now()
+	for tick := range tickCount {
+		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
+		d.waitForInFlight(4000)
+		d.offerTick()
+	}
+	d.waitForInFlight(0)
+}
+
+func (d *peakDriver) getServerCPUTime() (total time.Duration) {
+	for _, processID := range d.processIDs {
+		var value unix.Timespec
+		// This is the clock ID that clock_getcpuclockid(3) returns.
+		require.NoError(d.b, unix.ClockGettime(int32(^processID<<3|2), &value))
+		total += time.Duration(value.Nano())
+	}
+	return total
+}
+
+// BenchmarkPeakMessages reports the CPU time of server processes, each under the message rate that
+// it has at the peak. An iteration is one second: use -benchtime 10x.
+func BenchmarkPeakMessages(b *testing.B) {
+	d := startPeakDriver(b)
+	for keyIndex := range peakKeyCount {
+		d.waitForInFlight(2000)
+		d.startOverwrite(keyIndex)
+	}
+	d.waitForInFlight(0)
+	d.offerTicks(warmupTickCount)
+	startTime := d.getServerCPUTime()
+	for b.Loop() {
+		d.offerTicks(1000)
+	}
+	b.ReportMetric(float64(d.getServerCPUTime()-startTime)/float64(b.N*1000*messagesPerTick*peakServerCount), "server-ns/message")
+}
