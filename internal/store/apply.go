@@ -53,6 +53,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	if e.state.IsEmpty() {
 		e.state = protocol.KeyState{}
 	}
+	e.compactFragments()
 	s.sequence++
 	e.summary = summarizeState(&e.state, partition, s.sequence)
 	growth := e.updateCost()

@@ -2,7 +2,6 @@ package store
 
 import (
 	"hash/maphash"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -15,7 +14,8 @@ const (
 	// maxEvictionProbes bounds the work of one insertion when most entries are pinned.
 	maxEvictionProbes = 32
 	// heapFactor accounts for the garbage collector, which lets the heap grow to twice the live data.
-	heapFactor = 2
+	heapFactor     = 2
+	inlineKeyBytes = 64
 )
 
 // keySummary is what the scans and the counters need to know about a state.
@@ -63,18 +63,37 @@ type entry struct {
 	changeList   *partitionState
 	older, newer *entry
 	isUnindexed  bool
+
+	// These arrays back key and state.Fragments if they fit, which saves two dependent cache misses.
+	inlineKey       [inlineKeyBytes]byte
+	inlineFragments [2]protocol.Fragment
+}
+
+// compactFragments returns the fragments to the inline array once they fit. It requires shard.mutex.
+func (e *entry) compactFragments() {
+	if fragments := e.state.Fragments; cap(fragments) != len(e.inlineFragments) && len(fragments) < len(e.inlineFragments) {
+		e.state.Fragments = append(e.inlineFragments[:0], fragments...)
+	}
 }
 
 func (e *entry) unpin() { e.pinCount.Add(-1) }
 
 // updateCost returns the growth of the memory estimate. It requires shard.mutex.
 func (e *entry) updateCost() int64 {
-	const mapSlotBytes = 48
-	cost := heapFactor * int64(int(unsafe.Sizeof(*e))+mapSlotBytes+len(e.key)+getStateBytes(&e.state.State)+
-		cap(e.state.Fragments)*int(unsafe.Sizeof(protocol.Fragment{})))
+	const slotsPerEntry = 3
+	size := int(unsafe.Sizeof(*e)+slotsPerEntry*unsafe.Sizeof(tableSlot{})) + getStateBytes(&e.state.State)
+	if len(e.key) > inlineKeyBytes {
+		size += len(e.key)
+	}
+	if capacity := cap(e.state.Fragments); capacity > len(e.inlineFragments) {
+		size += capacity * int(unsafe.Sizeof(protocol.Fragment{}))
+	}
+	cost := heapFactor * int64(size)
 	growth := cost - e.cost
 	e.cost = cost
-	e.shard.cost += growth
+	if growth != 0 {
+		e.shard.cost += growth
+	}
 	return growth
 }
 
@@ -95,11 +114,14 @@ func copyKeyState(destination, source *protocol.KeyState) {
 }
 
 type cacheShard struct {
-	mutex   sync.Mutex
-	entries map[string]*entry
-	cost    int64
-	// The padding gives each shard its own cache line.
-	_ [40]byte
+	mutex sync.Mutex
+	cost  int64
+	// evictionIndex is the slot that eviction examines next.
+	evictionIndex int
+	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
+	_     [64]byte
+	table entryTable
+	_     [88]byte
 }
 
 // keyCache is not a general-purpose cache, because entries are pinned and updated in place.
@@ -112,21 +134,23 @@ type keyCache struct {
 func newKeyCache(byteLimit int64) *keyCache {
 	cache := &keyCache{seed: maphash.MakeSeed(), shardLimit: byteLimit / shardCount}
 	for index := range cache.shards {
-		cache.shards[index].entries = make(map[string]*entry)
+		cache.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
 	}
 	return cache
 }
 
-func (c *keyCache) getShard(key string) *cacheShard {
-	return &c.shards[maphash.String(c.seed, key)%shardCount]
+// findShard also returns the hash of key.
+func (c *keyCache) findShard(key string) (*cacheShard, uint64) {
+	hash := maphash.String(c.seed, key)
+	return &c.shards[hash%shardCount], hash
 }
 
 // pin returns nil if key is not cached.
 func (c *keyCache) pin(key string) *entry {
-	shard := c.getShard(key)
+	shard, hash := c.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.entries[key]
+	e := shard.table.find(hash, key)
 	if e != nil {
 		e.pinCount.Add(1)
 	}
@@ -134,28 +158,32 @@ func (c *keyCache) pin(key string) *entry {
 }
 
 // insert requires shard.mutex.
-func (c *keyCache) insert(shard *cacheShard, key string, state *protocol.KeyState, summary keySummary) *entry {
+func (c *keyCache) insert(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, summary keySummary) *entry {
 	c.evict(shard)
-	e := &entry{key: strings.Clone(key), shard: shard, state: *state, summary: summary, indexed: summary}
+	e := &entry{shard: shard, state: *state, summary: summary, indexed: summary}
+	e.key = aliasString(append(e.inlineKey[:0], key...))
+	e.compactFragments()
 	e.updateCost()
-	shard.entries[e.key] = e
+	shard.table.insert(hash, e)
 	return e
 }
 
-// evict is the second-chance algorithm over the random iteration order of the map.
+// evict is the second-chance algorithm. It steps through the table with an odd stride, because
+// emptying consecutive slots would leave the others densely clustered.
 func (c *keyCache) evict(shard *cacheShard) {
-	probeCount := 0
-	for key, e := range shard.entries {
-		if shard.cost <= c.shardLimit || probeCount == maxEvictionProbes {
-			return
-		}
-		if e.isReferenced || e.pinCount.Load() != 0 {
+	const stride = 0x9e3779b1
+	slots := shard.table.getSlots()
+	for probeCount := 0; shard.cost > c.shardLimit && probeCount < maxEvictionProbes; {
+		shard.evictionIndex = int((uint64(shard.evictionIndex) + stride) & uint64(len(slots)-1))
+		switch e := slots[shard.evictionIndex].entry.Load(); {
+		case e == nil:
+		case e.isReferenced || e.pinCount.Load() != 0:
 			e.isReferenced = false
 			probeCount++
-			continue
+		default:
+			shard.table.removeAt(shard.evictionIndex)
+			shard.cost -= e.cost
 		}
-		delete(shard.entries, key)
-		shard.cost -= e.cost
 	}
 }
 

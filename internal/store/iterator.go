@@ -104,9 +104,9 @@ func (i *KeyIterator) findLeastKey() (key string, source *indexIterator, isFound
 
 // readCurrent uses the value of the snapshot if it is current, by the argument of loadEntry.
 func (i *KeyIterator) readCurrent(key string, source *indexIterator) (Item, keySummary, error) {
-	shard := i.store.cache.getShard(key)
+	shard, hash := i.store.cache.findShard(key)
 	shard.mutex.Lock()
-	isCurrent := source != nil && shard.entries[key] == nil && i.durable == i.store.getDurableGeneration()
+	isCurrent := source != nil && shard.table.find(hash, key) == nil && i.durable == i.store.getDurableGeneration()
 	shard.mutex.Unlock()
 	if !isCurrent {
 		return i.store.readItem(key)

@@ -1,19 +1,26 @@
 package store
 
-import "ecstore/internal/protocol"
+import (
+	"strings"
+
+	"ecstore/internal/protocol"
+)
 
 // TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O
 // and does not allocate. An absent key has the zero state. visit runs under a lock: it must not
 // block, modify or retain the state, or call any method of the store but AppendFragments.
 func (s *Store) TryView(key string, visit func(*protocol.KeyState)) bool {
-	shard := s.cache.getShard(key)
+	shard, hash := s.cache.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.entries[key]
+	e := shard.table.find(hash, key)
 	if e == nil {
 		return false
 	}
-	e.isReferenced = true
+	// A redundant store would invalidate the cache line on other cores.
+	if !e.isReferenced {
+		e.isReferenced = true
+	}
 	visit(&e.state)
 	return true
 }
@@ -47,7 +54,7 @@ func (s *Store) readItem(key string) (item Item, summary keySummary, err error) 
 }
 
 func (e *entry) copyItem() Item {
-	item := Item{Key: e.key, Partition: e.summary.partition, Sequence: e.summary.sequence}
+	item := Item{Key: strings.Clone(e.key), Partition: e.summary.partition, Sequence: e.summary.sequence}
 	copyKeyState(&item.State, &e.state)
 	return item
 }
@@ -57,10 +64,10 @@ func (e *entry) copyItem() Item {
 // The index is read without a lock. Its value is current if the key is still not cached afterwards
 // and no checkpoint has finished in between, because a changed entry stays cached until one has.
 func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) error {
-	shard := s.cache.getShard(key)
+	shard, hash := s.cache.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.entries[key]
+	e := shard.table.find(hash, key)
 	for e == nil {
 		durable := s.getDurableGeneration()
 		shard.mutex.Unlock()
@@ -70,11 +77,11 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 		if err != nil {
 			return err
 		}
-		if e = shard.entries[key]; e != nil || durable != s.getDurableGeneration() {
+		if e = shard.table.find(hash, key); e != nil || durable != s.getDurableGeneration() {
 			continue
 		}
 		if shouldCache {
-			e = s.cache.insert(shard, key, &state, summary)
+			e = s.cache.insert(shard, hash, key, &state, summary)
 		} else {
 			e = &entry{key: key, state: state, summary: summary}
 		}
