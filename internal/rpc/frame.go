@@ -76,7 +76,7 @@ func decodeFrame(data []byte) (decoded frame, size int, err error) {
 	if len(data) < headerSize {
 		return frame{}, headerSize, nil
 	}
-	payloadSize := int(binary.LittleEndian.Uint32(data[sizeOffset:]) & (1<<24 - 1))
+	payloadSize := getPayloadSize(data)
 	kind := frameKind(data[kindOffset])
 	if payloadSize > MaxMessageSize || kind < kindRequest || kind > kindReplyQueueFull {
 		return frame{}, 0, fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, payloadSize)

@@ -71,6 +71,13 @@ type Handler interface {
 	Handle(call Call, payload []byte)
 }
 
+// Prefetcher is an optional interface of a Handler.
+type Prefetcher interface {
+	// Prefetch gets the payloads of the next Handle calls, before their checksums are verified. It
+	// must not block, retain payloads, or have any effect other than on processor caches.
+	Prefetch(payloads [][]byte)
+}
+
 // HandlerFunc adapts a function to Handler.
 type HandlerFunc func(call Call, payload []byte)
 

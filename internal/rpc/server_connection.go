@@ -112,6 +112,8 @@ type serverConnection struct {
 	handledCallID atomic.Uint64
 	// holdStartTime is the readClock value of the reader's last read or flush.
 	holdStartTime time.Duration
+	// nextPayloads is the reusable argument of Prefetch.
+	nextPayloads [][]byte
 }
 
 func (c *serverConnection) receiveRequests() error {
@@ -132,7 +134,10 @@ func (c *serverConnection) receiveRequests() error {
 
 func (c *serverConnection) handleBufferedRequests() error {
 	isDropped := c.blocker.shouldDropInbound()
-	for {
+	for prefetchedCount := 0; ; prefetchedCount-- {
+		if prefetchedCount <= 0 {
+			prefetchedCount = c.prefetchRequests()
+		}
 		request, ok, err := c.socket.reader.takeFrame()
 		if !ok {
 			return err

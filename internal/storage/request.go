@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"ecstore/internal/buffer"
+	"ecstore/internal/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/store"
@@ -64,6 +65,20 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
 	}
 	return nil
 }
+
+// Prefetch implements rpc.Prefetcher.
+func (s *Server) Prefetch(payloads [][]byte) {
+	hints := make([]store.PrefetchHint, 0, store.MaxPrefetchCount)
+	for _, payload := range payloads {
+		if key, needsMarker := wire.PeekRequest(payload); key != nil {
+			hints = append(hints, store.PrefetchHint{Key: aliasString(key), NeedsValues: needsMarker})
+		}
+	}
+	s.store.Prefetch(hints)
+}
+
+// Prefetch implements store.Prefetcher.
+func (e *exchange) Prefetch() { prefetch.LoadValue(e) }
 
 // aliasString returns a string that is valid while data does not change. The store retains no key.
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

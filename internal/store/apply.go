@@ -54,6 +54,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 		e.state = protocol.KeyState{}
 	}
 	e.compactFragments()
+	e.addresses.update(&e.state.State)
 	s.sequence++
 	e.summary = summarizeState(&e.state, partition, s.sequence)
 	growth := e.updateCost()

@@ -45,6 +45,8 @@ type entry struct {
 	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
 	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
 	pinCount atomic.Int32
+	// addresses is what state points to, for prefetching without a lock.
+	addresses stateAddresses
 
 	// state and summary change under both Store.mutex and shard.mutex, so either permits reading.
 	state   protocol.KeyState
@@ -164,6 +166,7 @@ func (c *keyCache) insert(shard *cacheShard, hash uint64, key string, state *pro
 	e.key = aliasString(append(e.inlineKey[:0], key...))
 	e.compactFragments()
 	e.updateCost()
+	e.addresses.update(&e.state.State)
 	shard.table.insert(hash, e)
 	return e
 }

@@ -175,7 +175,8 @@ func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []
 		queuedBytes += o.queuedBytes
 	}
 	s.queue.discharge(queuedBytes)
-	for _, o := range operations {
+	for index, o := range operations {
+		prefetchOperations(operations[index:])
 		var state *protocol.KeyState
 		if o.needsRecord() {
 			if o.err = writeErr; writeErr == nil {

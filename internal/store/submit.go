@@ -83,6 +83,9 @@ func (s *Store) Barrier(completion Completion) error {
 
 // enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
 func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
+	if o.entry == nil && o.hasKeyState() {
+		o.entry = s.cache.pin(o.key)
+	}
 	if o.kind != 0 {
 		o.encoded = o.encode(o.encoded)
 	}

@@ -66,6 +66,20 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 	return key, r.Finish()
 }
 
+// PeekRequest returns the key of a request as a part of payload, and whether its reply will probably
+// hold a marker. It checks nothing, and returns a nil key for other messages.
+func PeekRequest(payload []byte) (key []byte, needsMarker bool) {
+	if GetMessageType(payload) != MessageRequest {
+		return nil, false
+	}
+	r := NewReader(payload[1:])
+	kind := protocol.RequestKind(r.ReadUint8())
+	r.ReadUvarint()
+	r.ReadUvarint()
+	key = r.ReadBytes(MaxKeyLength)
+	return key, kind == protocol.RequestRead && r.ReadBool() && r.ReadUint8()&idHasVersion == 0
+}
+
 // appendFetch omits a version that equals reference, which the request already carries.
 func appendFetch(buffer []byte, fetch *protocol.Fetch, reference protocol.VersionID) []byte {
 	buffer = append(buffer, byte(fetch.Mode))

@@ -1,0 +1,20 @@
+// Package prefetch asks the processor to load memory into its cache without waiting for it. A loop
+// that prefetches for a whole batch overlaps cache misses that would otherwise occur one by one.
+package prefetch
+
+import "unsafe"
+
+// LineBytes is the size of a cache line.
+const LineBytes = 64
+
+// LoadRange prefetches byteCount bytes. It never faults, so address need not be valid.
+func LoadRange(address, byteCount uintptr) {
+	if address != 0 {
+		loadLines(address&^(LineBytes-1), address+byteCount)
+	}
+}
+
+// LoadValue prefetches *pointer, which may be nil.
+func LoadValue[T any](pointer *T) {
+	LoadRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+}

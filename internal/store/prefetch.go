@@ -1,0 +1,102 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"ecstore/internal/prefetch"
+	"ecstore/internal/protocol"
+)
+
+// MaxPrefetchCount keys fit in the first-level cache together.
+const MaxPrefetchCount = 32
+
+// stateAddresses holds the addresses of the marker and the strings of a state. They may be stale.
+type stateAddresses struct {
+	marker  atomic.Uintptr
+	strings [1 + protocol.RegisterCount]atomic.Uintptr
+}
+
+func (a *stateAddresses) update(state *protocol.State) {
+	if storeAddress(&a.marker, unsafe.Pointer(state.Marker)) && state.Marker != nil {
+		storeAddress(&a.strings[protocol.RegisterCount], unsafe.Pointer(unsafe.StringData(state.Marker.Attributes)))
+	}
+	for register, value := range state.Values {
+		storeAddress(&a.strings[register], unsafe.Pointer(unsafe.StringData(value)))
+	}
+}
+
+func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged bool) {
+	if isChanged = target.Load() != uintptr(pointer); isChanged {
+		target.Store(uintptr(pointer))
+	}
+	return isChanged
+}
+
+// PrefetchHint names a key that is about to be viewed or changed.
+type PrefetchHint struct {
+	Key string
+	// NeedsValues says that the whole marker and the register values will be read.
+	NeedsValues bool
+}
+
+// Prefetch starts loading the cached states of keys into the processor cache. It takes no lock. Each
+// loop follows one pointer for all keys, so that a batch waits for memory three times in total.
+func (s *Store) Prefetch(hints []PrefetchHint) {
+	var hashes [MaxPrefetchCount]uint64
+	var entries [MaxPrefetchCount]*entry
+	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
+		for index, hint := range chunk {
+			shard, hash := s.cache.findShard(hint.Key)
+			slots := shard.table.getSlots()
+			prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
+			prefetch.LoadValue(&shard.mutex)
+			hashes[index] = hash
+		}
+		for index, hash := range hashes[:len(chunk)] {
+			entries[index] = s.cache.shards[hash%shardCount].table.findCandidate(hash)
+			prefetch.LoadValue(entries[index])
+		}
+		for index, e := range entries[:len(chunk)] {
+			if e != nil {
+				e.addresses.prefetchState(chunk[index].NeedsValues)
+			}
+		}
+	}
+}
+
+func (a *stateAddresses) prefetchState(needsValues bool) {
+	if !needsValues {
+		prefetch.LoadRange(a.marker.Load(), unsafe.Offsetof(protocol.Marker{}.Holders))
+		return
+	}
+	prefetch.LoadRange(a.marker.Load(), unsafe.Sizeof(protocol.Marker{}))
+	for index := range a.strings {
+		prefetch.LoadRange(a.strings[index].Load(), 1)
+	}
+}
+
+// prefetchDistance is how many operations the committer prefetches ahead, per pointer.
+const prefetchDistance = 3
+
+// prefetchOperations prepares for applying the operations that follow operations[0].
+func prefetchOperations(operations []*operation) {
+	if len(operations) > 3*prefetchDistance {
+		prefetch.LoadValue(operations[3*prefetchDistance])
+	}
+	if len(operations) > 2*prefetchDistance {
+		o := operations[2*prefetchDistance]
+		prefetch.LoadValue(o.entry)
+		if prefetcher, isPrefetcher := o.completion.(Prefetcher); isPrefetcher {
+			prefetcher.Prefetch()
+		}
+	}
+	if len(operations) > prefetchDistance {
+		if o := operations[prefetchDistance]; o.entry != nil {
+			o.entry.addresses.prefetchState(false)
+			prefetch.LoadValue(&o.entry.shard.mutex)
+			prefetch.LoadValue(o.mutation.State.Marker)
+		}
+	}
+}
