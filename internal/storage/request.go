@@ -96,7 +96,12 @@ func (e *exchange) submitChange(key string) protocol.Status {
 		return status
 	}
 	mutation, upload := e.request.GetMutation(e.view.Slot, now), e.request.Fragment
-	return s.classifyError(key, s.store.Submit(key, e.request.Partition, &mutation, &upload, e))
+	if e.request.Kind != protocol.RequestConfirm || !e.call.IsOneWay() {
+		return s.classifyError(key, s.store.Submit(key, e.request.Partition, &mutation, &upload, e))
+	}
+	err := s.store.Submit(key, e.request.Partition, &mutation, nil, nil)
+	e.Complete(nil, err)
+	return protocol.StatusOK
 }
 
 // Complete implements store.Completion.

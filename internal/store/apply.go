@@ -41,14 +41,14 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 
 // applyMutation is the only function that changes the protocol state of a key. e must be pinned. It
 // requires s.mutex, as do the other functions of this file.
-func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) {
+func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) (isChanged bool) {
 	s.captureEntry(e)
 	before := e.summary
 	e.shard.mutex.Lock()
 	retired, changed := e.state.Apply(mutation, s.retiredBuffer[:0])
 	if !changed {
 		e.shard.mutex.Unlock()
-		return
+		return false
 	}
 	if e.state.IsEmpty() {
 		e.state = protocol.KeyState{}
@@ -74,6 +74,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	s.retiredBuffer = retired
 	s.recordChange(e, before)
 	s.markEntryDirty(e, growth)
+	return true
 }
 
 func (s *Store) landFragment(o *operation, location protocol.Location, size int64, now time.Duration) {

@@ -178,7 +178,7 @@ func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []
 	for index, o := range operations {
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState
-		if o.needsRecord() {
+		if o.needsRecord() && !o.isApplied {
 			if o.err = writeErr; writeErr == nil {
 				state = s.applyOperation(o, now)
 			}

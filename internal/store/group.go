@@ -114,7 +114,7 @@ func splitRecords(header *groupHeader, group []byte) iter.Seq2[protocol.Location
 		for offset := uint32(groupHeaderBytes); offset < header.length; {
 			location := protocol.Location{Segment: header.start.segment, Offset: header.start.offset + offset}
 			if int(offset)+recordHeaderBytes <= len(group) {
-				location.Length = binary.LittleEndian.Uint32(group[offset+4:])
+				location.Length = getRecordLength(group[offset:])
 			}
 			if location.Length < recordHeaderBytes || int64(offset)+int64(location.Length) > int64(len(group)) {
 				yield(location, nil)

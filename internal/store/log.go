@@ -72,10 +72,12 @@ func (w *logWriter) writeAndSync(group []byte) error {
 func (w *logWriter) buildGroup(operations []*operation) []byte {
 	group := append(w.buffer[:0], make([]byte, groupHeaderBytes)...)
 	for _, o := range operations {
-		if o.needsRecord() {
-			start := len(group)
-			o.location = protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(o.encoded))}
-			group = append(group, o.encoded...)
+		if !o.needsRecord() {
+			continue
+		}
+		start := len(group)
+		for group = append(group, o.encoded...); start < len(group); start += int(o.location.Length) {
+			o.location = protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: getRecordLength(group[start:])}
 			bindChecksum(group[start:], o.location)
 		}
 	}

@@ -215,6 +215,8 @@ func getLocationMask(location protocol.Location) uint32 {
 	return uint32(location.Segment) ^ uint32(location.Segment>>32)*0x9e3779b1 ^ location.Offset
 }
 
+func getRecordLength(encoded []byte) uint32 { return binary.LittleEndian.Uint32(encoded[4:]) }
+
 func bindChecksum(encoded []byte, location protocol.Location) {
 	binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)^getLocationMask(location))
 }

@@ -70,6 +70,10 @@ type Store struct {
 	// unfinished is the checkpoint that has begun and is not yet durable. Only the checkpointer sets it.
 	unfinished    *checkpoint
 	retiredBuffer []protocol.Fragment
+	confirmBuffer []byte
+
+	// uncachedQueuedCount is entry.queuedCount for the keys that were not cached at submission.
+	uncachedQueuedCount atomic.Int32
 
 	durableGeneration                               atomic.Uint64
 	lastBlobID                                      atomic.Uint64

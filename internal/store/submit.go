@@ -37,35 +37,39 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	if mutation.Kind == protocol.MutationLand {
 		return s.submitLand(key, partition, mutation, upload, completion)
 	}
-	o := newOperation(len(key) + getStateBytes(&mutation.State))
-	o.kind, o.key, o.partition, o.mutation = recordMutation, key, partition, *mutation
+	e := s.cache.pin(key)
 	state := statePool.Get().(*protocol.KeyState)
 	defer statePool.Put(state)
-	var isAnswered, needsRecord bool
-	switch mutation.Kind {
-	case protocol.MutationConfirm:
-		isAnswered, needsRecord = s.tryApplyConfirm(o, state), true
-		o.isLazy = completion == nil
-	case protocol.MutationCommit:
-		isAnswered, needsRecord = s.checkRedundantCommit(o, state)
+	isAnswered, needsRecord := false, true
+	switch {
+	case e == nil:
+	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load():
+		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
+		if completion != nil {
+			e.copyState(state)
+		}
+	case mutation.Kind == protocol.MutationCommit:
+		isAnswered, needsRecord = e.checkRedundantCommit(mutation, state)
 	}
-	if !isAnswered {
-		o.completion = completion
-		return s.enqueue(o, maxQueuedBytes)
-	}
-	if completion != nil {
+	if isAnswered && completion != nil {
 		if flusher := completion.Complete(state, nil); flusher != nil {
 			flusher.Flush()
 		}
 	}
 	if !needsRecord {
-		s.releaseOperation(o)
+		e.unpin()
 		return nil
 	}
-	// The answer does not depend on the record, so a full queue may drop it.
-	o.isLazy = true
-	_ = s.enqueue(o, maxQueuedBytes)
-	return nil
+	o := newOperation(len(key) + getStateBytes(&mutation.State))
+	o.kind, o.key, o.partition, o.mutation, o.entry = recordMutation, key, partition, *mutation, e
+	if isAnswered {
+		// The answer does not depend on the record, so a full queue may drop it.
+		o.isLazy = true
+		_ = s.enqueue(o, maxQueuedBytes)
+		return nil
+	}
+	o.completion, o.isLazy = completion, completion == nil && mutation.Kind == protocol.MutationConfirm
+	return s.enqueue(o, maxQueuedBytes)
 }
 
 // Apply is Submit for callers that block until the change is applied.
@@ -83,8 +87,14 @@ func (s *Store) Barrier(completion Completion) error {
 
 // enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
 func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
-	if o.entry == nil && o.hasKeyState() {
-		o.entry = s.cache.pin(o.key)
+	if o.hasKeyState() {
+		if o.entry == nil {
+			o.entry = s.cache.pin(o.key)
+		}
+		if o.queuedCount = &s.uncachedQueuedCount; o.entry != nil {
+			o.queuedCount = &o.entry.queuedCount
+		}
+		o.queuedCount.Add(1)
 	}
 	if o.kind != 0 {
 		o.encoded = o.encode(o.encoded)
@@ -100,37 +110,45 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	return err
 }
 
-// tryApplyConfirm applies a confirm ahead of the log if its key is cached. The committer applies it
-// again in log order, like a duplicated message: that covers a commit that it has overtaken here,
-// and keeps the result equal to that of a replay.
-func (s *Store) tryApplyConfirm(o *operation, result *protocol.KeyState) bool {
-	if s.isBacklogged.Load() {
-		return false
-	}
-	if o.entry = s.cache.pin(o.key); o.entry == nil {
-		return false
-	}
+// applyConfirm applies a confirm ahead of the log. If no change of its key is queued, that is also
+// log order, so it queues only the bytes of the record and returns true. Otherwise the caller must
+// queue an operation, which applies it again like a duplicated message: that covers a commit that
+// it has overtaken here, and keeps the result equal to that of a replay.
+func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) (isLogged bool) {
 	now := s.getUptime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applyMutation(o.entry, o.partition, &o.mutation, now)
-	copyKeyState(result, &o.entry.state)
-	return true
+	isChanged := s.applyMutation(e, partition, confirm, now)
+	// A change that is queued from here on is applied after this confirm, because that takes
+	// s.mutex. pushApplied checks the counts again under the lock that orders the log.
+	isFirst := func() bool { return e.queuedCount.Load() == 0 && s.uncachedQueuedCount.Load() == 0 }
+	if !isChanged {
+		return isFirst()
+	}
+	r := record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}
+	s.confirmBuffer = r.encode(s.confirmBuffer)
+	return s.queue.pushApplied(s.confirmBuffer, isFirst)
 }
 
-// checkRedundantCommit reports whether the commit o changes nothing, and then sets result. It still
-// needs a record if a fragment of its version may be in the queue, to give that its timestamp.
-func (s *Store) checkRedundantCommit(o *operation, result *protocol.KeyState) (isRedundant, needsRecord bool) {
-	committed := &o.mutation.State
-	s.TryView(o.key, func(state *protocol.KeyState) {
-		if isRedundant = state.State.ID.Covers(&committed.ID); isRedundant {
-			copyKeyState(result, state)
-		}
-	})
+func (e *entry) copyState(destination *protocol.KeyState) {
+	e.shard.mutex.Lock()
+	defer e.shard.mutex.Unlock()
+	copyKeyState(destination, &e.state)
+}
+
+// checkRedundantCommit reports whether commit changes nothing, and then sets result. It still needs
+// a record if a fragment of its version may be in the queue, to give that its timestamp.
+func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol.KeyState) (isRedundant, needsRecord bool) {
+	committed := &commit.State
+	e.shard.mutex.Lock()
+	if isRedundant = e.state.State.ID.Covers(&committed.ID); isRedundant {
+		copyKeyState(result, &e.state)
+	}
+	e.shard.mutex.Unlock()
 	if !isRedundant {
 		return false, true
 	}
-	if _, changed := result.Apply(&o.mutation, nil); changed {
+	if _, changed := result.Apply(commit, nil); changed {
 		return false, true
 	}
 	isSuperseded := result.State.ID.Version != committed.ID.Version
