@@ -63,10 +63,10 @@ type entry struct {
 	indexed keySummary
 	// generation is that of the latest change, and capturedGeneration that of indexed.
 	generation, capturedGeneration generation
-	// changeList is the partition whose list links the entry, through older and newer.
-	changeList   *partitionState
-	older, newer *entry
-	isUnindexed  bool
+	// changeList is the partition that has the entry at changes[changeIndex], or nil.
+	changeList  *partitionState
+	changeIndex int
+	isUnindexed bool
 
 	// These arrays back key and state.Fragments if they fit, which saves two dependent cache misses.
 	inlineKey       [inlineKeyBytes]byte

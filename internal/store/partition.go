@@ -14,8 +14,15 @@ type partitionState struct {
 	keyCounts    [filterCount]int64
 	lastSequence Sequence
 	generation   generation
-	// newest ends the list, in sequence order, of the entries whose latest change the index may lack.
-	newest *entry
+	// changes holds, in no order, the entries whose latest change the index may lack.
+	changes []recentChange
+}
+
+// recentChange repeats a part of the summary of entry, so that a scan reads consecutive memory.
+type recentChange struct {
+	entry    *entry
+	sequence Sequence
+	matches  [filterCount]bool
 }
 
 // getPartition requires s.mutex, as do the functions below up to PartitionStats.
@@ -30,24 +37,27 @@ func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
 
 // recordChange updates what the scans use after the summary of e has changed from before.
 func (s *Store) recordChange(e *entry, before keySummary) {
-	if before.exists() {
-		s.countKey(&before, -1)
+	p := e.changeList
+	if p == nil || p.id != e.summary.partition {
+		e.unlinkChange()
+		p = s.getPartition(e.summary.partition)
+		e.changeList, e.changeIndex, p.changes = p, len(p.changes), append(p.changes, recentChange{entry: e})
 	}
-	p := s.countKey(&e.summary, 1)
-	p.lastSequence = e.summary.sequence
-	e.unlinkChange()
-	if e.changeList, e.older = p, p.newest; p.newest != nil {
-		p.newest.newer = e
+	if before.exists() && before.partition != p.id {
+		s.countKey(s.getPartition(before.partition), &before, -1)
+	} else {
+		s.countKey(p, &before, -1)
 	}
-	p.newest = e
+	s.countKey(p, &e.summary, 1)
+	change := &p.changes[e.changeIndex]
+	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
 	if !e.isUnindexed && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
 		e.isUnindexed = true
 		s.unindexed.ReplaceOrInsert(e.key)
 	}
 }
 
-func (s *Store) countKey(summary *keySummary, delta int64) *partitionState {
-	p := s.getPartition(summary.partition)
+func (s *Store) countKey(p *partitionState, summary *keySummary, delta int64) {
 	for filter, isMatch := range summary.matches {
 		if isMatch {
 			p.keyCounts[filter] += delta
@@ -58,22 +68,19 @@ func (s *Store) countKey(summary *keySummary, delta int64) *partitionState {
 		p.generation = s.dirty.generation
 		s.dirty.partitions = append(s.dirty.partitions, p)
 	}
-	return p
 }
 
 func (e *entry) unlinkChange() {
-	if e.changeList == nil {
+	p := e.changeList
+	if p == nil {
 		return
 	}
-	if e.older != nil {
-		e.older.newer = e.newer
+	last := len(p.changes) - 1
+	p.changes[last].entry.changeIndex = e.changeIndex
+	p.changes[e.changeIndex], p.changes[last] = p.changes[last], recentChange{}
+	if p.changes, e.changeList = p.changes[:last], nil; last == 0 {
+		p.changes = nil
 	}
-	if e.newer != nil {
-		e.newer.older = e.older
-	} else {
-		e.changeList.newest = e.older
-	}
-	e.changeList, e.older, e.newer = nil, nil, nil
 }
 
 // PartitionStats describes one partition.

@@ -8,6 +8,8 @@ import (
 	"ecstore/internal/protocol"
 )
 
+const minRetiredCapacity = 64
+
 // retiredKey has the hash of the key, not the key: reads verify the identity of a record anyway.
 type retiredKey struct {
 	keyHash uint64
@@ -16,63 +18,84 @@ type retiredKey struct {
 
 type retiredFragment struct {
 	fragment protocol.Fragment
-	keyHash  uint64
-	expiry   time.Duration
-	// sibling is the previous fragment with the same retiredKey, and next the next one to expire.
-	sibling, next *retiredFragment
+	// hash is that of the retiredKey.
+	hash   uint64
+	expiry time.Duration
+	// previous is the number of the previous fragment in the same bucket.
+	previous uint64
 }
 
 // retiredTable holds the fragments that left their key state less than a grace period ago. It is
 // separate from the entries so that lookups cost the same on a key with thousands of them.
+//
+// Fragments are numbered from 1 and kept in a ring buffer. A hash chain ends at the first number
+// that has expired, so an expiry updates no chain, and the garbage collector has nothing to scan.
 type retiredTable struct {
 	seed maphash.Seed
 
-	mutex          sync.RWMutex
-	byVersion      map[retiredKey]*retiredFragment
-	oldest, newest *retiredFragment
+	mutex sync.RWMutex
+	// ring and buckets have the same length, a power of two or 0.
+	ring    []retiredFragment
+	buckets []uint64
+	// The ring holds the numbers above lastExpired, up to lastAdded.
+	lastExpired, lastAdded uint64
 }
 
+func (t *retiredTable) hashVersion(key string, version protocol.VersionID) uint64 {
+	return maphash.Comparable(t.seed, retiredKey{maphash.String(t.seed, key), version})
+}
+
+func (t *retiredTable) getIndex(number uint64) uint64 { return number & uint64(len(t.ring)-1) }
+
 func (t *retiredTable) add(key string, fragments []protocol.Fragment, now, expiry time.Duration) {
-	keyHash := maphash.String(t.seed, key)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range fragments {
-		t.removeOldest(now)
-		mapKey := retiredKey{keyHash, fragments[index].Version}
-		node := &retiredFragment{fragment: fragments[index], keyHash: keyHash, expiry: expiry, sibling: t.byVersion[mapKey]}
-		t.byVersion[mapKey] = node
-		if t.oldest == nil {
-			t.oldest = node
-		} else {
-			t.newest.next = node
+		if t.lastAdded-t.lastExpired == uint64(len(t.ring)) && !t.removeOldest(now) {
+			t.resize(max(minRetiredCapacity, 2*len(t.ring)))
 		}
-		t.newest = node
+		t.lastAdded++
+		t.link(t.lastAdded, &retiredFragment{fragment: fragments[index], hash: t.hashVersion(key, fragments[index].Version), expiry: expiry})
 	}
 }
 
-// removeOldest reports whether the oldest fragment had expired. It requires t.mutex.
+// link requires t.mutex, as do the next two functions.
+func (t *retiredTable) link(number uint64, node *retiredFragment) {
+	bucket := &t.buckets[t.getIndex(node.hash)]
+	node.previous, *bucket = *bucket, number
+	t.ring[t.getIndex(number)] = *node
+}
+
+func (t *retiredTable) resize(capacity int) {
+	previous := t.ring
+	t.ring, t.buckets = make([]retiredFragment, capacity), make([]uint64, capacity)
+	for number := t.lastExpired + 1; number <= t.lastAdded; number++ {
+		t.link(number, &previous[number&uint64(len(previous)-1)])
+	}
+}
+
+// removeOldest reports whether the oldest fragment had expired.
 func (t *retiredTable) removeOldest(now time.Duration) bool {
-	node := t.oldest
-	if node == nil || node.expiry > now {
+	if t.lastExpired == t.lastAdded || t.ring[t.getIndex(t.lastExpired+1)].expiry > now {
 		return false
 	}
-	if mapKey := (retiredKey{node.keyHash, node.fragment.Version}); t.byVersion[mapKey] == node {
-		delete(t.byVersion, mapKey)
-	}
-	t.oldest, node.sibling, node.next = node.next, nil, nil
+	t.lastExpired++
 	return true
 }
 
-// expire reports whether fragments remain. It holds the lock for one removal at a time.
+// expire reports whether fragments remain.
 func (t *retiredTable) expire(now time.Duration) bool {
-	for {
-		t.mutex.Lock()
-		isRemoved, isEmpty := t.removeOldest(now), t.oldest == nil
-		t.mutex.Unlock()
-		if !isRemoved {
-			return !isEmpty
-		}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for t.removeOldest(now) {
 	}
+	switch count := int(t.lastAdded - t.lastExpired); {
+	case count == 0:
+		t.resize(0)
+	case 8*count < len(t.ring) && len(t.ring) > minRetiredCapacity:
+		t.resize(len(t.ring) / 2)
+	}
+	return t.lastAdded != t.lastExpired
 }
 
 // AppendFragments appends the readable fragments of version to fragments, one per index: those of
@@ -86,14 +109,20 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 			found.Add(fragment.Index)
 		}
 	}
-	mapKey := retiredKey{maphash.String(s.retired.seed, key), version}
-	s.retired.mutex.RLock()
-	defer s.retired.mutex.RUnlock()
-	for node := s.retired.byVersion[mapKey]; node != nil && node.expiry > s.getUptime(); node = node.sibling {
-		if !found.Contains(node.fragment.Index) {
+	t := &s.retired
+	hash := t.hashVersion(key, version)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if len(t.ring) == 0 {
+		return fragments
+	}
+	for number := t.buckets[t.getIndex(hash)]; number > t.lastExpired; {
+		node := &t.ring[t.getIndex(number)]
+		if node.hash == hash && node.fragment.Version == version && !found.Contains(node.fragment.Index) && node.expiry > s.getUptime() {
 			fragments = append(fragments, node.fragment)
 			found.Add(node.fragment.Index)
 		}
+		number = node.previous
 	}
 	return fragments
 }

@@ -97,7 +97,8 @@ func bulkLoadGroup(b *testing.B, s *Store, d *loadDriver, c *checkpoint, first i
 		state.Apply(&protocol.Mutation{Kind: protocol.MutationCommit, State: d.newState(uint64(s.sequence))}, nil)
 		state.Apply(newConfirm(uint64(s.sequence)), nil)
 		summary := summarizeState(&state, o.partition, s.sequence)
-		s.countKey(&summary, 1).lastSequence = s.sequence
+		s.countKey(s.getPartition(o.partition), &summary, 1)
+		s.getPartition(o.partition).lastSequence = s.sequence
 		c.key, c.value = appendStateKey(c.key[:0], tableListable, o.key), appendKeyState(c.value[:0], &state, &summary)
 		c.put(c.key, c.value)
 		s.releaseOperation(o)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -121,12 +122,12 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, star
 	if p == nil || p.keyCounts[filter] == 0 || p.lastSequence <= start {
 		return feed, nil
 	}
-	for e := p.newest; e != nil && e.summary.sequence > start; e = e.older {
-		if e.summary.matches[filter] {
-			feed.recent = append(feed.recent, change{e.summary.sequence, e.key})
+	for _, recent := range p.changes {
+		if recent.matches[filter] && recent.sequence > start {
+			feed.recent = append(feed.recent, change{recent.sequence, recent.entry.key})
 		}
 	}
-	slices.Reverse(feed.recent)
+	slices.SortFunc(feed.recent, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
 	hasAllKeys := int64(len(feed.recent)) == p.keyCounts[filter]
 	if feed.isTruncated = len(feed.recent) > limit; feed.isTruncated {
 		feed.recent = feed.recent[:limit]

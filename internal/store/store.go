@@ -101,7 +101,7 @@ func newStore(options Options, root directory) *Store {
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
 		},
-		retired: retiredTable{seed: maphash.MakeSeed(), byVersion: make(map[retiredKey]*retiredFragment)},
+		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
 		queue:   operationQueue{wakeup: newSignal()},
 
