@@ -1,6 +1,8 @@
 package store
 
 import (
+	"unsafe"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -12,9 +14,19 @@ func tryReadCached(file vfs.File, buffer []byte, offset int64) bool {
 	if descriptor := file.Fd(); descriptor == vfs.InvalidFd {
 		count, _ = file.ReadAt(buffer, offset)
 	} else {
-		count, _ = unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+		count = readWithoutWaiting(descriptor, buffer, offset)
 	}
 	return count == len(buffer)
+}
+
+// readWithoutWaiting returns a negative count after an error. The call cannot block, so it bypasses
+// the scheduler: an ordinary system call wakes the sysmon thread, which then polls every 20 µs.
+func readWithoutWaiting(descriptor uintptr, buffer []byte, offset int64) int {
+	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	// Segment offsets fit in the low half of the offset argument on every architecture.
+	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	return int(count)
 }
 
 // startWriteback is a hint that does not wait. The following fdatasync reports any error.
