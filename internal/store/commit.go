@@ -16,9 +16,10 @@ const (
 	failedCommitDelay = 5 * time.Millisecond
 	backlogPollDelay  = time.Millisecond
 
-	// The commit interval grows linearly with the rate of changes, up to its maximum at fullLoadRate
-	// changes per second. Below minPacedRate there is none.
-	fullLoadRate = 50_000
+	// The commit interval grows with the cube of the rate of changes, up to its maximum at fullLoadRate
+	// changes per second, so that only a server short of CPU adds much latency. Below minPacedRate
+	// there is none.
+	fullLoadRate = 40_000
 	minPacedRate = 5_000
 	rateWindow   = 100 * time.Millisecond
 )
@@ -42,7 +43,7 @@ func (p *commitPacer) getNextStart(maxInterval time.Duration) time.Duration {
 	if p.rate < minPacedRate || p.lastCount <= 1 {
 		return p.lastStart
 	}
-	return p.lastStart + time.Duration(float64(maxInterval)*min(1, p.rate/fullLoadRate))
+	return p.lastStart + time.Duration(float64(maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3))
 }
 
 // runCommitter is the only goroutine that appends to the log and calls deferred completions.

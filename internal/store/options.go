@@ -59,7 +59,7 @@ type Options struct {
 	// CheckpointInterval is the longest time from a change to the start of its checkpoint. Default: 5 s.
 	CheckpointInterval time.Duration
 	// MaxCommitInterval is the longest time between group commits, reached under heavy load. An idle
-	// store syncs at once. Default: 2 ms.
+	// store syncs at once. Default: 12 ms.
 	MaxCommitInterval time.Duration
 	// MinCommitInterval is the shortest time between group commits at any load. It bounds the sync
 	// rate of stores that share a disk, and adds up to that much latency, so the default is 0.
@@ -85,7 +85,7 @@ func (o *Options) setDefaults() {
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
 	o.UploadTimeout = cmp.Or(o.UploadTimeout, 15*time.Minute)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
-	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 2*time.Millisecond)
+	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 12*time.Millisecond)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 }
 
