@@ -11,3 +11,15 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func ownLines(start, end uintptr)
+TEXT ·ownLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD end+8(FP), R1
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

@@ -3,3 +3,5 @@
 package prefetch
 
 func loadLines(_, _ uintptr) {}
+
+func ownLines(_, _ uintptr) {}

@@ -2,11 +2,9 @@ package storage
 
 import (
 	"sync"
-	"time"
 	"unsafe"
 
 	"ecstore/internal/buffer"
-	"ecstore/internal/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/store"
@@ -23,8 +21,6 @@ type exchange struct {
 	keyBytes []byte
 	// view is the partition view that was loaded before the key's state.
 	view *protocol.Partition
-	// admitted is the uptime at which a change was admitted.
-	admitted time.Duration
 
 	reply protocol.Reply
 	// hasReport says that reply is complete except for the bytes of unread.
@@ -56,75 +52,41 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	e.keyBytes = append(e.keyBytes[:0], key...)
-	e.request.Key = aliasString(e.keyBytes)
+	e.setKey(key)
 	if e.request.Kind == protocol.RequestRead {
 		e.advance(false)
-	} else if status := e.submitChange(aliasString(key)); status != protocol.StatusOK {
+		return nil
+	}
+	switch status, isPending := s.submitChange(call, &e.request); {
+	case isPending:
+		e.release()
+	case status == protocol.StatusOK:
+		s.metrics.countRequest(call.Lane(), requestClass(e.request.Kind), status)
+		e.release()
+	default:
 		e.refuse(status)
 	}
 	return nil
+}
+
+func (e *exchange) setKey(key []byte) {
+	e.keyBytes = append(e.keyBytes[:0], key...)
+	e.request.Key = aliasString(e.keyBytes)
 }
 
 // Prefetch implements rpc.Prefetcher.
 func (s *Server) Prefetch(payloads [][]byte) {
 	hints := make([]store.PrefetchHint, 0, store.MaxPrefetchCount)
 	for _, payload := range payloads {
-		if key, needsMarker := wire.PeekRequest(payload); key != nil {
-			hints = append(hints, store.PrefetchHint{Key: aliasString(key), NeedsValues: needsMarker})
+		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
+			hints = append(hints, store.PrefetchHint{Key: aliasString(key), IsChange: kind != protocol.RequestRead, NeedsValues: needsMarker})
 		}
 	}
 	s.store.Prefetch(hints)
 }
 
-// Prefetch implements store.Prefetcher.
-func (e *exchange) Prefetch() { prefetch.LoadValue(e) }
-
 // aliasString returns a string that is valid while data does not change. The store retains no key.
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
-
-// submitChange admits a change and orders it in the store as one step with respect to
-// PublishPartition and Barrier. With StatusOK, e belongs to the store, and may be recycled before
-// Submit returns. No argument of Submit may therefore point into e; key is part of the message.
-func (e *exchange) submitChange(key string) protocol.Status {
-	s := e.server
-	s.admission.RLock()
-	defer s.admission.RUnlock()
-	now := s.Now()
-	e.view, e.admitted = s.GetPartition(e.request.Partition), now.Uptime
-	if status := e.view.Admit(&e.request, now); status != protocol.StatusOK {
-		return status
-	}
-	mutation, upload := e.request.GetMutation(e.view.Slot, now), e.request.Fragment
-	if e.request.Kind != protocol.RequestConfirm || !e.call.IsOneWay() {
-		return s.classifyError(key, s.store.Submit(key, e.request.Partition, &mutation, &upload, e))
-	}
-	err := s.store.Submit(key, e.request.Partition, &mutation, nil, nil)
-	e.Complete(nil, err)
-	return protocol.StatusOK
-}
-
-// Complete implements store.Completion.
-func (e *exchange) Complete(state *protocol.KeyState, err error) store.Flusher {
-	s := e.server
-	if e.call.IsOneWay() {
-		e.reply.Status = s.classifyError(e.request.Key, err)
-		e.finish()
-		return nil
-	}
-	e.batch = &s.committedReplies
-	if err != nil {
-		e.refuse(s.classifyError(e.request.Key, err))
-		return &s.committedReplies
-	}
-	// A piece with More has no state, which advance then looks up.
-	if state != nil {
-		e.reportState(state)
-		s.metrics.commitSeconds.Observe((e.reply.Clock.Uptime - e.admitted).Seconds())
-	}
-	e.advance(false)
-	return &s.committedReplies
-}
 
 // run implements task.
 func (e *exchange) run() {
@@ -206,6 +168,10 @@ func (e *exchange) finish() {
 	}
 	clear(e.buffers)
 	clear(e.reply.Fragments)
+	e.release()
+}
+
+func (e *exchange) release() {
 	e.buffers, e.call, e.request.Fragment = e.buffers[:0], rpc.Call{}, protocol.Upload{}
 	exchanges.Put(e)
 }

@@ -36,7 +36,8 @@ func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged boo
 
 // PrefetchHint names a key that is about to be viewed or changed.
 type PrefetchHint struct {
-	Key string
+	Key      string
+	IsChange bool
 	// NeedsValues says that the whole marker and the register values will be read.
 	NeedsValues bool
 }
@@ -51,12 +52,16 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 			shard, hash := s.cache.findShard(hint.Key)
 			slots := shard.table.getSlots()
 			prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
-			prefetch.LoadValue(&shard.mutex)
+			prefetch.OwnValue(&shard.mutex)
 			hashes[index] = hash
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			entries[index] = s.cache.shards[hash%shardCount].table.findCandidate(hash)
-			prefetch.LoadValue(entries[index])
+			if chunk[index].IsChange {
+				prefetch.OwnValue(entries[index])
+			} else {
+				prefetch.LoadValue(entries[index])
+			}
 		}
 		for index, e := range entries[:len(chunk)] {
 			if e != nil {
@@ -83,11 +88,11 @@ const prefetchDistance = 3
 // prefetchOperations prepares for applying the operations that follow operations[0].
 func prefetchOperations(operations []*operation) {
 	if len(operations) > 3*prefetchDistance {
-		prefetch.LoadValue(operations[3*prefetchDistance])
+		prefetch.OwnValue(operations[3*prefetchDistance])
 	}
 	if len(operations) > 2*prefetchDistance {
 		o := operations[2*prefetchDistance]
-		prefetch.LoadValue(o.entry)
+		prefetch.OwnValue(o.entry)
 		if prefetcher, isPrefetcher := o.completion.(Prefetcher); isPrefetcher {
 			prefetcher.Prefetch()
 		}
@@ -95,7 +100,7 @@ func prefetchOperations(operations []*operation) {
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {
 			o.entry.addresses.prefetchState(false)
-			prefetch.LoadValue(&o.entry.shard.mutex)
+			prefetch.OwnValue(&o.entry.shard.mutex)
 			prefetch.LoadValue(o.mutation.State.Marker)
 		}
 	}

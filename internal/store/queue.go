@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ecstore/internal/prefetch"
 	"ecstore/internal/protocol"
 )
 
@@ -48,15 +49,22 @@ type operation struct {
 func (o *operation) needsRecord() bool { return (o.kind != 0 || o.isApplied) && o.err == nil }
 
 // operationPools holds operations by the capacity of their buffer, 512 bytes << index.
-var operationPools [14]sync.Pool
+var operationPools = func() *[14]sync.Pool {
+	pools := new([14]sync.Pool)
+	for index := range pools {
+		pools[index].New = func() any { return new(operation) }
+	}
+	return pools
+}()
 
 // newOperation returns an operation whose buffer fits a record with payloadBytes of variable content.
 func newOperation(payloadBytes int) *operation {
 	sizeClass := min(bits.Len(uint(payloadBytes+ReadOverheadBytes)>>9), len(operationPools)-1)
-	if o, isPooled := operationPools[sizeClass].Get().(*operation); isPooled {
-		return o
+	o := prefetch.GetFromPool[operation](&operationPools[sizeClass])
+	if o.encoded == nil {
+		o.encoded, o.sizeClass = make([]byte, 0, 512<<sizeClass), sizeClass
 	}
-	return &operation{encoded: make([]byte, 0, 512<<sizeClass), sizeClass: sizeClass}
+	return o
 }
 
 // releaseOperation unpins what o holds, and returns it to its pool.

@@ -66,18 +66,18 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 	return key, r.Finish()
 }
 
-// PeekRequest returns the key of a request as a part of payload, and whether its reply will probably
-// hold a marker. It checks nothing, and returns a nil key for other messages.
-func PeekRequest(payload []byte) (key []byte, needsMarker bool) {
+// PeekRequest returns the key of a request as a part of payload, its kind, and whether its reply will
+// probably hold a marker. It checks nothing, and returns a nil key for other messages.
+func PeekRequest(payload []byte) (key []byte, kind protocol.RequestKind, needsMarker bool) {
 	if GetMessageType(payload) != MessageRequest {
-		return nil, false
+		return nil, 0, false
 	}
 	r := NewReader(payload[1:])
-	kind := protocol.RequestKind(r.ReadUint8())
+	kind = protocol.RequestKind(r.ReadUint8())
 	r.ReadUvarint()
 	r.ReadUvarint()
 	key = r.ReadBytes(MaxKeyLength)
-	return key, kind == protocol.RequestRead && r.ReadBool() && r.ReadUint8()&idHasVersion == 0
+	return key, kind, kind == protocol.RequestRead && r.ReadBool() && r.ReadUint8()&idHasVersion == 0
 }
 
 // appendFetch omits a version that equals reference, which the request already carries.

@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"sync"
+	"time"
+
+	"ecstore/internal/prefetch"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/store"
+)
+
+// pendingChange is what the reply to a change needs once the store has applied it. It is separate
+// from exchange because it leaves the processor cache while it waits, and is a quarter of the size.
+type pendingChange struct {
+	server *Server
+	call   rpc.Call
+	// view admitted the change, at the uptime admitted.
+	view     *protocol.Partition
+	admitted time.Duration
+
+	kind      protocol.RequestKind
+	partition protocol.PartitionID
+	epoch     protocol.Epoch
+	fetch     protocol.Fetch
+	key       []byte
+	inlineKey [80]byte
+}
+
+var pendingChanges = sync.Pool{New: func() any {
+	c := new(pendingChange)
+	c.key = c.inlineKey[:0]
+	return c
+}}
+
+// submitChange admits a change and orders it in the store as one step with respect to
+// PublishPartition and Barrier. It reports whether the store will complete the call.
+func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ protocol.Status, isPending bool) {
+	s.admission.RLock()
+	defer s.admission.RUnlock()
+	now, view := s.Now(), s.GetPartition(request.Partition)
+	if status := view.Admit(request, now); status != protocol.StatusOK {
+		return status, false
+	}
+	var completion store.Completion
+	if !call.IsOneWay() {
+		c := prefetch.GetFromPool[pendingChange](&pendingChanges)
+		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
+		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
+		c.key, completion = append(c.key[:0], request.Key...), c
+	}
+	mutation := request.GetMutation(view.Slot, now)
+	err := s.store.Submit(request.Key, request.Partition, &mutation, &request.Fragment, completion)
+	return s.classifyError(request.Key, err), err == nil && completion != nil
+}
+
+// Prefetch implements store.Prefetcher.
+func (c *pendingChange) Prefetch() { prefetch.OwnValue(c) }
+
+// Complete implements store.Completion.
+func (c *pendingChange) Complete(state *protocol.KeyState, err error) store.Flusher {
+	s, admitted := c.server, c.admitted
+	e := s.newExchange(c.call)
+	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch}
+	e.setKey(c.key)
+	e.view, e.batch = c.view, &s.committedReplies
+	c.call = rpc.Call{}
+	pendingChanges.Put(c)
+	if err != nil {
+		e.refuse(s.classifyError(e.request.Key, err))
+		return &s.committedReplies
+	}
+	// A piece with More has no state, which advance then looks up.
+	if state != nil {
+		e.reportState(state)
+		s.metrics.commitSeconds.Observe((e.reply.Clock.Uptime - admitted).Seconds())
+	}
+	e.advance(false)
+	return &s.committedReplies
+}
