@@ -34,6 +34,23 @@ const (
 	maxPartitionWrites = 256
 )
 
+// A step lasts a few round trips however few keys its partition has, so a server with thousands of
+// slots runs a multiple of the steps and scans (journal/fault-runs.md).
+const (
+	slotsPerMultiple = 1024
+	maxMultiple      = 4
+)
+
+func computeMultiple(clusterMap *placement.Map, node protocol.NodeID) int {
+	slotCount := 0
+	for i := range clusterMap.Partitions {
+		if _, isHolder := clusterMap.Partitions[i].FindSlot(node); isHolder {
+			slotCount++
+		}
+	}
+	return min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
+}
+
 // Control is the part of control.Client that a Service uses.
 type Control interface {
 	GetMap() *placement.Map
@@ -94,17 +111,18 @@ type Service struct {
 // the server gets a message, and blocks only at the first start of a directory, which needs the
 // control plane.
 func Start(ctx context.Context, config Config) (*Service, error) {
+	multiple := computeMultiple(config.Control.GetMap(), config.Node)
 	s := &Service{
 		Config:        config,
 		store:         config.Server.GetStore(),
 		cluster:       coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
 		pacer:         newPacer(config.Control.GetSettings().RepairBytesPerSecond),
 		workers:       make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
-		catchUpGate:   newGate(maxCatchUpSteps),
-		repairGate:    newGate(maxRepairSteps),
+		catchUpGate:   newGate(multiple * maxCatchUpSteps),
+		repairGate:    newGate(multiple * maxRepairSteps),
 		rebuildGate:   newGate(maxRebuilds),
 		rebuildMemory: semaphore.NewWeighted(maxRebuildBytes),
-		runningScans:  semaphore.NewWeighted(maxRunningScans),
+		runningScans:  semaphore.NewWeighted(int64(multiple) * maxRunningScans),
 		acceptedScans: semaphore.NewWeighted(maxAcceptedScans),
 		reportsDue:    make(chan struct{}, 1),
 		storeChanged:  make(chan struct{}, 1),

@@ -74,7 +74,10 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 	s, view := w.service, w.GetPartition()
 	entrance, priority := s.repairGate, w.getProgress().Backlog.LeastFragments
 	if view != nil && view.IsHolder && !view.IsVoter() {
-		entrance = s.catchUpGate
+		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
+		if entrance, priority = s.catchUpGate, 0; w.getProgress().Wait > 0 {
+			priority = 1
+		}
 	} else if !view.IsVoter() {
 		priority = protocol.SlotCount // A planned move adds no redundancy.
 	}
