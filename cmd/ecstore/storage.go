@@ -19,12 +19,18 @@ import (
 	"ecstore/internal/store"
 )
 
+// storageOverhead is the Go heap that a storage server may use beyond its cache.
+const storageOverhead = 208 << 20
+
 var errIndexDamage = errors.New("the index is damaged")
 
 func newStorageCommand() *cobra.Command {
 	cacheSize, segmentSize := byteSize(256<<20), byteSize(32<<20)
 	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
+		if cacheSize >= minTunedCache {
+			configureHeap(cacheSize, storageOverhead)
+		}
 		node, err := p.waitForOwnNode(ctx)
 		if err != nil {
 			return err

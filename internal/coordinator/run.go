@@ -22,7 +22,8 @@ type Attacher interface {
 type Recycler interface{ Recycle() }
 
 // Run executes one Operation: Prepare, Execute and, if it has a Recycler, Release. The Operation
-// runs on the goroutines that deliver its replies, so only the result wakes the caller.
+// runs on the goroutines that deliver its replies, so only the result wakes the caller. A recycled
+// Run must stay with its Cluster.
 type Run struct {
 	// Nodes is set by Prepare. An entry is nil if the map lacks that server.
 	Nodes [protocol.SlotCount]*Node
@@ -34,7 +35,8 @@ type Run struct {
 	lane      rpc.Lane
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
-	result    chan struct{}
+	builder   Builder
+	result    chan error
 	timer     *time.Timer
 
 	// mutex guards the Operation and the fields below.
@@ -70,10 +72,46 @@ const latencySampling = 8
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.
 func (r *Run) Execute(operation protocol.Operation) error {
+	r.prepareResult()
+	r.start(operation)
+	return <-r.result
+}
+
+// Builder calls Run.Prepare and initializes an Operation.
+type Builder interface {
+	BuildOperation() protocol.Operation
+}
+
+// Submit is Execute for the interactive lane. It builds and starts the Operation on the goroutine
+// that will get its replies, so that its state never has to move between cores.
+func (r *Run) Submit(cluster *Cluster, builder Builder) error {
+	r.prepareResult()
+	r.builder = builder
+	cluster.config.Client.Schedule((*startTask)(r))
+	return <-r.result
+}
+
+// startTask and timerTask are a Run as an rpc.Task.
+type (
+	startTask Run
+	timerTask Run
+)
+
+// RunTask implements rpc.Task.
+func (t *startTask) RunTask() { (*Run)(t).start(t.builder.BuildOperation()) }
+
+// RunTask implements rpc.Task.
+func (t *timerTask) RunTask() { (*Run)(t).handleTimer() }
+
+func (r *Run) prepareResult() {
 	if r.result == nil {
-		r.result = make(chan struct{}, 1)
+		r.result = make(chan error, 1)
 	}
+}
+
+func (r *Run) start(operation protocol.Operation) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	timing := r.cluster.config.Timing
 	r.now = getUptime()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
@@ -82,16 +120,6 @@ func (r *Run) Execute(operation protocol.Operation) error {
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
 	r.settle()
-	r.mutex.Unlock()
-	<-r.result
-	return operation.Err()
-}
-
-// Inspect calls inspect while no event reaches the Operation.
-func (r *Run) Inspect(inspect func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	inspect()
 }
 
 // GetContacted returns the slots that a finished Operation sent requests to.
@@ -218,7 +246,7 @@ func (r *Run) recordReply(slot protocol.Slot) {
 func (r *Run) settle() {
 	if !r.resultSent && r.operation.IsDone() {
 		r.resultSent = true
-		r.result <- struct{}{}
+		r.result <- r.operation.Err()
 	}
 	s := &r.schedule
 	if r.operation.IsFinished() {
@@ -232,7 +260,8 @@ func (r *Run) settle() {
 	if next := min(s.hedge, s.replyTimeout, s.deadline); s.armed == 0 || next < s.armed {
 		s.armed = next
 		if r.timer == nil {
-			r.timer = time.AfterFunc(next-r.now, r.handleTimer)
+			client := r.cluster.config.Client
+			r.timer = time.AfterFunc(next-r.now, func() { client.Schedule((*timerTask)(r)) })
 		} else {
 			r.timer.Reset(next - r.now)
 		}

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"fmt"
-	"sync"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -13,21 +12,32 @@ import (
 
 // readCall is the pooled state of one read.
 type readCall struct {
-	transfer.Sink
-	run       coordinator.Run
-	read      protocol.Read
+	shard     *shard
+	key       string
+	options   protocol.ReadOptions
 	entry     *cacheEntry
 	needsBody func(object.Info) bool
+	transfer.Sink
+	run  coordinator.Run
+	read protocol.Read
 }
 
-var readCalls = sync.Pool{New: func() any { return new(readCall) }}
+// BuildOperation implements coordinator.Builder.
+func (c *readCall) BuildOperation() protocol.Operation {
+	c.read.Init(c.run.Prepare(c.shard.cluster, c.key, rpc.LaneInteractive, coordinator.PurposeRead), c.options)
+	return &c.read
+}
 
 // Recycle implements coordinator.Recycler.
-func (c *readCall) Recycle() { readCalls.Put(c) }
+func (c *readCall) Recycle() { c.shard.readCalls.Put(c) }
 
 // NeedsBytes implements protocol.FragmentSink.
 func (c *readCall) NeedsBytes(state *protocol.State) bool {
-	return !c.entry.hasBytesOf(state) && c.isBodyRequired(state)
+	return !c.hasCachedBytes(state) && c.isBodyRequired(state)
+}
+
+func (c *readCall) hasCachedBytes(state *protocol.State) bool {
+	return c.options.KnownBytes && c.options.Known.ID.Version == state.ID.Version
 }
 
 func (c *readCall) isBodyRequired(state *protocol.State) bool {
@@ -47,18 +57,15 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 		return nil, err
 	}
 	defer p.readAdmission.leave()
-	call := readCalls.Get().(*readCall)
+	call := p.chooseShard().readCalls.Get().(*readCall)
 	defer call.release()
 	call.Reset()
-	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
-	call.run.Attacher, call.run.Recycler = call, call
-
-	options := protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
+	call.key, call.entry, call.needsBody = request.Key, p.cache.find(request.Key), request.NeedsBody
+	call.options = protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
 	if !request.MetadataOnly {
-		options.Sink, options.KnownBytes = call, call.entry.hasBytesOf(&options.Known)
+		call.options.Sink, call.options.KnownBytes = call, call.entry != nil && call.entry.hasBytes
 	}
-	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
-	err := call.run.Execute(&call.read)
+	err := call.run.Submit(call.shard.cluster, call)
 	p.observeRead(call, result)
 
 	state := call.read.Result()
@@ -107,16 +114,16 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 
 func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) error {
 	state := call.read.Result()
-	if call.entry.hasBytesOf(state) {
+	if call.hasCachedBytes(state) {
 		p.metrics.cacheHits.Inc()
 		result.Bytes = call.entry.bytes
 		return nil
 	}
 	if !transfer.IsInline(state.Marker) {
-		if call.entry.getState().ID.Version != state.ID.Version {
+		if call.options.Known.ID.Version != state.ID.Version {
 			p.cache.insert(key, state, nil, false)
 		}
-		download, err := call.OpenDownload(p.cluster, p.budget, call.getStreams(), state)
+		download, err := call.OpenDownload(call.shard.cluster, p.budget, call.getStreams(), state)
 		if err == nil {
 			result.Body = download
 		}
