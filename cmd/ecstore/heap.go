@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"runtime/debug"
 
 	"ecstore/internal/hugepage"
@@ -14,9 +13,7 @@ const minTunedCache = 64 << 20
 // configureHeap lets the heap of a server grow to its memory budget between collections.
 func configureHeap(cacheSize, overhead byteSize) {
 	limit := int64(cacheSize + overhead)
-	if os.Getenv("NOHUGE") == "" {
-		hugepage.AdviseHeap(limit)
-	}
+	hugepage.AdviseHeap(limit)
 	debug.SetMemoryLimit(limit)
 	debug.SetGCPercent(200)
 }

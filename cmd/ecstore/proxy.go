@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,11 +24,6 @@ const (
 	// A stalled server holds at most this much of a proxy's memory per lane.
 	proxyQueuedBytes      = 24 << 20
 	proxyOutstandingCalls = 16384
-
-	// Event loops take this share of the processors. Beyond maxLoopPeers servers, messages no longer
-	// share system calls, which then need all processors (journal/proxy-loop.md).
-	processorsPerLoop = 5
-	maxLoopPeers      = 64
 
 	proxyShutdownTimeout = 10 * time.Second
 )
@@ -59,16 +51,10 @@ func newProxyCommand() *cobra.Command {
 }
 
 func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
+	configureHeap(f.cacheSize, proxyOverhead)
 	if f.uploadExpiry <= 0 {
 		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
 	}
-	for _, name := range []string{"NOHUGE"} {
-		os.Setenv(name, os.Getenv(name+p.name[len(p.name)-1:]))
-	}
-	if v, _ := strconv.Atoi(os.Getenv("PROCS" + p.name[len(p.name)-1:])); v > 0 {
-		runtime.GOMAXPROCS(v)
-	}
-	configureHeap(f.cacheSize, proxyOverhead)
 	config := f.s3
 	if f.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
@@ -81,17 +67,14 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	clients, err := openClients(p)
-	var clusters []*coordinator.Cluster
-	for _, client := range clients {
-		defer client.Close()
-		clusters = append(clusters, coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming}))
-	}
-	if err != nil {
-		return err
-	}
+	client := rpc.NewClient(rpc.ClientConfig{
+		Name: p.name, Credentials: p.credentials, Faults: p.faults,
+		MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls,
+	})
+	defer client.Close()
+	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
 	config.Store = proxy.New(proxy.Config{
-		Clusters: clusters, CacheBytes: int64(f.cacheSize), Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
+		Cluster: cluster, CacheBytes: int64(f.cacheSize), Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
 	})
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
@@ -108,29 +91,4 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	shutdownCtx, cancel := context.WithTimeout(context.Background(), proxyShutdownTimeout)
 	defer cancel()
 	return server.Shutdown(shutdownCtx)
-}
-
-// openClients returns the clients among which the proxy divides its operations, also with an error.
-func openClients(p *process) (clients []*rpc.Client, err error) {
-	config := rpc.ClientConfig{
-		Name: p.name, Credentials: p.credentials, Faults: p.faults,
-		MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls,
-	}
-	loopCount := max(runtime.GOMAXPROCS(0)/processorsPerLoop, 1)
-	if v := os.Getenv("LOOPS" + p.name[len(p.name)-1:]); v != "" {
-		loopCount, _ = strconv.Atoi(v)
-	}
-	if loopCount == 0 || len(p.control.GetMap().Nodes) > maxLoopPeers {
-		return []*rpc.Client{rpc.NewClient(config)}, nil
-	}
-	config.MaxQueuedBytes /= loopCount
-	config.MaxOutstandingCalls /= loopCount
-	for range loopCount {
-		client, err := rpc.NewLoopClient(config)
-		if err != nil {
-			return clients, err
-		}
-		clients = append(clients, client)
-	}
-	return clients, nil
 }

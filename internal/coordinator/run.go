@@ -22,8 +22,7 @@ type Attacher interface {
 type Recycler interface{ Recycle() }
 
 // Run executes one Operation: Prepare, Execute and, if it has a Recycler, Release. The Operation
-// runs on the goroutines that deliver its replies, so only the result wakes the caller. A recycled
-// Run must stay with its Cluster.
+// runs on the goroutines that deliver its replies, so only the result wakes the caller.
 type Run struct {
 	// Nodes is set by Prepare. An entry is nil if the map lacks that server.
 	Nodes [protocol.SlotCount]*Node
@@ -35,8 +34,7 @@ type Run struct {
 	lane      rpc.Lane
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
-	builder   Builder
-	result    chan error
+	result    chan struct{}
 	timer     *time.Timer
 
 	// mutex guards the Operation and the fields below.
@@ -72,46 +70,10 @@ const latencySampling = 8
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.
 func (r *Run) Execute(operation protocol.Operation) error {
-	r.prepareResult()
-	r.start(operation)
-	return <-r.result
-}
-
-// Builder calls Run.Prepare and initializes an Operation.
-type Builder interface {
-	BuildOperation() protocol.Operation
-}
-
-// Submit is Execute for the interactive lane. It builds and starts the Operation on the goroutine
-// that will get its replies, so that its state never has to move between cores.
-func (r *Run) Submit(cluster *Cluster, builder Builder) error {
-	r.prepareResult()
-	r.builder = builder
-	cluster.config.Client.Schedule((*startTask)(r))
-	return <-r.result
-}
-
-// startTask and timerTask are a Run as an rpc.Task.
-type (
-	startTask Run
-	timerTask Run
-)
-
-// RunTask implements rpc.Task.
-func (t *startTask) RunTask() { (*Run)(t).start(t.builder.BuildOperation()) }
-
-// RunTask implements rpc.Task.
-func (t *timerTask) RunTask() { (*Run)(t).handleTimer() }
-
-func (r *Run) prepareResult() {
 	if r.result == nil {
-		r.result = make(chan error, 1)
+		r.result = make(chan struct{}, 1)
 	}
-}
-
-func (r *Run) start(operation protocol.Operation) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	timing := r.cluster.config.Timing
 	r.now = getUptime()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
@@ -120,6 +82,9 @@ func (r *Run) start(operation protocol.Operation) {
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
 	r.settle()
+	r.mutex.Unlock()
+	<-r.result
+	return operation.Err()
 }
 
 // GetContacted returns the slots that a finished Operation sent requests to.
@@ -246,7 +211,7 @@ func (r *Run) recordReply(slot protocol.Slot) {
 func (r *Run) settle() {
 	if !r.resultSent && r.operation.IsDone() {
 		r.resultSent = true
-		r.result <- r.operation.Err()
+		r.result <- struct{}{}
 	}
 	s := &r.schedule
 	if r.operation.IsFinished() {
@@ -260,8 +225,7 @@ func (r *Run) settle() {
 	if next := min(s.hedge, s.replyTimeout, s.deadline); s.armed == 0 || next < s.armed {
 		s.armed = next
 		if r.timer == nil {
-			client := r.cluster.config.Client
-			r.timer = time.AfterFunc(next-r.now, func() { client.Schedule((*timerTask)(r)) })
+			r.timer = time.AfterFunc(next-r.now, r.handleTimer)
 		} else {
 			r.timer.Reset(next - r.now)
 		}

@@ -85,8 +85,7 @@ func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 	defer operator.Close()
 	h.clusterMap, err = operator.ReadMap(t.Context())
 	require.NoError(t, err)
-	h.rpc, err = rpc.NewLoopClient(rpc.ClientConfig{Name: "test", Credentials: credentials})
-	require.NoError(t, err)
+	h.rpc = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: credentials})
 	t.Cleanup(h.rpc.Close)
 	h.servers = coordinator.NewCluster(coordinator.Config{
 		Client: h.rpc, GetMap: func() *placement.Map { return h.clusterMap }, Timing: protocol.DefaultTiming,
@@ -96,7 +95,7 @@ func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 
 // newProxy returns a proxy inside the test process, where the race detector sees it.
 func (h *harness) newProxy(cacheBytes int64) *proxy.Proxy {
-	return proxy.New(proxy.Config{Clusters: []*coordinator.Cluster{h.servers}, CacheBytes: cacheBytes, Now: time.Now, Logger: slog.Default()})
+	return proxy.New(proxy.Config{Cluster: h.servers, CacheBytes: cacheBytes, Now: time.Now, Logger: slog.Default()})
 }
 
 func generateBody(seed byte, size int) []byte {

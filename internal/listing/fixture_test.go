@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
@@ -34,7 +33,7 @@ func newFixture(t testing.TB, nodeCount, partitionCount int) *fixture {
 	f := &fixture{Cluster: storagetest.StartCluster(t, nodeCount, partitionCount), t: t, model: map[string]object.Info{}}
 	// The deadline is long, so that a busy machine causes no short page.
 	cluster := f.NewCoordinator(protocol.Timing{Deadline: time.Minute, ReclaimAge: time.Hour})
-	f.proxy = proxy.New(proxy.Config{Clusters: []*coordinator.Cluster{cluster}, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
+	f.proxy = proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
 	return f
 }
 

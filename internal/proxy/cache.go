@@ -67,6 +67,11 @@ func (e *cacheEntry) getState() protocol.State {
 	return *e.state.Load()
 }
 
+// hasBytesOf is false for a nil entry.
+func (e *cacheEntry) hasBytesOf(state *protocol.State) bool {
+	return e != nil && e.hasBytes && e.state.Load().ID.Version == state.ID.Version
+}
+
 // validate records that an operation, which began with entry, returned the committed state without
 // new bytes. entry may be nil.
 func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {

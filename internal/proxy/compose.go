@@ -102,7 +102,7 @@ func (p *Proxy) linkSources(request *object.ComposeRequest, marker *protocol.Mar
 	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, WallNanos: p.getWallNanos()}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	run, write := &coordinator.Run{Attacher: sources}, &protocol.Write{}
-	write.Init(run.Prepare(p.chooseShard().cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options)
+	write.Init(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options)
 	if err := run.Execute(write); err != nil {
 		return object.Info{}, classifyError(err)
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"sync"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -12,32 +13,21 @@ import (
 
 // readCall is the pooled state of one read.
 type readCall struct {
-	shard     *shard
-	key       string
-	options   protocol.ReadOptions
+	transfer.Sink
+	run       coordinator.Run
+	read      protocol.Read
 	entry     *cacheEntry
 	needsBody func(object.Info) bool
-	transfer.Sink
-	run  coordinator.Run
-	read protocol.Read
 }
 
-// BuildOperation implements coordinator.Builder.
-func (c *readCall) BuildOperation() protocol.Operation {
-	c.read.Init(c.run.Prepare(c.shard.cluster, c.key, rpc.LaneInteractive, coordinator.PurposeRead), c.options)
-	return &c.read
-}
+var readCalls = sync.Pool{New: func() any { return new(readCall) }}
 
 // Recycle implements coordinator.Recycler.
-func (c *readCall) Recycle() { c.shard.readCalls.Put(c) }
+func (c *readCall) Recycle() { readCalls.Put(c) }
 
 // NeedsBytes implements protocol.FragmentSink.
 func (c *readCall) NeedsBytes(state *protocol.State) bool {
-	return !c.hasCachedBytes(state) && c.isBodyRequired(state)
-}
-
-func (c *readCall) hasCachedBytes(state *protocol.State) bool {
-	return c.options.KnownBytes && c.options.Known.ID.Version == state.ID.Version
+	return !c.entry.hasBytesOf(state) && c.isBodyRequired(state)
 }
 
 func (c *readCall) isBodyRequired(state *protocol.State) bool {
@@ -57,15 +47,18 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 		return nil, err
 	}
 	defer p.readAdmission.leave()
-	call := p.chooseShard().readCalls.Get().(*readCall)
+	call := readCalls.Get().(*readCall)
 	defer call.release()
 	call.Reset()
-	call.key, call.entry, call.needsBody = request.Key, p.cache.find(request.Key), request.NeedsBody
-	call.options = protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
+	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
+	call.run.Attacher, call.run.Recycler = call, call
+
+	options := protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
 	if !request.MetadataOnly {
-		call.options.Sink, call.options.KnownBytes = call, call.entry != nil && call.entry.hasBytes
+		options.Sink, options.KnownBytes = call, call.entry.hasBytesOf(&options.Known)
 	}
-	err := call.run.Submit(call.shard.cluster, call)
+	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
+	err := call.run.Execute(&call.read)
 	p.observeRead(call, result)
 
 	state := call.read.Result()
@@ -114,16 +107,16 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 
 func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) error {
 	state := call.read.Result()
-	if call.hasCachedBytes(state) {
+	if call.entry.hasBytesOf(state) {
 		p.metrics.cacheHits.Inc()
 		result.Bytes = call.entry.bytes
 		return nil
 	}
 	if !transfer.IsInline(state.Marker) {
-		if call.options.Known.ID.Version != state.ID.Version {
+		if call.entry.getState().ID.Version != state.ID.Version {
 			p.cache.insert(key, state, nil, false)
 		}
-		download, err := call.OpenDownload(call.shard.cluster, p.budget, call.getStreams(), state)
+		download, err := call.OpenDownload(p.cluster, p.budget, call.getStreams(), state)
 		if err == nil {
 			result.Body = download
 		}

@@ -26,8 +26,7 @@ const spareVotes = 0
 
 // Config configures a Proxy.
 type Config struct {
-	// Clusters holds one or more views of the same cluster, each with its own connections.
-	Clusters []*coordinator.Cluster
+	Cluster *coordinator.Cluster
 	// CacheBytes bounds the cache of verified objects. 0 turns it off.
 	CacheBytes int64
 	// Now is the wall clock. It makes timestamps meaningful, but their order does not depend on it.
@@ -38,7 +37,7 @@ type Config struct {
 
 // Proxy implements object.Store.
 type Proxy struct {
-	shards  []*shard
+	cluster *coordinator.Cluster
 	now     func() time.Time
 	logger  *slog.Logger
 	cache   *cache
@@ -54,16 +53,13 @@ var _ object.Store = (*Proxy)(nil)
 // New returns a Proxy.
 func New(config Config) *Proxy {
 	p := &Proxy{
-		now: config.Now, logger: config.Logger,
-		cache:   newCache(config.CacheBytes, config.Clusters[0].GetTiming().GetCacheExpiry()),
+		cluster: config.Cluster, now: config.Now, logger: config.Logger,
+		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
 		budget:  transfer.NewBudget(transferMemory),
 		metrics: newMetrics(config.Registerer),
 	}
 	p.readAdmission.limit, p.writeAdmission.limit = maxConcurrentReads, maxConcurrentWrites
-	for _, cluster := range config.Clusters {
-		p.shards = append(p.shards, newShard(cluster))
-	}
-	p.lister = listing.NewLister(config.Clusters[0], p.Get)
+	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }
 

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
@@ -14,31 +15,15 @@ import (
 
 // writeCall is the pooled state of one write.
 type writeCall struct {
-	shard   *shard
-	key     string
-	lane    rpc.Lane
-	options protocol.WriteOptions
-	// pieceNodes holds the servers that have the leading pieces of a large object.
-	pieceNodes *[protocol.SlotCount]*coordinator.Node
-	encoder    transfer.Encoder
-	run        coordinator.Run
-	write      protocol.Write
+	run     coordinator.Run
+	write   protocol.Write
+	encoder transfer.Encoder
 }
 
-// BuildOperation implements coordinator.Builder. The Write lands the last piece and commits.
-func (c *writeCall) BuildOperation() protocol.Operation {
-	route := c.run.Prepare(c.shard.cluster, c.key, c.lane, coordinator.PurposeWrite)
-	for slot, node := range &c.run.Nodes {
-		if c.pieceNodes != nil && c.pieceNodes[slot] != node {
-			c.options.Placements[slot] = 0 // The slot moved during the upload.
-		}
-	}
-	c.write.Init(route, c.options)
-	return &c.write
-}
+var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
 
 // Recycle implements coordinator.Recycler.
-func (c *writeCall) Recycle() { c.shard.writeCalls.Put(c) }
+func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
@@ -51,21 +36,19 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
-	call := p.chooseShard().writeCalls.Get().(*writeCall)
+	call := writeCalls.Get().(*writeCall)
 	if err := call.encoder.Open(p.budget, erasure.NewLayout(marker), request.Body); err != nil {
 		return object.Info{}, err
 	}
-	call.key, call.pieceNodes = request.Key, nil
-	call.options = protocol.WriteOptions{Version: generateVersionID(), Marker: marker}
-	call.options.Values[protocol.RegisterHeaders], call.options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	if err := call.receiveBody(&request); err != nil {
+	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker}
+	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
+	if err := p.prepareWrite(call, &request, options); err != nil {
 		call.encoder.Close()
 		return object.Info{}, classifyError(err)
 	}
 	defer call.run.Release()
 	defer call.encoder.Close()
-	call.options.WallNanos = p.getWallNanos()
-	if err := call.commitVersion(); err != nil {
+	if err := call.run.Execute(&call.write); err != nil {
 		return object.Info{}, classifyError(err)
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
@@ -75,29 +58,37 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	return buildInfo(call.write.Result()), nil
 }
 
-// receiveBody reads the whole body, lands all its pieces but the last, and completes the marker. No
-// server acknowledges a fragment before Finish accepts the body.
-func (c *writeCall) receiveBody(request *object.PutRequest) error {
-	err := c.encoder.EncodePiece()
-	if err == nil && c.encoder.HasMore() {
-		c.options.Placements = new(protocol.Placements)
-		c.pieceNodes, *c.options.Placements, err = c.encoder.LandLeadingPieces(c.shard.cluster, c.key, c.options.Version)
+// prepareWrite reads the whole body, lands all its pieces but the last, and sets up the Write that
+// lands the last one and commits. No server acknowledges a fragment before Finish accepts the body.
+func (p *Proxy) prepareWrite(call *writeCall, request *object.PutRequest, options protocol.WriteOptions) error {
+	encoder := &call.encoder
+	err := encoder.EncodePiece()
+	var pieceNodes *[protocol.SlotCount]*coordinator.Node
+	if err == nil && encoder.HasMore() {
+		options.Placements = new(protocol.Placements)
+		pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version)
 	}
 	if err != nil {
 		return err
 	}
-	c.options.Marker.Checksum = c.encoder.Checksum
-	c.options.Marker.Attributes, err = request.Finish(c.encoder.Checksum)
-	return err
-}
-
-func (c *writeCall) commitVersion() error {
-	if transfer.IsInline(c.options.Marker) {
-		c.lane = rpc.LaneInteractive
-		return c.run.Submit(c.shard.cluster, c)
+	options.Marker.Checksum = encoder.Checksum
+	if options.Marker.Attributes, err = request.Finish(encoder.Checksum); err != nil {
+		return err
 	}
-	c.lane = rpc.LaneBulk
-	return c.run.Execute(c.BuildOperation())
+	lane := rpc.LaneBulk
+	if transfer.IsInline(options.Marker) {
+		lane = rpc.LaneInteractive
+	}
+	call.run.Attacher, call.run.Recycler = encoder, call
+	route := call.run.Prepare(p.cluster, request.Key, lane, coordinator.PurposeWrite)
+	for slot, node := range &call.run.Nodes {
+		if pieceNodes != nil && pieceNodes[slot] != node {
+			options.Placements[slot] = 0 // The slot moved during the upload.
+		}
+	}
+	options.WallNanos = p.getWallNanos()
+	call.write.Init(route, options)
+	return nil
 }
 
 // Delete implements object.Store.
@@ -107,7 +98,7 @@ func (p *Proxy) Delete(key string) error {
 	}
 	defer p.writeAdmission.leave()
 	run, operation := &coordinator.Run{}, &protocol.Delete{}
-	operation.Init(run.Prepare(p.chooseShard().cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getWallNanos())
+	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getWallNanos())
 	err := run.Execute(operation)
 	p.cache.remove(key)
 	return classifyError(err)

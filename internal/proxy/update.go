@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"math/rand/v2"
+	"sync"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -11,21 +12,14 @@ import (
 
 // updateCall is the pooled state of one metadata update.
 type updateCall struct {
-	shard   *shard
-	key     string
-	options protocol.UpdateOptions
-	run     coordinator.Run
-	update  protocol.Update
+	run    coordinator.Run
+	update protocol.Update
 }
 
-// BuildOperation implements coordinator.Builder.
-func (c *updateCall) BuildOperation() protocol.Operation {
-	c.update.Init(c.run.Prepare(c.shard.cluster, c.key, rpc.LaneInteractive, coordinator.PurposeRead), c.options)
-	return &c.update
-}
+var updateCalls = sync.Pool{New: func() any { return new(updateCall) }}
 
 // Recycle implements coordinator.Recycler.
-func (c *updateCall) Recycle() { c.shard.updateCalls.Put(c) }
+func (c *updateCall) Recycle() { updateCalls.Put(c) }
 
 // UpdateTags implements object.Store.
 func (p *Proxy) UpdateTags(key, tags string) error {
@@ -50,10 +44,11 @@ func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (obje
 	options.Known, options.SpareVotes = entry.getState(), spareVotes
 	options.WallNanos, options.Writer = p.getWallNanos(), rand.Uint64()
 
-	call := p.chooseShard().updateCalls.Get().(*updateCall)
+	call := updateCalls.Get().(*updateCall)
 	defer call.run.Release()
-	call.key, call.options = key, options
-	if err := call.run.Submit(call.shard.cluster, call); err != nil {
+	call.run.Recycler = call
+	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead), options)
+	if err := call.run.Execute(&call.update); err != nil {
 		return object.Info{}, classifyError(err)
 	}
 	p.cache.validate(key, entry, call.update.Result())

@@ -187,7 +187,7 @@ func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing pr
 	client := rpc.NewClient(rpc.ClientConfig{Name: "proxy", Credentials: c.credentials})
 	t.Cleanup(client.Close)
 	c.coordinator = coordinator.NewCluster(coordinator.Config{Client: client, GetMap: c.control.GetMap, Timing: timing})
-	c.proxy = proxy.New(proxy.Config{Clusters: []*coordinator.Cluster{c.coordinator}, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
+	c.proxy = proxy.New(proxy.Config{Cluster: c.coordinator, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
 	return c
 }
 

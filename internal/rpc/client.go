@@ -46,9 +46,7 @@ type ClientConfig struct {
 type Client struct {
 	config   ClientConfig
 	flushers flusherPool
-	// loop is nil unless the client was made by NewLoopClient. It then replaces flushers.
-	loop *loop
-	stop chan struct{}
+	stop     chan struct{}
 	// goroutines counts everything that may invoke a Receiver.
 	goroutines sync.WaitGroup
 
@@ -84,35 +82,6 @@ func NewClient(config ClientConfig) *Client {
 	}
 }
 
-// NewLoopClient returns a Client whose interactive lane is served by a single goroutine, which also
-// runs the tasks of Schedule. That is cheaper when many messages go to few peers, and limits the
-// lane to one core.
-func NewLoopClient(config ClientConfig) (*Client, error) {
-	loop, err := newLoop(notificationDelay)
-	if err != nil {
-		return nil, err
-	}
-	c := NewClient(config)
-	c.loop = loop
-	c.goroutines.Go(loop.runLoop)
-	return c, nil
-}
-
-// Schedule runs task on the goroutine that delivers interactive replies, or at once if the Client
-// has no single such goroutine.
-func (c *Client) Schedule(task Task) {
-	if c.loop == nil || !c.loop.scheduleTask(task) {
-		task.RunTask()
-	}
-}
-
-func (c *Client) assignFlusher() *flusher {
-	if c.loop != nil {
-		return &c.loop.flusher
-	}
-	return c.flushers.assignFlusher()
-}
-
 // GetPeer returns the handle for node id at address, without connecting. Equal
 // arguments return the same Peer; callers on a hot path should retain it.
 func (c *Client) GetPeer(id uint32, address string) *Peer {
@@ -126,7 +95,7 @@ func (c *Client) GetPeer(id uint32, address string) *Peer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.peers[key] == nil {
-		c.peers[key] = &Peer{client: c, id: id, address: address, flusher: c.assignFlusher()}
+		c.peers[key] = &Peer{client: c, id: id, address: address, flusher: c.flushers.assignFlusher()}
 	}
 	return c.peers[key]
 }
@@ -138,10 +107,6 @@ func (c *Client) Close() {
 	if !c.isClosed {
 		c.isClosed = true
 		close(c.stop)
-		if c.loop != nil {
-			c.loop.stopLoop()
-			defer c.loop.closeDescriptors()
-		}
 	}
 	connections := slices.Collect(maps.Keys(c.connections))
 	c.mutex.Unlock()

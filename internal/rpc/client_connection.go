@@ -99,8 +99,10 @@ func (c *clientConnection) runConnection() {
 	if err := c.connectSocket(); err != nil {
 		c.redialTime.Store(int64(readClock() + dialBackoff))
 		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.peer.id, c.peer.address, err))
-	} else if err := c.receiveReplies(); err != nil {
-		c.closeAfterError(err)
+	} else {
+		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, c.receiveReplies())))
+		// The Peer retains this connection until the next call on its lane.
+		c.socket.reader = frameReader{}
 	}
 	c.mutex.Lock()
 	calls := c.calls.takeCallsBefore(math.MaxInt)
@@ -145,55 +147,26 @@ func (c *clientConnection) connectSocket() error {
 	return nil
 }
 
-// receiveReplies returns when the connection has failed or is closed.
 func (c *clientConnection) receiveReplies() error {
-	if loop := c.peer.client.loop; loop != nil && c.lane == LaneInteractive {
-		return loop.serveConnection(c)
-	}
-	// The Peer retains this connection until the next call on its lane.
-	defer func() { c.socket.reader = frameReader{} }()
 	for {
 		if err := c.socket.receiveBytes(); err != nil {
 			return err
 		}
-		if err := c.deliverBufferedReplies(); err != nil {
-			return err
+		isDropped := c.blocker.shouldDropInbound()
+		if !isDropped {
+			c.recordProgress()
 		}
-	}
-}
-
-// pollReplies delivers the replies that have arrived, without blocking.
-func (c *clientConnection) pollReplies() {
-	for hasMore := true; hasMore; hasMore = c.socket.reader.isFull {
-		err := c.socket.pollBytes()
-		if err == nil {
-			err = c.deliverBufferedReplies()
-		}
-		if err != nil {
-			if err != syscall.EAGAIN {
-				c.closeAfterError(err)
+		for {
+			reply, ok, err := c.socket.reader.takeFrame()
+			if ok && !isDropped {
+				err = c.deliverReply(reply)
 			}
-			return
-		}
-	}
-}
-
-func (c *clientConnection) closeAfterError(err error) {
-	c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, err)))
-}
-
-func (c *clientConnection) deliverBufferedReplies() error {
-	isDropped := c.blocker.shouldDropInbound()
-	if !isDropped {
-		c.recordProgress()
-	}
-	for {
-		reply, ok, err := c.socket.reader.takeFrame()
-		if ok && !isDropped {
-			err = c.deliverReply(reply)
-		}
-		if err != nil || !ok {
-			return err
+			if err != nil {
+				return err
+			}
+			if !ok {
+				break
+			}
 		}
 	}
 }

@@ -14,11 +14,8 @@ const linksPerFlusher = 16
 // non-blocking system calls. Frames that arrive between two sweeps share a
 // system call; journal/rpc-batching.md compares the alternatives.
 type flusher struct {
-	// wake tells the flusher's goroutine that a link was scheduled.
-	wake  func()
-	pacer pacer
-	// swept is the spare list for scheduled.
-	swept []*link
+	wakeup chan struct{}
+	pacer  pacer
 	// deferDelay is how long a deferred link waits for other traffic to flush it.
 	deferDelay time.Duration
 
@@ -34,14 +31,11 @@ func (f *flusher) scheduleLink(l *link) {
 	isFirst := len(f.scheduled) == 1
 	f.mutex.Unlock()
 	if isFirst {
-		f.wake()
+		select {
+		case f.wakeup <- struct{}{}:
+		default:
+		}
 	}
-}
-
-func (f *flusher) hasScheduledLinks() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return len(f.scheduled) > 0
 }
 
 func (f *flusher) deferLink(l *link) {
@@ -71,27 +65,24 @@ func (f *flusher) scheduleDeferredLinks() {
 	}
 }
 
-func (f *flusher) runSweeps(wakeup, stop <-chan struct{}) {
+func (f *flusher) runSweeps(stop <-chan struct{}) {
 	defer f.pacer.closeTimer()
+	var links []*link
 	for {
 		select {
-		case <-wakeup:
+		case <-f.wakeup:
 		case <-stop:
 			return
 		}
 		f.pacer.waitForSweep()
-		f.sweepLinks()
+		f.mutex.Lock()
+		links, f.scheduled = f.scheduled, links[:0]
+		f.mutex.Unlock()
+		for _, l := range links {
+			f.pacer.recordWrite(l, l.flushScheduled())
+		}
+		clear(links)
 	}
-}
-
-func (f *flusher) sweepLinks() {
-	f.mutex.Lock()
-	f.swept, f.scheduled = f.scheduled, f.swept[:0]
-	f.mutex.Unlock()
-	for _, l := range f.swept {
-		f.pacer.recordWrite(l, l.flushScheduled())
-	}
-	clear(f.swept)
 }
 
 // flusherPool starts flushers on demand, at most one per two processors.
@@ -111,15 +102,9 @@ func (p *flusherPool) assignFlusher() *flusher {
 	index := p.assignmentCount / linksPerFlusher % max(1, runtime.GOMAXPROCS(0)/2)
 	p.assignmentCount++
 	for index >= len(p.flushers) {
-		wakeup := make(chan struct{}, 1)
-		f := &flusher{deferDelay: p.deferDelay, wake: func() {
-			select {
-			case wakeup <- struct{}{}:
-			default:
-			}
-		}}
+		f := &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
 		p.flushers = append(p.flushers, f)
-		go f.runSweeps(wakeup, p.stop)
+		go f.runSweeps(p.stop)
 	}
 	return p.flushers[index]
 }

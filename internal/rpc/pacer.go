@@ -1,9 +1,7 @@
 package rpc
 
 import (
-	"cmp"
 	"os"
-	"strconv"
 	"syscall"
 	"time"
 	"unsafe"
@@ -23,11 +21,6 @@ const (
 	// nothing while they wait, so a delay would not enlarge their batches.
 	minFramesPerWrite = 1.25
 )
-
-var scale = func() time.Duration {
-	v, _ := strconv.Atoi(os.Getenv("PACE"))
-	return time.Duration(cmp.Or(v, 100))
-}()
 
 // pacer sets a minimum interval between the sweeps of a busy flusher. A write
 // costs both sides a thread wake-up whatever its size, so under load a short
@@ -51,17 +44,13 @@ type pacer struct {
 
 // waitForSweep returns when the next sweep may start.
 func (p *pacer) waitForSweep() {
-	if delay, _ := p.getSweepDelay(); delay > 0 {
-		p.sleepFor(delay)
-	}
-}
-
-// getSweepDelay returns how long the caller must wait before its next sweep.
-func (p *pacer) getSweepDelay() (delay time.Duration, isPaced bool) {
 	now := readClock()
 	p.updateInterval(now)
-	p.lastSweepTime = max(now, p.lastSweepTime+p.interval)
-	return p.lastSweepTime - now, p.interval > 0
+	if delay := p.lastSweepTime + p.interval - now; delay > 0 {
+		p.sleepFor(delay)
+		now = readClock()
+	}
+	p.lastSweepTime = now
 }
 
 func (p *pacer) recordWrite(l *link, frameCount int) {
@@ -95,7 +84,7 @@ func computeSweepInterval(elapsed time.Duration, linkCount, frameCount, writeCou
 	if interval < minSweepInterval {
 		return 0
 	}
-	return min(interval*scale/100, maxSweepInterval*scale/100)
+	return min(interval, maxSweepInterval)
 }
 
 // sleepFor returns early on any error, which costs only batching.

@@ -14,8 +14,6 @@ type frameReader struct {
 	offset int
 	// nextFrameSize is a lower bound on the size of the frame at offset.
 	nextFrameSize int
-	// isFull says that the last read filled the buffer, so more bytes may be waiting.
-	isFull bool
 }
 
 // takeFrame returns the next buffered frame, whose payload is valid until the
@@ -46,7 +44,6 @@ func (r *frameReader) fillBuffer(read func([]byte) (int, error)) error {
 	r.offset = 0
 	count, err := read(r.data[len(r.data):limit])
 	r.data = r.data[:len(r.data)+count]
-	r.isFull = len(r.data) == limit
 	if len(r.data) == 0 {
 		buffer.Put(r.data)
 		r.data = nil

@@ -33,7 +33,6 @@ type socket struct {
 	// fields below, because a closure per call would allocate.
 	reader         frameReader
 	readCallback   func(uintptr) bool
-	pollCallback   func(uintptr)
 	readDescriptor uintptr
 	readError      error
 
@@ -56,7 +55,6 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	}
 	s := &socket{tcp: tcp, raw: raw}
 	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
-	s.pollCallback = func(descriptor uintptr) { s.tryRead(descriptor) }
 	return s, nil
 }
 
@@ -83,14 +81,6 @@ func (s *socket) finishHandshake() error {
 // receiveBytes blocks until it has added bytes to s.reader.
 func (s *socket) receiveBytes() error {
 	if err := s.raw.Read(s.readCallback); err != nil {
-		return err
-	}
-	return s.readError
-}
-
-// pollBytes is receiveBytes that returns syscall.EAGAIN instead of blocking.
-func (s *socket) pollBytes() error {
-	if err := s.raw.Control(s.pollCallback); err != nil {
 		return err
 	}
 	return s.readError
