@@ -244,3 +244,16 @@ func TestListingDuringOverwrites(t *testing.T) {
 		}
 	}
 }
+
+func TestPartListingAsksOnePartition(t *testing.T) {
+	f := newFixture(t, 30, 64)
+	for index := range 40 {
+		f.writeSettled(object.FormatPartKey(fmt.Sprint("b/key-", index%4), fmt.Sprint(index)), index%5 != 0)
+	}
+	f.flushStores()
+	request := object.ListRequest{Prefix: object.FormatPartKey("b/key-1", ""), Limit: 100}
+	require.Len(t, f.requireModelPage(request).Entries, 8)
+	require.LessOrEqual(t, f.countRequests(), uint64(protocol.SlotCount))
+	// Without the separator, the keys are in several partitions.
+	require.Len(t, f.requireModelPage(object.ListRequest{Prefix: object.PartNamespace + "b/key-", Limit: 100}).Entries, 32)
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/wire"
@@ -19,11 +21,12 @@ const (
 
 var errStaleAssignment = errors.New("the round used an outdated assignment")
 
-// round is one request to every server that holds a slot.
+// round is one request to every server that holds a slot of partitions.
 type round struct {
 	*protocol.ListRound
 	lister      *Lister
 	keys        protocol.KeyRange
+	partitions  []protocol.PartitionID
 	assignments []protocol.Assignment
 	// results has room for every server, so a reply that nobody awaits does not block its connection.
 	results chan result
@@ -43,10 +46,11 @@ type result struct {
 func (l *Lister) runRound(keys protocol.KeyRange, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
 	clusterMap := l.cluster.GetMap()
 	r := &round{lister: l, keys: keys, assignments: make([]protocol.Assignment, len(clusterMap.Partitions)), awaited: map[protocol.NodeID]bool{}}
-	for partition := range r.assignments {
-		r.assignments[partition] = *l.cluster.GetAssignment(protocol.PartitionID(partition))
+	r.partitions = selectPartitions(clusterMap, keys.Prefix)
+	for _, partition := range r.partitions {
+		r.assignments[partition] = *l.cluster.GetAssignment(partition)
 	}
-	r.ListRound = protocol.NewListRound(keys, r.assignments, clusterMap.GetPartition)
+	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
 	r.sendRequests(limit, amplification)
 	items, end, err := r.Merge(limit, r.collectReplies())
 	if err != nil && r.hasStaleAssignment {
@@ -55,19 +59,31 @@ func (l *Lister) runRound(keys protocol.KeyRange, limit, amplification int) (_ [
 	return items, end, err
 }
 
+// selectPartitions returns the partitions that can have a key with prefix.
+func selectPartitions(clusterMap *placement.Map, prefix string) []protocol.PartitionID {
+	if object.SharesPlacementKey(prefix) {
+		return []protocol.PartitionID{clusterMap.GetPartition(prefix)}
+	}
+	partitions := make([]protocol.PartitionID, len(clusterMap.Partitions))
+	for index := range partitions {
+		partitions[index] = protocol.PartitionID(index)
+	}
+	return partitions
+}
+
 func (r *round) sendRequests(limit, amplification int) {
 	holdings := map[protocol.NodeID][]protocol.PartitionEpoch{}
-	for partition := range r.assignments {
+	for _, partition := range r.partitions {
 		assignment := &r.assignments[partition]
 		for _, id := range assignment.Nodes {
-			holdings[id] = append(holdings[id], protocol.PartitionEpoch{Partition: protocol.PartitionID(partition), Epoch: assignment.Epoch})
+			holdings[id] = append(holdings[id], protocol.PartitionEpoch{Partition: partition, Epoch: assignment.Epoch})
 		}
 	}
 	r.results = make(chan result, len(holdings))
 	for id, partitions := range holdings {
 		// The keys of a server in the page are close to binomial. One standard deviation of slack is
 		// enough, because the page ends at the fifth-furthest server of a partition.
-		share := float64(limit*len(partitions)) / float64(len(r.assignments))
+		share := float64(limit*len(partitions)) / float64(len(r.partitions))
 		serverLimit := min(int(share+math.Sqrt(share)+2)*amplification, max(maxRoundEntries/len(holdings), 1), wire.MaxListEntries)
 		request := listEncoder{KeyRange: r.keys, Limit: serverLimit, Partitions: partitions}
 		if node := r.lister.cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &request, r, uint32(id)) == nil {

@@ -31,9 +31,18 @@ func FormatPartKey(objectKey, suffix string) string {
 	return PartNamespace + objectKey + SuffixSeparator + suffix
 }
 
+// SharesPlacementKey reports whether all keys with prefix have the placement key of prefix.
+func SharesPlacementKey(prefix string) bool {
+	return hasNamespace(prefix) && strings.Contains(prefix, SuffixSeparator)
+}
+
+func hasNamespace(key string) bool {
+	return strings.HasPrefix(key, UploadNamespace) || strings.HasPrefix(key, PartNamespace)
+}
+
 // GetPlacementKey returns the part of key that selects its partition.
 func GetPlacementKey(key string) string {
-	if !strings.HasPrefix(key, UploadNamespace) && !strings.HasPrefix(key, PartNamespace) {
+	if !hasNamespace(key) {
 		return key
 	}
 	objectKey, _, _ := strings.Cut(key[1:], SuffixSeparator)

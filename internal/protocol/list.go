@@ -14,6 +14,7 @@ import (
 // present if the entries are such a quorum and show a live state that is current and committed.
 type ListRound struct {
 	keys         KeyRange
+	partitions   []PartitionID
 	assignments  []Assignment
 	getPartition func(key string) PartitionID
 	servers      map[NodeID]*scannedServer
@@ -40,9 +41,10 @@ type ListItem struct {
 	Entry *ListEntry
 }
 
-// NewListRound returns a round without replies. assignments is indexed by PartitionID.
-func NewListRound(keys KeyRange, assignments []Assignment, getPartition func(key string) PartitionID) *ListRound {
-	return &ListRound{keys, assignments, getPartition, map[NodeID]*scannedServer{}, map[PartitionID]*exchange{}}
+// NewListRound returns a round without replies. partitions holds all that can have a key in keys.
+// assignments is indexed by PartitionID, and needs to be filled in only for those.
+func NewListRound(keys KeyRange, partitions []PartitionID, assignments []Assignment, getPartition func(key string) PartitionID) *ListRound {
+	return &ListRound{keys, partitions, assignments, getPartition, map[NodeID]*scannedServer{}, map[PartitionID]*exchange{}}
 }
 
 // AddReply records the reply of node, and retains it.
@@ -105,8 +107,8 @@ func (l *ListRound) hasQuorum(partition PartitionID, exhausted bool, matches fun
 
 // hasAllQuorums reports whether hasQuorum holds for every partition.
 func (l *ListRound) hasAllQuorums(exhausted bool, matches func(*scannedServer) bool) bool {
-	for partition := range l.assignments {
-		if !l.hasQuorum(PartitionID(partition), exhausted, matches) {
+	for _, partition := range l.partitions {
+		if !l.hasQuorum(partition, exhausted, matches) {
 			return false
 		}
 	}
@@ -127,8 +129,8 @@ func (l *ListRound) findCoveredEnd(exhausted bool) (end Bound, exists bool) {
 	slices.SortFunc(ends, Bound.Compare)
 	ends = slices.Compact(ends)
 	reachesEnd := func(server *scannedServer) bool { return server.End.Compare(ends[len(ends)-1]) >= 0 }
-	for partition := range l.assignments {
-		for len(ends) > 0 && !l.hasQuorum(PartitionID(partition), exhausted, reachesEnd) {
+	for _, partition := range l.partitions {
+		for len(ends) > 0 && !l.hasQuorum(partition, exhausted, reachesEnd) {
 			ends = ends[:len(ends)-1]
 		}
 	}

@@ -105,7 +105,7 @@ func TestListRoundMerge(t *testing.T) {
 		"nine stale servers never do": {groups: []listedGroup{{count: 9, exceptions: stale}}, exhausted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			round := NewListRound(KeyRange{Delimiter: "/"}, []Assignment{assignment}, func(string) PartitionID { return 0 })
+			round := NewListRound(KeyRange{Delimiter: "/"}, []PartitionID{0}, []Assignment{assignment}, func(string) PartitionID { return 0 })
 			var node NodeID
 			for _, group := range c.groups {
 				for range group.count {
