@@ -88,6 +88,21 @@ func (l *liveness) recordProbe(m *placement.Map, versions []uint64, now time.Tim
 	*l = liveness{probeTime: now, probedNodeCount: len(m.Nodes), downSince: downSince, suspended: suspended}
 }
 
+// countPartitionsBySlots returns the number of partitions for each number of available slots.
+func (l *liveness) countPartitionsBySlots(m *placement.Map) []int {
+	partitionCounts := make([]int, protocol.SlotCount+1)
+	for _, assignment := range m.Partitions {
+		missing := assignment.Joining
+		for slot, id := range assignment.Nodes {
+			if _, isDown := l.downSince[id]; isDown {
+				missing.Add(protocol.Slot(slot))
+			}
+		}
+		partitionCounts[protocol.SlotCount-missing.Count()]++
+	}
+	return partitionCounts
+}
+
 // updateNodeStates marks nodes as dead or as active again, and returns those that count as down.
 func (l *liveness) updateNodeStates(m *placement.Map, timeout time.Duration) map[protocol.NodeID]bool {
 	down := make(map[protocol.NodeID]bool)

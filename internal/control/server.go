@@ -47,6 +47,8 @@ type ServerStatus struct {
 	PendingMoves int    `json:"pending_moves"`
 	// ReplacementSuspended is set while too many servers are down to replace any automatically.
 	ReplacementSuspended bool `json:"replacement_suspended"`
+	// PartitionsBySlots counts the partitions by their slots that are neither down nor joining.
+	PartitionsBySlots []int `json:"partitions_by_available_slots,omitempty"`
 }
 
 // Server is one etcd member, which also runs the controller while it leads.
@@ -179,7 +181,7 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 func (s *Server) recordStatus(m *placement.Map, l *liveness) {
 	status := &ServerStatus{
 		Leader: true, MapVersion: m.Version, JoiningSlots: m.CountJoiningSlots(), PendingMoves: len(m.Moves),
-		ReplacementSuspended: l.suspended,
+		ReplacementSuspended: l.suspended, PartitionsBySlots: l.countPartitionsBySlots(m),
 	}
 	for id := range l.downSince {
 		if m.GetNode(id).State != placement.StateRemoved {
