@@ -10,9 +10,10 @@ import (
 
 // Any other error of a Catalog means that the control plane is unreachable, and is retryable.
 var (
-	ErrNoSuchBucket    = errors.New("bucket does not exist")
-	ErrBucketExists    = errors.New("bucket already exists")
-	ErrNoSuchAccessKey = errors.New("access key does not exist")
+	ErrNoSuchBucket     = errors.New("bucket does not exist")
+	ErrBucketExists     = errors.New("bucket already exists")
+	ErrDeletionCanceled = errors.New("bucket deletion was canceled")
+	ErrNoSuchAccessKey  = errors.New("access key does not exist")
 )
 
 // Bucket is the configuration of one bucket. A Bucket returned by a Catalog is immutable, and a
@@ -24,6 +25,8 @@ type Bucket struct {
 	Policy     string `json:"policy,omitempty"`
 	CORS       string `json:"cors,omitempty"`
 	PublicRead bool   `json:"public_read,omitempty"`
+	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
+	DeletionToken string `json:"deletion_token,omitempty"`
 }
 
 // AccessKey is one credential. It is immutable, like Bucket.
@@ -46,5 +49,6 @@ type Catalog interface {
 	CreateBucket(ctx context.Context, bucket Bucket) error
 	// UpdateBucket applies update to a copy of the bucket and stores the result atomically.
 	UpdateBucket(ctx context.Context, name string, update func(*Bucket)) error
-	DeleteBucket(ctx context.Context, name string) error
+	// DeleteBucket returns ErrDeletionCanceled unless the bucket has deletionToken.
+	DeleteBucket(ctx context.Context, name, deletionToken string) error
 }

@@ -63,24 +63,33 @@ func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error 
 // UpdateBucket implements catalog.Catalog. This client sees the change on return, and others when
 // their watch delivers it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update func(*catalog.Bucket)) error {
+	return c.changeBucket(ctx, name, func(key string, bucket *catalog.Bucket) (clientv3.Op, error) {
+		update(bucket)
+		return clientv3.OpPut(key, encodeJSON(bucket)), nil
+	})
+}
+
+// DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
+func (c *Client) DeleteBucket(ctx context.Context, name, deletionToken string) error {
+	return c.changeBucket(ctx, name, func(key string, bucket *catalog.Bucket) (clientv3.Op, error) {
+		if bucket.DeletionToken != deletionToken {
+			return clientv3.Op{}, catalog.ErrDeletionCanceled
+		}
+		return clientv3.OpDelete(key), nil
+	})
+}
+
+// changeBucket applies the operation that decide returns, if the bucket has not changed meanwhile.
+func (c *Client) changeBucket(ctx context.Context, name string, decide func(key string, bucket *catalog.Bucket) (clientv3.Op, error)) error {
 	key := bucketPrefix + name
 	revision, err := c.updateValue(ctx, key, catalog.ErrNoSuchBucket, func(value []byte) ([]clientv3.Op, error) {
 		bucket, err := decodeJSON[catalog.Bucket]([]byte(key), value)
 		if err != nil {
 			return nil, err
 		}
-		update(bucket)
-		return []clientv3.Op{clientv3.OpPut(key, encodeJSON(bucket)), touchCatalog()}, nil
+		operation, err := decide(key, bucket)
+		return []clientv3.Op{operation, touchCatalog()}, err
 	})
-	if err != nil {
-		return err
-	}
-	return c.waitForCatalogRevision(ctx, revision)
-}
-
-// DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
-func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	revision, err := c.deleteCatalogEntry(ctx, bucketPrefix+name, catalog.ErrNoSuchBucket)
 	if err != nil {
 		return err
 	}

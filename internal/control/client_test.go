@@ -38,10 +38,11 @@ func TestCatalogIsCurrentAcrossClients(t *testing.T) {
 		})
 	}
 	require.NoError(t, updates.Wait())
-	require.NoError(t, writer.DeleteBucket(ctx, "bucket-01"))
+	require.ErrorIs(t, writer.DeleteBucket(ctx, "bucket-01", "cleared"), catalog.ErrDeletionCanceled)
+	require.NoError(t, writer.DeleteBucket(ctx, "bucket-01", ""))
 	_, err := writer.GetBucket(ctx, "bucket-01")
 	require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
-	require.ErrorIs(t, writer.DeleteBucket(ctx, "bucket-01"), catalog.ErrNoSuchBucket)
+	require.ErrorIs(t, writer.DeleteBucket(ctx, "bucket-01", ""), catalog.ErrNoSuchBucket)
 	buckets, err := reader.ListBuckets(ctx)
 	require.NoError(t, err)
 	require.Len(t, buckets, 19)

@@ -11,8 +11,6 @@ import (
 	"strings"
 
 	"ecstore/internal/catalog"
-	"ecstore/internal/object"
-	"ecstore/internal/s3/multipart"
 	"ecstore/internal/s3/s3err"
 )
 
@@ -79,25 +77,6 @@ func (s *Server) checkBucketConfiguration(r *request) error {
 func (s *Server) headBucket(r *request) error {
 	r.AddHeader("x-amz-bucket-region", s.config.Region)
 	return r.sendStatus(http.StatusOK)
-}
-
-func (s *Server) deleteBucket(r *request) error {
-	page, err := s.config.Store.List(object.ListRequest{Prefix: object.FormatKey(r.bucketName, ""), Limit: 1})
-	if err != nil {
-		return err
-	}
-	if len(page.Entries) > 0 || page.Truncated {
-		return s3err.BucketNotEmpty.Errorf("bucket %q contains objects", r.bucketName)
-	}
-	// A later bucket with the same name must not inherit the uploads.
-	if err := multipart.AbortUploads(s.config.Store, object.FormatKey(r.bucketName, "")); err != nil {
-		return err
-	}
-	if err := s.config.Catalog.DeleteBucket(context.Background(), r.bucketName); err != nil {
-		return convertCatalogError(err)
-	}
-	s.rules.Delete(r.bucketName)
-	return r.sendStatus(http.StatusNoContent)
 }
 
 type ownerElement struct{ ID, DisplayName string }

@@ -179,8 +179,9 @@ func (s *Server) copyObject(r *request) error {
 		if !options.replacesTags {
 			options.tags = info.Tags
 		}
+		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(cmp.Or(options.algorithm, current.attributes.Checksum.Algorithm))
-		attributes, err := s.storePayload(body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
+		attributes, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
 		if err != nil {
 			return err
 		}
@@ -224,8 +225,9 @@ func (s *Server) uploadPartCopy(r *request) error {
 		return err
 	}
 	return s.readSource(source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
+		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(record.Algorithm)
-		attributes, err := s.storePayload(body, upload.NewPartRequest(number, r.now))
+		attributes, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ func convertCatalogError(err error) error {
 		return s3err.NoSuchBucket.Errorf("the bucket does not exist")
 	case errors.Is(err, catalog.ErrBucketExists):
 		return s3err.BucketAlreadyOwnedByYou.Errorf("the bucket already exists")
+	case errors.Is(err, catalog.ErrDeletionCanceled):
+		return s3err.BucketNotEmpty.Errorf("a concurrent write canceled the deletion of the bucket")
 	case errors.Is(err, catalog.ErrNoSuchAccessKey):
 		return s3err.InvalidAccessKeyID.Errorf("the access key ID does not exist")
 	}
@@ -58,11 +60,11 @@ type errorDocument struct {
 	RequestID     string `xml:"RequestId"`
 }
 
-// sendError reports err. If the response has started, it is incomplete, so the HTTP server aborts
-// the connection.
+// sendError reports err. After a heartbeat the error is the body of the 200 response. Any other
+// response that has started is incomplete, so the HTTP server aborts the connection.
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
-	if r.Status == 0 {
+	if r.stopHeartbeat(); r.Status == 0 || r.IsSendingChunks() {
 		document := errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: r.path, RequestID: string(r.appendID(nil))}
 		if failure.Code == s3err.AuthorizationHeaderMalformed || failure.Code == s3err.AuthorizationQueryParametersError {
 			// Clients sign again for this region.

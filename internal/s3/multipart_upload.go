@@ -95,7 +95,7 @@ func (s *Server) uploadPart(r *request) error {
 	} else if record.Algorithm != checksum.None && record.Algorithm != body.algorithm {
 		return s3err.InvalidRequest.Errorf("the part has a %s checksum, but the upload uses %s", body.algorithm, record.Algorithm)
 	}
-	attributes, err := s.storePayload(body, upload.NewPartRequest(number, r.now))
+	attributes, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,11 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
+	if err == nil {
+		err = s.retainBucket(r.bucketName)
+	}
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	attributes, err := s.storePayload(body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
+	attributes, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (r *request) openUpload() (*payload, error) {
 }
 
 // storePayload completes put with body, and stores it only if body passes every check.
-func (s *Server) storePayload(body *payload, put object.PutRequest) (metadata.Attributes, error) {
+func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) (metadata.Attributes, error) {
 	if body.size > maxPutSize {
 		return metadata.Attributes{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
 			body.size, int64(maxPutSize))
@@ -78,9 +78,16 @@ func (s *Server) storePayload(body *payload, put object.PutRequest) (metadata.At
 	put.Body, put.Size = body, body.size
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
+		if err == nil {
+			// The bucket may have been deleted while the body arrived.
+			err = s.retainBucket(r.bucketName)
+		}
 		return attributes.Encode(), err
 	}
 	info, err := s.config.Store.Put(put)
+	if err == nil {
+		err = s.retainBucket(r.bucketName)
+	}
 	if err != nil {
 		return metadata.Attributes{}, err
 	}

@@ -39,6 +39,8 @@ type request struct {
 	accessKey *catalog.AccessKey
 	// bucket is not nil in the handler of an operation on an existing bucket.
 	bucket *catalog.Bucket
+	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
+	heartbeat *heartbeat
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

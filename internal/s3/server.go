@@ -49,6 +49,12 @@ type Config struct {
 	IdleTimeout time.Duration
 	// StallTimeout ends a transfer that makes no progress. It defaults to 30 seconds.
 	StallTimeout time.Duration
+	// HeartbeatInterval is the longest silence of a copy or a multipart completion. It defaults to
+	// 10 seconds.
+	HeartbeatInterval time.Duration
+	// CatalogDelay is the time that DeleteBucket allows a catalog change to reach every proxy. It
+	// defaults to 1 second.
+	CatalogDelay time.Duration
 }
 
 // Server is the S3 front end of one proxy.
@@ -67,6 +73,8 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Region = cmp.Or(config.Region, DefaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 10*time.Second)
+	config.CatalogDelay = cmp.Or(config.CatalogDelay, time.Second)
 	if config.Now == nil {
 		config.Now = time.Now
 	}

@@ -13,7 +13,10 @@ import (
 	"ecstore/internal/s3/s3err"
 )
 
-const xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+const (
+	xmlNamespace   = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlContentType = "Content-Type: application/xml\r\n"
+)
 
 // sendDocument answers 200 with document as an XML element called rootName.
 func (r *request) sendDocument(rootName string, document any) error {
@@ -25,7 +28,11 @@ func (r *request) sendXML(status int, root xml.Name, document any) error {
 	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
 		return fmt.Errorf("encode %s: %w", root.Local, err)
 	}
-	r.AddHeaderLines("Content-Type: application/xml\r\n")
+	if r.stopHeartbeat(); r.IsSendingChunks() {
+		r.SendLastChunk(body.Bytes()[len(xml.Header):])
+		return nil
+	}
+	r.AddHeaderLines(xmlContentType)
 	r.Send(status, body.Bytes())
 	return nil
 }

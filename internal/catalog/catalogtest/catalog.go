@@ -80,9 +80,17 @@ func (c *Catalog) UpdateBucket(ctx context.Context, name string, update func(*ca
 }
 
 // DeleteBucket implements catalog.Catalog.
-func (c *Catalog) DeleteBucket(_ context.Context, name string) error {
-	if _, found := c.buckets.LoadAndDelete(name); !found {
-		return catalog.ErrNoSuchBucket
+func (c *Catalog) DeleteBucket(ctx context.Context, name, deletionToken string) error {
+	for {
+		current, err := c.GetBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		if current.DeletionToken != deletionToken {
+			return catalog.ErrDeletionCanceled
+		}
+		if c.buckets.CompareAndDelete(name, current) {
+			return nil
+		}
 	}
-	return nil
 }

@@ -36,7 +36,7 @@ func (h Headers) Get(name string) string {
 }
 
 // Exchange is one request and its response. Its strings may outlive the handler; the Exchange,
-// its Headers slice and its Body must not. A handler ends with one of Send, SendHead and Stream.
+// its Headers slice and its Body must not. A handler ends with Send, SendHead, Stream or SendLastChunk.
 type Exchange struct {
 	Method string
 	// RawPath and RawQuery are neither decoded nor normalized.

@@ -16,7 +16,9 @@ func (c *connection) writeHead(status int, headerLines []byte, contentLength int
 	head := strconv.AppendInt(append(c.head[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	head = append(append(head, c.getDateLine()...), headerLines...)
-	if status != http.StatusNoContent && status != http.StatusNotModified {
+	if contentLength == chunkedLength {
+		head = append(head, "Transfer-Encoding: chunked\r\n"...)
+	} else if status != http.StatusNoContent && status != http.StatusNotModified {
 		head = append(strconv.AppendInt(append(head, "Content-Length: "...), contentLength, 10), "\r\n"...)
 	}
 	c.keepAlive = c.keepAlive && c.body.canDiscardRemainder() && c.server.stopping.Err() == nil
