@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 )
+
+// version is set by scripts/build-release.
+var version string
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -49,7 +53,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
 			info, _ := debug.ReadBuildInfo()
-			fmt.Fprintln(command.OutOrStdout(), "ecstore", info.Main.Version, info.GoVersion)
+			fmt.Fprintln(command.OutOrStdout(), "ecstore", cmp.Or(version, info.Main.Version), info.GoVersion)
 		},
 	}
 }
