@@ -79,7 +79,10 @@ func (s *Server) Prefetch(payloads [][]byte) {
 	hints := make([]store.PrefetchHint, 0, store.MaxPrefetchCount)
 	for _, payload := range payloads {
 		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
-			hints = append(hints, store.PrefetchHint{Key: aliasString(key), IsChange: kind != protocol.RequestRead, NeedsValues: needsMarker})
+			hints = append(hints, store.PrefetchHint{
+				Key: aliasString(key), NeedsValues: needsMarker,
+				IsChange: kind != protocol.RequestRead, IsConfirm: kind == protocol.RequestConfirm,
+			})
 		}
 	}
 	s.store.Prefetch(hints)

@@ -15,7 +15,7 @@ const (
 	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
 	backlogFactor = 2
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
-	entriesPerLock = 64
+	entriesPerLock = 32
 )
 
 // generation numbers the checkpoints of one boot, from 1.
@@ -239,6 +239,7 @@ func (s *Store) finishCheckpoint() error {
 
 func (s *Store) visitInChunks(entries []*entry, visit func(*entry)) {
 	for chunk := range slices.Chunk(entries, entriesPerLock) {
+		prefetchEntries(chunk)
 		s.mutex.Lock()
 		for _, e := range chunk {
 			visit(e)

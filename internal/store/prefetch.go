@@ -12,10 +12,12 @@ import (
 // MaxPrefetchCount keys fit in the first-level cache together.
 const MaxPrefetchCount = 32
 
-// stateAddresses holds the addresses of the marker and the strings of a state. They may be stale.
+// stateAddresses holds the addresses that an entry points to. They may be stale.
 type stateAddresses struct {
 	marker  atomic.Uintptr
 	strings [1 + protocol.RegisterCount]atomic.Uintptr
+	// partition and recentChange are what the next change will write.
+	partition, recentChange atomic.Uintptr
 }
 
 func (a *stateAddresses) update(state *protocol.State) {
@@ -36,8 +38,9 @@ func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged boo
 
 // PrefetchHint names a key that is about to be viewed or changed.
 type PrefetchHint struct {
-	Key      string
-	IsChange bool
+	Key string
+	// IsConfirm says that the change is applied on arrival.
+	IsChange, IsConfirm bool
 	// NeedsValues says that the whole marker and the register values will be read.
 	NeedsValues bool
 }
@@ -66,6 +69,9 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 		for index, e := range entries[:len(chunk)] {
 			if e != nil {
 				e.addresses.prefetchState(chunk[index].NeedsValues)
+				if chunk[index].IsConfirm {
+					e.addresses.prefetchChange()
+				}
 			}
 		}
 	}
@@ -79,6 +85,21 @@ func (a *stateAddresses) prefetchState(needsValues bool) {
 	prefetch.LoadRange(a.marker.Load(), unsafe.Sizeof(protocol.Marker{}))
 	for index := range a.strings {
 		prefetch.LoadRange(a.strings[index].Load(), 1)
+	}
+}
+
+func (a *stateAddresses) prefetchChange() {
+	prefetch.OwnRange(a.partition.Load(), unsafe.Sizeof(partitionState{}))
+	prefetch.OwnRange(a.recentChange.Load(), unsafe.Sizeof(recentChange{}))
+}
+
+// prefetchEntries loads entries with everything that encoding them reads.
+func prefetchEntries(entries []*entry) {
+	for _, e := range entries {
+		prefetch.LoadValue(e)
+	}
+	for _, e := range entries {
+		e.addresses.prefetchState(true)
 	}
 }
 
@@ -100,6 +121,7 @@ func prefetchOperations(operations []*operation) {
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {
 			o.entry.addresses.prefetchState(false)
+			o.entry.addresses.prefetchChange()
 			prefetch.OwnValue(&o.entry.shard.mutex)
 			prefetch.LoadValue(o.mutation.State.Marker)
 		}
