@@ -34,7 +34,6 @@ const (
 	messagesPerTick   = 3*overwritesPerTick + 2*tagUpdatesPerTick + readsPerTick
 
 	peakServerCount    = 4
-	peakKeyCount       = 20_000
 	peakPartitionCount = 128
 	peakFragmentBytes  = 2300
 	warmupTickCount    = 3000
@@ -85,12 +84,13 @@ type peakDriver struct {
 	states     []atomic.Pointer[protocol.State]
 	data       []byte
 	clock      uint64
+	isUniform  bool
 	inFlight   atomic.Int64
 }
 
-func startPeakDriver(b *testing.B) *peakDriver {
-	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], peakKeyCount)}
-	for index := range peakKeyCount {
+func startPeakDriver(b *testing.B, keyCount int, isUniform bool) *peakDriver {
+	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], keyCount), isUniform: isUniform}
+	for index := range keyCount {
 		d.keys = append(d.keys, fmt.Sprintf("0123456789abcdef/tiles/17/%05d/%03d.jpg", index/1000, index%1000))
 	}
 	var addresses []string
@@ -189,26 +189,29 @@ func (d *peakDriver) startOverwrite(keyIndex int) {
 }
 
 // drawKey returns a key index with an approximate Zipf distribution of an exponent below 1.
-func drawKey(exponent float64) int {
-	return int(math.Pow(1+rand.Float64()*(math.Pow(peakKeyCount, 1-exponent)-1), 1/(1-exponent))) - 1
+func (d *peakDriver) drawKey(exponent float64) int {
+	if d.isUniform {
+		return rand.IntN(len(d.keys))
+	}
+	return int(math.Pow(1+rand.Float64()*(math.Pow(float64(len(d.keys)), 1-exponent)-1), 1/(1-exponent))) - 1
 }
 
 func (d *peakDriver) offerTick() {
 	for range overwritesPerTick {
-		d.startOverwrite(rand.IntN(peakKeyCount))
+		d.startOverwrite(rand.IntN(len(d.keys)))
 	}
 	for range tagUpdatesPerTick {
-		o := d.newOperation(drawKey(0.6))
+		o := d.newOperation(d.drawKey(0.6))
 		o.request.State = *d.states[o.keyIndex].Load()
 		o.request.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 		o.sendRequest(protocol.RequestCommit)
 	}
 	// One read in four misses the cache of the proxy, and half of those fetch the fragment.
 	for index := range readsPerTick {
-		o := d.newOperation(drawKey(0.99))
+		o := d.newOperation(d.drawKey(0.99))
 		if o.request.Describe = true; index%4 != 0 {
 			o.request.Known = d.states[o.keyIndex].Load().ID
-		} else if o.keyIndex = drawKey(0.6); index%8 == 0 {
+		} else if o.keyIndex = d.drawKey(0.6); index%8 == 0 {
 			o.request.Fetch = fetchDurable
 		}
 		o.sendRequest(protocol.RequestRead)
@@ -243,9 +246,13 @@ func (d *peakDriver) getServerCPUTime() (total time.Duration) {
 
 // BenchmarkPeakMessages reports the CPU time of server processes, each under the message rate that
 // it has at the peak. An iteration is one second: use -benchtime 10x.
-func BenchmarkPeakMessages(b *testing.B) {
-	d := startPeakDriver(b)
-	for keyIndex := range peakKeyCount {
+func BenchmarkPeakMessages(b *testing.B) { runPeakMessages(b, startPeakDriver(b, 20_000, false)) }
+
+// BenchmarkColdMessages draws uniformly from more keys than the cache holds as entries.
+func BenchmarkColdMessages(b *testing.B) { runPeakMessages(b, startPeakDriver(b, 240_000, true)) }
+
+func runPeakMessages(b *testing.B, d *peakDriver) {
+	for keyIndex := range len(d.keys) {
 		d.waitForInFlight(2000)
 		d.startOverwrite(keyIndex)
 	}

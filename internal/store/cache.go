@@ -122,10 +122,13 @@ type cacheShard struct {
 	cost  int64
 	// evictionIndex is the slot that eviction examines next.
 	evictionIndex int
+	// encoded is current for every key that is not in table, because each eviction updates it.
+	encoded encodedCache
+	buffer  []byte
 	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
 	_     [64]byte
 	table entryTable
-	_     [88]byte
+	_     [72]byte
 }
 
 // keyCache is not a general-purpose cache, because entries are pinned and updated in place.
@@ -135,10 +138,11 @@ type keyCache struct {
 	shards     [shardCount]cacheShard
 }
 
-func newKeyCache(byteLimit int64) *keyCache {
-	cache := &keyCache{seed: maphash.MakeSeed(), shardLimit: byteLimit / shardCount}
+func newKeyCache(entryBytes, encodedBytes int64) *keyCache {
+	cache := &keyCache{seed: maphash.MakeSeed(), shardLimit: entryBytes / shardCount}
 	for index := range cache.shards {
 		cache.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
+		cache.shards[index].encoded.byteLimit = int(encodedBytes / shardCount)
 	}
 	return cache
 }
@@ -154,15 +158,31 @@ func (c *keyCache) pin(key string) *entry {
 	shard, hash := c.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, key)
+	e := c.findEntry(shard, hash, key, true)
 	if e != nil {
 		e.pinCount.Add(1)
 	}
 	return e
 }
 
-// insert requires shard.mutex.
-func (c *keyCache) insert(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, summary keySummary) *entry {
+// findEntry returns nil if the state of key is only in the index. It requires shard.mutex.
+func (c *keyCache) findEntry(shard *cacheShard, hash uint64, key string, shouldCache bool) *entry {
+	if e := shard.table.find(hash, key); e != nil {
+		return e
+	}
+	if value := shard.encoded.get(hash, key); value != nil {
+		if state, summary, err := decodeKeyState(value); err == nil {
+			return c.newEntry(shard, hash, key, &state, summary, shouldCache)
+		}
+	}
+	return nil
+}
+
+// newEntry requires shard.mutex.
+func (c *keyCache) newEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, summary keySummary, shouldCache bool) *entry {
+	if !shouldCache {
+		return &entry{key: key, state: *state, summary: summary}
+	}
 	c.evict(shard)
 	e := &entry{shard: shard, state: *state, summary: summary, indexed: summary}
 	e.key = aliasString(append(e.inlineKey[:0], key...))
@@ -186,9 +206,31 @@ func (c *keyCache) evict(shard *cacheShard) {
 			e.isReferenced = false
 			probeCount++
 		default:
+			shard.encodeEntry(slots[shard.evictionIndex].hash.Load(), e)
 			shard.table.removeAt(shard.evictionIndex)
 			shard.cost -= e.cost
 		}
+	}
+}
+
+// encodeEntry requires shard.mutex, and that e is not pinned.
+func (shard *cacheShard) encodeEntry(hash uint64, e *entry) {
+	if e.generation == 0 && shard.encoded.get(hash, e.key) != nil {
+		return // The entry has not changed since it was decoded.
+	}
+	const maxBufferBytes = 4 << 10
+	value := appendKeyState(shard.buffer[:0], &e.state, &e.summary)
+	if shard.encoded.put(hash, e.key, value); cap(value) <= maxBufferBytes {
+		shard.buffer = value
+	}
+}
+
+func (c *keyCache) close() {
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		shard.encoded.close()
+		shard.mutex.Unlock()
 	}
 }
 
@@ -196,7 +238,7 @@ func (c *keyCache) getCost() (cost int64) {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		cost += shard.cost
+		cost += shard.cost + int64(len(shard.encoded.memory))
 		shard.mutex.Unlock()
 	}
 	return cost

@@ -35,3 +35,11 @@ func startWriteback(file vfs.File, offset, length int64) {
 		_ = unix.SyncFileRange(int(descriptor), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	}
 }
+
+// mapAnonymous returns zeroed memory outside the Go heap, or nil if there is none.
+func mapAnonymous(size int) []byte {
+	memory, _ := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	return memory
+}
+
+func unmapAnonymous(memory []byte) { _ = unix.Munmap(memory) }

@@ -8,3 +8,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func tryReadCached(vfs.File, []byte, int64) bool { return false }
 
 func startWriteback(vfs.File, int64, int64) {}
+
+func mapAnonymous(size int) []byte { return make([]byte, size) }
+
+func unmapAnonymous([]byte) {}

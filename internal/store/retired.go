@@ -109,7 +109,11 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 			found.Add(fragment.Index)
 		}
 	}
-	t := &s.retired
+	return s.retired.appendFragments(fragments, found, key, version, s.getUptime())
+}
+
+// appendFragments skips the indexes in found.
+func (t *retiredTable) appendFragments(fragments []protocol.Fragment, found protocol.SlotSet, key string, version protocol.VersionID, now time.Duration) []protocol.Fragment {
 	hash := t.hashVersion(key, version)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -118,7 +122,7 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 	}
 	for number := t.buckets[t.getIndex(hash)]; number > t.lastExpired; {
 		node := &t.ring[t.getIndex(number)]
-		if node.hash == hash && node.fragment.Version == version && !found.Contains(node.fragment.Index) && node.expiry > s.getUptime() {
+		if node.hash == hash && node.fragment.Version == version && !found.Contains(node.fragment.Index) && node.expiry > now {
 			fragments = append(fragments, node.fragment)
 			found.Add(node.fragment.Index)
 		}

@@ -91,12 +91,12 @@ type Store struct {
 
 func newStore(options Options, root directory) *Store {
 	const btreeDegree = 16
-	indexCacheBytes := options.CacheBytes / 4
+	indexCacheBytes, entryBytes := options.CacheBytes/4, options.CacheBytes*3/8
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		checkpointMemoryBytes: options.CacheBytes / 4,
+		checkpointMemoryBytes: entryBytes / backlogFactor,
 
-		cache: newKeyCache(options.CacheBytes - indexCacheBytes),
+		cache: newKeyCache(entryBytes, options.CacheBytes-indexCacheBytes-entryBytes),
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
@@ -156,6 +156,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() {
+	s.cache.close()
 	s.index.close()
 	s.segments.close()
 }

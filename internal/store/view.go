@@ -6,14 +6,14 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O
-// and does not allocate. An absent key has the zero state. visit runs under a lock: it must not
+// TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O,
+// and allocates only for a key that was evicted. An absent key has the zero state. visit runs under a lock: it must not
 // block, modify or retain the state, or call any method of the store but AppendFragments.
 func (s *Store) TryView(key string, visit func(*protocol.KeyState)) bool {
 	shard, hash := s.cache.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, key)
+	e := s.cache.findEntry(shard, hash, key, true)
 	if e == nil {
 		return false
 	}
@@ -67,7 +67,7 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 	shard, hash := s.cache.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, key)
+	e := s.cache.findEntry(shard, hash, key, shouldCache)
 	for e == nil {
 		durable := s.getDurableGeneration()
 		shard.mutex.Unlock()
@@ -77,14 +77,10 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 		if err != nil {
 			return err
 		}
-		if e = shard.table.find(hash, key); e != nil || durable != s.getDurableGeneration() {
+		if e = s.cache.findEntry(shard, hash, key, shouldCache); e != nil || durable != s.getDurableGeneration() {
 			continue
 		}
-		if shouldCache {
-			e = s.cache.insert(shard, hash, key, &state, summary)
-		} else {
-			e = &entry{key: key, state: state, summary: summary}
-		}
+		e = s.cache.newEntry(shard, hash, key, &state, summary, shouldCache)
 	}
 	visit(e)
 	return nil
