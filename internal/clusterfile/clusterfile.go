@@ -4,10 +4,11 @@ package clusterfile
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"ecstore/internal/durable"
 )
 
 // FileName is the name of the file inside a launcher's directory.
@@ -74,16 +75,8 @@ func Write(path string, cluster *Cluster) error {
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), "."+FileName+"-*")
-	if err != nil {
-		return fmt.Errorf("write cluster file: %w", err)
-	}
-	_, err = temporary.Write(append(content, '\n'))
-	if err = errors.Join(err, temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write cluster file %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
+	if err := durable.WriteFile(path, append(content, '\n'), 0o600); err != nil {
+		return fmt.Errorf("write cluster file %s: %w", path, err)
 	}
 	return nil
 }

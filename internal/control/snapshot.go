@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
-
-	"github.com/google/renameio/v2"
 
 	"ecstore/internal/catalog"
+	"ecstore/internal/durable"
 	"ecstore/internal/placement"
 )
 
@@ -25,7 +23,7 @@ type snapshot struct {
 
 func writeSnapshot(path string, s *state) error {
 	data := encodeJSON(snapshot{snapshotFormat, s.clusterMap.Encode(), s.settings, s.buckets, s.accessKeys})
-	return renameio.WriteFile(path, []byte(data), 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	return durable.WriteFile(path, []byte(data), 0o600)
 }
 
 func readSnapshot(path string) (*state, error) {

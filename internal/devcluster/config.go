@@ -10,10 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"ecstore/internal/catalog"
 	"ecstore/internal/control"
+	"ecstore/internal/durable"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/security"
@@ -140,7 +139,7 @@ func (c *Config) prepareDirectory() error {
 		return err
 	}
 	return errors.Join(
-		renameio.WriteFile(filepath.Join(c.Directory, configFileName), data, 0o600),
+		durable.WriteFile(filepath.Join(c.Directory, configFileName), data, 0o600),
 		os.MkdirAll(filepath.Join(c.Directory, faultDirectoryName), 0o700),
 		copyExecutable(c.getExecutablePath()))
 }
@@ -154,7 +153,7 @@ func copyExecutable(destination string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(destination, data, 0o700)
+	return durable.WriteFile(destination, data, 0o700)
 }
 
 func (c *Config) newOperator() (*control.Operator, error) {

@@ -7,13 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"ecstore/internal/durable"
 )
 
 const fileName = "process.lock"
 
 // Acquire creates directory if needed and locks it until the returned file is closed.
 func Acquire(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, fileName), os.O_RDWR|os.O_CREATE, 0o600)

@@ -9,12 +9,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+
+	"ecstore/internal/durable"
 )
 
 const (
@@ -40,7 +41,11 @@ type Credentials struct {
 // parent directories. If path exists, it is left unchanged and the error
 // matches fs.ErrExist.
 func GenerateSecretFile(path string) error {
-	if err := writeFile(path, append(generateSecret(), '\n'), os.Link); err != nil {
+	err := durable.CreateDirectory(filepath.Dir(path))
+	if err == nil {
+		err = durable.CreateFile(path, append(generateSecret(), '\n'), 0o600)
+	}
+	if err != nil {
 		return fmt.Errorf("create cluster secret file %s: %w", path, err)
 	}
 	return nil
@@ -126,30 +131,4 @@ func requireValue[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-// writeFile makes content appear at path atomically and durably, with mode
-// 0600. publish is os.Rename to replace an existing file, or os.Link to fail.
-func writeFile(path string, content []byte, publish func(source, target string) error) error {
-	directoryPath := filepath.Dir(path)
-	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directoryPath, ".secret-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := publish(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(directoryPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

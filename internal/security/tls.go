@@ -9,9 +9,10 @@ import (
 	"encoding/pem"
 	"fmt"
 	"math/big"
-	"os"
 	"path/filepath"
 	"time"
+
+	"ecstore/internal/durable"
 )
 
 // ServerName is the only name in the member certificate. Clients verify it
@@ -102,6 +103,9 @@ type TLSFiles struct {
 // WriteTLSFiles writes the authority certificate and the member's certificate
 // and key into directory with mode 0600, replacing earlier files.
 func (c *Credentials) WriteTLSFiles(directory string) (TLSFiles, error) {
+	if err := durable.CreateDirectory(directory); err != nil {
+		return TLSFiles{}, err
+	}
 	identity := c.getIdentity()
 	files := TLSFiles{
 		TrustedCAFile: filepath.Join(directory, "ca.pem"),
@@ -113,7 +117,7 @@ func (c *Credentials) WriteTLSFiles(directory string) (TLSFiles, error) {
 		files.CertFile:      {Type: "CERTIFICATE", Bytes: identity.member.Leaf.Raw},
 		files.KeyFile:       {Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(identity.member.PrivateKey))},
 	} {
-		if err := writeFile(path, pem.EncodeToMemory(block), os.Rename); err != nil {
+		if err := durable.WriteFile(path, pem.EncodeToMemory(block), 0o600); err != nil {
 			return TLSFiles{}, fmt.Errorf("write TLS file %s: %w", path, err)
 		}
 	}

@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
+
+	"ecstore/internal/durable"
 )
 
 // A history file is one line of JSON (fileHeader) followed by OperationCount
@@ -27,15 +28,10 @@ type fileHeader struct {
 // Save writes the log and the JSON encoding of metadata to path, atomically.
 // No operation may be in progress.
 func (l *Log) Save(path string, metadata any) error {
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return fmt.Errorf("save history: %w", err)
+	if err := durable.WriteStream(path, 0o644, func(file io.Writer) error { return l.encode(file, metadata) }); err != nil {
+		return fmt.Errorf("save history to %s: %w", path, err)
 	}
-	err = errors.Join(l.encode(file, metadata), file.Sync(), file.Close())
-	if err != nil {
-		return fmt.Errorf("save history to %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return os.Rename(file.Name(), path)
+	return nil
 }
 
 func (l *Log) encode(file io.Writer, metadata any) error {
