@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http/httputil"
@@ -24,9 +25,16 @@ func (c *connection) readHead() error {
 	if err := c.header.Read(c.reader); err != nil {
 		return err
 	}
+	if hasAmbiguousLine(c.header.RawHeaders()) {
+		return errors.New("a header line is folded or does not end with CRLF")
+	}
 	target := c.copyHead()
 	if len(e.Headers) > maxHeaderCount {
 		return errTooManyHeaders
+	}
+	// fasthttp accepts "identity", which RFC 9112 section 6.3 forbids.
+	if coding, found := e.Headers.Lookup("transfer-encoding"); found && !strings.EqualFold(coding, "chunked") {
+		return errors.New("the transfer coding is not chunked")
 	}
 	e.RawPath, e.RawQuery, _ = strings.Cut(target, "?")
 	if !strings.HasPrefix(e.RawPath, "/") {
@@ -47,6 +55,18 @@ func (c *connection) readHead() error {
 	c.body.expectsContinue = c.header.IsHTTP11() && strings.EqualFold(e.Headers.Get("expect"), "100-continue")
 	c.keepAlive = !c.header.ConnectionClose()
 	return nil
+}
+
+// hasAmbiguousLine finds a bare LF or a folded line. fasthttp tolerates both, but a proxy in front
+// of this server may divide such a stream into other requests (RFC 9112, sections 2.2 and 5.2).
+// It must precede copyHead, which unfolds headerBlock in place.
+func hasAmbiguousLine(headerBlock []byte) bool {
+	for line := range bytes.Lines(headerBlock) {
+		if len(line) < 2 || line[len(line)-2] != '\r' || line[0] == ' ' || line[0] == '\t' {
+			return true
+		}
+	}
+	return false
 }
 
 // copyHead copies the method, target and headers into one string, so that the handler may retain

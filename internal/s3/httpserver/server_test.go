@@ -169,6 +169,23 @@ func TestUnusableFramingClosesTheConnection(t *testing.T) {
 	}
 }
 
+// A proxy in front of the server may find other request boundaries in these heads.
+func TestAmbiguousHeadsAreRefused(t *testing.T) {
+	const innerRequest = "GET /inner HTTP/1.1\r\nHost: h\r\n\r\n"
+	for _, lines := range []string{
+		"Transfer-Encoding: identity\r\n\r\n",
+		"Name: a\nContent-Length: 0\r\n\r\n",
+		"Name: a\r\n\n",
+		"Name: a\r\n Content-Length: 32\r\n\r\n",
+	} {
+		runWithClient(t, func(c *client) {
+			go io.WriteString(c.socket, "PUT / HTTP/1.1\r\nHost: h\r\n"+lines+innerRequest)
+			require.True(c, c.requireResponse(400, "").Close, lines)
+			c.requireClosedAfter(0)
+		})
+	}
+}
+
 func TestFailedHandlerAbortsTheConnection(t *testing.T) {
 	runWithClient(t, func(c *client) {
 		c.sendText("GET /short HTTP/1.1\nHost: h\n\n")
