@@ -81,6 +81,7 @@ func TestMoveWaitsForAFailingDestination(t *testing.T) {
 			c.waitUntil(func(t require.TestingT) {
 				require.Contains(t, added.service.GetStatus().Repair.LastFailure, "rebuild fragment")
 			})
+			require.NotContains(t, added.service.GetStatus().Repair.LastFailure, "tile")
 			require.Len(t, c.control.GetMap().Moves, 1)
 			require.False(t, c.control.GetMap().Moves[0].Copied)
 			require.EqualValues(t, keyCount, countKeys(drained))

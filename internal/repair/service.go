@@ -6,6 +6,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -226,12 +227,16 @@ func (s *Service) recordHistory() uint64 {
 	return sequence
 }
 
-// recordFailure counts and logs a failure that a later attempt may overcome.
+// quotedText matches the output of %q, with which errors name object keys.
+var quotedText = regexp.MustCompile(`"(\\.|[^"\\])*"`)
+
+// recordFailure counts and logs a failure that a later attempt may overcome. Only the log gets the
+// keys that err names, because the status is served without authentication.
 func (s *Service) recordFailure(action string, err error) {
 	if s.ctx.Err() != nil {
 		return
 	}
 	s.metrics.failureCount.Add(1)
-	s.metrics.lastFailure.Store(new(action + ": " + err.Error()))
+	s.metrics.lastFailure.Store(new(action + ": " + quotedText.ReplaceAllString(err.Error(), `"..."`)))
 	s.logLimiter.Do(func() { slog.Warn(action+" failed and will be retried", "error", err) })
 }
