@@ -116,7 +116,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		if call.entry.getState().ID.Version != state.ID.Version {
 			p.cache.insert(key, state, nil, false)
 		}
-		download, err := call.OpenDownload(p.cluster, p.budget, call.getStreams(), state)
+		download, err := call.OpenDownload(p.cluster, p.streamBudget, call.getStreams(), state)
 		if err == nil {
 			result.Body = download
 		}

@@ -18,8 +18,14 @@ import (
 	"ecstore/internal/transfer"
 )
 
-// transferMemory bounds the buffers of all uploads and large downloads.
-const transferMemory = 192 << 20
+// Buffer memory has two budgets, because a streamed transfer holds its share for as long as its
+// client takes, and a few hundred slow ones would otherwise refuse every write of a tile.
+const (
+	// streamMemory bounds the uploads and downloads of objects above one stripe.
+	streamMemory = 192 << 20
+	// inlineUploadMemory bounds the other uploads.
+	inlineUploadMemory = 128 << 20
+)
 
 // spareVotes is the number of voters that a read asks beyond its quorum.
 const spareVotes = 0
@@ -41,10 +47,10 @@ type Proxy struct {
 	now     func() time.Time
 	logger  *slog.Logger
 	cache   *cache
-	budget  *transfer.Budget
 	metrics *metrics
 	lister  *listing.Lister
 
+	streamBudget, inlineBudget    *transfer.Budget
 	readAdmission, writeAdmission admission
 }
 
@@ -55,9 +61,9 @@ func New(config Config) *Proxy {
 	p := &Proxy{
 		cluster: config.Cluster, now: config.Now, logger: config.Logger,
 		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
-		budget:  transfer.NewBudget(transferMemory),
 		metrics: newMetrics(config.Registerer),
 	}
+	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory), transfer.NewBudget(inlineUploadMemory)
 	p.readAdmission.limit, p.writeAdmission.limit = maxConcurrentReads, maxConcurrentWrites
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p

@@ -36,8 +36,12 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
+	budget := p.streamBudget
+	if transfer.IsInline(marker) {
+		budget = p.inlineBudget
+	}
 	call := writeCalls.Get().(*writeCall)
-	if err := call.encoder.Open(p.budget, erasure.NewLayout(marker), request.Body); err != nil {
+	if err := call.encoder.Open(budget, erasure.NewLayout(marker), request.Body); err != nil {
 		return object.Info{}, err
 	}
 	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker}

@@ -16,7 +16,7 @@ import (
 // budgetTimeout is how long a transfer waits for memory before it is refused.
 const budgetTimeout = 2 * time.Second
 
-// Budget bounds the buffer memory of all transfers of a process.
+// Budget bounds the buffer memory of the transfers that share it.
 type Budget struct {
 	limit     int64
 	used      atomic.Int64
