@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/coordinator"
+	"ecstore/internal/heap"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
 	"ecstore/internal/rpc"
@@ -51,7 +52,7 @@ func newProxyCommand() *cobra.Command {
 }
 
 func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
-	configureHeap(f.cacheSize, proxyOverhead)
+	heap.Configure(ctx, int64(f.cacheSize)+proxyOverhead)
 	if f.uploadExpiry <= 0 {
 		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/heap"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/repair"
@@ -22,6 +23,10 @@ import (
 // storageOverhead is the Go heap that a storage server may use beyond its cache.
 const storageOverhead = 208 << 20
 
+// minTunedCache keeps the default collector and small pages in the many small processes of a large
+// dev cluster, whose resident memory matters more than their speed.
+const minTunedCache = 64 << 20
+
 var errIndexDamage = errors.New("the index is damaged")
 
 func newStorageCommand() *cobra.Command {
@@ -29,7 +34,7 @@ func newStorageCommand() *cobra.Command {
 	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		if cacheSize >= minTunedCache {
-			configureHeap(cacheSize, storageOverhead)
+			heap.Configure(ctx, int64(cacheSize)+storageOverhead)
 		}
 		node, err := p.waitForOwnNode(ctx)
 		if err != nil {

@@ -1,31 +1,61 @@
 package proxy
 
 import (
+	"runtime"
 	"sync/atomic"
+	"time"
 
 	"ecstore/internal/object"
 )
 
-// Reads and writes have separate limits, so that writes that wait for slow disks cannot shut out
-// reads.
 const (
-	maxConcurrentReads  = 8192
-	maxConcurrentWrites = 8192
+	// maxActive bounds the memory of operations in progress.
+	maxActive = 8192
+	// sustainedActivePerProcessor is about 15 ms of work.
+	sustainedActivePerProcessor = 128
+	// burstDuration is how long the sustained limit may be exceeded, so that a pause of a disk or of
+	// this process causes no refusal.
+	burstDuration = time.Second
 )
 
-// admission bounds the operations in progress, and refuses further ones at once.
+// admission refuses operations at once while a backlog persists, which keeps the latency of the
+// admitted ones low. Reads and writes have one each, so that writes that wait for slow disks cannot
+// shut out reads.
 type admission struct {
+	sustainedLimit int64
+	// getUptime returns a positive monotonic time.
+	getUptime func() time.Duration
+
 	active atomic.Int64
-	limit  int64
+	// backlogStart is when active exceeded sustainedLimit, or 0 once it has fallen to a quarter.
+	backlogStart atomic.Int64
+}
+
+func newAdmission() *admission {
+	started := time.Now()
+	return &admission{
+		sustainedLimit: int64(min(max(runtime.GOMAXPROCS(0), 8)*sustainedActivePerProcessor, maxActive)),
+		getUptime:      func() time.Duration { return time.Since(started) + 1 },
+	}
 }
 
 // enter must be followed by leave if it succeeds.
 func (a *admission) enter() error {
-	if a.active.Add(1) > a.limit {
+	active := a.active.Add(1)
+	if active <= a.sustainedLimit {
+		return nil
+	}
+	now := a.getUptime()
+	a.backlogStart.CompareAndSwap(0, int64(now))
+	if start := a.backlogStart.Load(); active > maxActive || start != 0 && now-time.Duration(start) > burstDuration {
 		a.leave()
 		return object.ErrOverloaded
 	}
 	return nil
 }
 
-func (a *admission) leave() { a.active.Add(-1) }
+func (a *admission) leave() {
+	if a.active.Add(-1) <= a.sustainedLimit/4 && a.backlogStart.Load() != 0 {
+		a.backlogStart.Store(0)
+	}
+}

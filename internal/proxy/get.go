@@ -36,17 +36,22 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 
 // Get implements object.Store.
 func (p *Proxy) Get(request object.GetRequest) (object.Object, error) {
-	var result object.Object
-	_, err := p.readObject(&request, &result)
-	return result, err
+	if err := p.readAdmission.enter(); err != nil {
+		return object.Object{}, err
+	}
+	defer p.readAdmission.leave()
+	read := func() (result object.Object, err error) {
+		_, err = p.readObject(&request, &result)
+		return result, err
+	}
+	if request.MetadataOnly || request.NeedsBody != nil {
+		return read()
+	}
+	return p.sharer.shareRead(request.Key, read)
 }
 
 // readObject fills in result, and returns the marker of its version.
 func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*protocol.Marker, error) {
-	if err := p.readAdmission.enter(); err != nil {
-		return nil, err
-	}
-	defer p.readAdmission.leave()
 	call := readCalls.Get().(*readCall)
 	defer call.release()
 	call.Reset()

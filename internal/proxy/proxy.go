@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"time"
 
@@ -51,7 +52,8 @@ type Proxy struct {
 	lister  *listing.Lister
 
 	streamBudget, inlineBudget    *transfer.Budget
-	readAdmission, writeAdmission admission
+	readAdmission, writeAdmission *admission
+	sharer                        readSharer
 }
 
 var _ object.Store = (*Proxy)(nil)
@@ -64,7 +66,7 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory), transfer.NewBudget(inlineUploadMemory)
-	p.readAdmission.limit, p.writeAdmission.limit = maxConcurrentReads, maxConcurrentWrites
+	p.readAdmission, p.writeAdmission, p.sharer.seed = newAdmission(), newAdmission(), maphash.MakeSeed()
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

@@ -1,0 +1,82 @@
+package proxy
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"ecstore/internal/object"
+)
+
+const (
+	// maxRoundsPerKey reads of one key run at a time. More than one keeps a slow read from delaying
+	// those behind it, and leaves keys that are merely warm without any wait.
+	maxRoundsPerKey = 2
+	shareSlotCount  = 4096
+)
+
+// readSharer lets concurrent reads of a hot key share their backend requests. A read joins only a
+// round that has not begun, so every reply that it relies on was sent after the read began.
+type readSharer struct {
+	seed maphash.Seed
+	// slots is a direct-mapped table. A key whose slot is taken by another is not shared.
+	slots [shareSlotCount]shareSlot
+}
+
+type shareSlot struct {
+	mutex sync.Mutex
+	key   string
+	// running counts the rounds of key in progress, and next is the one that waits for them.
+	running int
+	next    *sharedRound
+}
+
+type sharedRound struct {
+	// start wakes the read that runs the round, and done those that joined it.
+	start, done chan struct{}
+	result      object.Object
+	err         error
+}
+
+// shareRead returns the result of a call of read, by this or another goroutine, that began after
+// shareRead did.
+func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (object.Object, error) {
+	slot := &s.slots[maphash.String(s.seed, key)%shareSlotCount]
+	slot.mutex.Lock()
+	switch round := slot.next; {
+	case slot.running > 0 && slot.key != key:
+		slot.mutex.Unlock()
+		return read()
+	case slot.running < maxRoundsPerKey:
+		slot.key = key
+		slot.running++
+		slot.mutex.Unlock()
+		defer slot.finishRound()
+		return read()
+	case round != nil:
+		slot.mutex.Unlock()
+		if <-round.done; round.result.Body != nil {
+			return read() // A stream has one reader.
+		}
+		return round.result, round.err
+	}
+	round := &sharedRound{start: make(chan struct{}), done: make(chan struct{})}
+	slot.next = round
+	slot.mutex.Unlock()
+	<-round.start
+	defer slot.finishRound()
+	defer close(round.done)
+	round.result, round.err = read()
+	return round.result, round.err
+}
+
+// finishRound closes the next round to further reads, and starts it.
+func (s *shareSlot) finishRound() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.next == nil {
+		s.running--
+		return
+	}
+	close(s.next.start)
+	s.next = nil
+}

@@ -1,0 +1,39 @@
+package proxy
+
+import (
+	"fmt"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ecstore/internal/object"
+)
+
+func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
+	const readerCount, readCount = 64, 100
+	sharer := &readSharer{seed: maphash.MakeSeed()}
+	var clock, roundCount atomic.Int64
+	var group sync.WaitGroup
+	for reader := range readerCount {
+		group.Go(func() {
+			key := fmt.Sprint(reader % 2)
+			for range readCount {
+				began := clock.Add(1)
+				result, err := sharer.shareRead(key, func() (object.Object, error) {
+					roundCount.Add(1)
+					defer time.Sleep(time.Millisecond)
+					return object.Object{Info: object.Info{Size: clock.Add(1), Tags: key}}, nil
+				})
+				assert.NoError(t, err)
+				assert.Equal(t, key, result.Tags)
+				assert.Greater(t, result.Size, began)
+			}
+		})
+	}
+	group.Wait()
+	assert.Less(t, roundCount.Load(), int64(readerCount*readCount))
+}
