@@ -128,11 +128,11 @@ func TestLateRepliesDoNotCorruptOtherObjects(t *testing.T) {
 					return
 				}
 				result, err := store.Get(object.GetRequest{Key: key})
-				received := bytes.NewBuffer(result.Bytes)
+				received := bytes.NewBuffer(bytes.Clone(result.Bytes.GetBytes()))
 				if result.Body != nil {
 					err = result.Body.WriteRange(received, 0, result.Size)
-					result.Body.Close()
 				}
+				result.Close()
 				assert.NoError(t, err)
 				assert.True(t, bytes.Equal(body, received.Bytes()), "size=%d round=%d", size, round)
 			}

@@ -5,6 +5,8 @@ package object
 import (
 	"errors"
 	"io"
+
+	"ecstore/internal/buffer"
 )
 
 // Every error of a Store matches one of these with errors.Is, or comes from a callback or a
@@ -54,15 +56,23 @@ type Body interface {
 	Close()
 }
 
-// Object is the result of a read. If it has a body, then either Body is not nil and the caller
-// must close it, or Bytes holds the whole verified object and must not be modified.
+// Object is the result of a read. If it has a body, then either Body is not nil or Bytes holds the
+// whole verified object, and the caller must call Close.
 type Object struct {
 	Info
-	Bytes []byte
+	Bytes *buffer.Shared
 	Body  Body
 	// BackendRequests is the number of requests that the read has sent or shared. It is also
 	// set when Get returns an error.
 	BackendRequests int
+}
+
+// Close releases the body.
+func (o *Object) Close() {
+	if o.Body != nil {
+		o.Body.Close()
+	}
+	o.Bytes.Release()
 }
 
 // PutRequest writes a new version of Key.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
 )
 
@@ -23,9 +24,9 @@ type cache struct {
 
 // cacheEntry is one version of a key. Only its metadata changes in place.
 type cacheEntry struct {
-	state    atomic.Pointer[protocol.State]
-	bytes    []byte
-	hasBytes bool
+	state atomic.Pointer[protocol.State]
+	// bytes is recycled, not collected: on a hot cache it would be most of the process's garbage.
+	bytes *buffer.Shared
 	// validated is the cache's age at the last read or write that returned this version.
 	validated atomic.Int64
 }
@@ -33,14 +34,17 @@ type cacheEntry struct {
 func newCache(capacity int64, expiry time.Duration) *cache {
 	c := &cache{expiry: expiry, started: time.Now()}
 	if capacity > 0 {
-		c.entries = otter.Must(&otter.Options[string, *cacheEntry]{MaximumWeight: uint64(capacity), Weigher: weighEntry})
+		c.entries = otter.Must(&otter.Options[string, *cacheEntry]{
+			MaximumWeight: uint64(capacity), Weigher: weighEntry,
+			OnAtomicDeletion: func(event otter.DeletionEvent[string, *cacheEntry]) { event.Value.bytes.Release() },
+		})
 	}
 	return c
 }
 
 func weighEntry(key string, entry *cacheEntry) uint32 {
 	state := entry.state.Load()
-	return uint32(entryOverhead + len(key) + cap(entry.bytes) + len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state))
+	return uint32(entryOverhead + len(key) + cap(entry.bytes.GetBytes()) + len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state))
 }
 
 func getMetadataSize(state *protocol.State) int {
@@ -67,9 +71,12 @@ func (e *cacheEntry) getState() protocol.State {
 	return *e.state.Load()
 }
 
-// hasBytesOf is false for a nil entry.
-func (e *cacheEntry) hasBytesOf(state *protocol.State) bool {
-	return e != nil && e.hasBytes && e.state.Load().ID.Version == state.ID.Version
+// retainBytes returns nil for a nil entry, for a large object, and once the bytes were recycled.
+func (e *cacheEntry) retainBytes() *buffer.Shared {
+	if e == nil {
+		return nil
+	}
+	return e.bytes.Retain(1)
 }
 
 // validate records that an operation, which began with entry, returned the committed state without
@@ -94,22 +101,25 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 	merged := *known
 	merged.Merge(state)
 	if getMetadataSize(&merged) > getMetadataSize(known)+entryOverhead/8 {
-		c.insert(key, &merged, entry.bytes, entry.hasBytes) // The weight has to follow.
+		c.insert(key, &merged, entry.retainBytes()) // The weight has to follow.
 	} else {
 		entry.state.CompareAndSwap(known, &merged)
 	}
 }
 
-// insert stores a committed, live state, unless a newer version is cached.
-func (c *cache) insert(key string, state *protocol.State, bytes []byte, hasBytes bool) {
+// insert stores a committed, live state, unless a newer version is cached. It takes over one
+// reference to bytes, which may be nil.
+func (c *cache) insert(key string, state *protocol.State, bytes *buffer.Shared) {
 	if c.entries == nil {
+		bytes.Release()
 		return
 	}
-	entry, stateCopy := &cacheEntry{bytes: bytes, hasBytes: hasBytes}, *state
+	entry, stateCopy := &cacheEntry{bytes: bytes}, *state
 	entry.state.Store(&stateCopy)
 	entry.validated.Store(int64(time.Since(c.started)))
 	c.entries.Compute(key, func(old *cacheEntry, found bool) (*cacheEntry, otter.ComputeOp) {
 		if found && old.state.Load().ID.Version.Compare(state.ID.Version) > 0 {
+			bytes.Release()
 			return old, otter.CancelOp
 		}
 		return entry, otter.WriteOp

@@ -139,10 +139,10 @@ func (p *Proxy) writeSource(destination io.Writer, source object.Source) error {
 	if _, err := p.readSource(source, false, &part); err != nil {
 		return err
 	}
+	defer part.Close()
 	if part.Body == nil {
-		_, err := destination.Write(part.Bytes)
+		_, err := destination.Write(part.Bytes.GetBytes())
 		return err
 	}
-	defer part.Body.Close()
 	return part.Body.WriteRange(destination, 0, part.Size)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -14,10 +15,13 @@ import (
 // readCall is the pooled state of one read.
 type readCall struct {
 	transfer.Sink
-	run       coordinator.Run
-	read      protocol.Read
-	entry     *cacheEntry
-	needsBody func(object.Info) bool
+	run   coordinator.Run
+	read  protocol.Read
+	entry *cacheEntry
+	// cachedBytes, if not nil, is a reference to the bytes of cachedVersion.
+	cachedBytes   *buffer.Shared
+	cachedVersion protocol.Version
+	needsBody     func(object.Info) bool
 }
 
 var readCalls = sync.Pool{New: func() any { return new(readCall) }}
@@ -27,7 +31,11 @@ func (c *readCall) Recycle() { readCalls.Put(c) }
 
 // NeedsBytes implements protocol.FragmentSink.
 func (c *readCall) NeedsBytes(state *protocol.State) bool {
-	return !c.entry.hasBytesOf(state) && c.isBodyRequired(state)
+	return !c.hasCachedBytes(state) && c.isBodyRequired(state)
+}
+
+func (c *readCall) hasCachedBytes(state *protocol.State) bool {
+	return c.cachedBytes != nil && c.cachedVersion == state.ID.Version
 }
 
 func (c *readCall) isBodyRequired(state *protocol.State) bool {
@@ -59,8 +67,10 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 	call.run.Attacher, call.run.Recycler = call, call
 
 	options := protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
+	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
-		options.Sink, options.KnownBytes = call, call.entry.hasBytesOf(&options.Known)
+		call.cachedBytes = call.entry.retainBytes()
+		options.Sink, options.KnownBytes = call, call.cachedBytes != nil
 	}
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
@@ -88,7 +98,8 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 // release frees the buffers at once, although a slow server may hold on to the call much longer.
 func (c *readCall) release() {
 	c.Reset()
-	c.entry, c.needsBody = nil, nil
+	c.cachedBytes.Release()
+	c.entry, c.cachedBytes, c.needsBody = nil, nil, nil
 	c.run.Release()
 }
 
@@ -112,14 +123,14 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 
 func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) error {
 	state := call.read.Result()
-	if call.entry.hasBytesOf(state) {
+	if call.hasCachedBytes(state) {
 		p.metrics.cacheHits.Inc()
-		result.Bytes = call.entry.bytes
+		result.Bytes, call.cachedBytes = call.cachedBytes, nil
 		return nil
 	}
 	if !transfer.IsInline(state.Marker) {
-		if call.entry.getState().ID.Version != state.ID.Version {
-			p.cache.insert(key, state, nil, false)
+		if call.cachedVersion != state.ID.Version {
+			p.cache.insert(key, state, nil)
 		}
 		download, err := call.OpenDownload(p.cluster, p.streamBudget, call.getStreams(), state)
 		if err == nil {
@@ -132,7 +143,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		p.logger.Error("object failed verification", "key", key, "error", err)
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
-	p.cache.insert(key, state, data, true)
+	p.cache.insert(key, state, data.Retain(1))
 	result.Bytes = data
 	return nil
 }

@@ -1,10 +1,10 @@
 package proxy
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"sync"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
@@ -57,7 +57,7 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
 	if state := call.write.Result(); transfer.IsInline(marker) && p.cache.find(request.Key) != nil {
-		p.cache.insert(request.Key, state, bytes.Clone(call.encoder.GetLastStripe()), true)
+		p.cache.insert(request.Key, state, buffer.NewShared(call.encoder.GetLastStripe()))
 	}
 	return buildInfo(call.write.Result()), nil
 }

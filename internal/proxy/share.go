@@ -33,6 +33,7 @@ type shareSlot struct {
 type sharedRound struct {
 	// start wakes the read that runs the round, and done those that joined it.
 	start, done chan struct{}
+	joinCount   int
 	result      object.Object
 	err         error
 }
@@ -53,6 +54,7 @@ func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (
 		defer slot.finishRound()
 		return read()
 	case round != nil:
+		round.joinCount++
 		slot.mutex.Unlock()
 		if <-round.done; round.result.Body != nil {
 			return read() // A stream has one reader.
@@ -66,6 +68,7 @@ func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (
 	defer slot.finishRound()
 	defer close(round.done)
 	round.result, round.err = read()
+	round.result.Bytes.Retain(round.joinCount)
 	return round.result, round.err
 }
 

@@ -363,7 +363,7 @@ func (c *testCluster) deleteObject(key string) {
 func (c *testCluster) getObject(key string) (data []byte, tags string, err error) {
 	result, err := c.proxy.Get(object.GetRequest{Key: key})
 	if err != nil || result.Body == nil {
-		return result.Bytes, result.Tags, err
+		return result.Bytes.GetBytes(), result.Tags, err
 	}
 	defer result.Body.Close()
 	var body bytes.Buffer

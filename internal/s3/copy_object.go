@@ -74,9 +74,7 @@ func (s *Server) readSource(source copySource, rangeHeader string, consume func(
 	} else if err != nil {
 		return err
 	}
-	if result.Body != nil {
-		defer result.Body.Close()
-	}
+	defer result.Close()
 	current, err := source.checkVersion(&result.Info)
 	if err != nil {
 		return err
@@ -86,7 +84,7 @@ func (s *Server) readSource(source copySource, rangeHeader string, consume func(
 		return err
 	}
 	if result.Body == nil {
-		return consume(&result.Info, &current, &payload{source: bytes.NewReader(result.Bytes[selected.offset:][:selected.length]), size: selected.length})
+		return consume(&result.Info, &current, &payload{source: bytes.NewReader(result.Bytes.GetBytes()[selected.offset:][:selected.length]), size: selected.length})
 	}
 	reader, writer := io.Pipe()
 	var streaming sync.WaitGroup

@@ -28,9 +28,7 @@ func (s *Server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if result.Body != nil {
-		defer result.Body.Close()
-	}
+	defer result.Close()
 	current, err := decodeVersion(&result.Info)
 	if err != nil {
 		return err
@@ -160,10 +158,10 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 		r.Send(status, nil)
 	case result.Body != nil:
 		return result.Body.WriteRange(r.Stream(status, selected.length), selected.offset, selected.length)
-	case int64(len(result.Bytes)) != v.size:
-		return fmt.Errorf("the store returned %d bytes of an object of %d", len(result.Bytes), v.size)
+	case int64(len(result.Bytes.GetBytes())) != v.size:
+		return fmt.Errorf("the store returned %d bytes of an object of %d", len(result.Bytes.GetBytes()), v.size)
 	default:
-		r.Send(status, result.Bytes[selected.offset:][:selected.length])
+		r.Send(status, result.Bytes.GetBytes()[selected.offset:][:selected.length])
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 
@@ -111,14 +110,17 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 	return &s.assemblies[len(s.assemblies)-1]
 }
 
-// DecodeObject returns the verified bytes of an inline version, in memory of their own.
-func (s *Sink) DecodeObject(state *protocol.State) ([]byte, error) {
+// DecodeObject returns the verified bytes of an inline version, with one reference.
+func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 	a := s.getAssembly(state)
 	data, err := a.decode(a.present)
+	if err == nil {
+		err = verifyChecksum(crc64nvme.Checksum(data), state.Marker)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return bytes.Clone(data), verifyChecksum(crc64nvme.Checksum(data), state.Marker)
+	return buffer.NewShared(data), nil
 }
 
 func verifyChecksum(checksum uint64, marker *protocol.Marker) error {

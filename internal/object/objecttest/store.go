@@ -13,6 +13,7 @@ import (
 	"github.com/google/btree"
 	"github.com/minio/crc64nvme"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/object"
 )
 
@@ -84,7 +85,7 @@ func (s *Store) Get(request object.GetRequest) (object.Object, error) {
 		s.openBodyCount.Add(1)
 		result.Body = &body{store: s, key: request.Key, data: stored.data}
 	default:
-		result.Bytes = stored.data
+		result.Bytes = buffer.NewShared(stored.data)
 	}
 	return result, nil
 }

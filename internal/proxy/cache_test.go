@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/buffer"
+	"ecstore/internal/protocol"
+)
+
+func buildState(timestamp uint64) *protocol.State {
+	return &protocol.State{ID: protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(timestamp)}}, Marker: &protocol.Marker{}}
+}
+
+func TestCachedBytesStayIntactWhileEntriesAreReplacedAndEvicted(t *testing.T) {
+	c := newCache(20_000, time.Hour)
+	var group sync.WaitGroup
+	for worker := range uint64(8) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(worker, 0))
+			for step := range uint64(20_000) {
+				key := strconv.Itoa(random.IntN(16))
+				entry := c.find(key)
+				state, body := entry.getState(), entry.retainBytes()
+				switch random.IntN(8) {
+				case 0:
+					c.remove(key)
+				case 1:
+					state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(step, worker)
+					state.Values[protocol.RegisterTags] = strings.Repeat("t", random.IntN(500))
+					c.validate(key, entry, &state)
+				case 2, 3, 4:
+					c.insert(key, buildState(step+1), buffer.NewShared(bytes.Repeat([]byte{byte(step + 1)}, 1000)))
+				}
+				if body != nil {
+					assert.Equal(t, 1000, bytes.Count(body.GetBytes(), []byte{byte(state.ID.Version.Timestamp.Nanos())}))
+				}
+				body.Release()
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestReplacedAndRefusedEntriesReleaseTheirBytes(t *testing.T) {
+	c := newCache(1<<20, time.Hour)
+	first, second, stale := buffer.NewShared([]byte("1")), buffer.NewShared([]byte("2")), buffer.NewShared([]byte("0"))
+	c.insert("key", buildState(5), first)
+	c.insert("key", buildState(6), second)
+	c.insert("key", buildState(4), stale)
+	require.Nil(t, first.Retain(1))
+	require.Nil(t, stale.Retain(1))
+	require.Same(t, second, c.find("key").retainBytes())
+}
+
+func TestEntryExpiresWithoutValidation(t *testing.T) {
+	c := newCache(1<<20, time.Hour)
+	c.insert("key", buildState(1), nil)
+	c.started = c.started.Add(-40 * time.Minute)
+	c.validate("key", c.find("key"), buildState(1))
+	c.started = c.started.Add(-40 * time.Minute)
+	require.NotNil(t, c.find("key"))
+	c.started = c.started.Add(-40 * time.Minute)
+	require.Nil(t, c.find("key"))
+}
