@@ -59,6 +59,13 @@ func (e *latencyEstimate) observe(latency time.Duration) {
 	e.median.Store(median + step)
 }
 
+func (c *Cluster) observeLatency(class trafficClass, latency time.Duration) {
+	c.latencies[class].observe(latency)
+	if class == classRead {
+		c.config.Client.SetReplyLatency(time.Duration(c.latencies[class].median.Load()))
+	}
+}
+
 func (c *Cluster) getHedgeDelay(class trafficClass) time.Duration {
 	return min(hedgeMultiple*time.Duration(c.latencies[class].median.Load())+hedgeMargins[class], maxHedgeDelay)
 }

@@ -182,7 +182,7 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
 	r.answered[class].Add(slot)
 	latency := r.now - r.sentAt[slot]
 	if rand.Uint32()%latencySampling == 0 {
-		r.cluster.latencies[class].observe(latency)
+		r.cluster.observeLatency(class, latency)
 	}
 	// Late replies count too: an operation with spare slots ends before its hedge can fire.
 	switch isLate := latency > r.cluster.getHedgeDelay(class); {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -89,6 +90,8 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 type flusherPool struct {
 	stop       <-chan struct{}
 	deferDelay time.Duration
+	// replyLatency is the value of Client.SetReplyLatency.
+	replyLatency atomic.Int64
 
 	mutex           sync.Mutex
 	flushers        []*flusher
@@ -103,8 +106,10 @@ func (p *flusherPool) assignFlusher() *flusher {
 	p.assignmentCount++
 	for index >= len(p.flushers) {
 		f := &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
+		f.pacer.replyLatency = &p.replyLatency
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}
+	p.flushers[index].pacer.peerCount.Add(1)
 	return p.flushers[index]
 }

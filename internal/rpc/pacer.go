@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -34,6 +35,10 @@ type pacer struct {
 	activeLinks     map[*link]struct{}
 	frameCount      int
 	writeCount      int
+
+	// replyLatency is nil unless the flusher belongs to a pool, which also counts its peers.
+	replyLatency *atomic.Int64
+	peerCount    atomic.Int64
 
 	// timer is a timerfd, because Go timers have a resolution of 1 ms when
 	// the process has no runnable goroutine.
@@ -71,6 +76,9 @@ func (p *pacer) updateInterval(now time.Duration) {
 		return
 	}
 	p.interval = computeSweepInterval(elapsed, len(p.activeLinks), p.frameCount, p.writeCount)
+	if p.replyLatency != nil {
+		p.interval = max(p.interval, computeCongestionInterval(elapsed, time.Duration(p.replyLatency.Load()), int(p.peerCount.Load()), p.frameCount))
+	}
 	p.windowStartTime, p.frameCount, p.writeCount = now, 0, 0
 	clear(p.activeLinks)
 }
