@@ -3,6 +3,7 @@ package devclustertest
 import (
 	"bytes"
 	"cmp"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -126,9 +127,17 @@ func (c *Cluster) Kill(names ...string) {
 		}
 	}
 	for _, name := range names {
-		directory := c.GetProcess(name).DataDirectory
-		require.Eventually(c.t, func() bool { return dirlock.FindHolder(directory) == 0 }, waitTimeout, pollInterval)
+		// The kernel can release the directory lock of a killed process before its ports.
+		process := c.GetProcess(name)
+		require.Eventually(c.t, func() bool {
+			return dirlock.FindHolder(process.DataDirectory) == 0 && isPortFree(process.Address) && isPortFree(c.GetAdminAddress(name))
+		}, waitTimeout, pollInterval)
 	}
+}
+
+func isPortFree(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }
 
 // Restart starts killed processes again, updates cluster.json and waits until they are ready.
