@@ -1,0 +1,181 @@
+package audit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MaxBackendRequests is the promised limit of one read.
+const MaxBackendRequests = 28
+
+// Rule names what a Violation breaks.
+type Rule string
+
+// The rules that Check applies.
+const (
+	// RuleOrder requires each key to be linearizable as data with tags, and as data with headers.
+	RuleOrder Rule = "order"
+	// RuleContent requires the bytes, size and ETag of a response to be those of one write.
+	RuleContent Rule = "content"
+	// RuleBudget bounds the count that the proxy reports. The servers' counts are tested separately.
+	RuleBudget Rule = "budget"
+	// RuleAvailability permits refusals only in a Window.
+	RuleAvailability Rule = "availability"
+	// RuleStatus requires a status that fits the request, and 503 for every refusal.
+	RuleStatus Rule = "status"
+	// RuleListing requires a page to be sorted and within its range.
+	RuleListing Rule = "listing"
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	Rule    Rule
+	Message string
+}
+
+// Result is the outcome of Check.
+type Result struct {
+	Violations []Violation
+	// AnswerCounts counts the requests that were not refused, and RefusalCounts the permitted refusals
+	// by Window.Reason.
+	AnswerCounts       map[Kind]int
+	RefusalCounts      map[string]int
+	MaxBackendRequests int
+}
+
+type checker struct {
+	Result
+	history *History
+	// contents has the content of every attempted write, by ETag.
+	contents map[string]Content
+	digests  map[contentRange]uint64
+}
+
+type contentRange struct {
+	Content
+	Range
+}
+
+// Check applies every Rule to history, whose bucket was empty at the start.
+func Check(history *History) Result {
+	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}}
+	c.AnswerCounts, c.RefusalCounts = map[Kind]int{}, map[string]int{}
+	etags := map[Content]string{}
+	for _, r := range history.Requests {
+		if r.Kind == KindWrite {
+			etag := r.Content.computeETag()
+			c.contents[etag], etags[r.Content] = r.Content, etag
+			if r.isSuccess() && r.ETag != etag {
+				c.report(RuleContent, &r, "expected ETag %s", etag)
+			}
+		}
+	}
+	for index := range history.Requests {
+		r := &history.Requests[index]
+		c.checkStatus(r)
+		c.checkAvailability(r)
+		c.checkContent(r)
+		c.checkPage(r)
+		if c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests); r.BackendRequests > MaxBackendRequests {
+			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
+		}
+	}
+	c.Violations = append(c.Violations, checkOrder(history, etags)...)
+	return c.Result
+}
+
+func (c *checker) report(rule Rule, r *Request, format string, arguments ...any) {
+	c.Violations = append(c.Violations, Violation{rule, fmt.Sprintf(format, arguments...) + ": " + r.String()})
+}
+
+func (c *checker) checkStatus(r *Request) {
+	isValid := false
+	switch r.Status {
+	case StatusIncomplete, http.StatusServiceUnavailable:
+		isValid = true
+	case http.StatusOK, http.StatusPartialContent:
+		isValid = (r.Status == http.StatusPartialContent) == (r.Range != Range{}) &&
+			(r.IfMatch == "" || r.IfMatch == r.ETag) && (r.IfNoneMatch == "" || r.IfNoneMatch != r.ETag)
+	case http.StatusNotModified:
+		isValid = r.IfNoneMatch != "" && r.IfNoneMatch == r.ETag
+	case http.StatusPreconditionFailed:
+		isValid = r.IfMatch != ""
+	case http.StatusNotFound:
+		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep}, r.Kind)
+	}
+	if !isValid {
+		c.report(RuleStatus, r, "unexpected status for If-Match=%s If-None-Match=%s range=%v", r.IfMatch, r.IfNoneMatch, r.Range)
+	}
+}
+
+func (c *checker) checkAvailability(r *Request) {
+	if !r.isRefused() {
+		c.AnswerCounts[r.Kind]++
+		return
+	}
+	for _, window := range c.history.Windows {
+		// Only a proxy that fails itself may leave a request without a status or a first byte.
+		isCovered := window.ProxyIndex == r.ProxyIndex || window.ProxyIndex == AllProxies && (r.Status != StatusIncomplete || r.ETag != "")
+		if isCovered && r.Start <= window.End && window.Start <= r.End {
+			c.RefusalCounts[window.Reason]++
+			return
+		}
+	}
+	c.report(RuleAvailability, r, "refusal outside every window")
+}
+
+// checkContent also covers the bytes that arrived before a download was aborted.
+func (c *checker) checkContent(r *Request) {
+	if r.Kind != KindGet && r.Kind != KindHead || !r.isSuccess() && r.Received.Length == 0 {
+		return
+	}
+	content, isKnown := c.contents[r.ETag]
+	if !isKnown || r.Size != content.Size {
+		c.report(RuleContent, r, "no write has this ETag and size=%d", r.Size)
+		return
+	}
+	if r.Kind == KindHead {
+		return
+	}
+	expected := Range{r.Range.Offset, content.Size - r.Range.Offset}
+	if r.Range.Length > 0 {
+		expected.Length = min(expected.Length, r.Range.Length)
+	}
+	if r.Status == StatusIncomplete {
+		expected.Length = min(expected.Length, r.Received.Length)
+	}
+	if r.Received != expected {
+		c.report(RuleContent, r, "received range %v, expected %v", r.Received, expected)
+	} else if r.Digest != c.getDigest(contentRange{content, expected}) {
+		c.report(RuleContent, r, "the bytes of range %v differ from those written", expected)
+	}
+}
+
+func (c *checker) getDigest(selected contentRange) uint64 {
+	digest, found := c.digests[selected]
+	if !found {
+		digest = xxhash.Sum64(selected.generateBytes(selected.Range))
+		c.digests[selected] = digest
+	}
+	return digest
+}
+
+func (c *checker) checkPage(r *Request) {
+	if r.IsTruncated && len(r.Entries) == 0 {
+		c.report(RuleListing, r, "a truncated page is empty")
+	}
+	previousKey := r.StartAfter
+	for _, entry := range r.Entries {
+		if entry.Key <= previousKey || !strings.HasPrefix(entry.Key, r.Key) {
+			c.report(RuleListing, r, "key %q follows %q", entry.Key, previousKey)
+		}
+		if content, isKnown := c.contents[entry.ETag]; !isKnown || content.Size != entry.Size {
+			c.report(RuleContent, r, "no write matches the entry %v", entry)
+		}
+		previousKey = entry.Key
+	}
+}

@@ -1,0 +1,241 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+)
+
+// tamperingTransport stands for a defective store: it changes the next exchange with a correct one.
+type tamperingTransport struct {
+	// tamper is used once. It may call send, which forwards the request.
+	tamper func(send func() *savedResponse) *savedResponse
+	last   *savedResponse
+	t      *testing.T
+}
+
+type savedResponse struct {
+	status    int
+	header    http.Header
+	body      []byte
+	bodyError error
+}
+
+func (p *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	send := func() *savedResponse {
+		response, err := http.DefaultTransport.RoundTrip(request)
+		require.NoError(p.t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(p.t, err)
+		return &savedResponse{response.StatusCode, response.Header, body, nil}
+	}
+	if p.tamper == nil {
+		p.last = send()
+	} else {
+		p.last, p.tamper = p.tamper(send), nil
+	}
+	var body io.Reader = bytes.NewReader(p.last.body)
+	if p.last.bodyError != nil {
+		body = io.MultiReader(body, iotest.ErrReader(p.last.bodyError))
+	}
+	var length int64
+	fmt.Sscan(p.last.header.Get("Content-Length"), &length)
+	return &http.Response{StatusCode: p.last.status, Header: p.last.header, Body: io.NopCloser(body), ContentLength: length, Request: request}, nil
+}
+
+// script is a bucket in which key "k" has been written and read.
+type script struct {
+	*Client
+	*tamperingTransport
+}
+
+func (s script) changeNext(change func(*savedResponse)) {
+	s.tamper = func(send func() *savedResponse) *savedResponse {
+		response := send()
+		change(response)
+		return response
+	}
+}
+
+// answerNext answers the next request without sending it.
+func (s script) answerNext(response *savedResponse) {
+	s.tamper = func(func() *savedResponse) *savedResponse { return response }
+}
+
+func newStatus(status int) *savedResponse {
+	return &savedResponse{status: status, header: http.Header{}}
+}
+
+func (s script) getKey() *Request { return s.GetObject("k", GetOptions{}) }
+
+// replayGet and replayListing return a response from before change.
+func (s script) replayGet(change func()) {
+	old := s.last
+	change()
+	s.answerNext(old)
+	s.getKey()
+}
+
+func (s script) replayListing(change func()) {
+	s.ListObjects("", 10)
+	old := s.last
+	change()
+	s.answerNext(old)
+	s.ListObjects("", 10)
+}
+
+func (s script) changeGet(change func(*savedResponse)) {
+	s.changeNext(change)
+	s.getKey()
+}
+
+// refuseAfterEffect turns the response of change into a permitted 503.
+func (s script) refuseAfterEffect(change func()) {
+	s.changeNext(func(r *savedResponse) { *r = *newStatus(503) })
+	s.Recorder.PermitRefusals("test", AllProxies, change)
+}
+
+func (s script) putKey()    { s.PutObject("k", 100) }
+func (s script) deleteKey() { s.DeleteObject("k") }
+
+func TestCheckDetectsEachViolation(t *testing.T) {
+	cases := []struct {
+		name string
+		// expected is empty for a legal history.
+		expected Rule
+		run      func(script)
+	}{
+		{"old version", RuleOrder, func(s script) { s.replayGet(s.putKey) }},
+		{"old version after multipart", RuleOrder, func(s script) {
+			s.replayGet(func() { UploadMultipart(func() *Client { return s.Client }, "k", 100) })
+		}},
+		{"old tag", RuleOrder, func(s script) { s.replayGet(func() { s.UpdateTag("k") }) }},
+		{"old header", RuleOrder, func(s script) { s.replayGet(func() { s.UpdateHeader("k") }) }},
+		{"deleted version", RuleOrder, func(s script) { s.replayGet(s.deleteKey) }},
+		{"version deleted in bulk", RuleOrder, func(s script) { s.replayGet(func() { s.DeleteObjects("j", "k") }) }},
+		{"tag of the previous version", RuleOrder, func(s script) {
+			old := s.last.header["X-Ecstore-Tagging"]
+			s.putKey()
+			s.changeGet(func(r *savedResponse) { r.header["X-Ecstore-Tagging"] = old })
+		}},
+		{"lost tag update", RuleOrder, func(s script) { s.answerNext(newStatus(200)); s.UpdateTag("k"); s.GetTags("k") }},
+		{"false 404", RuleOrder, func(s script) { s.answerNext(newStatus(404)); s.getKey() }},
+		{"false 412", RuleOrder, func(s script) {
+			etag := s.getKey().ETag
+			s.answerNext(newStatus(412))
+			s.GetObject("k", GetOptions{IfMatch: etag})
+		}},
+		{"old 304", RuleOrder, func(s script) {
+			options := GetOptions{IfNoneMatch: s.getKey().ETag}
+			s.GetObject("k", options)
+			old := s.last
+			s.putKey()
+			s.answerNext(old)
+			s.GetObject("k", options)
+		}},
+		{"copy of an old version", RuleOrder, func(s script) {
+			s.CopyObject("k", "first")
+			old := s.last
+			s.putKey()
+			s.answerNext(old)
+			s.CopyObject("k", "second")
+		}},
+		{"read goes back from a refused write", RuleOrder, func(s script) { s.replayGet(func() { s.refuseAfterEffect(s.putKey); s.getKey() }) }},
+		{"refused delete takes effect twice", RuleOrder, func(s script) {
+			s.refuseAfterEffect(s.deleteKey)
+			s.getKey()
+			s.putKey()
+			s.answerNext(newStatus(404))
+			s.getKey()
+		}},
+		{"listing omits a write", RuleOrder, func(s script) { s.replayListing(func() { s.PutObject("z", 100) }) }},
+		{"listing omits an overwrite", RuleOrder, func(s script) { s.replayListing(s.putKey) }},
+		{"listing omits a delete", RuleOrder, func(s script) { s.replayListing(s.deleteKey) }},
+		{"listing repeats a key", RuleListing, func(s script) {
+			s.changeNext(func(r *savedResponse) {
+				r.body = regexp.MustCompile("<Contents>.*</Contents>").ReplaceAll(r.body, []byte("$0$0"))
+			})
+			s.ListObjects("", 10)
+		}},
+		{"flipped bit", RuleContent, func(s script) { s.changeGet(func(r *savedResponse) { r.body[99] ^= 1 }) }},
+		{"mix of two versions", RuleContent, func(s script) {
+			old := s.last.body
+			s.putKey()
+			s.changeGet(func(r *savedResponse) { copy(r.body[90:], old[90:]) })
+		}},
+		{"short body without an error", RuleContent, func(s script) { s.changeGet(func(r *savedResponse) { r.body = r.body[:50] }) }},
+		{"wrong bytes before an abort", RuleContent, func(s script) {
+			s.Recorder.PermitRefusals("test", AllProxies, func() {
+				s.changeGet(func(r *savedResponse) { r.body, r.bodyError = r.body[1:50], errors.New("reset") })
+			})
+		}},
+		{"shifted range", RuleContent, func(s script) {
+			whole := s.last.body
+			s.changeNext(func(r *savedResponse) { r.body = whole[11:21] })
+			s.GetObject("k", GetOptions{Range: Range{10, 10}})
+		}},
+		{"29 requests", RuleBudget, func(s script) {
+			s.changeGet(func(r *savedResponse) { r.header.Set("X-Ecstore-Backend-Requests", "29") })
+		}},
+		{"503 without a fault", RuleAvailability, func(s script) { s.answerNext(newStatus(503)); s.getKey() }},
+		{"503 during a fault of another proxy", RuleAvailability, func(s script) {
+			s.Recorder.PermitRefusals("test", 2, func() { s.answerNext(newStatus(503)); s.getKey() })
+		}},
+		{"500 during a fault", RuleStatus, func(s script) {
+			s.Recorder.PermitRefusals("test", AllProxies, func() { s.answerNext(newStatus(500)); s.getKey() })
+		}},
+		{"refused write takes effect", "", func(s script) { s.refuseAfterEffect(s.putKey); s.getKey() }},
+		{"refused copy takes effect", "", func(s script) { s.refuseAfterEffect(func() { s.CopyObject("k", "z") }); s.HeadObject("z") }},
+		{"refused write shows only in an update", "", func(s script) { s.deleteKey(); s.refuseAfterEffect(s.putKey); s.UpdateTag("k") }},
+		{"refused delete has no effect", "", func(s script) {
+			s.answerNext(newStatus(503))
+			s.Recorder.PermitRefusals("test", AllProxies, s.deleteKey)
+			s.getKey()
+		}},
+	}
+	c := startCluster(t, 14)
+	for index, testCase := range cases {
+		t.Run(strings.ReplaceAll(testCase.name, " ", "_"), func(t *testing.T) {
+			transport := &tamperingTransport{t: t}
+			s := script{c.newClient(0, fmt.Sprint("case-", index), transport, NewRecorder()), transport}
+			_, err := s.S3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &s.Bucket})
+			require.NoError(t, err)
+			s.putKey()
+			s.getKey()
+			require.Empty(t, Check(s.Recorder.GetHistory()).Violations)
+			testCase.run(s)
+			violations := Check(s.Recorder.GetHistory()).Violations
+			require.Equal(t, testCase.expected != "", len(violations) > 0, "%v", violations)
+			for _, violation := range violations {
+				require.Equal(t, testCase.expected, violation.Rule, violation.Message)
+			}
+		})
+	}
+}
+
+func TestCheckOrdersConcurrentRequests(t *testing.T) {
+	first, second := Content{Seed: 1, Size: 8}, Content{Seed: 2, Size: 8}
+	newRequest := func(kind Kind, content Content, start, end time.Duration) Request {
+		return Request{Kind: kind, Key: "k", Start: start, End: end, Status: 200, Content: content, ETag: content.computeETag(), Size: 8}
+	}
+	checkReads := func(earlier, later Content) []Violation {
+		return Check(&History{Requests: []Request{
+			newRequest(KindWrite, first, 0, 1), newRequest(KindWrite, second, 2, 9),
+			newRequest(KindHead, earlier, 3, 4), newRequest(KindHead, later, 5, 6),
+		}}).Violations
+	}
+	require.Empty(t, checkReads(first, first))
+	require.Empty(t, checkReads(first, second))
+	require.NotEmpty(t, checkReads(second, first))
+}

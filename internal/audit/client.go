@@ -1,0 +1,291 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// valueName is the name of the one tag and the one user header of every object.
+	valueName      = "audit"
+	requestTimeout = time.Minute
+)
+
+// Client records its calls to one proxy. S3 must not retry.
+type Client struct {
+	S3         *s3.Client
+	Bucket     string
+	ProxyIndex int
+	Recorder   *Recorder
+}
+
+func generateValue() string { return strconv.FormatUint(rand.Uint64(), 36) }
+
+func getResponse(metadata middleware.Metadata) *http.Response {
+	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Response
+}
+
+// execute times call, and sets the status of a request that failed.
+func (c *Client) execute(request *Request, call func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	request.ProxyIndex, request.Status, request.Start = c.ProxyIndex, http.StatusOK, c.Recorder.ReadClock()
+	err := call(ctx)
+	request.End = c.Recorder.ReadClock()
+	if err == nil {
+		return
+	}
+	request.Status, request.Error = StatusIncomplete, err.Error()
+	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && failure.HTTPStatusCode() >= 300 {
+		request.Status = failure.HTTPStatusCode()
+		request.parseReadHeaders(failure.Response.Header)
+	}
+}
+
+func (c *Client) record(request *Request, call func(context.Context) error) *Request {
+	c.execute(request, call)
+	c.Recorder.addRequest(*request)
+	return request
+}
+
+func (r *Request) parseReadHeaders(header http.Header) {
+	r.ETag, r.Header = header.Get("ETag"), header.Get("X-Amz-Meta-"+valueName)
+	r.Tag = strings.TrimPrefix(header.Get("X-Ecstore-Tagging"), valueName+"=")
+	r.BackendRequests, _ = strconv.Atoi(header.Get("X-Ecstore-Backend-Requests"))
+}
+
+func (r *Request) formatTagging() *string { return aws.String(valueName + "=" + r.Value) }
+
+func (r *Request) formatMetadata() map[string]string { return map[string]string{valueName: r.Value} }
+
+// PutObject writes size new bytes. size must be at least 8, for the ETag to be unique.
+func (c *Client) PutObject(key string, size int64) *Request {
+	r := &Request{Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size}}
+	body := bytes.NewReader(r.Content.generateBody())
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.PutObject(ctx, &s3.PutObjectInput{Bucket: &c.Bucket, Key: &key, Body: body, Tagging: r.formatTagging(), Metadata: r.formatMetadata()})
+		if err == nil {
+			r.ETag = aws.ToString(output.ETag)
+		}
+		return err
+	})
+}
+
+// UploadMultipart writes size new bytes in parts. Each call goes to the proxy that pickClient returns.
+func UploadMultipart(pickClient func() *Client, key string, size int64) {
+	r := &Request{Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size, IsMultipart: true}}
+	var uploadID *string
+	runStep := func(call func(context.Context, *Client) error) bool {
+		c := pickClient()
+		return c.record(&Request{Kind: KindUploadStep, Key: key}, func(ctx context.Context) error { return call(ctx, c) }).isSuccess()
+	}
+	if !runStep(func(ctx context.Context, c *Client) error {
+		output, err := c.S3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.Bucket, Key: &key, Tagging: r.formatTagging(), Metadata: r.formatMetadata()})
+		if err == nil {
+			uploadID = output.UploadId
+		}
+		return err
+	}) {
+		return
+	}
+	var parts []types.CompletedPart
+	for part := range slices.Chunk(r.Content.generateBody(), partSize) {
+		number := aws.Int32(int32(len(parts) + 1))
+		if !runStep(func(ctx context.Context, c *Client) error {
+			output, err := c.S3.UploadPart(ctx, &s3.UploadPartInput{Bucket: &c.Bucket, Key: &key, UploadId: uploadID, PartNumber: number, Body: bytes.NewReader(part)})
+			if err == nil {
+				parts = append(parts, types.CompletedPart{PartNumber: number, ETag: output.ETag})
+			}
+			return err
+		}) {
+			return
+		}
+	}
+	c := pickClient()
+	c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &c.Bucket, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		if err == nil {
+			r.ETag = aws.ToString(output.ETag)
+		}
+		return err
+	})
+}
+
+// CopyObject copies sourceKey, which is not multipart, to a key that no other request writes.
+func (c *Client) CopyObject(sourceKey, key string) *Request {
+	r := &Request{Kind: KindCopy, Key: key, SourceKey: sourceKey, Value: generateValue()}
+	return c.recordCopy(r, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + sourceKey), TaggingDirective: types.TaggingDirectiveReplace, Tagging: r.formatTagging()})
+}
+
+// UpdateHeader sets a new header value by a self-copy.
+func (c *Client) UpdateHeader(key string) *Request {
+	return c.recordCopy(&Request{Kind: KindHeader, Key: key, Value: generateValue()}, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + key)})
+}
+
+func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
+	input.Bucket, input.Key, input.MetadataDirective, input.Metadata = &c.Bucket, &r.Key, types.MetadataDirectiveReplace, r.formatMetadata()
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.CopyObject(ctx, input)
+		if err == nil {
+			r.ETag = aws.ToString(output.CopyObjectResult.ETag)
+		}
+		return err
+	})
+}
+
+// UpdateTag sets a new tag value.
+func (c *Client) UpdateTag(key string) *Request {
+	r := &Request{Kind: KindTag, Key: key, Value: generateValue()}
+	return c.record(r, func(ctx context.Context) error {
+		tagging := &types.Tagging{TagSet: []types.Tag{{Key: aws.String(valueName), Value: &r.Value}}}
+		_, err := c.S3.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &c.Bucket, Key: &key, Tagging: tagging})
+		return err
+	})
+}
+
+// DeleteObject deletes key.
+func (c *Client) DeleteObject(key string) *Request {
+	return c.record(&Request{Kind: KindDelete, Key: key}, func(ctx context.Context) error {
+		_, err := c.S3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.Bucket, Key: &key})
+		return err
+	})
+}
+
+// DeleteObjects deletes distinct keys in one call, and records a request for each.
+func (c *Client) DeleteObjects(keys ...string) {
+	document, output, call := &types.Delete{}, &s3.DeleteObjectsOutput{}, Request{Kind: KindDelete}
+	for _, key := range keys {
+		document.Objects = append(document.Objects, types.ObjectIdentifier{Key: &key})
+	}
+	c.execute(&call, func(ctx context.Context) (err error) {
+		output, err = c.S3.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &c.Bucket, Delete: document})
+		return err
+	})
+	for _, key := range keys {
+		r := call
+		r.Key = key
+		if r.isSuccess() && !slices.ContainsFunc(output.Deleted, func(d types.DeletedObject) bool { return *d.Key == key }) {
+			r.Status, r.Error = http.StatusInternalServerError, "the key is neither deleted nor refused with a retryable code"
+			for _, failure := range output.Errors {
+				if *failure.Key == key && (*failure.Code == "ServiceUnavailable" || *failure.Code == "SlowDown") {
+					r.Status, r.Error = http.StatusServiceUnavailable, aws.ToString(failure.Message)
+				}
+			}
+		}
+		c.Recorder.addRequest(r)
+	}
+}
+
+// GetOptions modifies GetObject.
+type GetOptions struct {
+	Range                Range
+	IfMatch, IfNoneMatch string
+	// BeforeBody runs between the response's headers and its body.
+	BeforeBody func()
+}
+
+func formatOptional(value string) *string {
+	if value == "" {
+		return nil
+	}
+	return &value
+}
+
+// GetObject reads key.
+func (c *Client) GetObject(key string, options GetOptions) *Request {
+	r := &Request{Kind: KindGet, Key: key, Range: options.Range, IfMatch: options.IfMatch, IfNoneMatch: options.IfNoneMatch}
+	input := &s3.GetObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch)}
+	if r.Range != (Range{}) {
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", r.Range.Offset, r.Range.Offset+r.Range.Length-1))
+	}
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.GetObject(ctx, input)
+		if err != nil {
+			return err
+		}
+		defer output.Body.Close()
+		response := getResponse(output.ResultMetadata)
+		r.parseReadHeaders(response.Header)
+		r.Status, r.Size = response.StatusCode, response.ContentLength
+		if output.ContentRange != nil {
+			if _, err := fmt.Sscanf(*output.ContentRange, "bytes %d-%d/%d", &r.Received.Offset, new(int64), &r.Size); err != nil {
+				return err
+			}
+		}
+		if options.BeforeBody != nil {
+			options.BeforeBody()
+		}
+		digest := xxhash.New()
+		r.Received.Length, err = io.Copy(digest, output.Body)
+		r.Digest = digest.Sum64()
+		return err
+	})
+}
+
+// HeadObject reads the metadata of key.
+func (c *Client) HeadObject(key string) *Request {
+	r := &Request{Kind: KindHead, Key: key}
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.Bucket, Key: &key})
+		if err == nil {
+			r.parseReadHeaders(getResponse(output.ResultMetadata).Header)
+			r.Size = aws.ToInt64(output.ContentLength)
+		}
+		return err
+	})
+}
+
+// GetTags reads the tag of key.
+func (c *Client) GetTags(key string) *Request {
+	r := &Request{Kind: KindGetTags, Key: key}
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &c.Bucket, Key: &key})
+		if err == nil {
+			for _, tag := range output.TagSet {
+				r.Tag += aws.ToString(tag.Value)
+			}
+		}
+		return err
+	})
+}
+
+// ListObjects lists prefix to its end or to the first failure, and records a request for each page.
+func (c *Client) ListObjects(prefix string, pageSize int32) {
+	input := &s3.ListObjectsV2Input{Bucket: &c.Bucket, Prefix: &prefix, MaxKeys: &pageSize}
+	for startAfter := ""; ; {
+		r := &Request{Kind: KindList, Key: prefix, StartAfter: startAfter}
+		c.record(r, func(ctx context.Context) error {
+			output, err := c.S3.ListObjectsV2(ctx, input)
+			if err == nil {
+				r.IsTruncated, input.ContinuationToken = aws.ToBool(output.IsTruncated), output.NextContinuationToken
+				for _, object := range output.Contents {
+					r.Entries = append(r.Entries, Entry{aws.ToString(object.Key), aws.ToString(object.ETag), aws.ToInt64(object.Size)})
+				}
+			}
+			return err
+		})
+		if !r.IsTruncated || len(r.Entries) == 0 {
+			return
+		}
+		startAfter = r.Entries[len(r.Entries)-1].Key
+	}
+}

@@ -1,0 +1,134 @@
+// Package audit checks the promises of docs/guarantees.md from outside: it records what S3 clients
+// send and receive while a cluster fails, and checks the record. It shares no code with package bench,
+// so that a defect of one checker cannot hide in the other. See docs/audit.md.
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind is the effect of a Request on its key.
+type Kind string
+
+// The kinds of requests. KindUploadStep is a multipart call that does not change the key.
+const (
+	KindWrite      Kind = "write"
+	KindCopy       Kind = "copy"
+	KindDelete     Kind = "delete"
+	KindTag        Kind = "tag"
+	KindHeader     Kind = "header"
+	KindGet        Kind = "get"
+	KindHead       Kind = "head"
+	KindGetTags    Kind = "get-tags"
+	KindList       Kind = "list"
+	KindUploadStep Kind = "upload-step"
+)
+
+// StatusIncomplete is the Status of a request whose response did not arrive, or ended early.
+const StatusIncomplete = 0
+
+// Request is one S3 call with its response. Every written body and metadata value is unique, so an
+// ETag identifies a write and a value identifies an update.
+type Request struct {
+	Kind       Kind
+	ProxyIndex int
+	// Key is the prefix for KindList.
+	Key        string
+	Start, End time.Duration
+
+	// Content is the body of a KindWrite, SourceKey the source of a KindCopy, and Value the tag or
+	// header that a change sets. Both of those kinds set the tag and the header to Value.
+	Content              Content `json:",omitzero"`
+	SourceKey, Value     string  `json:",omitempty"`
+	IfMatch, IfNoneMatch string  `json:",omitempty"`
+	Range                Range   `json:",omitzero"`
+	StartAfter           string  `json:",omitempty"`
+
+	Status            int
+	Error             string `json:",omitempty"`
+	ETag, Tag, Header string `json:",omitempty"`
+	// Size is the size of the object according to the response.
+	Size int64 `json:",omitempty"`
+	// Received is the part of the object that arrived, and Digest its xxHash.
+	Received        Range   `json:",omitzero"`
+	Digest          uint64  `json:",omitempty"`
+	BackendRequests int     `json:",omitempty"`
+	Entries         []Entry `json:",omitempty"`
+	IsTruncated     bool    `json:",omitempty"`
+}
+
+// Range is a range of bytes. The zero value in a request selects the whole object.
+type Range struct{ Offset, Length int64 }
+
+// Entry is one key of a listing.
+type Entry struct {
+	Key, ETag string
+	Size      int64
+}
+
+func (r *Request) isSuccess() bool { return r.Status >= 200 && r.Status < 300 }
+
+// isRefused reports whether the outcome is unknown to the client.
+func (r *Request) isRefused() bool { return r.Status == StatusIncomplete || r.Status >= 500 }
+
+func (r *Request) String() string {
+	return fmt.Sprintf("%s %s proxy=%d start=%v end=%v value=%q status=%d etag=%s tag=%q header=%q %s",
+		r.Kind, r.Key, r.ProxyIndex, r.Start, r.End, r.Value, r.Status, r.ETag, r.Tag, r.Header, r.Error)
+}
+
+// AllProxies is the ProxyIndex of a Window that applies to every proxy.
+const AllProxies = -1
+
+// Window is a period in which docs/guarantees.md permits refusals. It covers every request that
+// overlaps it.
+type Window struct {
+	Reason     string
+	ProxyIndex int
+	Start, End time.Duration
+}
+
+// History is the record of one run. Its times are readings of the recording process's monotonic clock.
+type History struct {
+	Requests []Request
+	Windows  []Window
+}
+
+// Recorder collects a History. It is safe for concurrent use.
+type Recorder struct {
+	started time.Time
+	mutex   sync.Mutex
+	history History
+}
+
+// NewRecorder returns a Recorder whose clock starts at 0.
+func NewRecorder() *Recorder { return &Recorder{started: time.Now()} }
+
+// ReadClock returns the time since NewRecorder.
+func (r *Recorder) ReadClock() time.Duration { return time.Since(r.started) }
+
+func (r *Recorder) addRequest(request Request) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Requests = append(r.history.Requests, request)
+}
+
+// PermitRefusals records the duration of action as a Window.
+func (r *Recorder) PermitRefusals(reason string, proxyIndex int, action func()) {
+	start := r.ReadClock()
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.history.Windows = append(r.history.Windows, Window{reason, proxyIndex, start, r.ReadClock()})
+	}()
+	action()
+}
+
+// GetHistory returns a copy of what has been recorded.
+func (r *Recorder) GetHistory() *History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &History{slices.Clone(r.history.Requests), slices.Clone(r.history.Windows)}
+}

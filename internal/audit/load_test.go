@@ -1,0 +1,159 @@
+package audit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Hot and large keys are never deleted, and churn keys are deleted often. A cold key is written once,
+// so that no overwrite hides its loss.
+const (
+	hotKeyCount     = 4
+	churnKeyCount   = 8
+	largeKeyCount   = 2
+	coldPrefixCount = 32
+	minSmallSize    = 8
+	// minLargeSize exceeds one stripe, so a large object is read through streams.
+	minLargeSize = 700 << 10
+)
+
+// load sends a mix of every call through all proxies.
+type load struct {
+	clients      []*Client
+	coldKeyCount atomic.Int64
+}
+
+func (l *load) pickClient() *Client { return l.clients[rand.N(len(l.clients))] }
+
+func pickKey(prefix string, count int) string { return fmt.Sprint(prefix, rand.N(count)) }
+
+func pickSmallSize() int64 { return minSmallSize + rand.Int64N(1<<(6+rand.N(11))) }
+
+func formatColdKey(index int64) string {
+	return fmt.Sprintf("cold/%d/%d", index%coldPrefixCount, index)
+}
+
+// start returns a function that stops the load and waits for its requests.
+func (l *load) start(interval time.Duration) (stop func()) {
+	var workers sync.WaitGroup
+	stopped := make(chan struct{})
+	startWorkers := func(count int, meanInterval time.Duration, sendRequest func()) {
+		for range count {
+			workers.Go(func() {
+				for {
+					sendRequest()
+					select {
+					case <-stopped:
+						return
+					case <-time.After(rand.N(2 * meanInterval)):
+					}
+				}
+			})
+		}
+	}
+	startWorkers(12, interval, func() { l.useSmallKey(pickKey("hot/", 1+rand.N(hotKeyCount))) })
+	startWorkers(6, interval, l.useChurnKey)
+	startWorkers(4, 2*interval, l.useColdKey)
+	startWorkers(2, 100*interval, l.writeLargeKey)
+	startWorkers(2, 10*interval, l.readLargeKey)
+	return sync.OnceFunc(func() {
+		close(stopped)
+		workers.Wait()
+	})
+}
+
+func (l *load) useSmallKey(key string) {
+	switch choice := rand.N(100); {
+	case choice < 15:
+		l.pickClient().PutObject(key, pickSmallSize())
+	case choice < 40:
+		l.updateMetadata(key)
+	default:
+		l.readKey(key, minSmallSize)
+	}
+}
+
+func (l *load) updateMetadata(key string) {
+	if rand.N(3) == 0 {
+		l.pickClient().UpdateHeader(key)
+	} else {
+		l.pickClient().UpdateTag(key)
+	}
+}
+
+// readKey starts a range below minSize, which every version of key has.
+func (l *load) readKey(key string, minSize int64) {
+	selected := Range{rand.N(minSize), 1 + rand.Int64N(1<<rand.N(24))}
+	switch rand.N(10) {
+	case 0:
+		l.pickClient().GetTags(key)
+	case 1, 2:
+		l.pickClient().GetObject(key, GetOptions{IfNoneMatch: l.pickClient().HeadObject(key).ETag})
+	case 3, 4:
+		head := l.pickClient().HeadObject(key)
+		if head.isSuccess() {
+			selected.Offset = rand.N(head.Size)
+		}
+		l.pickClient().GetObject(key, GetOptions{IfMatch: head.ETag, Range: selected})
+	case 5:
+		l.pickClient().GetObject(key, GetOptions{Range: selected})
+	default:
+		l.pickClient().GetObject(key, GetOptions{})
+	}
+}
+
+func (l *load) useChurnKey() {
+	index := rand.N(churnKeyCount)
+	key := fmt.Sprint("churn/", index)
+	switch choice := rand.N(100); {
+	case choice < 6:
+		l.pickClient().DeleteObject(key)
+	case choice < 8:
+		l.pickClient().DeleteObjects(key, fmt.Sprint("churn/", (index+1)%churnKeyCount))
+	case choice < 14:
+		l.pickClient().ListObjects("churn/", 1+rand.Int32N(churnKeyCount))
+	default:
+		l.useSmallKey(key)
+	}
+}
+
+func (l *load) useColdKey() {
+	key := formatColdKey(rand.N(l.coldKeyCount.Load() + 1))
+	switch choice := rand.N(100); {
+	case choice < 15:
+		l.pickClient().PutObject(formatColdKey(l.coldKeyCount.Add(1)), pickSmallSize())
+	case choice < 20:
+		l.pickClient().CopyObject(pickKey("churn/", churnKeyCount), formatColdKey(l.coldKeyCount.Add(1)))
+	case choice < 25:
+		l.pickClient().DeleteObject(key)
+	case choice < 30:
+		l.pickClient().ListObjects(fmt.Sprintf("cold/%d/", rand.N(coldPrefixCount)), 20)
+	case choice < 45:
+		l.updateMetadata(key)
+	default:
+		l.readKey(key, minSmallSize)
+	}
+}
+
+func (l *load) writeLargeKey() {
+	key := pickKey("large/", largeKeyCount)
+	if rand.N(10) == 0 {
+		key = formatColdKey(l.coldKeyCount.Add(1))
+	}
+	if size := minLargeSize + rand.Int64N(4<<20); rand.N(3) == 0 {
+		UploadMultipart(l.pickClient, key, partSize+size)
+	} else {
+		l.pickClient().PutObject(key, size)
+	}
+}
+
+func (l *load) readLargeKey() {
+	if key := pickKey("large/", largeKeyCount); rand.N(5) == 0 {
+		l.updateMetadata(key)
+	} else {
+		l.readKey(key, minLargeSize)
+	}
+}

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"hash/maphash"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// action is what a step does to one key, or observes of it.
+type action uint8
+
+const (
+	actionWrite action = iota
+	actionDelete
+	actionUpdate
+	actionRead
+	actionReadAbsent
+	// actionReadOther observes any version but step.etag, as a 412 does.
+	actionReadOther
+	// actionOfferWrite and actionOfferDelete are refused changes that no response identifies. Each may
+	// take effect once, at any later time.
+	actionOfferWrite
+	actionOfferDelete
+)
+
+// step is an operation on a key's data and one of its two registers. An empty etag is not observed,
+// and neither is value without hasValue.
+type step struct {
+	action      action
+	etag, value string
+	hasValue    bool
+	request     *Request
+}
+
+// anonymousETag stands for the version of an actionOfferWrite.
+const anonymousETag = "anonymous"
+
+// keyState has an empty etag if the key is absent. An offered change is applied only when a step
+// cannot be explained without it. That accepts the same histories as an operation that never
+// returns, but the search does not double with each refusal.
+type keyState struct {
+	etag, value                   string
+	offeredWrites, offeredDeletes int
+}
+
+func (s keyState) applyStep(next step) (keyState, bool) {
+	switch next.action {
+	case actionWrite:
+		s.etag, s.value = next.etag, next.value
+	case actionDelete:
+		s.etag, s.value = "", ""
+	case actionOfferWrite:
+		s.offeredWrites++
+	case actionOfferDelete:
+		s.offeredDeletes++
+	case actionReadAbsent:
+		if s.etag != "" {
+			s.etag, s.value, s.offeredDeletes = "", "", s.offeredDeletes-1
+		}
+	case actionReadOther:
+		if s.etag == "" || s.etag == next.etag {
+			s = s.applyOfferedWrite()
+		}
+	case actionUpdate, actionRead:
+		if s.etag == "" {
+			s = s.applyOfferedWrite()
+		}
+		if next.etag != "" && next.etag != s.etag || next.action == actionRead && next.hasValue && next.value != s.value {
+			return s, false
+		}
+		if next.hasValue {
+			s.value = next.value
+		}
+	}
+	return s, s.offeredWrites >= 0 && s.offeredDeletes >= 0
+}
+
+func (s keyState) applyOfferedWrite() keyState {
+	s.etag, s.value, s.offeredWrites = anonymousETag, "", s.offeredWrites-1
+	return s
+}
+
+var hashSeed = maphash.MakeSeed()
+
+var keyModel = porcupine.Model{
+	Init: func() any { return keyState{} },
+	Step: func(state, input, _ any) (bool, any) {
+		next, isLegal := state.(keyState).applyStep(input.(step))
+		return isLegal, next
+	},
+	Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(keyState)) },
+}

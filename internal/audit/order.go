@@ -1,0 +1,177 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// searchTimeout bounds the search of one key. A search that times out is a violation.
+const searchTimeout = 2 * time.Minute
+
+// projection is a History as steps on each key's data and one register.
+type projection struct {
+	// register is KindTag or KindHeader.
+	register Kind
+	etags    map[Content]string
+	// keys is sorted, and has every key that a request or a response names.
+	keys []string
+	// observers has, for an ETag or a metadata value of a key, the response that showed it first.
+	observers  map[observation]*Request
+	operations map[string][]porcupine.Operation
+}
+
+type observation struct{ key, value string }
+
+// checkOrder applies RuleOrder. etags has the ETag of every written content.
+func checkOrder(history *History, etags map[Content]string) (violations []Violation) {
+	keys, observers := indexResponses(history)
+	for _, register := range []Kind{KindTag, KindHeader} {
+		p := &projection{register, etags, keys, observers, map[string][]porcupine.Operation{}}
+		for index := range history.Requests {
+			p.addRequest(&history.Requests[index])
+		}
+		for _, key := range keys {
+			operations := p.operations[key]
+			if result := porcupine.CheckOperationsTimeout(keyModel, operations, searchTimeout); result != porcupine.Ok {
+				message := fmt.Sprintf("%s: data with %s of key %q, at %v", result, register, key, findFirstIllegalRequest(operations))
+				violations = append(violations, Violation{RuleOrder, message})
+			}
+		}
+	}
+	return violations
+}
+
+func indexResponses(history *History) ([]string, map[observation]*Request) {
+	keys, observers := map[string]bool{}, map[observation]*Request{}
+	for index := range history.Requests {
+		r := &history.Requests[index]
+		observe := func(key string, values ...string) {
+			keys[key] = true
+			for _, value := range values {
+				if first := observers[observation{key, value}]; value != "" && (first == nil || r.End < first.End) {
+					observers[observation{key, value}] = r
+				}
+			}
+		}
+		observe(r.Key, r.ETag, r.Tag, r.Header)
+		if r.Kind == KindCopy {
+			observe(r.SourceKey, r.ETag)
+		}
+		for _, entry := range r.Entries {
+			observe(entry.Key, entry.ETag)
+		}
+	}
+	return slices.Sorted(maps.Keys(keys)), observers
+}
+
+func (p *projection) addStep(key string, r *Request, end time.Duration, next step) {
+	next.request = r
+	p.operations[key] = append(p.operations[key], porcupine.Operation{Input: next, Call: int64(r.Start), Return: int64(max(end, r.Start))})
+}
+
+func (p *projection) addRequest(r *Request) {
+	switch {
+	case r.Kind == KindUploadStep:
+	case r.Status == http.StatusNotFound:
+		p.addStep(cmp.Or(r.SourceKey, r.Key), r, r.End, step{action: actionReadAbsent})
+	case r.Status == http.StatusPreconditionFailed:
+		p.addStep(r.Key, r, r.End, step{action: actionReadOther, etag: r.IfMatch})
+	case r.Kind == KindWrite:
+		p.addChange(r, step{action: actionWrite, etag: p.etags[r.Content], value: r.Value})
+	case r.Kind == KindCopy:
+		p.addCopy(r)
+	case r.Kind == p.register:
+		p.addChange(r, step{action: actionUpdate, etag: r.ETag, value: r.Value, hasValue: true})
+	case r.Kind == KindDelete && r.isRefused():
+		p.addStep(r.Key, r, r.Start, step{action: actionOfferDelete})
+	case r.Kind == KindDelete:
+		p.addStep(r.Key, r, r.End, step{action: actionDelete})
+	case r.isRefused() && r.ETag == "":
+	case r.Kind == KindList:
+		p.addPage(r)
+	default:
+		read := step{action: actionRead, etag: r.ETag, value: r.Header, hasValue: r.Kind == KindGet || r.Kind == KindHead}
+		if p.register == KindTag {
+			read.value, read.hasValue = r.Tag, read.hasValue || r.Kind == KindGetTags
+		}
+		p.addStep(r.Key, r, r.End, read)
+	}
+}
+
+// addChange ends a refused change at the first response that shows its ETag or its value. A refused
+// update that none shows cannot explain any response.
+func (p *projection) addChange(r *Request, change step) {
+	end := r.End
+	if r.isRefused() {
+		end = math.MaxInt64
+		for _, value := range []string{change.etag, change.value} {
+			if observer := p.observers[observation{r.Key, value}]; observer != nil {
+				end = min(end, observer.End)
+			}
+		}
+	}
+	if end != math.MaxInt64 {
+		p.addStep(r.Key, r, end, change)
+	} else if change.action == actionWrite {
+		p.addStep(r.Key, r, r.Start, step{action: actionOfferWrite})
+	}
+}
+
+// addCopy adds a read of the source and a write of the destination. A refused copy did not report
+// its ETag, so the write takes it from the destination's responses.
+func (p *projection) addCopy(r *Request) {
+	etag := r.ETag
+	if r.isRefused() {
+		for seen := range p.observers {
+			if _, isETag := strings.CutPrefix(seen.value, `"`); isETag && seen.key == r.Key {
+				etag = max(etag, seen.value)
+			}
+		}
+	} else {
+		p.addStep(r.SourceKey, r, r.End, step{action: actionRead, etag: etag})
+	}
+	p.addChange(r, step{action: actionWrite, etag: cmp.Or(etag, anonymousETag), value: r.Value})
+}
+
+// addPage makes a page a read of every key in its range, listed or not.
+func (p *projection) addPage(r *Request) {
+	listed := map[string]string{}
+	for _, entry := range r.Entries {
+		listed[entry.Key] = entry.ETag
+	}
+	firstIndex, _ := slices.BinarySearch(p.keys, max(r.Key, r.StartAfter+"\x00"))
+	for _, key := range p.keys[firstIndex:] {
+		if !strings.HasPrefix(key, r.Key) || r.IsTruncated && (len(r.Entries) == 0 || key > r.Entries[len(r.Entries)-1].Key) {
+			return
+		}
+		if etag, isListed := listed[key]; isListed {
+			p.addStep(key, r, r.End, step{action: actionRead, etag: etag})
+		} else {
+			p.addStep(key, r, r.End, step{action: actionReadAbsent})
+		}
+	}
+}
+
+// findFirstIllegalRequest returns the earliest request that the longest legal order omits.
+func findFirstIllegalRequest(operations []porcupine.Operation) *Request {
+	_, info := porcupine.CheckOperationsVerbose(keyModel, operations, searchTimeout)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	operations = slices.Clone(operations)
+	for _, index := range longest {
+		operations[index].Return = math.MaxInt64
+	}
+	return slices.MinFunc(operations, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) }).Input.(step).request
+}

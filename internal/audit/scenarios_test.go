@@ -1,0 +1,343 @@
+package audit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/fault"
+)
+
+// faultDuration outlasts the deadline of 5 s and the retention of 6 s.
+const faultDuration = 7 * time.Second
+
+// The reasons of the windows.
+const (
+	reasonInFlight   = "in flight when the fault began"
+	reasonHealing    = "network healed within a second"
+	reasonTooMany    = "faults beyond the tolerated four"
+	reasonEpoch      = "membership change"
+	reasonProxyFault = "own proxy killed or paused"
+)
+
+var allPeers = []string{fault.AllPeers}
+
+// scenarios inject faults into a loaded cluster, and end with all its processes running.
+var scenarios = []struct {
+	name       string
+	isShort    bool
+	nodeCount  int
+	injectInto func(*cluster)
+}{
+	{"LagThenLoseDisks", true, 14, lagThenLoseDisks},
+	{"Lag", false, 14, lagServers},
+	{"Kill", false, 14, killServers},
+	{"Pause", false, 14, pauseServers},
+	{"OneWayCuts", false, 14, cutLinks},
+	{"OldAndEmptyDisks", false, 14, rollBackDisks},
+	{"FailingDisks", false, 14, failDisks},
+	{"ClockSkew", false, 14, skewClocks},
+	{"ControlPlaneDown", false, 14, stopControlPlane},
+	{"MassRestart", false, 20, restartAllServers},
+	{"Membership", false, 15, changeMembership},
+	{"ProxyFaults", false, 14, failProxies},
+	{"RandomFaults", false, 16, injectRandomFaults},
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range scenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			interval := 10 * time.Millisecond
+			if !*isLongRun {
+				if interval *= 4; !scenario.isShort {
+					t.Skip("requires -long")
+				}
+			}
+			c := startCluster(t, scenario.nodeCount)
+			stopLoad := c.start(interval)
+			defer func() {
+				stopLoad()
+				answerCounts := c.checkHistory().AnswerCounts
+				for _, kind := range []Kind{KindWrite, KindDelete, KindTag, KindHeader, KindGet, KindHead, KindList} {
+					require.Positive(t, answerCounts[kind], "no %s was answered", kind)
+				}
+			}()
+			time.Sleep(time.Second)
+			scenario.injectInto(c)
+			stopLoad()
+			// After repair, any 10 servers must suffice for every key.
+			c.waitUntilRepaired()
+			c.shuffleServers()
+			c.Kill(c.servers[:4]...)
+			c.logEvent("final reads without %v", c.servers[:4])
+			c.readAllKeys(c.clients[uncachedProxy])
+		})
+	}
+}
+
+// beginFault permits the refusal of the requests that are in flight during action.
+func (c *cluster) beginFault(action func()) { c.PermitRefusals(reasonInFlight, AllProxies, action) }
+
+func (c *cluster) killServers(names ...string) {
+	c.logEvent("kill %v", names)
+	c.beginFault(func() { c.Kill(names...) })
+}
+
+func (c *cluster) healNetwork(names ...string) {
+	c.PermitRefusals(reasonHealing, AllProxies, func() {
+		c.setFaults(fault.Settings{}, names...)
+		time.Sleep(healDelay)
+	})
+}
+
+// exceedTolerance permits refusals during action and until the cluster is repaired.
+func (c *cluster) exceedTolerance(action func()) {
+	c.PermitRefusals(reasonTooMany, AllProxies, func() {
+		action()
+		c.waitUntilRepaired()
+	})
+}
+
+func lagThenLoseDisks(c *cluster) {
+	c.setFaults(fault.Settings{ReplyDelayMilliseconds: 200}, c.servers[:3]...)
+	time.Sleep(2 * time.Second)
+	c.setFaults(fault.Settings{}, c.servers[:3]...)
+	time.Sleep(time.Second)
+	c.killServers(c.servers[3:5]...)
+	c.replaceDisks("", c.servers[3:5]...)
+	time.Sleep(time.Second)
+	c.Restart(c.servers[3:5]...)
+	time.Sleep(time.Second)
+}
+
+// lagServers permits no refusal at all while three servers lag by less than the reply timeout.
+func lagServers(c *cluster) {
+	for _, milliseconds := range []int64{20, 200, 1500} {
+		c.shuffleServers()
+		c.setFaults(fault.Settings{ReplyDelayMilliseconds: milliseconds}, c.servers[:3]...)
+		time.Sleep(faultDuration)
+		c.setFaults(fault.Settings{}, c.servers[:3]...)
+		c.waitUntilRepaired()
+	}
+	c.beginFault(func() { c.setFaults(fault.Settings{ReplyDelayMilliseconds: 6000}, c.servers[:4]...) })
+	time.Sleep(2 * faultDuration)
+	c.healNetwork(c.servers[:4]...)
+}
+
+func killServers(c *cluster) {
+	c.killServers(c.servers[:2]...)
+	time.Sleep(faultDuration)
+	c.killServers(c.servers[2:4]...)
+	time.Sleep(faultDuration)
+	c.Restart(c.servers[:4]...)
+	c.waitUntilRepaired()
+	c.killServers(c.servers[4:8]...)
+	time.Sleep(faultDuration)
+	c.exceedTolerance(func() {
+		c.Kill(c.servers[8:11]...)
+		time.Sleep(3 * time.Second)
+		c.Restart(c.servers[4:11]...)
+	})
+}
+
+func pauseServers(c *cluster) {
+	for _, count := range []int{2, 3, 4} {
+		c.shuffleServers()
+		c.logEvent("pause %v", c.servers[:count])
+		c.beginFault(func() { c.sendSignal(syscall.SIGSTOP, c.servers[:count]...) })
+		time.Sleep(faultDuration)
+		c.sendSignal(syscall.SIGCONT, c.servers[:count]...)
+		c.waitUntilRepaired()
+	}
+}
+
+func cutLinks(c *cluster) {
+	for _, settings := range []fault.Settings{{BlockInbound: allPeers}, {BlockOutbound: allPeers}} {
+		c.shuffleServers()
+		c.beginFault(func() { c.setFaults(settings, c.servers[:4]...) })
+		time.Sleep(faultDuration)
+		c.healNetwork(c.servers[:4]...)
+		c.waitUntilRepaired()
+	}
+	cutProxies := func(count int) {
+		c.beginFault(func() {
+			for index := range proxyCount {
+				c.setFaults(fault.Settings{BlockOutbound: c.servers[index*count:][:count]}, formatProxyName(index))
+			}
+		})
+		time.Sleep(faultDuration)
+		c.healNetwork("proxy-0", "proxy-1", "proxy-2")
+	}
+	// Each proxy loses other servers, so a reader lacks servers on which the writer relied.
+	cutProxies(2)
+	c.exceedTolerance(func() { cutProxies(4) })
+}
+
+func rollBackDisks(c *cluster) {
+	old, empty := c.servers[:4], c.servers[4:8]
+	c.killServers(old...)
+	backup := c.copyDisks(old...)
+	c.Restart(old...)
+	c.waitUntilRepaired()
+	time.Sleep(faultDuration)
+	c.killServers(old...)
+	c.replaceDisks(backup, old...)
+	c.Restart(old...)
+	c.waitUntilRepaired()
+	c.killServers(empty...)
+	c.replaceDisks("", empty...)
+	c.Restart(empty...)
+	c.waitUntilRepaired()
+}
+
+func failDisks(c *cluster) {
+	for _, settings := range []fault.Settings{{DiskFull: true}, {SyncError: true}} {
+		c.shuffleServers()
+		c.beginFault(func() { c.setFaults(settings, c.servers[:3]...) })
+		time.Sleep(faultDuration)
+		c.setFaults(fault.Settings{}, c.servers[:3]...)
+		c.waitUntilRepaired()
+	}
+}
+
+// skewClocks stays within the 15 minutes that a signature allows a proxy.
+func skewClocks(c *cluster) {
+	for _, sign := range []int64{1, -1, 0} {
+		c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 600_000}, "proxy-0")
+		c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 600_000}, "proxy-1")
+		c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 365 * 86_400_000}, c.servers[:5]...)
+		c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 365 * 86_400_000}, c.servers[5:10]...)
+		time.Sleep(faultDuration)
+	}
+}
+
+func stopControlPlane(c *cluster) {
+	c.Kill("control-0")
+	time.Sleep(3 * time.Second)
+	c.killServers(c.servers[:4]...)
+	c.crashProxy(2)
+	time.Sleep(3 * time.Second)
+	c.Restart(c.servers[:4]...)
+	c.waitUntilRepaired()
+	c.Restart("control-0")
+	time.Sleep(3 * time.Second)
+}
+
+// restartAllServers ends its windows long before catch-up does. The second restart brings back two
+// old disks while no voter is left to contradict them.
+func restartAllServers(c *cluster) {
+	restartAll := func(changeDisks func()) {
+		c.PermitRefusals(reasonTooMany, AllProxies, func() {
+			c.Kill(c.servers...)
+			changeDisks()
+			c.Restart(c.servers...)
+			time.Sleep(healDelay)
+		})
+		c.logEvent("all servers restarted")
+		c.waitUntilRepaired()
+	}
+	var backup string
+	restartAll(func() { backup = c.copyDisks(c.servers[:2]...) })
+	restartAll(func() { c.replaceDisks(backup, c.servers[:2]...) })
+}
+
+func changeMembership(c *cluster) {
+	change := func(arguments ...string) {
+		c.logEvent("%v", arguments)
+		c.PermitRefusals(reasonEpoch, AllProxies, func() {
+			c.RunCommand(arguments...)
+			c.RunCommand("node", "wait")
+		})
+		c.Reload()
+	}
+	change("dev", "add-node", "--count", "3")
+	drained, replaced := c.servers[0], slices.Clone(c.servers[1:3])
+	c.servers = append(c.servers[3:], "storage-15", "storage-16", "storage-17")
+	change("node", "drain", drained)
+	c.Kill(drained)
+	c.waitUntilRepaired()
+	// One replaced server is dead, and the other returns from a pause with the old map.
+	c.killServers(replaced[0])
+	c.beginFault(func() { c.sendSignal(syscall.SIGSTOP, replaced[1]) })
+	change("node", "replace", replaced[0], replaced[1])
+	c.sendSignal(syscall.SIGCONT, replaced[1])
+	time.Sleep(3 * time.Second)
+}
+
+func (c *cluster) crashProxy(index int) {
+	c.PermitRefusals(reasonProxyFault, index, func() {
+		c.Kill(formatProxyName(index))
+		c.Restart(formatProxyName(index))
+	})
+}
+
+// failProxies slows all replies, so that most crashes and pauses fall between the phases of a change.
+func failProxies(c *cluster) {
+	for index, name := range c.servers {
+		c.setFaults(fault.Settings{ReplyDelayMilliseconds: int64(10 + index)}, name)
+	}
+	for range 30 {
+		c.crashProxy(rand.N(proxyCount))
+		time.Sleep(rand.N(500 * time.Millisecond))
+	}
+	for index := range proxyCount {
+		c.PermitRefusals(reasonProxyFault, index, func() {
+			c.sendSignal(syscall.SIGSTOP, formatProxyName(index))
+			time.Sleep(faultDuration)
+			c.sendSignal(syscall.SIGCONT, formatProxyName(index))
+		})
+	}
+	c.setFaults(fault.Settings{}, c.servers...)
+}
+
+// injectRandomFaults ignores the limit of four unavailable servers, but loses at most two disks
+// between repairs, which every acknowledged write survives.
+func injectRandomFaults(c *cluster) {
+	for range 3 {
+		c.exceedTolerance(func() {
+			for round := range 12 {
+				c.shuffleServers()
+				undo := c.injectRandomFault(c.servers[:1+rand.N(7)])
+				if round == 6 {
+					c.Kill(c.servers[7:9]...)
+					c.replaceDisks("", c.servers[7:9]...)
+					c.Restart(c.servers[7:9]...)
+				}
+				time.Sleep(rand.N(time.Second))
+				c.crashProxy(rand.N(proxyCount))
+				time.Sleep(rand.N(time.Second))
+				undo()
+			}
+		})
+	}
+}
+
+func (c *cluster) injectRandomFault(names []string) (undo func()) {
+	var settings fault.Settings
+	switch rand.N(6) {
+	case 0:
+		c.logEvent("kill %v", names)
+		c.Kill(names...)
+		return func() { c.Restart(names...) }
+	case 1:
+		c.logEvent("pause %v", names)
+		c.sendSignal(syscall.SIGSTOP, names...)
+		return func() { c.sendSignal(syscall.SIGCONT, names...) }
+	case 2:
+		settings.ReplyDelayMilliseconds = rand.Int64N(3000)
+	case 3:
+		settings.BlockInbound = allPeers
+	case 4:
+		settings.BlockOutbound = allPeers
+	case 5:
+		settings.BlockInbound = []string{fmt.Sprint("proxy-", rand.N(proxyCount))}
+	}
+	c.setFaults(settings, names...)
+	return func() { c.setFaults(fault.Settings{}, names...) }
+}
