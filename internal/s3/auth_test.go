@@ -99,6 +99,48 @@ func TestRestrictedKeys(t *testing.T) {
 	}
 }
 
+func TestEveryRouteChecksItsPermission(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("a", []byte("data"))
+	listAllowed := func(send func(s3.SampleCall) response) (names []string) {
+		for _, call := range s3.ListSampleCalls() {
+			if send(call).StatusCode != http.StatusForbidden {
+				names = append(names, call.Name)
+			}
+		}
+		return names
+	}
+	sendAnonymous := func(call s3.SampleCall) response {
+		return f.sendRequest(f.newRequest(call.Method, call.Target, "", call.Headers...))
+	}
+	sendSigned := func(call s3.SampleCall) response { return f.sendSigned(call.Method, call.Target, "", call.Headers...) }
+
+	require.Empty(t, listAllowed(sendAnonymous))
+	for action, expected := range map[string][]string{
+		"GetObject":          {"GetObject", "HeadObject"},
+		"GetObjectVersion":   nil,
+		"GetObjectTagging":   {"GetObjectTagging"},
+		"ListBucket":         {"ListObjects", "ListObjectsV2", "HeadBucket"},
+		"ListBucketVersions": {"ListObjectVersions"},
+		"GetBucketLocation":  {"GetBucketLocation"},
+	} {
+		f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy",
+			`{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:`+action+`","Resource":["arn:aws:s3:::tiles","arn:aws:s3:::tiles/*"]}}`))
+		require.ElementsMatch(t, expected, listAllowed(sendAnonymous), action)
+	}
+	f.requireStatus(204, f.sendSigned("DELETE", "/tiles?policy", ""))
+
+	f.catalog.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Buckets: []string{"other"}})
+	require.Equal(t, []string{"ListBuckets"}, listAllowed(sendSigned))
+
+	f.catalog.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, ReadOnly: true})
+	allowed := listAllowed(sendSigned)
+	require.Contains(t, allowed, "GetBucketPolicy")
+	for _, name := range allowed {
+		require.Regexp(t, "^(Get|Head|List)", name)
+	}
+}
+
 func TestAnonymousReads(t *testing.T) {
 	f := newFixture(t)
 	f.requireStatus(200, f.sendSigned("PUT", "/tiles/public/a", "data", "x-amz-tagging: t=1"))
