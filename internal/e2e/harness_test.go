@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -64,13 +63,9 @@ func startHarnessWithCache(t *testing.T) *harness {
 func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 	t.Parallel()
 	h := &harness{Cluster: devclustertest.Start(t, options), t: t}
-	for _, endpoint := range h.Endpoints {
-		h.clients = append(h.clients, s3.New(s3.Options{
-			BaseEndpoint: &endpoint, Region: h.Region, UsePathStyle: true, Retryer: aws.NopRetryer{},
-			HTTPClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
-			Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-				return aws.Credentials{AccessKeyID: h.AccessKey, SecretAccessKey: h.SecretKey}, nil
-			}),
+	for proxyIndex := range h.Endpoints {
+		h.clients = append(h.clients, h.NewS3Client(proxyIndex, func(options *s3.Options) {
+			options.HTTPClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 		}))
 	}
 	_, err := h.clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucket)})

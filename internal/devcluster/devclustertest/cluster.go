@@ -35,6 +35,8 @@ type Options struct {
 	NodeCount int
 	// Arguments are further flags of `ecstore dev`.
 	Arguments []string
+	// PrepareDirectory, if not nil, fills the directory before the first launch.
+	PrepareDirectory func(directory string, basePort int)
 }
 
 // Cluster is a running `ecstore dev`. Its methods fail the test on any error.
@@ -55,6 +57,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	basePort := testport.Reserve(t, devcluster.CountPorts(nodeCount+spareNodeCount))
 	c := &Cluster{Directory: t.TempDir(), t: t}
 	c.arguments = append([]string{"dev", "--dir", c.Directory, "--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(basePort)}, options.Arguments...)
+	if options.PrepareDirectory != nil {
+		options.PrepareDirectory(c.Directory, basePort)
+	}
 	t.Cleanup(c.Stop)
 	c.Launch()
 	return c

@@ -8,12 +8,12 @@ import (
 )
 
 // NewS3Client returns a client of one proxy that signs with Cluster.AccessKey and never retries.
-func (c *Cluster) NewS3Client(proxyIndex int) *s3.Client {
-	return c.NewS3ClientWithKey(proxyIndex, c.AccessKey, c.SecretKey)
+func (c *Cluster) NewS3Client(proxyIndex int, options ...func(*s3.Options)) *s3.Client {
+	return c.NewS3ClientWithKey(proxyIndex, c.AccessKey, c.SecretKey, options...)
 }
 
 // NewS3ClientWithKey is NewS3Client with another access key.
-func (c *Cluster) NewS3ClientWithKey(proxyIndex int, id, secret string) *s3.Client {
+func (c *Cluster) NewS3ClientWithKey(proxyIndex int, id, secret string, options ...func(*s3.Options)) *s3.Client {
 	return s3.New(s3.Options{
 		BaseEndpoint: aws.String(c.Endpoints[proxyIndex]),
 		Region:       c.Region,
@@ -22,5 +22,5 @@ func (c *Cluster) NewS3ClientWithKey(proxyIndex int, id, secret string) *s3.Clie
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: id, SecretAccessKey: secret}, nil
 		}),
-	})
+	}, options...)
 }
