@@ -173,7 +173,7 @@ func newOKToStopCommand() *cobra.Command {
 		})
 	command.Flags().StringVar(&rack, "rack", "", "also select every server in this rack")
 	command.Flags().StringVar(&host, "host", "", "also select every server on this host")
-	command.Flags().IntVar(&maxUnavailable, "max-unavailable", control.AlwaysSafeStopCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
+	command.Flags().IntVar(&maxUnavailable, "max-unavailable", protocol.ToleratedLossCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }

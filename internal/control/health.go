@@ -10,13 +10,6 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// AlwaysSafeStopCount servers of a partition can stop at any time: an acknowledged write survives
-// the loss of any two. More can stop only when every object has all of its fragments.
-const AlwaysSafeStopCount = 2
-
-// MaxStopCount servers of a partition can stop without making it unavailable.
-const MaxStopCount = protocol.SlotCount - protocol.CommitQuorum
-
 // NodeHealth is a node with what its server reports.
 type NodeHealth struct {
 	placement.Node
@@ -71,7 +64,7 @@ type Summary struct {
 	DiskBytes       int64 `json:"disk_bytes"`
 	Partitions      int   `json:"partitions"`
 	// DegradedPartitions have a slot that is down or joining. In UnavailablePartitions there are
-	// more than MaxStopCount such slots.
+	// more than protocol.MaxUnavailableSlots such slots.
 	DegradedPartitions    int `json:"degraded_partitions"`
 	UnavailablePartitions int `json:"unavailable_partitions"`
 	JoiningSlots          int `json:"joining_slots"`
@@ -102,7 +95,7 @@ func (h *Health) Summarize() Summary {
 		if missing != 0 {
 			summary.DegradedPartitions++
 		}
-		if missing.Count() > MaxStopCount {
+		if missing.Count() > protocol.MaxUnavailableSlots {
 			summary.UnavailablePartitions++
 		}
 	}
@@ -122,8 +115,8 @@ func (h *Health) selectSlots(assignment protocol.Assignment, matches func(*NodeH
 // CheckStop returns nil if every partition of the stopping nodes would then have at most
 // maxUnavailable slots that are stopped, down, catching up or joining.
 func (h *Health) CheckStop(stopping map[protocol.NodeID]bool, maxUnavailable int) error {
-	if maxUnavailable < 1 || maxUnavailable > MaxStopCount {
-		return fmt.Errorf("the limit of unavailable slots is %d: expected 1 to %d", maxUnavailable, MaxStopCount)
+	if maxUnavailable < 1 || maxUnavailable > protocol.MaxUnavailableSlots {
+		return fmt.Errorf("the limit of unavailable slots is %d: expected 1 to %d", maxUnavailable, protocol.MaxUnavailableSlots)
 	}
 	if len(stopping) == 0 {
 		return errors.New("no node is selected")
@@ -139,7 +132,7 @@ func (h *Health) CheckStop(stopping map[protocol.NodeID]bool, maxUnavailable int
 				partition, unavailable.Count(), h.listNames(assignment, unavailable), maxUnavailable)
 		}
 		repairing := h.selectSlots(assignment, func(node *NodeHealth) bool { return node.Status != nil && node.Status.UnsettledKeys > 0 })
-		if unavailable.Count() > AlwaysSafeStopCount && repairing != 0 {
+		if unavailable.Count() > protocol.ToleratedLossCount && repairing != 0 {
 			return fmt.Errorf("partition %d would have %d unavailable servers while %v have unsettled keys, which may lack fragments",
 				partition, unavailable.Count(), h.listNames(assignment, repairing))
 		}

@@ -54,7 +54,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	// No operation can avoid more slots than the code has parity. When more look slow, the load is
 	// high everywhere, and only the stronger hints are kept.
 	for _, route.Slow = range [...]protocol.SlotSet{down | slow, down | slow&slowWrites, down} {
-		if route.Slow.Count() <= protocol.SlotCount-protocol.CommitQuorum {
+		if route.Slow.Count() <= protocol.MaxUnavailableSlots {
 			break
 		}
 	}

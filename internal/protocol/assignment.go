@@ -11,7 +11,7 @@ type Epoch uint32
 
 // MaxJoiningSlots leaves CommitQuorum unchanged slots, which must all adopt a new epoch before a
 // joining server counts.
-const MaxJoiningSlots = SlotCount - CommitQuorum
+const MaxJoiningSlots = MaxUnavailableSlots
 
 // Assignment is the membership of one partition. Nodes changes only together with Epoch.
 type Assignment struct {

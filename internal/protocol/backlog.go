@@ -188,7 +188,7 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 		}
 	}
 	now := r.host.Now().Uptime
-	if peers.reachable.Count() >= DataFragmentCount+2 {
+	if peers.reachable.Count() >= DataFragmentCount+ToleratedLossCount {
 		s.outageStart = 0
 	} else if s.outageStart == 0 {
 		s.outageStart = now

@@ -13,7 +13,7 @@ func (p *Placements) SurvivesTwoLosses() bool {
 			homes |= indexes & (1 << slot)
 		}
 	}
-	if homes.Count() >= DataFragmentCount+2 {
+	if homes.Count() >= DataFragmentCount+ToleratedLossCount {
 		return true
 	}
 	if servers.Count() < CommitQuorum || servers == homes && p.findUnion(servers) == homes {

@@ -13,8 +13,13 @@ const (
 	DataFragmentCount = 10
 	// CommitQuorum servers hold a committed state or a newer one.
 	CommitQuorum = 10
+	// MaxUnavailableSlots may be down, slow or joining while the others form a CommitQuorum.
+	MaxUnavailableSlots = SlotCount - CommitQuorum
 	// VoteQuorum voters intersect every CommitQuorum.
-	VoteQuorum = SlotCount - CommitQuorum + 1
+	VoteQuorum = MaxUnavailableSlots + 1
+	// ToleratedLossCount servers may be lost as soon as a write is acknowledged; see
+	// Placements.SurvivesTwoLosses. More may be lost only once its version is complete.
+	ToleratedLossCount = 2
 	// MaxStaleServers of a partition may have lost data and not yet caught up.
 	MaxStaleServers = 5
 	// MaxRequestsPerSlot bounds the requests of one read to one slot.

@@ -7,10 +7,9 @@ type UpdateOptions struct {
 	Value string
 	// ComputeValue derives the new value from the current version. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
-	// Known and SpareVotes have their meanings of ReadOptions.
-	Known      State
-	SpareVotes int
-	WallNanos  uint64
+	// Known has the meaning of ReadOptions.Known.
+	Known     State
+	WallNanos uint64
 	// Writer is random and unique per update.
 	Writer uint64
 }
@@ -25,7 +24,7 @@ type Update struct {
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.committer, u.options = committer{}, options
-	u.read.Init(route, ReadOptions{Known: options.Known, SpareVotes: options.SpareVotes, versionOnly: true})
+	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true})
 }
 
 // Start implements Operation.

@@ -146,7 +146,7 @@ func (w *Write) advanceLanding() {
 		w.startCommit(w.buildState())
 	case isSafe && waiting == 0:
 		w.end(ErrNoQuorum)
-	case waiting == 0 || w.failed.Count() > SlotCount-CommitQuorum:
+	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots:
 		w.end(ErrNotLanded)
 	}
 }
@@ -164,7 +164,7 @@ func (w *Write) handOffFragments() {
 			return
 		}
 		missing, free := expected.matchHandoffs()
-		if missing == 0 || missing.Count() > SlotCount-CommitQuorum {
+		if missing == 0 || missing.Count() > MaxUnavailableSlots {
 			return
 		}
 		host, exists := w.chooseHost(free&healthy, missing.GetLowest())

@@ -66,7 +66,7 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
 	call.run.Attacher, call.run.Recycler = call, call
 
-	options := protocol.ReadOptions{Known: call.entry.getState(), SpareVotes: spareVotes, Conditional: request.NeedsBody != nil}
+	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		call.cachedBytes = call.entry.retainBytes()

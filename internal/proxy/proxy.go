@@ -28,9 +28,6 @@ const (
 	inlineUploadMemory = 128 << 20
 )
 
-// spareVotes is the number of voters that a read asks beyond its quorum.
-const spareVotes = 0
-
 // Config configures a Proxy.
 type Config struct {
 	Cluster *coordinator.Cluster

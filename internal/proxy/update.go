@@ -41,7 +41,7 @@ func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (obje
 	}
 	defer p.writeAdmission.leave()
 	entry := p.cache.find(key)
-	options.Known, options.SpareVotes = entry.getState(), spareVotes
+	options.Known = entry.getState()
 	options.WallNanos, options.Writer = p.getWallNanos(), rand.Uint64()
 
 	call := updateCalls.Get().(*updateCall)

@@ -44,7 +44,7 @@ var mutants = []mutant{
 	{name: "commit quorum of 9", edits: []edit{
 		{"commit.go", "c.holders.Count() >= CommitQuorum", "OLD || BROKEN && c.holders.Count() >= 9"}}},
 	{name: "10 landed fragments suffice", edits: []edit{
-		{"placements.go", "homes.Count() >= DataFragmentCount+2", "OLD || BROKEN && homes.Count() >= 10"}}},
+		{"placements.go", "homes.Count() >= DataFragmentCount+ToleratedLossCount", "OLD || BROKEN && homes.Count() >= 10"}}},
 	{name: "timestamp from the wall clock alone", edits: []edit{
 		{"timestamp.go", "advance(wallNanos uint64) DataTimestamp {", "OLD if BROKEN { return DataTimestamp{wallNanos} };"}}},
 	{name: "fragment fetched twice", edits: []edit{

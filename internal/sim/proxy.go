@@ -122,7 +122,7 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	case r.kind.isUpdate():
 		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
-			SpareVotes: c.config.spareVotes, WallNanos: p.getWallNanos(), Writer: c.random.Uint64()})
+			WallNanos: p.getWallNanos(), Writer: c.random.Uint64()})
 		return update
 	}
 	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
