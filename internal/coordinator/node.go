@@ -25,7 +25,7 @@ const (
 
 const (
 	// A suspect server is probed after minProbeInterval. The interval doubles while probes find it
-	// unwell, or it falls behind again at once, as a server with a slow disk and a quick network does.
+	// suspect, or it falls behind again at once, as a server with a slow disk and a quick network does.
 	minProbeInterval = 4 * time.Millisecond
 	maxProbeInterval = 128 * time.Millisecond
 	// clockSampleInterval keeps the allowance for drift near a millisecond.

@@ -278,7 +278,7 @@ func (r *Run) awaitsOnlySilentServers() bool {
 	return true
 }
 
-// markStragglers blames the servers that owe a reply only if others have answered, since otherwise
+// markStragglers marks the servers that owe a reply as slow only if others have answered, since otherwise
 // this process may be the slow one.
 func (r *Run) markStragglers(class trafficClass, slowness condition) {
 	if r.answered[class] == 0 {

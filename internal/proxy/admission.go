@@ -39,8 +39,8 @@ func newAdmission() *admission {
 	}
 }
 
-// enter must be followed by leave if it succeeds.
-func (a *admission) enter() error {
+// acquire must be followed by release if it succeeds.
+func (a *admission) acquire() error {
 	active := a.active.Add(1)
 	if active <= a.sustainedLimit {
 		return nil
@@ -48,13 +48,13 @@ func (a *admission) enter() error {
 	now := a.getUptime()
 	a.backlogStart.CompareAndSwap(0, int64(now))
 	if start := a.backlogStart.Load(); active > maxActive || start != 0 && now-time.Duration(start) > burstDuration {
-		a.leave()
+		a.release()
 		return object.ErrOverloaded
 	}
 	return nil
 }
 
-func (a *admission) leave() {
+func (a *admission) release() {
 	if a.active.Add(-1) <= a.sustainedLimit/4 && a.backlogStart.Load() != 0 {
 		a.backlogStart.Store(0)
 	}

@@ -11,13 +11,13 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	now := time.Second
 	a := &admission{sustainedLimit: 100, getUptime: func() time.Duration { return now }}
 	fill := func() int64 {
-		for a.enter() == nil {
+		for a.acquire() == nil {
 		}
 		return a.active.Load()
 	}
 	drainTo := func(count int64) {
 		for a.active.Load() > count {
-			a.leave()
+			a.release()
 		}
 	}
 	require.EqualValues(t, maxActive, fill())

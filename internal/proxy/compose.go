@@ -31,10 +31,10 @@ func (s sourceList) Attach(request *protocol.Request) {
 // bytes move. If too few servers have all of theirs, as when the parts were handed off to different
 // servers, the proxy encodes the object again.
 func (p *Proxy) Compose(request object.ComposeRequest) (object.Info, error) {
-	if err := p.writeAdmission.enter(); err != nil {
+	if err := p.writeAdmission.acquire(); err != nil {
 		return object.Info{}, err
 	}
-	defer p.writeAdmission.leave()
+	defer p.writeAdmission.release()
 	markers, err := p.readSourceMarkers(request.Sources)
 	if err != nil {
 		return object.Info{}, err

@@ -44,10 +44,10 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 
 // Get implements object.Store.
 func (p *Proxy) Get(request object.GetRequest) (object.Object, error) {
-	if err := p.readAdmission.enter(); err != nil {
+	if err := p.readAdmission.acquire(); err != nil {
 		return object.Object{}, err
 	}
-	defer p.readAdmission.leave()
+	defer p.readAdmission.release()
 	read := func() (result object.Object, err error) {
 		_, err = p.readObject(&request, &result)
 		return result, err

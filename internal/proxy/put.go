@@ -27,10 +27,10 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
-	if err := p.writeAdmission.enter(); err != nil {
+	if err := p.writeAdmission.acquire(); err != nil {
 		return object.Info{}, err
 	}
-	defer p.writeAdmission.leave()
+	defer p.writeAdmission.release()
 	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
 	if part := request.Part; part.Number > 0 {
 		marker.Seed = part.UploadSeed
@@ -93,17 +93,4 @@ func (p *Proxy) prepareWrite(call *writeCall, request *object.PutRequest, option
 	options.WallNanos = p.getWallNanos()
 	call.write.Init(route, options)
 	return nil
-}
-
-// Delete implements object.Store.
-func (p *Proxy) Delete(key string) error {
-	if err := p.writeAdmission.enter(); err != nil {
-		return err
-	}
-	defer p.writeAdmission.leave()
-	run, operation := &coordinator.Run{}, &protocol.Delete{}
-	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getWallNanos())
-	err := run.Execute(operation)
-	p.cache.remove(key)
-	return classifyError(err)
 }

@@ -36,10 +36,10 @@ func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, erro
 }
 
 func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (object.Info, error) {
-	if err := p.writeAdmission.enter(); err != nil {
+	if err := p.writeAdmission.acquire(); err != nil {
 		return object.Info{}, err
 	}
-	defer p.writeAdmission.leave()
+	defer p.writeAdmission.release()
 	entry := p.cache.find(key)
 	options.Known = entry.getState()
 	options.WallNanos, options.Writer = p.getWallNanos(), rand.Uint64()

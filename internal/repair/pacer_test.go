@@ -25,10 +25,10 @@ func TestPacerYieldsToClientsAndAlwaysProgresses(t *testing.T) {
 	})
 }
 
-func TestGateAdmitsLeastRedundancyFirstWithoutStarvation(t *testing.T) {
+func TestPrioritySemaphoreAdmitsLeastRedundancyFirstWithoutStarvation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate(1)
-		require.NoError(t, g.enter(t.Context(), 0))
+		g := newPrioritySemaphore(1)
+		require.NoError(t, g.acquire(t.Context(), 0))
 		priorities := []int{13, 12}
 		for range fairTurnInterval {
 			priorities = append(priorities, 10)
@@ -36,14 +36,14 @@ func TestGateAdmitsLeastRedundancyFirstWithoutStarvation(t *testing.T) {
 		admitted := make(chan int, len(priorities))
 		for _, priority := range priorities {
 			go func() {
-				if g.enter(t.Context(), priority) == nil {
+				if g.acquire(t.Context(), priority) == nil {
 					admitted <- priority
-					g.leave()
+					g.release()
 				}
 			}()
 		}
 		synctest.Wait()
-		g.leave()
+		g.release()
 		for range fairTurnInterval - 1 {
 			require.Equal(t, 10, <-admitted)
 		}

@@ -21,16 +21,16 @@ const (
 	requestCost = 2 << 10
 )
 
-// RebuildFragments implements protocol.Host. The gate is shared by all partitions, so the server
+// RebuildFragments implements protocol.Host. The semaphore is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
 func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []protocol.Rebuild) {
 	s := w.service
 	var pending sync.WaitGroup
 	for i := range rebuilds {
 		r := &rebuilder{worker: w, Rebuild: &rebuilds[i], assignment: assignment, stream: protocol.StreamID(rand.Uint64() | 1)}
-		if r.Err = s.rebuildGate.enter(s.ctx, r.getPriority()); r.Err == nil {
+		if r.Err = s.rebuildSemaphore.acquire(s.ctx, r.getPriority()); r.Err == nil {
 			pending.Go(func() {
-				defer s.rebuildGate.leave()
+				defer s.rebuildSemaphore.release()
 				if r.Err = r.run(); r.Err != nil {
 					s.metrics.failedRebuildCount.Add(1)
 					r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)

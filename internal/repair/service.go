@@ -96,9 +96,9 @@ type Service struct {
 	historyMutex sync.Mutex
 	history      protocol.ChangeHistory
 
-	catchUpGate, repairGate, rebuildGate *gate
-	rebuildMemory                        *semaphore.Weighted
-	runningScans, acceptedScans          *semaphore.Weighted
+	catchUpStepSemaphore, repairStepSemaphore, rebuildSemaphore *prioritySemaphore
+	rebuildMemory                                               *semaphore.Weighted
+	runningScans, acceptedScans                                 *semaphore.Weighted
 
 	// reportsDue and scrubDue wake the goroutines that report to the control plane and scrub.
 	reportsDue, scrubDue chan struct{}
@@ -114,21 +114,21 @@ type Service struct {
 func Start(ctx context.Context, config Config) (*Service, error) {
 	multiple := computeMultiple(config.Control.GetMap(), config.Node)
 	s := &Service{
-		Config:        config,
-		store:         config.Server.GetStore(),
-		cluster:       coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
-		pacer:         newPacer(config.Control.GetSettings().RepairBytesPerSecond),
-		workers:       make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
-		catchUpGate:   newGate(multiple * maxCatchUpSteps),
-		repairGate:    newGate(multiple * maxRepairSteps),
-		rebuildGate:   newGate(maxRebuilds),
-		rebuildMemory: semaphore.NewWeighted(maxRebuildBytes),
-		runningScans:  semaphore.NewWeighted(int64(multiple) * maxRunningScans),
-		acceptedScans: semaphore.NewWeighted(maxAcceptedScans),
-		reportsDue:    make(chan struct{}, 1),
-		storeChanged:  make(chan struct{}, 1),
-		scrubDue:      make(chan struct{}, 1),
-		logLimiter:    rate.Sometimes{Interval: 5 * time.Second},
+		Config:               config,
+		store:                config.Server.GetStore(),
+		cluster:              coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
+		pacer:                newPacer(config.Control.GetSettings().RepairBytesPerSecond),
+		workers:              make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
+		catchUpStepSemaphore: newPrioritySemaphore(multiple * maxCatchUpSteps),
+		repairStepSemaphore:  newPrioritySemaphore(multiple * maxRepairSteps),
+		rebuildSemaphore:     newPrioritySemaphore(maxRebuilds),
+		rebuildMemory:        semaphore.NewWeighted(maxRebuildBytes),
+		runningScans:         semaphore.NewWeighted(int64(multiple) * maxRunningScans),
+		acceptedScans:        semaphore.NewWeighted(maxAcceptedScans),
+		reportsDue:           make(chan struct{}, 1),
+		storeChanged:         make(chan struct{}, 1),
+		scrubDue:             make(chan struct{}, 1),
+		logLimiter:           rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.moves.Store(new(findMoves(config.Control.GetMap(), config.Node)))
 	if err := s.loadPartitions(ctx); err != nil {

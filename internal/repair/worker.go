@@ -68,23 +68,23 @@ func (w *worker) run() {
 	}
 }
 
-// takeStep fails only when the service closes. Catch-up has a gate of its own, so that paced
+// takeStep fails only when the service closes. Catch-up has a semaphore of its own, so that paced
 // rebuilds never delay a vote.
 func (w *worker) takeStep() (protocol.Progress, error) {
 	s, view := w.service, w.GetPartition()
-	entrance, priority := s.repairGate, w.getProgress().Backlog.LeastFragments
+	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
 	if view != nil && view.IsHolder && !view.IsVoter() {
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
-		if entrance, priority = s.catchUpGate, 0; w.getProgress().Wait > 0 {
+		if steps, priority = s.catchUpStepSemaphore, 0; w.getProgress().Wait > 0 {
 			priority = 1
 		}
 	} else if !view.IsVoter() {
 		priority = protocol.SlotCount // A planned move adds no redundancy.
 	}
-	if err := entrance.enter(s.ctx, priority); err != nil {
+	if err := steps.acquire(s.ctx, priority); err != nil {
 		return protocol.Progress{}, err
 	}
-	defer entrance.leave()
+	defer steps.release()
 	select {
 	case <-w.changed:
 	default:

@@ -114,7 +114,7 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 		case <-time.After(minDropDelay / 4):
 		}
 		if ready.SurvivesTwoLosses() {
-			p.blameSlots(&all, &ready, time.Since(waitStart))
+			p.addSlotDelays(&all, &ready, time.Since(waitStart))
 		}
 	}
 }
@@ -130,8 +130,8 @@ func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
 	return p.placements, ready
 }
 
-// blameSlots adds delay to the slots that alone held up the upload.
-func (p *pipeline) blameSlots(all, ready *protocol.Placements, delay time.Duration) {
+// addSlotDelays adds delay to the slots that alone held up the upload.
+func (p *pipeline) addSlotDelays(all, ready *protocol.Placements, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot := range all {
