@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/dirlock"
 	"ecstore/internal/fault"
 	"ecstore/internal/inspect"
 )
@@ -42,16 +43,19 @@ func (c *cluster) scrapeRequestCounts(name string) requestCounts {
 // requestMeter counts, at the storage servers, the requests of one read at a time.
 type requestMeter struct {
 	*cluster
-	// killed has the last counts of the servers that no longer run.
+	// killed has the last counts of the processes that were killed, by server name.
 	killed map[string]requestCounts
 }
 
 func (m *requestMeter) scrapeAll() (all []requestCounts) {
 	time.Sleep(50 * time.Millisecond) // A read returns before its slowest requests have arrived.
 	for _, name := range m.servers {
-		counts, isKilled := m.killed[name]
-		if !isKilled {
+		counts := requestCounts{}
+		if dirlock.FindHolder(m.GetProcess(name).DataDirectory) != 0 {
 			counts = m.scrapeRequestCounts(name)
+		}
+		for kind, count := range m.killed[name] {
+			counts[kind] += count
 		}
 		all = append(all, counts)
 	}
@@ -204,29 +208,43 @@ func (c *cluster) interruptWrites(keys []string, markerCount int) {
 }
 
 // The object is larger than the socket buffers and the proxy's prefetch, so a reader that waits
-// stops the download midway. Its version is overwritten for longer than the retention.
+// stops the download midway. An overwrite lasts longer than the retention.
 func TestBudgetOfDownloadThatLosesServers(t *testing.T) {
-	requireLongRun(t)
 	t.Parallel()
 	const key, size, stripeSize = "large", 48 << 20, 640 << 10
+	overwrite := func(m *requestMeter) {
+		m.clients[1].PutObject(key, 1000)
+		time.Sleep(faultDuration)
+	}
+	// names is in slot order, so the first servers have data fragments.
 	faults := map[string]func(m *requestMeter, names []string){
-		"None": func(*requestMeter, []string) {},
-		"Kill": func(m *requestMeter, names []string) { m.killServers(names...) },
-		"Cut":  func(m *requestMeter, names []string) { m.setFaults(fault.Settings{BlockOutbound: allPeers}, names...) },
+		"Overwrite":         func(m *requestMeter, _ []string) { overwrite(m) },
+		"OverwriteThenKill": func(m *requestMeter, names []string) { overwrite(m); m.killServers(names[:4]...) },
+		"OverwriteThenCut": func(m *requestMeter, names []string) {
+			overwrite(m)
+			m.setFaults(fault.Settings{BlockOutbound: allPeers}, names[:4]...)
+		},
+		"RollingRestart": func(m *requestMeter, names []string) {
+			time.Sleep(2 * time.Second)
+			for pair := range slices.Chunk(names[:8], 2) {
+				m.killServers(pair...)
+				m.Restart(pair...)
+			}
+			time.Sleep(healDelay)
+		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
+			if name != "RollingRestart" {
+				requireLongRun(t)
+			}
 			m := &requestMeter{startCluster(t, 14), map[string]requestCounts{}}
 			defer m.checkHistory()
 			UploadMultipart(m.pickClient, key, size)
 			m.waitUntilRepaired()
-			victims := m.findServers(key)[:4]
+			names := m.findServers(key)
 			counts := m.measureRead([]string{"read"}, func() {
-				m.clients[0].GetObject(key, GetOptions{BeforeBody: func() {
-					m.clients[1].PutObject(key, 1000)
-					time.Sleep(faultDuration)
-					injectFault(m, victims)
-				}})
+				m.clients[0].GetObject(key, GetOptions{BeforeBody: func() { injectFault(m, names) }})
 			})
 			t.Logf("RESULT requests counted at the servers: %v", counts)
 			require.LessOrEqual(t, counts["commit"], 14, "only the overwrite commits")

@@ -67,10 +67,12 @@ type Download struct {
 	// open holds the indexes that sources can deliver, and slow those to avoid.
 	open, slow protocol.SlotSet
 	sources    [protocol.SlotCount]protocol.Slot
-	// opening holds the spare slots whose reply is outstanding.
-	opening   protocol.SlotSet
-	keepAlive *time.Timer
-	closed    bool
+	// opening holds the slots whose reply to an open is outstanding.
+	opening protocol.SlotSet
+	// reopenable holds the slots that have a request left once their stream is open.
+	reopenable protocol.SlotSet
+	keepAlive  *time.Timer
+	closed     bool
 }
 
 // OpenDownload takes over the streams of a finished read that returned the streamed version state.
@@ -88,6 +90,7 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, stream
 	for index := range d.open.All() {
 		d.streams.Spare.Remove(d.sources[index])
 	}
+	d.reopenable = streams.Spare &^ (streams.Contacted & d.streams.Spare)
 	// A slot that the read asked twice may have opened its stream after the tenth reply.
 	for slot := range (streams.Contacted &^ streams.Spare &^ d.open).All() {
 		d.sources[slot] = slot
@@ -187,9 +190,30 @@ func (d *Download) callWindow(index protocol.Slot, offset int64, length int, rec
 	return d.streams.Nodes[d.sources[index]].Peer.Call(d.streams.DataLane, &message, receiver, uint32(index))
 }
 
-// openSpareSlots spends the rest of the read's requests.
+// openSpareSlots sends a request to each slot that is not a source and has one left.
 func (d *Download) openSpareSlots() {
-	if d.streams.Spare == 0 {
+	d.openSlots(d.streams.Spare)
+	d.streams.Spare = 0
+}
+
+// reopenSource spends the last request of the source of index, which has lost the stream in a restart.
+// Its indexes are unavailable until it replies.
+func (d *Download) reopenSource(index protocol.Slot) {
+	slot := d.sources[index]
+	if d.closed || !d.reopenable.Contains(slot) {
+		return
+	}
+	d.reopenable.Remove(slot)
+	for other := range d.open.All() {
+		if d.sources[other] == slot {
+			d.open.Remove(other)
+		}
+	}
+	d.openSlots(protocol.SlotSet(1) << slot)
+}
+
+func (d *Download) openSlots(slots protocol.SlotSet) {
+	if slots == 0 {
 		return
 	}
 	route := &d.streams.Route
@@ -197,14 +221,13 @@ func (d *Download) openSpareSlots() {
 		Kind: protocol.RequestRead, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
 		Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: d.version, Stream: d.stream},
 	}))
-	for slot := range d.streams.Spare.All() {
+	for slot := range slots.All() {
 		node := d.streams.Nodes[slot]
 		if node != nil && node.Peer.Call(d.streams.ControlLane, &message, rpc.ReceiverFunc(d.receiveOpen), uint32(slot)) == nil {
 			d.opening.Add(slot)
 			d.streams.Contacted.Add(slot)
 		}
 	}
-	d.streams.Spare = 0
 }
 
 func (d *Download) receiveOpen(token uint32, payload []byte, err error) {

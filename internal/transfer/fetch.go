@@ -22,6 +22,8 @@ type stripeFetch struct {
 	needed protocol.SlotSet
 	// Each index is requested once. pending and verified are disjoint subsets of requested.
 	requested, pending, verified protocol.SlotSet
+	// retried holds the indexes that left requested, once, because their source had lost the stream.
+	retried protocol.SlotSet
 	// copying counts the replies that are writing to the buffer without the mutex. Once sealed, no
 	// further reply does, so a late one cannot touch a buffer that is being read or was reused.
 	copying int
@@ -97,6 +99,11 @@ func (f *stripeFetch) Receive(token uint32, payload []byte, err error) {
 	// A source that failed once remains a last resort: its other chunks may be intact.
 	if !isIntact {
 		d.slow.Add(index)
+	}
+	if err == nil && reply.Status == protocol.StatusExpired && !f.retried.Contains(index) {
+		f.retried.Add(index)
+		f.requested.Remove(index)
+		d.reopenSource(index)
 	}
 	if !isIntact || f.pending == 0 || f.isSufficient(f.verified) {
 		signal(d.wake)
