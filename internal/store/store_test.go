@@ -91,6 +91,32 @@ func TestConfirmThatOvertakesItsCommitTakesEffect(t *testing.T) {
 	waitUntil(t, "confirm", func() bool { return s.GetStats().ReclaimableCount == 1 })
 }
 
+func TestConfirmThatOvertakesCommitOfUncachedKeyTakesEffect(t *testing.T) {
+	s, gate := openGatedStore(t)
+	gate.Lock()
+	require.NoError(t, s.Submit("other", testPartition, newDelete(1), nil, nil))
+	waitUntil(t, "the committer to take the first group", func() bool { return s.queue.getStatus().isEmpty })
+	require.NoError(t, s.Submit("key", testPartition, newDelete(1), nil, nil))
+	getState(t, s, "key")
+	require.NoError(t, s.Submit("key", testPartition, newConfirm(1), nil, nil))
+	gate.Unlock()
+	waitUntil(t, "confirm", func() bool { return s.GetStats().ReclaimableCount == 1 })
+}
+
+func TestConfirmsAppliedOnArrivalAreReplayed(t *testing.T) {
+	const keyCount = 1000
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	for _, mutation := range []*protocol.Mutation{newDelete(1), newConfirm(1)} {
+		for index := range keyCount {
+			require.NoError(t, s.Submit(fmt.Sprint("key", index), testPartition, mutation, nil, nil))
+		}
+		waitForBarrier(t, s)
+	}
+	restarted := openStore(t, newManualOptions(fileSystem.CrashClone(vfs.CrashCloneCfg{})))
+	require.EqualValues(t, keyCount, restarted.GetStats().ReclaimableCount)
+}
+
 func TestFullQueueRefusesChangesButAdmitsBarriers(t *testing.T) {
 	s, gate := openGatedStore(t)
 	gate.Lock()

@@ -84,6 +84,20 @@ func (c codec[Message]) fuzz(f *testing.F, samples ...Message) {
 
 func FuzzRequest(f *testing.F) { adaptCodec(AppendRequest, DecodeRequest).fuzz(f, sampleRequests...) }
 
+func FuzzPeekRequest(f *testing.F) {
+	for _, request := range sampleRequests {
+		f.Add(AppendRequest(nil, &request))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		key, kind, _ := PeekRequest(payload)
+		var request protocol.Request
+		if DecodeRequest(payload, &request) == nil {
+			require.Equal(t, request.Key, string(key))
+			require.Equal(t, request.Kind, kind)
+		}
+	})
+}
+
 func FuzzReply(f *testing.F) { adaptCodec(AppendReply, DecodeReply).fuzz(f, sampleReplies...) }
 
 func FuzzPingReply(f *testing.F) {
