@@ -51,4 +51,6 @@ type Catalog interface {
 	UpdateBucket(ctx context.Context, name string, update func(*Bucket)) error
 	// DeleteBucket returns ErrDeletionCanceled unless the bucket has deletionToken.
 	DeleteBucket(ctx context.Context, name, deletionToken string) error
+	// WaitForReplicas returns once every reachable proxy has the result of earlier UpdateBucket calls.
+	WaitForReplicas(ctx context.Context) error
 }

@@ -84,6 +84,9 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 		defer unsubscribe()
 		c.maintainCache(changes)
 	})
+	if options.WithCatalog {
+		c.goroutines.Go(c.reportCatalogRevisions)
+	}
 	return c, nil
 }
 

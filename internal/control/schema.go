@@ -38,6 +38,8 @@ const (
 	initialNodeCountKey = "/v1/initial-node-count"
 	firstStartPrefix    = "/v1/first-start/"
 	reportPrefix        = "/v1/reports/"
+	// replicaPrefix holds one key per running proxy, with the catalog revision that it has applied.
+	replicaPrefix = "/v1/replicas/"
 )
 
 // requestTimeout bounds one etcd request.

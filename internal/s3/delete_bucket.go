@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"time"
 
 	"ecstore/internal/catalog"
 	"ecstore/internal/object"
@@ -27,7 +26,6 @@ func (s *Server) deleteBucket(r *request) error {
 	}); err != nil {
 		return convertCatalogError(err)
 	}
-	time.Sleep(s.config.CatalogDelay)
 	if err := s.deleteMarkedBucket(r.bucketName, token); err != nil {
 		// A mark that stays is cleared by the next write, which then depends on the control plane.
 		_ = s.retainBucket(r.bucketName)
@@ -38,6 +36,9 @@ func (s *Server) deleteBucket(r *request) error {
 }
 
 func (s *Server) deleteMarkedBucket(name, token string) error {
+	if err := s.config.Catalog.WaitForReplicas(context.Background()); err != nil {
+		return convertCatalogError(err)
+	}
 	if err := s.checkBucketEmpty(name); err != nil {
 		return err
 	}

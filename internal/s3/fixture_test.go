@@ -51,7 +51,7 @@ func newFixture(t *testing.T, options ...func(*s3.Config)) *fixture {
 	f.injectError("", nil)
 	f.store.InjectError = func(method, key string) error { return (*f.injector.Load())(method, key) }
 	require.NoError(t, f.catalog.CreateBucket(t.Context(), catalog.Bucket{Name: *bucket}))
-	config := s3.Config{Store: f.store, Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler), CatalogDelay: time.Millisecond}
+	config := s3.Config{Store: f.store, Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&config)
 	}

@@ -52,9 +52,6 @@ type Config struct {
 	// HeartbeatInterval is the longest silence of a copy or a multipart completion. It defaults to
 	// 10 seconds.
 	HeartbeatInterval time.Duration
-	// CatalogDelay is the time that DeleteBucket allows a catalog change to reach every proxy. It
-	// defaults to 1 second.
-	CatalogDelay time.Duration
 }
 
 // Server is the S3 front end of one proxy.
@@ -74,7 +71,6 @@ func NewServer(config Config) *Server {
 	config.Region = cmp.Or(config.Region, DefaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 10*time.Second)
-	config.CatalogDelay = cmp.Or(config.CatalogDelay, time.Second)
 	if config.Now == nil {
 		config.Now = time.Now
 	}

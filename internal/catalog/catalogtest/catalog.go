@@ -94,3 +94,6 @@ func (c *Catalog) DeleteBucket(ctx context.Context, name, deletionToken string) 
 		}
 	}
 }
+
+// WaitForReplicas implements catalog.Catalog. There are no replicas.
+func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
