@@ -151,10 +151,11 @@ func (l *ListRound) Merge(limit int, exhausted bool) (items []ListItem, end Boun
 	var reporters []*scannedServer
 	for len(queue) > 0 && end.Includes(queue.getLowestKey()) {
 		key := queue.getLowestKey()
-		reporters = queue.popReporters(key, reporters)
 		if key < remaining.Start {
+			queue.dropEntriesBelow(remaining.Start)
 			continue
 		}
+		reporters = queue.popReporters(key, reporters)
 		entry, isDecided := l.decideKey(key, exhausted)
 		if entry != nil || !isDecided {
 			items = append(items, ListItem{key, entry})
@@ -252,6 +253,17 @@ func (q *entryQueue) popReporters(key string, previous []*scannedServer) (report
 		}
 	}
 	return reporters
+}
+
+// dropEntriesBelow takes one pass, because most servers have an entry in a large common prefix.
+func (q *entryQueue) dropEntriesBelow(start string) {
+	*q = slices.DeleteFunc(*q, func(server *scannedServer) bool {
+		for len(server.Entries) > 0 && server.Entries[0].Key < start {
+			server.Entries = server.Entries[1:]
+		}
+		return len(server.Entries) == 0
+	})
+	heap.Init(q)
 }
 
 func (q entryQueue) Len() int           { return len(q) }

@@ -14,7 +14,8 @@ const (
 	maxScanRecords    = 50_000
 	maxListReplyBytes = 2 << 20
 	// scanEntryOverhead bounds the encoding of an entry without its strings.
-	scanEntryOverhead = 128
+	scanEntryOverhead      = 128
+	maxPreallocatedEntries = 128
 )
 
 // scan is one protocol.ListRequest in progress.
@@ -58,6 +59,7 @@ func (c *scan) run() {
 // collectEntries sets the entries and the end of the reply.
 func (c *scan) collectEntries(keys *store.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
 	replyBytes := 0
+	c.reply.Entries = make([]protocol.ListEntry, 0, min(c.request.Limit, maxPreallocatedEntries))
 	for recordCount := 1; ; recordCount++ {
 		item, exists := keys.Next()
 		if !exists || !strings.HasPrefix(item.Key, c.request.Prefix) {

@@ -56,11 +56,14 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 // Seek makes the next key the least one at or after start.
 func (i *KeyIterator) Seek(start string) {
 	indexKey := appendStateKey(nil, 0, start)
+	// An iterator is at its least key at or after lowerBound, so a short forward seek may not move it.
+	isForward := i.lowerBound != "" && string(indexKey[1:]) >= i.lowerBound
 	i.lowerBound = string(indexKey[1:])
 	for _, iterator := range i.tables {
 		if i.err = errors.Join(i.err, iterator.getError()); i.err == nil {
-			indexKey[0] = iterator.table
-			iterator.SeekGE(indexKey)
+			if indexKey[0] = iterator.table; !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
+				iterator.SeekGE(indexKey)
+			}
 		}
 	}
 }
