@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -37,19 +35,4 @@ func newInitCommand() *cobra.Command {
 	command.Flags().IntVar(&partitionCount, "partitions", placement.DefaultPartitionCount, "number of partitions, which cannot be changed later")
 	markFlagsRequired(command, "nodes-file")
 	return command
-}
-
-func readNodesFile(path string) ([]placement.Node, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decoder := json.NewDecoder(file)
-	decoder.DisallowUnknownFields()
-	var nodes []placement.Node
-	if err := decoder.Decode(&nodes); err != nil {
-		return nil, fmt.Errorf("parse nodes file %s: %w", path, err)
-	}
-	return nodes, nil
 }

@@ -52,7 +52,7 @@ func newProxyCommand() *cobra.Command {
 }
 
 func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
-	heap.Configure(int64(f.cacheSize)+proxyOverhead)
+	heap.Configure(int64(f.cacheSize) + proxyOverhead)
 	if f.uploadExpiry <= 0 {
 		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
 	}

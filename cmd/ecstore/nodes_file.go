@@ -1,0 +1,56 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"ecstore/internal/placement"
+)
+
+func readNodesFile(path string) ([]placement.Node, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := parseNodes(bytes.TrimPrefix(content, []byte("\ufeff")))
+	if err != nil {
+		return nil, fmt.Errorf("nodes file %s: %w", path, err)
+	}
+	return nodes, nil
+}
+
+func parseNodes(content []byte) ([]placement.Node, error) {
+	var elements []json.RawMessage
+	if err := json.Unmarshal(content, &elements); err != nil {
+		if syntaxError, found := errors.AsType[*json.SyntaxError](err); found {
+			return nil, fmt.Errorf("line %d is not valid JSON: %w", 1+bytes.Count(content[:syntaxError.Offset], []byte("\n")), err)
+		}
+		return nil, fmt.Errorf("expected a JSON array of nodes: %w", err)
+	}
+	nodes := make([]placement.Node, len(elements))
+	for index, element := range elements {
+		if err := parseNode(element, &nodes[index]); err != nil {
+			return nil, fmt.Errorf("node %d of %d: %w", index+1, len(nodes), err)
+		}
+	}
+	return nodes, nil
+}
+
+func parseNode(element []byte, node *placement.Node) error {
+	decoder := json.NewDecoder(bytes.NewReader(element))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(node); err != nil {
+		return err
+	}
+	// "r1 " would be a rack apart from "r1", and both could get a slot of one partition.
+	for _, value := range []string{node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host} {
+		if value != strings.TrimSpace(value) {
+			return fmt.Errorf("value %q has leading or trailing whitespace", value)
+		}
+	}
+	return nil
+}

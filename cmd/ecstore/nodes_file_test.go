@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/placement"
+)
+
+func TestReadNodesFile(t *testing.T) {
+	readContent := func(content string) ([]placement.Node, error) {
+		path := filepath.Join(t.TempDir(), "nodes.json")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return readNodesFile(path)
+	}
+	nodes, err := readContent("\ufeff[\r\n{\"name\": \"a\", \"rack\": \"Zürich 1\", \"weight\": 50}\r\n]\r\n")
+	require.NoError(t, err)
+	require.Equal(t, []placement.Node{{Name: "a", Rack: "Zürich 1", Weight: 50}}, nodes)
+	for content, expected := range map[string]string{
+		"":                         "line 1 is not valid JSON",
+		"[\n{\"name\": \"a\"},\n]": "line 3 is not valid JSON",
+		"[{\"name\": \"a\"}]\n[{\"name\": \"b\"}]": "line 2 is not valid JSON",
+		`{"name": "a"}`:           "expected a JSON array",
+		`[{}, {"weight": "100"}]`: "node 2 of 2: json: cannot unmarshal string",
+		`[{"rak": "r1"}]`:         `unknown field "rak"`,
+		`[{"rack": "r1 "}]`:       `"r1 " has leading or trailing whitespace`,
+	} {
+		_, err := readContent(content)
+		require.ErrorContains(t, err, expected, content)
+	}
+}
