@@ -1,0 +1,123 @@
+// Package deploy_test tests the monitoring configuration and the systemd units.
+package deploy_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/devcluster/devclustertest"
+	"ecstore/internal/fault"
+)
+
+var selectorPattern = regexp.MustCompile(`\b(ecstore_\w+|up)(\{[^}]*\})?`)
+
+// startLoad writes and reads objects until the test ends. Failures are what the alerts report.
+func startLoad(t *testing.T, cluster *devclustertest.Cluster) {
+	client, bucket := cluster.NewS3Client(0), aws.String("tiles")
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
+	require.NoError(t, err)
+	var clients sync.WaitGroup
+	t.Cleanup(clients.Wait)
+	for index := range 8 {
+		clients.Go(func() {
+			for key := aws.String(fmt.Sprint(index)); t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader("tile")})
+				if output, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key}); err == nil {
+					io.Copy(io.Discard, output.Body)
+					output.Body.Close()
+				}
+				client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: aws.String("missing")})
+			}
+		})
+	}
+}
+
+func injectFault(t *testing.T, cluster *devclustertest.Cluster, settings fault.Settings, names ...string) {
+	for _, name := range names {
+		process := cluster.GetProcess(name)
+		path, _ := process.LookupFlag("--fault-file")
+		require.NoError(t, fault.WriteSettings(path, settings))
+		require.NoError(t, syscall.Kill(process.PID, syscall.SIGUSR1))
+	}
+}
+
+func listDashboardQueries(t *testing.T) (queries []string) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal(readFile(t, "grafana/dashboard.json"), &dashboard))
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			queries = append(queries, strings.ReplaceAll(target.Expr, "[$__rate_interval]", testRange))
+		}
+	}
+	require.NotEmpty(t, queries)
+	return queries
+}
+
+func TestDashboardAndAlerts(t *testing.T) {
+	program := findProgram(t, "prometheus")
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "64"}})
+	// The control plane probes ten times per timeout. With 14 servers it has no spare to use.
+	cluster.RunCommand("node", "dead-timeout", "10s")
+	startLoad(t, cluster)
+	prometheus := startPrometheus(t, program, cluster)
+	var servers []string
+	for _, process := range cluster.FilterByRole("storage") {
+		servers = append(servers, process.ID)
+	}
+
+	t.Log("a healthy cluster fills every panel and raises no alert")
+	for _, query := range listDashboardQueries(t) {
+		prometheus.waitForResult("(" + query + ") >= 0")
+	}
+	prometheus.waitForResult(`ecstore_control_partitions{available_slots="14"} == 64`)
+	prometheus.waitForResult(`sum(ecstore_storage_keys) == 14 * 8`)
+	prometheus.waitForSilence()
+
+	t.Log("slow servers, then a failing disk")
+	injectFault(t, cluster, fault.Settings{ReplyDelayMilliseconds: 600}, servers...)
+	prometheus.waitForAlerts("SlowReads")
+	injectFault(t, cluster, fault.Settings{}, servers...)
+	injectFault(t, cluster, fault.Settings{SyncError: true}, servers[0])
+	prometheus.waitForAlerts("DiskWriteErrors")
+	injectFault(t, cluster, fault.Settings{}, servers[0])
+
+	t.Log("1, 3 and 5 servers down")
+	cluster.Kill(servers[0])
+	_, err := cluster.NewS3Client(0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String("tiles"), Key: aws.String("incomplete")})
+	require.NoError(t, err)
+	prometheus.waitForAlerts("ProcessDown", "PartitionsDegraded")
+	prometheus.waitForResult(`ecstore_control_partitions{available_slots="13"} == 64`)
+	prometheus.waitForResult(`absent(ALERTS{alertname=~"Ecstore(PartitionsAtRisk|PartitionsUnavailable|RequestErrors)"})`)
+	cluster.Kill(servers[1:3]...)
+	prometheus.waitForAlerts("PartitionsAtRisk", "ReplacementSuspended")
+	cluster.Kill(servers[3:5]...)
+	prometheus.waitForAlerts("PartitionsUnavailable", "RequestErrors", "RepairBacklog", "ObjectsAtRisk")
+
+	t.Log("every selector of every rule matches a series")
+	for _, rule := range prometheus.listRules() {
+		selectors := selectorPattern.FindAllString(rule.Query, -1)
+		require.NotEmpty(t, selectors, rule.Name)
+		for _, selector := range selectors {
+			prometheus.waitForResult(selector)
+		}
+	}
+
+	t.Log("recovery ends the alerts; then the control plane stops")
+	cluster.Restart(servers[:5]...)
+	prometheus.waitForSilence()
+	cluster.Kill("control-0")
+	prometheus.waitForAlerts("ControlPlaneDown")
+}

@@ -1,0 +1,91 @@
+groups:
+  - name: ecstore
+    rules:
+      - alert: EcstoreProcessDown
+        expr: up{job=~"ecstore-.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.job }} at {{ $labels.instance }} does not answer. Check its unit and its log.'
+      - alert: EcstoreControlPlaneDown
+        expr: absent(ecstore_control_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The control plane has no leader. Objects are served, but no server is replaced and the partition alerts have no data.'
+      - alert: EcstorePartitionsDegraded
+        expr: sum(ecstore_control_partitions{available_slots!="14"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} partitions lack a slot. See `ecstore node list`.'
+      - alert: EcstorePartitionsAtRisk
+        expr: sum(ecstore_control_partitions{available_slots=~"10|11"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} partitions lack 3 or 4 slots. Stop maintenance and restart the missing servers.'
+      - alert: EcstorePartitionsUnavailable
+        expr: sum(ecstore_control_partitions{available_slots=~"[0-9]"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} partitions have fewer than 10 slots and refuse requests. Restart the missing servers.'
+      - alert: EcstoreReplacementSuspended
+        expr: ecstore_control_replacement_suspended == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Too many servers are down for automatic replacement. Run `ecstore node replace` on those that are lost.'
+      - alert: EcstoreRequestErrors
+        expr: sum(rate(ecstore_s3_errors_total{code=~"InternalError|ServiceUnavailable|SlowDown"}[5m])) / sum(rate(ecstore_s3_request_duration_seconds_count[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of the requests get 500 or 503. The proxy logs have the causes.'
+      - alert: EcstoreSlowReads
+        expr: histogram_quantile(0.5, sum by (le) (rate(ecstore_s3_request_duration_seconds_bucket{operation="GetObject"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The median GetObject takes {{ $value | humanizeDuration }}, including the transfer to the client.'
+      - alert: EcstoreObjectsAtRisk
+        expr: sum(ecstore_repair_objects{fragments=~"[0-9]|10|11"}) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: 'Repair found objects with 11 or fewer reachable fragments. See `ecstore repair status`.'
+      - alert: EcstoreRepairBacklog
+        expr: sum(ecstore_repair_unsettled_keys) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The repair backlog has not emptied, and has {{ $value }} keys. See `ecstore repair status`.'
+      - alert: EcstoreCatchUpStalled
+        expr: ecstore_storage_voter_partitions < ecstore_storage_partitions
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has not caught up in all its partitions.'
+      - alert: EcstoreOldNonDurableFragments
+        expr: ecstore_repair_oldest_non_durable_seconds > 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has kept a fragment of an unfinished write for {{ $value | humanizeDuration }}.'
+      - alert: EcstoreDiskWriteErrors
+        expr: increase(ecstore_storage_failed_group_commits_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'Writes or syncs fail on {{ $labels.instance }}. Check its disk.'
+      - alert: EcstoreCorruptFragments
+        expr: increase(ecstore_storage_corrupt_fragments_total[1h]) + increase(ecstore_repair_damaged_fragments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'Fragments on {{ $labels.instance }} failed their checksums and are being rebuilt. Check its disk.'
+      - alert: EcstoreDiskAlmostFull
+        expr: ecstore_storage_available_bytes / ecstore_storage_capacity_bytes < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free. Add servers.'
