@@ -73,6 +73,10 @@ draws uniformly from 240,000 keys at the full peak rate. One run each: 24.1 µs 
 offered rate, and 15.3 µs after, at 88% of it. Longer runs gave 20 to 24 µs, because index compaction then takes 22%;
 the old design was not run that long. The default cache still holds only half of the keys of `cold`.
 
+A whole cluster with 120,000 keys and no proxy cache completed 33,000 to 34,000 of 50,000 offered operations a second, in
+two runs with a load average above 100. The servers took 331 CPU-µs per operation and read the index only for new keys.
+Decoding and eviction were 16% of their profile, index flushes and compactions 14%, and fragment reads 11%.
+
 Postponing index compactions until level 0 has 6 sublevels gained nothing (19.7 against 20.2 µs; 22% against 19% of
 the profile), and was dropped. Under that load compactions seem to run back to back, and so already merge many checkpoints.
 

@@ -34,7 +34,7 @@ func newStorageCommand() *cobra.Command {
 	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		if cacheSize >= minTunedCache {
-			heap.Configure(int64(cacheSize) + storageOverhead)
+			heap.Configure(int64(cacheSize) - store.GetOffHeapBytes(int64(cacheSize)) + storageOverhead)
 		}
 		node, err := p.waitForOwnNode(ctx)
 		if err != nil {

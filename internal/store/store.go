@@ -89,14 +89,18 @@ type Store struct {
 	failureLog                                            rate.Sometimes
 }
 
+// GetOffHeapBytes returns the part of Options.CacheBytes that the Go memory limit does not count.
+func GetOffHeapBytes(cacheBytes int64) int64 { return cacheBytes * 3 / 8 }
+
 func newStore(options Options, root directory) *Store {
 	const btreeDegree = 16
-	indexCacheBytes, entryBytes := options.CacheBytes/4, options.CacheBytes*3/8
+	indexCacheBytes, encodedBytes := options.CacheBytes/4, GetOffHeapBytes(options.CacheBytes)
+	entryBytes := options.CacheBytes - indexCacheBytes - encodedBytes
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
 		checkpointMemoryBytes: entryBytes / backlogFactor,
 
-		cache: newKeyCache(entryBytes, options.CacheBytes-indexCacheBytes-entryBytes),
+		cache: newKeyCache(entryBytes, encodedBytes),
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
