@@ -42,6 +42,10 @@ var hedgeMargins = [trafficClassCount]time.Duration{
 	classBulk:  50 * time.Millisecond,
 }
 
+// maxBatchedNodes is the largest cluster whose connections are busy enough to batch by rate alone.
+// Pacing them by latency too would only prolong every latency spike.
+const maxBatchedNodes = 32
+
 // latencyEstimate tracks the median reply latency over all servers. Unlike a mean or a high
 // percentile, the median does not move when 4 servers of 14 lag.
 type latencyEstimate struct {
@@ -61,7 +65,7 @@ func (e *latencyEstimate) observe(latency time.Duration) {
 
 func (c *Cluster) observeLatency(class trafficClass, latency time.Duration) {
 	c.latencies[class].observe(latency)
-	if class == classRead {
+	if class == classRead && len(c.view.Load().nodes) > maxBatchedNodes {
 		c.config.Client.SetReplyLatency(time.Duration(c.latencies[class].median.Load()))
 	}
 }

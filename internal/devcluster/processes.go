@@ -141,7 +141,7 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 		if node.State == placement.StateRemoved || node.ID != 0 && node.Address != c.describeNodes(int(node.ID)-1, 1)[0].Address {
 			continue
 		}
-		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, runtime.GOMAXPROCS(0)/c.NodeCount)
+		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, 2*runtime.GOMAXPROCS(0)/c.NodeCount)
 		if c.NodeCount > largeNodeCount {
 			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
 			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,6 +14,9 @@ import (
 const (
 	// checkpointLogBytes starts a checkpoint early, which bounds the replay after a crash.
 	checkpointLogBytes = 256 << 20
+	// busyLogBytes per CheckpointInterval put a checkpoint off until it is due by size: under load, it
+	// rewrites the same hot keys however soon it follows the last one.
+	busyLogBytes = 8 << 20
 	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
 	backlogFactor = 2
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
@@ -34,12 +39,17 @@ type dirtySet struct {
 	named      map[string]struct{}
 
 	memoryBytes, logBytes int64
+	// dueLogBytes is random, so that the servers of a partition do not all checkpoint at once.
+	dueLogBytes int64
 	// isScheduled and isDue say that the checkpointer has been told so.
 	isScheduled, isDue bool
 }
 
 func newDirtySet(g generation) dirtySet {
-	return dirtySet{generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{})}
+	return dirtySet{
+		generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
+		dueLogBytes: checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
+	}
 }
 
 // checkpoint is the state of the store at one log position, on its way into the index. Key states
@@ -74,7 +84,7 @@ func (s *Store) scheduleCheckpoint() {
 		s.checkpointScheduled.notify()
 		s.maintenanceWakeup.notify()
 	}
-	if d.memoryBytes < s.checkpointMemoryBytes && d.logBytes < checkpointLogBytes {
+	if d.memoryBytes < s.checkpointMemoryBytes && d.logBytes < d.dueLogBytes {
 		return
 	}
 	if !d.isDue {
@@ -146,13 +156,22 @@ func (s *Store) waitUntilCheckpointDue() bool {
 			return false
 		}
 	}
-	select {
-	case <-time.After(delay):
-	case <-due:
-	case <-s.committerStopped:
-		return false
+	for previousLogBytes := int64(0); ; {
+		select {
+		case <-time.After(delay):
+		case <-due:
+			return true
+		case <-s.committerStopped:
+			return false
+		}
+		s.mutex.Lock()
+		logBytes := s.dirty.logBytes
+		s.mutex.Unlock()
+		if due == nil || logBytes-previousLogBytes < busyLogBytes || s.isLowOnSpace.Load() {
+			return true
+		}
+		previousLogBytes = logBytes
 	}
-	return true
 }
 
 // writeCheckpoint makes every applied change durable in the index. One goroutine calls it at a time.
@@ -245,5 +264,6 @@ func (s *Store) visitInChunks(entries []*entry, visit func(*entry)) {
 			visit(e)
 		}
 		s.mutex.Unlock()
+		runtime.Gosched() // Requests would otherwise wait out a whole time slice.
 	}
 }

@@ -56,7 +56,8 @@ type Options struct {
 	// UploadTimeout is how long the pieces of an unfinished upload are kept after the latest one.
 	// Default: 15 minutes.
 	UploadTimeout time.Duration
-	// CheckpointInterval is the longest time from a change to the start of its checkpoint. Default: 5 s.
+	// CheckpointInterval is the time from a change to the start of its checkpoint, unless the store
+	// is busy. Default: 5 s.
 	CheckpointInterval time.Duration
 	// MaxCommitInterval is the longest time between group commits, reached under heavy load. An idle
 	// store syncs at once. Default: 12 ms.
