@@ -204,6 +204,8 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	require.NoError(t, s.Close())
 	options, notifications := newManualOptions(fileSystem), make(chan error, 1)
 	options.OnIndexDamage = func(cause error) { notifications <- cause }
+	// A log compaction would load the block into the cache before it is damaged. Large segments prevent it.
+	options.SegmentBytes = 8 << 20
 	s = openStore(t, options)
 	// With everything in one table, no compaction can replace the damaged block.
 	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
