@@ -279,6 +279,8 @@ func TestBacklogWaitsForADownServerWithoutWork(t *testing.T) {
 		return count
 	}
 	c.waitUntil(func(t require.TestingT) { require.GreaterOrEqual(t, countExamined(), int64(keyCount)) })
+	time.Sleep(4 * c.timing.Deadline)
+	require.Less(t, countExamined(), int64(13*keyCount), "every server has examined every key, or some do so in every pass")
 	// A probe that times out on a busy machine causes another survey, so a quiet period may come late.
 	c.waitUntil(func(t require.TestingT) {
 		before := countExamined()
