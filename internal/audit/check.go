@@ -40,10 +40,10 @@ type Violation struct {
 // Result is the outcome of Check.
 type Result struct {
 	Violations []Violation
-	// AnswerCounts counts the requests that were not refused, and RefusalCounts the permitted refusals
-	// by Window.Reason.
-	AnswerCounts       map[Kind]int
-	RefusalCounts      map[string]int
+	// AnswerCounts counts the requests that were not refused.
+	AnswerCounts map[Kind]int
+	// Refusals has the permitted refusals by Window.Reason.
+	Refusals           map[string][]*Request
 	MaxBackendRequests int
 }
 
@@ -63,7 +63,7 @@ type contentRange struct {
 // Check applies every Rule to history, whose bucket was empty at the start.
 func Check(history *History) Result {
 	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}}
-	c.AnswerCounts, c.RefusalCounts = map[Kind]int{}, map[string]int{}
+	c.AnswerCounts, c.Refusals = map[Kind]int{}, map[string][]*Request{}
 	etags := map[Content]string{}
 	for _, r := range history.Requests {
 		if r.Kind == KindWrite {
@@ -121,7 +121,7 @@ func (c *checker) checkAvailability(r *Request) {
 		// Only a proxy that fails itself may leave a request without a status or a first byte.
 		isCovered := window.ProxyIndex == r.ProxyIndex || window.ProxyIndex == AllProxies && (r.Status != StatusIncomplete || r.ETag != "")
 		if isCovered && r.Start <= window.End && window.Start <= r.End {
-			c.RefusalCounts[window.Reason]++
+			c.Refusals[window.Reason] = append(c.Refusals[window.Reason], r)
 			return
 		}
 	}

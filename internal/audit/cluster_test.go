@@ -2,8 +2,11 @@ package audit
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -101,7 +104,9 @@ func (c *cluster) sendSignal(signal syscall.Signal, names ...string) {
 }
 
 func (c *cluster) setFaults(settings fault.Settings, names ...string) {
-	c.logEvent("faults %+v on %v", settings, names)
+	encoded, err := json.Marshal(settings)
+	require.NoError(c.t, err)
+	c.logEvent("faults %s on %v", encoded, names)
 	for _, name := range names {
 		path, _ := c.GetProcess(name).LookupFlag("--fault-file")
 		require.NoError(c.t, fault.WriteSettings(path, settings))
@@ -128,6 +133,40 @@ func (c *cluster) copyDisks(names ...string) (backup string) {
 		require.NoError(c.t, os.CopyFS(filepath.Join(backup, name), os.DirFS(c.GetProcess(name).DataDirectory)))
 	}
 	return backup
+}
+
+// corruptDisks inverts bytes at random offsets of the servers' log segments.
+func (c *cluster) corruptDisks(names ...string) {
+	c.logEvent("corrupt %v", names)
+	for _, name := range names {
+		paths, err := filepath.Glob(filepath.Join(c.GetProcess(name).DataDirectory, "store", "segments", "*"))
+		require.NoError(c.t, err)
+		require.NotEmpty(c.t, paths)
+		for _, path := range paths {
+			if err := invertBytes(path); !errors.Is(err, fs.ErrNotExist) {
+				require.NoError(c.t, err)
+			}
+		}
+	}
+}
+
+func invertBytes(path string) error {
+	const meanDistance = 32 << 10
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for offset, data := int64(0), []byte{0}; err == nil; {
+		offset += 1 + rand.Int64N(2*meanDistance)
+		if _, err = file.ReadAt(data, offset); err == nil {
+			_, err = file.WriteAt([]byte{^data[0]}, offset)
+		}
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
 }
 
 // waitUntilRepaired returns once every server has voted in all partitions, with an empty backlog, in
@@ -167,8 +206,15 @@ func (c *cluster) readAllKeys(client *Client) {
 func (c *cluster) checkHistory() Result {
 	history := c.GetHistory()
 	result := Check(history)
+	refusalCounts := map[string]int{}
+	for reason, refusals := range result.Refusals {
+		refusalCounts[reason] = len(refusals)
+	}
+	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch]) {
+		c.t.Logf("RESULT permitted refusal: %v", r)
+	}
 	c.t.Logf("RESULT requests=%d violations=%d max_reported_backend_requests=%d permitted_refusals=%v",
-		len(history.Requests), len(result.Violations), result.MaxBackendRequests, result.RefusalCounts)
+		len(history.Requests), len(result.Violations), result.MaxBackendRequests, refusalCounts)
 	for _, violation := range result.Violations[:min(len(result.Violations), 20)] {
 		c.t.Errorf("%s: %s", violation.Rule, violation.Message)
 	}

@@ -19,7 +19,6 @@ const faultDuration = 7 * time.Second
 // The reasons of the windows.
 const (
 	reasonInFlight   = "in flight when the fault began"
-	reasonHealing    = "network healed within a second"
 	reasonTooMany    = "faults beyond the tolerated four"
 	reasonEpoch      = "membership change"
 	reasonProxyFault = "own proxy killed or paused"
@@ -40,6 +39,9 @@ var scenarios = []struct {
 	{"Pause", false, 14, pauseServers},
 	{"OneWayCuts", false, 14, cutLinks},
 	{"OldAndEmptyDisks", false, 14, rollBackDisks},
+	{"TwoLossesAfterHandoff", false, 14, loseDisksAfterHandoff},
+	{"CorruptDisks", false, 14, corruptServers},
+	{"RollingRestart", false, 14, restartInTurn},
 	{"FailingDisks", false, 14, failDisks},
 	{"ClockSkew", false, 14, skewClocks},
 	{"ControlPlaneDown", false, 14, stopControlPlane},
@@ -89,25 +91,20 @@ func (c *cluster) killServers(names ...string) {
 	c.beginFault(func() { c.Kill(names...) })
 }
 
-func (c *cluster) healNetwork(names ...string) {
-	c.PermitRefusals(reasonHealing, AllProxies, func() {
-		c.setFaults(fault.Settings{}, names...)
-		time.Sleep(healDelay)
-	})
-}
+func (c *cluster) clearFaults(names ...string) { c.setFaults(fault.Settings{}, names...) }
 
-// exceedTolerance permits refusals during action and until the cluster is repaired.
+// exceedTolerance permits refusals during action and for healDelay, but not until repair has ended.
 func (c *cluster) exceedTolerance(action func()) {
 	c.PermitRefusals(reasonTooMany, AllProxies, func() {
 		action()
-		c.waitUntilRepaired()
+		time.Sleep(healDelay)
 	})
 }
 
 func lagThenLoseDisks(c *cluster) {
 	c.setFaults(fault.Settings{ReplyDelayMilliseconds: 200}, c.servers[:3]...)
 	time.Sleep(2 * time.Second)
-	c.setFaults(fault.Settings{}, c.servers[:3]...)
+	c.clearFaults(c.servers[:3]...)
 	time.Sleep(time.Second)
 	c.killServers(c.servers[3:5]...)
 	c.replaceDisks("", c.servers[3:5]...)
@@ -122,12 +119,12 @@ func lagServers(c *cluster) {
 		c.shuffleServers()
 		c.setFaults(fault.Settings{ReplyDelayMilliseconds: milliseconds}, c.servers[:3]...)
 		time.Sleep(faultDuration)
-		c.setFaults(fault.Settings{}, c.servers[:3]...)
+		c.clearFaults(c.servers[:3]...)
 		c.waitUntilRepaired()
 	}
 	c.beginFault(func() { c.setFaults(fault.Settings{ReplyDelayMilliseconds: 6000}, c.servers[:4]...) })
 	time.Sleep(2 * faultDuration)
-	c.healNetwork(c.servers[:4]...)
+	c.clearFaults(c.servers[:4]...)
 }
 
 func killServers(c *cluster) {
@@ -144,6 +141,7 @@ func killServers(c *cluster) {
 		time.Sleep(3 * time.Second)
 		c.Restart(c.servers[4:11]...)
 	})
+	time.Sleep(faultDuration)
 }
 
 func pauseServers(c *cluster) {
@@ -162,7 +160,7 @@ func cutLinks(c *cluster) {
 		c.shuffleServers()
 		c.beginFault(func() { c.setFaults(settings, c.servers[:4]...) })
 		time.Sleep(faultDuration)
-		c.healNetwork(c.servers[:4]...)
+		c.clearFaults(c.servers[:4]...)
 		c.waitUntilRepaired()
 	}
 	cutProxies := func(count int) {
@@ -172,11 +170,12 @@ func cutLinks(c *cluster) {
 			}
 		})
 		time.Sleep(faultDuration)
-		c.healNetwork("proxy-0", "proxy-1", "proxy-2")
+		c.clearFaults("proxy-0", "proxy-1", "proxy-2")
 	}
 	// Each proxy loses other servers, so a reader lacks servers on which the writer relied.
 	cutProxies(2)
 	c.exceedTolerance(func() { cutProxies(4) })
+	time.Sleep(faultDuration)
 }
 
 func rollBackDisks(c *cluster) {
@@ -196,12 +195,46 @@ func rollBackDisks(c *cluster) {
 	c.waitUntilRepaired()
 }
 
+// loseDisksAfterHandoff erases two of the only ten servers that have the latest writes. The other four
+// return as voters that know nothing of those writes.
+func loseDisksAfterHandoff(c *cluster) {
+	cut, erased := c.servers[:4], c.servers[4:6]
+	c.beginFault(func() { c.setFaults(fault.Settings{BlockInbound: allPeers}, cut...) })
+	time.Sleep(faultDuration)
+	c.exceedTolerance(func() {
+		c.Kill(erased...)
+		c.replaceDisks("", erased...)
+		c.Restart(erased...)
+		c.clearFaults(cut...)
+	})
+	time.Sleep(faultDuration)
+}
+
+// corruptServers damages running servers, two of which then restart on their damaged logs.
+func corruptServers(c *cluster) {
+	time.Sleep(faultDuration)
+	c.corruptDisks(c.servers[:4]...)
+	time.Sleep(faultDuration)
+	c.killServers(c.servers[:2]...)
+	c.Restart(c.servers[:2]...)
+	c.RunCommand("scrub", "--wait")
+}
+
+// restartInTurn does not wait for catch-up, so that few voters remain.
+func restartInTurn(c *cluster) {
+	for pair := range slices.Chunk(slices.Concat(c.servers, c.servers), 2) {
+		c.killServers(pair...)
+		c.Restart(pair...)
+		time.Sleep(healDelay)
+	}
+}
+
 func failDisks(c *cluster) {
 	for _, settings := range []fault.Settings{{DiskFull: true}, {SyncError: true}} {
 		c.shuffleServers()
 		c.beginFault(func() { c.setFaults(settings, c.servers[:3]...) })
 		time.Sleep(faultDuration)
-		c.setFaults(fault.Settings{}, c.servers[:3]...)
+		c.clearFaults(c.servers[:3]...)
 		c.waitUntilRepaired()
 	}
 }
@@ -229,15 +262,13 @@ func stopControlPlane(c *cluster) {
 	time.Sleep(3 * time.Second)
 }
 
-// restartAllServers ends its windows long before catch-up does. The second restart brings back two
-// old disks while no voter is left to contradict them.
+// In the second restart, two old disks return while no voter is left to contradict them.
 func restartAllServers(c *cluster) {
 	restartAll := func(changeDisks func()) {
-		c.PermitRefusals(reasonTooMany, AllProxies, func() {
+		c.exceedTolerance(func() {
 			c.Kill(c.servers...)
 			changeDisks()
 			c.Restart(c.servers...)
-			time.Sleep(healDelay)
 		})
 		c.logEvent("all servers restarted")
 		c.waitUntilRepaired()
@@ -293,18 +324,18 @@ func failProxies(c *cluster) {
 			c.sendSignal(syscall.SIGCONT, formatProxyName(index))
 		})
 	}
-	c.setFaults(fault.Settings{}, c.servers...)
+	c.clearFaults(c.servers...)
 }
 
 // injectRandomFaults ignores the limit of four unavailable servers, but loses at most two disks
 // between repairs, which every acknowledged write survives.
 func injectRandomFaults(c *cluster) {
 	for range 3 {
-		c.exceedTolerance(func() {
-			for round := range 12 {
-				c.shuffleServers()
+		for round := range 8 {
+			c.shuffleServers()
+			c.exceedTolerance(func() {
 				undo := c.injectRandomFault(c.servers[:1+rand.N(7)])
-				if round == 6 {
+				if round == 4 {
 					c.Kill(c.servers[7:9]...)
 					c.replaceDisks("", c.servers[7:9]...)
 					c.Restart(c.servers[7:9]...)
@@ -313,8 +344,10 @@ func injectRandomFaults(c *cluster) {
 				c.crashProxy(rand.N(proxyCount))
 				time.Sleep(rand.N(time.Second))
 				undo()
-			}
-		})
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+		c.waitUntilRepaired()
 	}
 }
 
@@ -339,5 +372,5 @@ func (c *cluster) injectRandomFault(names []string) (undo func()) {
 		settings.BlockInbound = []string{fmt.Sprint("proxy-", rand.N(proxyCount))}
 	}
 	c.setFaults(settings, names...)
-	return func() { c.setFaults(fault.Settings{}, names...) }
+	return func() { c.clearFaults(names...) }
 }
