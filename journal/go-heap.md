@@ -1,0 +1,47 @@
+# The Go heap of proxies and storage servers
+
+## Problem
+
+GET p99 at half load was 70 to 160 ms while the median was 4 ms. A timeline at 100 ms resolution showed
+separate spikes, with three causes.
+
+## Collections stop a proxy
+
+`gctrace` showed marks of 30 to 55 ms every 5 s, during which the heap did not grow at all
+(`1284->1284->537 MB`), with 100 to 200 ms of CPU in assists: every request that allocated was marking.
+
+**Wrong guess: the trigger was too near the goal.** Commit 9c0eeec turned the runtime's trigger off and
+called `runtime.GC` a third of the way below the goal. The assists stayed (107 ms in one cycle), and
+with one design in each proxy, 2.3% of GETs took over 20 ms against 1.4% without it. The runtime makes
+a goroutine in debt scan at least 64 KiB, and with 2,000 connections nearly every request is a different
+goroutine in debt, whatever the distance to the goal. The number of collections is what can change.
+
+**Recycling cached bytes.** Each overwrite of a cached tile left about 22 KB of garbage in each proxy,
+most of its 130 MB/s at 56,000 operations/s. The cache now counts references (`buffer.Shared`) and
+returns the bytes to the pool. A forgotten release only leaves them to the collector. Collections went
+from every 6 s to every 22 s at about the same load.
+
+## All servers checkpointed at once
+
+The next timeline had spikes of 40 to 160 ms every 5.2 s: the checkpoint interval, in phase on all 14
+servers because one write had started every timer. Hedging cannot avoid a pause that all servers share.
+A busy store now checkpoints after a random 85 to 256 MiB of log, and yields between chunks. The
+periodic spikes are gone; on a machine with other work, the median of the per-100-ms p99 went from 14.8
+to 12.0 ms.
+
+## Page faults
+
+On this virtual machine a first touch costs 2.5 µs per 4 KiB page, and about 6 ms per huge page, since
+the host backs memory lazily. A new cluster therefore stalls until its heaps and the page cache have
+grown, about 10 s under load. Touching the whole budget at start-up would hide that, but would make
+every test cluster take 10 GB, so benchmarks warm up instead.
+
+## Huge pages
+
+Go does not ask for them, and most kernels grant them only on request. `heap.Configure` allocates the
+budget once, marks it with `madvise` and frees it; the runtime then reuses those addresses first. With
+one proxy of each kind: 131 against 141 CPU-µs per operation. The first version allocated one slice,
+which the runtime cleared in full because its first page had been used, so that every process started
+at its memory limit. Blocks of 16 MiB avoid that.
+
+Storage servers with a cache below 64 MiB keep the defaults, so that 1,000 of them fit one machine.
