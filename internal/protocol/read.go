@@ -250,7 +250,7 @@ func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
 		indexes := r.findIndexes(slot, &target.state)
 		if indexes == 0 {
 			slots.Add(slot)
-		} else if !r.Slow.Contains(slot) && (!r.secondSent.Contains(slot) || target.fetched.Contains(slot)) {
+		} else if !(r.Slow | r.findSpent(target.candidate)).Contains(slot) {
 			expected |= indexes
 		}
 	}

@@ -119,17 +119,19 @@ func (r *Read) assess(a *assessment) {
 	if a.committed && !a.needsBytes {
 		return
 	}
+	var existing SlotSet
 	if a.state.IsLive() {
 		a.counted = r.countObtainable(a.candidate, &a.state)
+		existing = a.counted | r.countIndexes(r.findSpent(a.candidate)&^r.failed&^a.delivered, &a.state)
 	}
-	a.mayWriteBack = r.mayWriteBack(&a.state, a.counted)
+	a.mayWriteBack = r.mayWriteBack(&a.state, existing)
 }
 
 // mayLandLate reports whether a has enough indexes if each slot that reported an older version has
 // received its home fragment since.
 func (r *Read) mayLandLate(a *assessment) bool {
 	indexes := a.counted
-	for slot := range (r.replied &^ r.failed &^ a.delivered).All() {
+	for slot := range (r.replied &^ r.failed &^ a.delivered &^ r.findSpent(a.candidate)).All() {
 		if r.first[slot].ID.Version.Compare(a.version) < 0 {
 			indexes.Add(slot)
 		}
@@ -143,8 +145,11 @@ func (r *Read) lacksBytes(c *candidate, state *State) bool {
 
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
 func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
-	return c.received | r.countIndexes(AllSlots&^r.failed&^c.delivered, state)
+	return c.received | r.countIndexes(AllSlots&^r.failed&^c.delivered&^r.findSpent(c), state)
 }
+
+// findSpent returns the slots whose second request did not ask for the bytes of c.
+func (r *Read) findSpent(c *candidate) SlotSet { return r.secondSent &^ c.fetched }
 
 // extendFirstRound sends more first requests if the outstanding ones cannot suffice, and reports
 // whether every request was sent.

@@ -199,6 +199,33 @@ func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 	})
 }
 
+func TestSpentSlotsDoNotMakeAnotherTargetAttainable(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		// V1's slot list has a handoff fragment, long dropped, in place of the fragment on slot 9.
+		late := s.hold(landsTo(span(9, 12)))
+		v1 := s.put()
+		host := v1.marker.Holders[9].Slot
+		late.release()
+		s.requireConvergence()
+		s.isRepairDisabled = true
+		s.wait(2 * timing.GetGracePeriod())
+
+		// The host and slot 9 answer last, after V2 has retired V1.
+		reachable := span(0, 9)
+		if host == 13 {
+			reachable = span(1, 9) | only(13)
+		}
+		s.hold(s.via(1, repliesFrom(allSlots&^reachable)))
+		toHost := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(host))))
+		toLast := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(9))))
+		get := s.begin(1, requestConditionalGet)
+		s.put()
+		toHost.release()
+		toLast.release()
+		s.requireState(get, v1, v1)
+	})
+}
+
 func TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.loseFragments(only(0))

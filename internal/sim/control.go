@@ -39,7 +39,7 @@ func (s *server) fetchMap() {
 	s.startTimer(c.drawMapDelay(), func() {
 		s.appendToLog(logEntry{apply: func() {
 			if version >= s.knownMapVersion {
-				s.knownMove, s.knownMapVersion = move, version
+				s.editDisk().move, s.knownMapVersion = move, version
 			}
 			s.publishPartition(s.disk.partition.Adopt(s.node, &assignment))
 			s.notifyChange()

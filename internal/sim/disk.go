@@ -37,6 +37,8 @@ func (r *record) findLatest(matches func(*record) bool) *record {
 type diskHeader struct {
 	// partition is nil on an empty disk.
 	partition *protocol.Partition
+	// move is from the same stored map as the assignment.
+	move move
 	// cursors is indexed by NodeID.
 	cursors [maxServerCount + 1]protocol.Position
 	boot    protocol.BootID
@@ -82,7 +84,7 @@ func (s *server) replaceDisk(at time.Duration) {
 	c := s.cluster
 	c.log("%v gets its disk of %v", s, at)
 	old, disk := s.disk.findAt(at), s.editDisk()
-	disk.partition, disk.cursors, disk.boot, disk.bootEnds = old.partition, old.cursors, old.boot, old.bootEnds
+	disk.partition, disk.move, disk.cursors, disk.boot, disk.bootEnds = old.partition, old.move, old.cursors, old.boot, old.bootEnds
 	for _, k := range c.keys {
 		s.restoreRecord(k, s.records[k.index].findAt(at))
 		k.lossAt = c.now

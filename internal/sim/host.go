@@ -28,7 +28,7 @@ func (h host) GetPosition() protocol.Position { return h.getPosition() }
 func (h host) GetCursor(peer protocol.NodeID) protocol.Position { return h.disk.cursors[peer] }
 
 func (h host) GetMove() (protocol.Slot, bool) {
-	return h.knownMove.slot, h.knownMove.destination == h.node
+	return h.disk.move.slot, h.disk.move.destination == h.node
 }
 
 func (h host) FindSequence(age time.Duration) uint64 {

@@ -79,6 +79,8 @@ var mutants = []mutant{
 		{"read.go", "if expected.Count() < DataFragmentCount", "OLD || BROKEN"}}},
 	{name: "slot list counts dropped handoff fragments", script: "TestSlotListNamesDroppedHandoffFragment", edits: []edit{
 		{"evidence.go", "e.confirmedVersions[slot] == state.ID.Version.ID", "OLD && !BROKEN"}}},
+	{name: "spent slots counted", script: "TestSpentSlotsDoNotMakeAnotherTargetAttainable", edits: []edit{
+		{"readplan.go", "findSpent(c *candidate) SlotSet {", "OLD if BROKEN { return 0 };"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{

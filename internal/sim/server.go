@@ -37,7 +37,6 @@ type memory struct {
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
 
-	knownMove       move
 	knownMapVersion int
 
 	changeHistory               protocol.ChangeHistory
