@@ -195,19 +195,25 @@ func rollBackDisks(c *cluster) {
 	c.waitUntilRepaired()
 }
 
-// loseDisksAfterHandoff erases two of the only ten servers that have the latest writes. The other four
-// return as voters that know nothing of those writes.
+// loseDisksAfterHandoff rolls back, and later erases, two of the only ten servers that have the latest
+// writes. The other four return as voters that know nothing of those writes.
 func loseDisksAfterHandoff(c *cluster) {
-	cut, erased := c.servers[:4], c.servers[4:6]
-	c.beginFault(func() { c.setFaults(fault.Settings{BlockInbound: allPeers}, cut...) })
-	time.Sleep(faultDuration)
-	c.exceedTolerance(func() {
-		c.Kill(erased...)
-		c.replaceDisks("", erased...)
-		c.Restart(erased...)
-		c.clearFaults(cut...)
-	})
-	time.Sleep(faultDuration)
+	cut, lost := c.servers[:4], c.servers[4:6]
+	c.killServers(lost...)
+	oldDisks := c.copyDisks(lost...)
+	c.Restart(lost...)
+	for _, backup := range []string{oldDisks, ""} {
+		c.waitUntilRepaired()
+		c.beginFault(func() { c.setFaults(fault.Settings{BlockInbound: allPeers}, cut...) })
+		time.Sleep(faultDuration)
+		c.exceedTolerance(func() {
+			c.Kill(lost...)
+			c.replaceDisks(backup, lost...)
+			c.Restart(lost...)
+			c.clearFaults(cut...)
+		})
+		c.readAllKeys(c.clients[uncachedProxy])
+	}
 }
 
 // corruptServers damages running servers, two of which then restart on their damaged logs.
