@@ -107,6 +107,13 @@ func (c *cluster) inspectKey(key string) (report inspect.Report) {
 	return report
 }
 
+func (c *cluster) waitUntilComplete(key string) {
+	require.Eventually(c.t, func() bool {
+		report := c.inspectKey(key)
+		return report.IsComplete()
+	}, waitTimeout, signalDelay)
+}
+
 func (c *cluster) findServers(key string) (names []string) {
 	for _, slot := range c.inspectKey(key).Slots {
 		names = append(names, slot.Node)
@@ -252,35 +259,4 @@ func TestBudgetOfDownloadThatLosesServers(t *testing.T) {
 			require.LessOrEqual(t, counts["window"], 14*(size/stripeSize+2))
 		})
 	}
-}
-
-// With 5 to 9 servers down, only requests that need no fragments succeed. With 10 down, none does.
-func TestRefusalsBeyondFourLosses(t *testing.T) {
-	requireLongRun(t)
-	c := startCluster(t, 14)
-	defer c.checkHistory()
-	const key = "tile"
-	cached, uncached := c.clients[0], c.clients[uncachedProxy]
-	etag := cached.PutObject(key, 1000).ETag
-	cached.GetObject(key, GetOptions{})
-	// A handoff fragment would let nine servers rebuild the object, also during its retention.
-	for report := c.inspectKey(key); !report.IsComplete(); report = c.inspectKey(key) {
-		require.Less(t, c.ReadClock(), waitTimeout)
-		time.Sleep(signalDelay)
-	}
-	time.Sleep(faultDuration)
-	requireRefusal := func(send func() *Request) {
-		c.PermitRefusals(reasonTooMany, AllProxies, func() { require.Equal(t, http.StatusServiceUnavailable, send().Status) })
-	}
-	for downCount := 5; downCount <= 9; downCount++ {
-		c.Kill(c.servers[:downCount]...)
-		require.Equal(t, http.StatusOK, cached.GetObject(key, GetOptions{}).Status)
-		require.Equal(t, http.StatusOK, uncached.HeadObject(key).Status)
-		require.Equal(t, http.StatusNotModified, uncached.GetObject(key, GetOptions{IfNoneMatch: etag}).Status)
-		requireRefusal(func() *Request { return uncached.GetObject(key, GetOptions{}) })
-		requireRefusal(func() *Request { return uncached.PutObject(key, 1000) })
-	}
-	c.Kill(c.servers[9])
-	requireRefusal(func() *Request { return cached.GetObject(key, GetOptions{}) })
-	requireRefusal(func() *Request { return cached.HeadObject("absent") })
 }

@@ -47,6 +47,7 @@ var scenarios = []struct {
 	{"ControlPlaneDown", false, 14, stopControlPlane},
 	{"MassRestart", false, 20, restartAllServers},
 	{"Membership", false, 15, changeMembership},
+	{"MembershipUnderFaults", false, 15, changeMembershipUnderFaults},
 	{"ProxyFaults", false, 14, failProxies},
 	{"RandomFaults", false, 16, injectRandomFaults},
 }
@@ -305,6 +306,32 @@ func changeMembership(c *cluster) {
 	change("node", "replace", replaced[0], replaced[1])
 	c.sendSignal(syscall.SIGCONT, replaced[1])
 	time.Sleep(3 * time.Second)
+}
+
+// changeMembershipUnderFaults lets moves and epoch changes meet failing servers and control restarts.
+func changeMembershipUnderFaults(c *cluster) {
+	time.Sleep(faultDuration)
+	c.exceedTolerance(func() {
+		c.RunCommand("dev", "add-node", "--count", "4")
+		c.Reload()
+		drained, replaced := slices.Clone(c.servers[:2]), c.servers[2]
+		c.servers = append(c.servers[3:], "storage-15", "storage-16", "storage-17", "storage-18")
+		c.RunCommand("node", "drain", drained[0], drained[1])
+		c.RunCommand("node", "replace", replaced)
+		for round := range 15 {
+			c.shuffleServers()
+			undo := c.injectRandomFault(c.servers[:1+rand.N(4)])
+			if round%5 == 2 {
+				c.Kill("control-0")
+				c.Restart("control-0")
+			}
+			time.Sleep(rand.N(2 * time.Second))
+			undo()
+			time.Sleep(rand.N(2 * time.Second))
+		}
+		c.RunCommand("node", "wait")
+		c.Kill(append(drained, replaced)...)
+	})
 }
 
 func (c *cluster) crashProxy(index int) {
