@@ -13,9 +13,6 @@ import (
 // wallEpoch keeps skewed wall clocks positive.
 const wallEpoch = 24 * time.Hour
 
-// updateDesign selects the Operation of a metadata update.
-var updateDesign = "two rounds"
-
 // proxy coordinates client requests.
 type proxy struct {
 	process
@@ -123,13 +120,7 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 		deletion.Init(route, c.drawVersionID(r.id), p.getWallNanos())
 		return deletion
 	case r.kind.isUpdate():
-		var update interface {
-			result
-			Init(protocol.Route, protocol.UpdateOptions)
-		} = new(protocol.Update)
-		if updateDesign != "two rounds" {
-			update = &protocol.OneRoundUpdate{SkipsRetry: updateDesign == "one round without retry"}
-		}
+		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
 			WallNanos: p.getWallNanos(), Writer: c.random.Uint64()})
 		return update
@@ -166,11 +157,6 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		r.checkReadResult(state)
 	case r.kind.isUpdate():
 		r.observedData = getRequestID(state.ID.Version.ID)
-		oneRound, isOneRound := operation.(*protocol.OneRoundUpdate)
-		r.cluster.counters.add("update: acknowledged")
-		r.cluster.counters.addIf(r.known != protocol.StateID{}, "update: had a cached state")
-		r.cluster.counters.addIf(isOneRound && oneRound.IsOneRound(), "update: took one round")
-		r.cluster.counters["update: requests"] += len(r.driver.calls)
 	}
 	r.key.recordCommitted(state.ID.Version)
 	r.key.returned.Merge(&state.ID)
