@@ -55,9 +55,39 @@ cores were oversubscribed three to six times by other work, so wall times are no
 | 14 | 500,000 / 300,000 | 1 round, 49 and 91 CPU-ms, 15 and 12 ms (two runs) | 1 round, 42 CPU-ms, 11 ms | 1 round, 188 CPU-ms, 25 ms |
 | 600 | 100,000 / 10,000 | 1 round, 126 CPU-ms, 81 ms | 1 round, 121 CPU-ms, 102 ms | 8 rounds, 2,850 CPU-ms, 1.8 s |
 
-Ten million keys were not run. A page of large common prefixes is the expensive case: almost every server
+A page of large common prefixes is the expensive case: almost every server
 has a key in every prefix and must seek to prove that it has none in between, so the cost is servers times
 prefixes. It does not grow further with the bucket.
+
+**Ten million keys.** 14 servers on 7 virtual machines with 6 cores each, a proxy on another, and `curl` timing
+41 pages of 1,000 keys per figure. The keys were written through S3.
+
+| Keys in the bucket | Page | Median, ms | Maximum, ms |
+|---|---|---|---|
+| 10,000 | The first; two runs | 40, 33 | 107 |
+| 10,030,000 | The same page; three runs | 50, 46, 42 | 93 |
+| 10,030,000 | At a random key; three runs | 53, 45, 43 | 84 |
+| 10,030,000 | The 4 common prefixes of the whole bucket; three runs | 18, 16, 18 | 32 |
+
+The two sizes could not alternate, and the large one was measured about a minute after the load ended.
+
+**Common prefixes at 600 servers.** The first guess was to ask only enough servers for a quorum. That saves at most
+14/5 of the seeks and needs a hedging round, and the profile showed another serial cost: the proxy spent 0.4 s a page
+popping entries from its heap that only repeated a prefix it had already decided. It now drops those in one pass and
+rebuilds the heap. At the same time, a server stopped seeking when its iterator is already past the prefix, and
+preallocates its reply; the three changes were not measured separately. With
+`-nodes 600 -partitions 4096 -keys 100000 -deleted 0`, alternating on an idle 8-core machine:
+
+| | Before | After |
+|---|---|---|
+| Page of 1,000 common prefixes, ms | 653, 653, 737 | 304, 278, 397 |
+| Its CPU time on the proxy and all servers, ms | 2,948, 2,897, 3,350 | 1,669, 1,539, 2,163 |
+| Page of 1,000 keys, ms | 46, 46, 33 | 33, 34, 37 |
+
+So most of the 1.8 s above was the loaded machine. The page still takes 8 rounds.
+
+**Parts of an upload.** Complete, Abort and ListParts list a prefix whose keys all lie in one partition. They asked every
+server, and failed if any partition lacked a quorum. Such a round now asks only that partition's 14 servers.
 
 **Effect on reads.** 14 server processes and one proxy served 3,000 operations a second, without and with two
 clients listing back to back (50-60 pages a second), on the same loaded machine:
