@@ -1,0 +1,89 @@
+# The simulator
+
+## Problem
+
+The rules had been run only in an abstract model of one key, without corruption, clock drift or
+membership changes, and that model still showed three availability defects. The Go code also differs
+from any model: it hedges, hands fragments off early, abstains, and follows cursors. The simulator had to
+run that code itself, and judge it without sharing its mistakes.
+
+## Decisions
+
+**A refusal is judged from true state, not from the faults.** The obvious check, "a refusal is fine if a
+fault overlapped the request", passes nearly everything in a schedule full of faults. Here a fault only
+removes a server from the reachable set, and the check asks whether the remaining servers sufficed at
+every instant. Records are immutable and chained, so the history needs no snapshots, and the same chain
+restores old disks and loses confirms. In 150,000 seeds this explained 648,000 refusals by the state
+alone, and left 969 to a fault in the request. Ten of the defects below were found by this check.
+
+**Recovery runs on coroutines.** `protocol.Recovery` is blocking code over a `Host`. `iter.Pull` runs it
+inside events, so the simulator executes the real orchestration and stays deterministic. A task that
+reports `Idle` is parked until something changes, and a run ends only when the event queue is empty. That
+turns "idle servers do nothing" into a check, and exposed defect 6.
+
+**Mutants by overlay.** Switches in production code were ruled out, and corrupting messages cannot express
+most broken rules. One build per mutant would cost a compile and a link each, so all patches go into one
+overlay and an environment variable selects one.
+
+**Swarm parameters were not enough.** With independent draws, catch-up dropped a marker whose tombstone was
+gone 8 times in 50,000 seeds. A profile for deletes, long idle periods and old disks raised that to 267 in
+30,000, and found defects 7 and 10. Likewise no seed in 20,000 caught "no wait before catch-up", even
+after the `votes` check was added. A fault that rolls a disk back between its acknowledgement and the
+quorum catches it in seed 182.
+
+**Cost.** A seed took 3.6 ms with client requests alone, and takes about 9 ms with recovery: 41 requests,
+46,000 allocations, and a flat profile. Probes between servers during outages are the largest part.
+
+## Defects found
+
+| # | Found by | Defect | Fix |
+|---|---|---|---|
+| 1 | `refusal`, 2 in 20,000 seeds | The inventory listed 8 fragments of the present boot, and left the rest to the slot list. That omits a fragment that lands after the commit. | One bound of 256 |
+| 2 | `refusal`, about 10 in 20,000 | A HEAD that might not write back sent no second request, and missed a commit that had completed since | Ask the lagging slots again |
+| 3 | `refusal`, 2 in 150,000 | Wrong hints and hedges sent handoff fragments to every healthy slot, leaving no host for the slots that had really failed | A host whose handoff proved unnecessary takes another |
+| 4 | `refusal`, 1 in 150,000 | Without an attainable target a read asked for the oldest current version, although only a newer one could have gained fragments | Prefer a version whose fragments may have landed |
+| 5 | `refusal`, 1 in 150,000 | A read switched its target without sending anything, and then spent the last slot on the wrong version | Switch only with a request |
+| 6 | `convergence`, 4 in 10,000 | A server that gained and lost a slot between two recovery steps kept its records for ever | Remember the epoch of the drop |
+| 7 | `convergence`, 1 in 150,000 | **A deleted object came back.** See below. | Never write back a tombstone that may be reclaimed |
+| 8 | `refusal`, 1 in 200,000 | A slot that reported the target without a fragment was asked for it anyway, and was then missing from a write-back | Replaced by the fix for 9 |
+| 9 | `refusal`, 1 in 60,000 | The same for empty disks, after the slot list had promised a handoff fragment that was long dropped | Ask only slots with counted fragments while the healthy ones suffice |
+| 10 | `convergence`, 3 in 200,000 | Everybody restarts while a tombstone is left on exactly 5 servers. The key answered 503 for ever, without any loss of data. | A current tombstone means absent once all 14 have answered |
+| 11 | `durability`, 1 in 200,000 | Repair counted slot-list entries that a scrub had dropped, and spread an unrebuildable marker | Repair counts inventories only |
+| 12 | `refusal`, 1 in 370,000 | The dropped handoff fragment of 9 again: the read spent its second requests writing back the tags of a version with nine fragments | Ignore the slot list on a server that has confirmed exactly that version |
+| 13 | `refusal`, 1 in 370,000 | A late reply from before a restart replaced the clock sample of the new boot, so a concurrent read's write-backs all expired | A sample of another boot counts only if its request was sent later |
+| 14 | `refusal`, 1 in 630,000 | A version counted as attainable through slots whose second request had gone to another target, so the read spent its last slots on it | Do not count those slots |
+
+Defect 7 was my own first fix for 10. A marker that only non-voters report is not believed when another
+server has reclaimed a newer tombstone. I exempted tombstones, reasoning that a tombstone and an absence
+give the same answer. They do, but the read then wrote an old tombstone to the servers without a marker.
+Those no longer reported an absence, which was the only evidence against a live marker on other old disks,
+and catch-up spread it. 50,000 seeds passed with that bug. The second fix returns the absence and writes
+nothing. A variant that needs only 10 replies and a confirmed tombstone is wrong as well: the holders would
+forget the tombstone while 4 unreachable voters still have the version below it.
+
+I wrote the fix for 12 together with that for 9, and took it out because my script could not tell the two
+apart. The next batch of seeds found the case that needs it.
+
+## The three defects of the abstract model
+
+| Defect | Outcome | Script |
+|---|---|---|
+| Truncated inventories | Fixed (1) | `TestUnlistedFragmentBehindManyAbandonedOnes` |
+| A fragment that landed late | Fixed when the commit arrives too (2, 4). Otherwise unavoidable: the second request is the first chance to learn of the fragment, the write-back rule forbids sending the marker before that, and there is no third. A retry succeeds. | `TestCommitCompletesAfterFirstReplies`, `TestFragmentsLandAfterFirstRepliesWithoutCommit` |
+| A handoff fragment dropped just after two disk losses | Fixed: handoffs go only when all 14 home fragments were seen, so four unnoticed losses are survived | `TestHandoffFragmentsDroppedJustAfterDiskLosses` |
+| Catch-up adopts an unrebuildable marker | Fixed: the server abstains. With 5 such markers and no voters the key still answers 503 until it is overwritten, because an acknowledged write with 5 rolled-back disks looks the same. | `TestEverybodyRestartsBesideFourUnrebuildableMarkers`, `...Five...` |
+
+## Mistakes in the checks
+
+Each was corrected by stating the promise more exactly, and no seed was dropped.
+
+- The fault budget counted handoff fragments, and so allowed five home fragments to be corrupted.
+- A version held by all 14 slots, but never confirmed, did not count as committed, so collecting its
+  predecessor looked like a loss.
+- A corrupt fragment in a second reply, and an epoch that reaches a server during the request, were not
+  recognized as faults in that request. Nor was it known that a joining slot counts only in its newest epoch.
+- An old disk from before a server's tenure was credited with fragments that the server then drops.
+- A simulated server forgot a planned move in a restart, and dropped its copy. A real one stores it with the map.
+- A planned move could complete, and exceed the budget, after the final checks had begun.
+- Porcupine ran for over a minute on one history with many failed PUTs. A failed change that nothing
+  observed is now left out, which only removes explanations, and an update names the version it changed.
