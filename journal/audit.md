@@ -1,0 +1,60 @@
+# Independent audit
+
+**Problem.** The simulator and the load generator's checker were written together with the protocol, and the count of
+backend requests came from the proxy itself. `internal/audit` was written from the requirements and the documents, before
+its author (a model) read either checker. [docs/audit.md](../docs/audit.md) describes it.
+
+## Choices
+
+- **Refused changes.** As operations that never return, each doubles Porcupine's search, and one scenario has over 1,000
+  refusals. A refused change that a response later shows ends at that response. The others become counters in the model's
+  state, spent only when a 404, a 412 or a successful update needs them. Dropping them would be wrong: a refused PUT can be
+  visible only through a tag update that succeeds.
+- **Windows.** The first version permitted refusals for a second after any network fault, and until repair had ended after a
+  large one. Nothing needed that, so both were removed.
+- **Counting at the servers.** Totals under load only bound the mean. The tests scrape all 14 servers around one read.
+
+## Does the checker see real defects?
+
+Each of these edits to `internal/protocol` was built into a real cluster and run once. All six failed.
+
+| Broken rule | Test | Result |
+|---|---|---|
+| Data timestamp from the wall clock alone | `ClockSkew` | 54 violations in 8,861 requests |
+| Metadata timestamp orders versions | `LagThenLoseDisks` | 8 in 1,864 |
+| Uncommitted state returned | `ProxyFaults` | 4 in 6,661 |
+| No retention of superseded fragments | `Lag` | 5 in 17,203 (refusals) |
+| A restarted server votes at once | `TwoLossesAfterHandoff` | 142 in 108,420 |
+| A third request that the proxy does not report | `TestProxyCrashBetweenPhases` | 3 requests counted at one server |
+
+## Findings
+
+No run showed a stale, mixed or lost object.
+
+| Finding | Fix |
+|---|---|
+| A rolling restart aborted a 48 MiB download with all 14 servers up, after 18 of its 28 requests. A restart loses the stream, and a source's second request was never used. | The download reopens the stream. The same test now takes 22 requests. |
+| The guarantees promised 28 requests for every read, and did not mention windows. That download takes 780 to 830. | Documented |
+| `X-Ecstore-Backend-Requests` said 10 or 14 where the servers counted 14 to 22, because a download opens streams after its headers. | Documented |
+| A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented. Avoiding it means buffering the whole body. |
+| "Others get 503" with 5 servers down was not exact. A GET succeeded with 9 servers shortly after the PUT; once handoff fragments and their retention were waited out, it was refused in 3 of 3 runs. | Documented, and the test waits |
+| The test launcher restarted a killed proxy while its port was still bound. | `Kill` waits for the ports |
+
+**Are windows honestly outside the 28?** As a bound on the search for a version, yes. A window names an open stream and an
+offset. It cannot choose a version, vote or write, and it does what TCP's flow control does for one long HTTP response. No
+finite budget could hold if the pieces of a body counted. As a statement of cost, no: each window is an RPC with a disk read,
+so a 2 MB layer costs about 10 requests and 40 windows. The documents have to say so beside the 28, and now do. Tiles up to
+640 KiB use no windows.
+
+## Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `TestBacklogWaitsForADownServerWithoutWork` | Weaker. A quiet period had replaced the bound of 650 examined keys. It passed when every server examined every key (650), and when all did so in every retry (2,050); the old test failed both. It now has both assertions, and passed 16 of 16 runs on two busy cores. |
+| `TestCorruptIndexBlockIsAnErrorUntilRebuilt` | As strict, but it still failed in at least 6 of 150 runs on two busy cores. Log compaction had put the intact block into Pebble's cache, and all answers were right. Without compaction it passed 210 of 210. |
+| `TestMissingTailSegmentIsReported` | Unchanged since its first commit; 700 of 700 runs passed. |
+| Refusal rules of `bench/faults` | `classify.go` is unchanged. A server counts as recovering for up to 2 s longer, which matters only with more than 4 impaired. |
+| Refusal rules of `sim` | Looser than at first, in five ways: fragments that land after the first replies; a corrupt fragment between two requests; an epoch that a holder adopts during the request, or an unknown tenure; old disks that outlive a tombstone; write-backs that count a scrubbed fragment. `docs/guarantees.md` lists each as a limit. The check of the voters was added. |
+
+The first and the last of those five are cases in which an unfinished write can fail a read, which the requirements exclude.
+The first needs 3 unreachable servers and a race, and a retry ends it. The last needs 3 corrupt fragments of one unfinished write.
