@@ -112,11 +112,12 @@ func (b *browserTab) requireHealthy() {
 	b.waitForCount("button:enabled", 2)
 	b.waitForCount("#servers .up", 14)
 	b.waitForFrames(2)
+	// The panel is redrawn on a timer, so it can be behind the tiles.
+	b.waitUntil(`/^[\d.]+ \/ [\d.]+$/.test(document.querySelector("#latency").innerText)`)
+	b.waitUntil(`document.querySelector("#tag-count").innerText !== "0"`)
 	panel := b.readText("aside")
 	require.Equal(b.t, "0", b.readText("#broken-count"), panel)
 	require.Equal(b.t, "0", b.readText("#failure-count"), panel)
-	require.NotEqual(b.t, "0", b.readText("#tag-count"), panel)
-	require.Regexp(b.t, `^[\d.]+ / [\d.]+$`, b.readText("#latency"))
 	require.Regexp(b.t, "^(Press a button|Every tile has 14 fragments)", b.readText("#status"))
 }
 
