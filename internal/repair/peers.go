@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/coordinator"
@@ -41,16 +42,21 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 // Scan implements protocol.Host.
 func (w *worker) Scan(calls []protocol.ScanCall) {
 	var pending sync.WaitGroup
+	var replyCount, lateCount atomic.Int32
+	congestion, start := &w.service.congestion, time.Now()
 	for i := range calls {
 		pending.Go(func() {
 			if call := &calls[i]; call.Node == w.service.Node {
 				call.Reply = protocol.AnswerScan(w, &call.Request)
-			} else {
-				call.Reply = w.service.scanPeer(call.Node, &call.Request)
+			} else if call.Reply = w.service.scanPeer(call.Node, &call.Request); call.Reply != nil {
+				if replyCount.Add(1); congestion.isLate(time.Since(start)) {
+					lateCount.Add(1)
+				}
 			}
 		})
 	}
 	pending.Wait()
+	congestion.recordScan(int(lateCount.Load()), int(replyCount.Load()-lateCount.Load()), time.Now())
 }
 
 // scanPeer returns nil if the peer gives no valid reply.

@@ -78,6 +78,7 @@ type Service struct {
 	store       *store.Store
 	cluster     *coordinator.Cluster
 	pacer       *pacer
+	congestion  congestionControl
 	diskBreaker circuitBreaker
 
 	ctx  context.Context
@@ -118,6 +119,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		store:                config.Server.GetStore(),
 		cluster:              coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
 		pacer:                newPacer(config.Control.GetSettings().RepairBytesPerSecond),
+		congestion:           congestionControl{timing: config.Timing},
 		workers:              make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
 		catchUpStepSemaphore: newPrioritySemaphore(multiple * maxCatchUpSteps),
 		repairStepSemaphore:  newPrioritySemaphore(multiple * maxRepairSteps),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -85,6 +86,9 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 		return protocol.Progress{}, err
 	}
 	defer steps.release()
+	if delay := s.congestion.getDelay(time.Now()); delay > 0 && !s.waitFor(nil, delay) {
+		return protocol.Progress{}, s.ctx.Err()
+	}
 	select {
 	case <-w.changed:
 	default:
