@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"ecstore/internal/object"
 )
 
@@ -16,6 +18,9 @@ const (
 	// burstDuration is how long the sustained limit may be exceeded, so that a pause of a disk or of
 	// this process causes no refusal.
 	burstDuration = time.Second
+	// Even during a backlog, the sustained limit is admitted once per minRatePeriod. A backlog that
+	// persists at so low a rate waits for lagging servers, and new operations may not need those.
+	minRatePeriod = 100 * time.Millisecond
 )
 
 // admission refuses operations at once while a backlog persists, which keeps the latency of the
@@ -23,6 +28,7 @@ const (
 // shut out reads.
 type admission struct {
 	sustainedLimit int64
+	minRate        *rate.Limiter
 	// getUptime returns a positive monotonic time.
 	getUptime func() time.Duration
 
@@ -33,10 +39,13 @@ type admission struct {
 
 func newAdmission() *admission {
 	started := time.Now()
-	return &admission{
-		sustainedLimit: int64(min(max(runtime.GOMAXPROCS(0), 8)*sustainedActivePerProcessor, maxActive)),
-		getUptime:      func() time.Duration { return time.Since(started) + 1 },
-	}
+	sustainedLimit := min(max(runtime.GOMAXPROCS(0), 8)*sustainedActivePerProcessor, maxActive)
+	return newAdmissionWithLimit(sustainedLimit, func() time.Duration { return time.Since(started) + 1 })
+}
+
+func newAdmissionWithLimit(sustainedLimit int, getUptime func() time.Duration) *admission {
+	minRate := rate.NewLimiter(rate.Limit(float64(sustainedLimit)/minRatePeriod.Seconds()), sustainedLimit/4)
+	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime}
 }
 
 // acquire must be followed by release if it succeeds.
@@ -47,7 +56,9 @@ func (a *admission) acquire() error {
 	}
 	now := a.getUptime()
 	a.backlogStart.CompareAndSwap(0, int64(now))
-	if start := a.backlogStart.Load(); active > maxActive || start != 0 && now-time.Duration(start) > burstDuration {
+	start := a.backlogStart.Load()
+	isLasting := start != 0 && now-time.Duration(start) > burstDuration
+	if active > maxActive || isLasting && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
 		a.release()
 		return object.ErrOverloaded
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	now := time.Second
-	a := &admission{sustainedLimit: 100, getUptime: func() time.Duration { return now }}
+	a := newAdmissionWithLimit(100, func() time.Duration { return now })
 	fill := func() int64 {
 		for a.acquire() == nil {
 		}
@@ -23,7 +23,21 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	require.EqualValues(t, maxActive, fill())
 	now += 2 * burstDuration
 	drainTo(50)
+	require.EqualValues(t, 100+a.minRate.Burst(), fill())
+	drainTo(50)
 	require.EqualValues(t, 100, fill())
 	drainTo(25)
 	require.EqualValues(t, maxActive, fill())
+}
+
+func TestOperationsThatAwaitLaggingServersDoNotShutOutALightLoad(t *testing.T) {
+	now := time.Second
+	a := newAdmissionWithLimit(100, func() time.Duration { return now })
+	for range 500 {
+		require.NoError(t, a.acquire())
+	}
+	for ; now < 5*time.Second; now += 2 * time.Millisecond {
+		require.NoError(t, a.acquire())
+		a.release()
+	}
 }
