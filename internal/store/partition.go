@@ -89,8 +89,6 @@ func (e *entry) unlinkChange() {
 // PartitionStats describes one partition.
 type PartitionStats struct {
 	KeyCount, NeedsRepairCount, ReclaimableCount int64
-	// LastSequence is that of the latest change in the partition.
-	LastSequence Sequence
 }
 
 // GetPartitionStats does no I/O.
@@ -101,7 +99,7 @@ func (s *Store) GetPartitionStats(partition protocol.PartitionID) PartitionStats
 	if p == nil {
 		return PartitionStats{}
 	}
-	return PartitionStats{p.keyCounts[FilterAll], p.keyCounts[FilterNeedsRepair], p.keyCounts[FilterReclaimable], p.lastSequence}
+	return PartitionStats{p.keyCounts[FilterAll], p.keyCounts[FilterNeedsRepair], p.keyCounts[FilterReclaimable]}
 }
 
 // ListPartitions returns, in ascending order and without I/O, the partitions in which a key matches filter.
