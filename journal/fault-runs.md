@@ -1,0 +1,120 @@
+# Fault runs
+
+The simulator checks the protocol. These runs check the rest: transport, store, timers and their interplay, on real
+processes under load. No run had a wrong answer, a lost write or a read above 28 requests. All seven defects that they
+found concern availability or space.
+
+## Method
+
+- **One machine.** `ecstore bench --random-faults` against `ecstore dev`, on virtual machines with 8 AMD EPYC cores.
+  Their speed differed by up to a factor of two. Deletes and HEADs were in every mix.
+- **Audit.** The recovery times come from the servers' backlog counters, which cannot show what a server does not know
+  that it lacks. `--audit` was added for that: it asks the 14 servers of every key, and measures their directories.
+- **Separate machines.** 14 storage machines with 2 cores (three also ran a control member), 2 proxies and a generator
+  with 4 cores; TLS, the default 4,096 partitions, and tunnels with a round trip of at least 2 ms. A power loss drops
+  unsynced writes and closes no connection. The generator cannot classify these refusals, so they were grouped by time
+  from the saved history, and compared with the fault times and with each server's `/status`, sampled every second.
+
+## Defects
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | 3 of 720,000 requests got status 500 | A download that lost its fifth source before the first byte returned an unclassified error | It is a 503 |
+| 2 | One of those three failed with 2 servers restarting | A read that sent all 14 second requests ended at the tenth reply, and the download knew only those ten streams | The other four are sources of last resort |
+| 3 | Throughput fell from 10,000/s to about 1,000/s while 4 machines were cut off, 44 s after all had restarted | With fewer than 5 voters, 10 other servers count only once no more replies can come. Every request waited 2 s for servers long known to be silent. | The reply timeout fires at the first hedge if only silent servers owe a reply. Samples then ranged from 5,800 to 12,000/s after the first 2 s, and with fix 5 from 2,400/s. |
+| 4 | Requests that began up to 3.5 s after a partition had healed were refused | TCP retransmits after 0.2, 0.6, 1.4, 3, 6.2 and 12.6 s. After an outage of 8 s the connection stayed mute until the stall timeout closed it. | `TCP_USER_TIMEOUT` of 3.5 s, and a dial timeout of 3.25 s. No request that began after a heal was refused. |
+| 5 | Catch-up took 35 s after a 5 s outage, and every partition voted only at its end | 4,096 partitions took turns in 16 steps that each last a few round trips | Up to four times the concurrency for thousands of slots, and begun partitions go first. It took 21 to 26 s, and 85 s instead of over 200 s after all had restarted. |
+| 6 | 480,000 tiles stayed at 1.335 times their coded size | 20% of garbage, 3% of record headers and 10% of index | An idle store compacts to 10%. They end at 1.252. |
+| 7 | 565 requests got `SlowDown` just after 6 servers had lagged by 3 s, at 800 operations/s | The proxy took the operations that awaited those replies for a backlog of its own | It admits at least 10,000 operations/s during a backlog. A proxy whose capacity is below that now sheds only at 8,192 operations in progress. |
+
+Reading the code for defect 3 showed its twin in repair. A call failed at once if the connection had been silent for
+2 s, but a dead machine's connection is replaced every few seconds, so each step would have waited again. A timeout now
+marks the server as down until it answers a ping.
+
+Defects 3 to 5 could not show on loopback. A killed process resets its connections, an injected cut drops messages above
+TCP, and `ecstore dev` has 128 partitions. The regression tests now drop packets with a socket filter.
+
+### Options that were not taken
+
+- **Failing a send to a silent server at once** (defect 3) would also end the wait, but would refuse requests between
+  the server's return and the next probe. Sending without waiting refuses nothing.
+- **Moving new calls to a second connection** (defect 4) would leave no window in which a call fails after the heal,
+  but pieces of an upload rely on the order of one connection. With both timeouts just after a retransmission, the
+  window is about half a second. Its price: a server that reads nothing from a full socket for 3.5 s is disconnected.
+- **10% of garbage under load too** (defect 6) would copy about 10 bytes for each byte freed instead of 5. An idle
+  store has the time, but one with bursts more than 5 s apart now pays that price.
+
+### Wrong guesses
+
+- The first runs at 10,000 operations/s failed on two of three machines, with 170,000 and 250,000 requests that the
+  generator could not send. That looked like a collapse that repair sustains. It was the machines: they needed 820
+  CPU-µs per operation on 8 cores. The same seed passed on each of three machines that needed 640 to 650. A profile
+  during recovery gave repair about a sixth of a server's CPU time.
+- Some connections were lost at the start of the final read, on one proxy only. They had been idle since the preload,
+  and that proxy had lost power before its idle timeout could close them.
+
+## Runs on one machine
+
+All have random faults unless the row says otherwise, and end with the audit if they have a disk ratio. "Hot" is 30 keys
+of 1 byte to 6 MiB under the `contended` skew, at 500 or 800 operations/s. The disk ratio is the first sample within the
+bound, not the lowest.
+
+| Commit | Load | Minutes | Seed | Faults | Disk ratio | Result |
+|---|---|---|---|---|---|---|
+| 2379954 | `tiles`, 10,000/s | 3 | 1, 2 | 26, 20 | | Seed 2 overloaded its machine |
+| 2379954 | `contended`, 10,000/s | 3 | 3 | 30 | | Overloaded its machine |
+| 2379954 | 30 servers; objects to 24 MiB; 200 keys without cache | 3 | 4, 5, 6 | 117 | | Passed |
+| 3411c3c | `tiles`, 5,000/s, 3 control members | 30 | 21 | 303 | 1.208 | Passed |
+| 3411c3c | `contended`, 2,500/s, 16 servers; 5 added and 5 drained meanwhile | 6 | 22 | 24 | 1.245 | Passed |
+| 6feb8db | `tiles`, 10,000/s | 30 | 7, 8 | 268, 298 | 1.228, 1.228 | Passed |
+| 6feb8db | Hot | 8 | 31-33 | 468 | | Defects 1 and 2 |
+| cc4704d | Built with a deadline of 1 s and a reclaim age of 3 s, so that tombstones are reclaimed during faults | 6 | 41-43 | 209 | 1.075-1.117 | Passed |
+| cc4704d, 515f654 | Built with `-race` | 6 | 44, 45 | 147 | | Passed, no race |
+| 909d2cb | Hot | 8 | 31-35 | 771 | | Passed |
+| 909d2cb | `tiles`, 10,000/s | 30 | 9 | 305 | 1.220 | Passed |
+| 909d2cb | 20 servers, scripted: 5 are replaced after a 15 s timeout and return; the only control member is killed | 5 | | 8 | 1.249 | Passed, no refusal |
+| 909d2cb | An SDK client with a model: 1,101 multipart uploads, 732 copies, 8,755 listings | 8 | 51 | 87 | | No mismatch |
+| 515f654 | `tiles`, 10,000/s | 30 | 10 | 283 | 1.279 | Passed |
+| 515f654 | `contended`, 4,000/s, 20 servers | 25 | 11 | 268 | 1.173 | Passed |
+| 26b54dd | `contended`, 10,000/s | 17 | 3 | 173 | 1.194 | Passed |
+| 26b54dd | Hot | 10 | 61, 62 | 373 | | Passed |
+| 6c13f6b | `tiles`, 10,000/s | 6 | 7 | 73 | 1.231 | Passed |
+| 6c13f6b | Hot | 6 | 33 | 124 | | Defect 7 |
+
+Adding three servers, draining three and replacing one at 3,000 operations/s, while one and then all three control
+members were down, caused no refusal either.
+
+At 10,000 operations/s these machines are at about 90% of their CPU. The backlog of an outage therefore drains slowly,
+and the p90 of such a run is seconds. The runs say nothing about latency.
+
+## Runs on separate machines
+
+One schedule of 560 s at 10,000 operations/s ran three times: at 3411c3c (defects 3 and 4), 909d2cb (defect 5) and
+515f654. Each time the history of 5.65 million operations had no violation, and every object returned to 14 fragments.
+The last run had 143,873 refusals:
+
+| Fault | Refusals | Account |
+|---|---|---|
+| Power loss of one storage machine, twice | 0 | |
+| Power loss of 4, 24 s after the previous restart | 3 GETs | 5,000 keys were still unsettled, so a fifth server lacked some fragments |
+| Power loss of a proxy | 1,459 | Its connections |
+| Power loss of all 16, and twice of all 14 storage machines | 133,375 | From the loss until at most 1.1 s after the start command, or the client's timeout on a dead connection |
+| 4 cut off for 15 s: both ways, outbound, inbound | 3, 41 and 62 GETs | Each began with 18,000 to 22,000 keys unsettled from the fault before |
+| Split 7 to 7, a proxy on each side | 4,323 | Neither side has 10 servers |
+| Split 4 to 10, a proxy on each side | 4,344 | All but 2 on the small side. Those 2 fit writes that the other proxy had in flight. |
+| Clocks: proxies at ±10 minutes, 6 storage machines at ±2 days, 2 of them restarted | 0 | |
+| 1 s after a split had healed | 3 timeouts | **Not explained.** The run before had 3 too. No request took the proxy over 10 s and no goroutine was stuck. The generator retransmitted 111,000 segments over all runs, so loss in the tunnels is likely. |
+| The final read | 260 | Connections that had been idle since the proxy's power loss |
+
+The 109 GETs were matched to the backlog by time, not key by key. As a control, a fourth run (6c13f6b, 310 s) waited
+for an empty backlog before each fault. It had no refusal with 4 full file systems, with 2 disks at 30 operations/s
+beside a machine that lost 20% of its packets, or with 4 machines cut off of which 2 lost power. Its 41,216 refusals all
+lie in the 4.4 s of a power loss of all 14.
+
+## Left open
+
+- A bucket or key operation can fail once with 503 on an idle connection to a control member that has lost power.
+- Catch-up and repair cost round trips and CPU per partition. On 14 servers with 4,096 partitions, full redundancy
+  returns 40 to 60 s after an outage of 15 to 25 s.
+- A listing still waits the whole reply timeout for silent servers while a partition has fewer than 5 voters.
+- No run lasted the real reclaim age of one hour.
