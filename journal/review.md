@@ -50,6 +50,7 @@ concurrent large transfers. The two budgets together stay below the heap limit o
 
 A running cluster hides an unreadable index or log tail, because it rebuilds and repairs. The test therefore also opens each
 store alone. It reads without four servers, since a healthy read uses no parity and would not notice another coding matrix.
+With the coder switched to a Cauchy matrix, the test fails as it should.
 
 Random bodies would make the archive about 24 MB. Bodies with a period of 16 bytes have periodic parity too, and a stamp
 every 32 KiB keeps chunks distinct. The map holds ports, so the archive has port 0 and the test writes free ones into it.
