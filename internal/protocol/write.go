@@ -13,6 +13,9 @@ type WriteOptions struct {
 	WallNanos uint64
 	// LandOnly ends the Write after the first step. It places the first piece of a large object.
 	LandOnly bool
+	// AwaitsAllSlots delays the commit until every slot has answered, or until the reply timeout. A
+	// multipart part needs it: a slot that lacks a part at completion gets no fragment until repair.
+	AwaitsAllSlots bool
 	// Placements, if not nil, says where the earlier pieces of a large object went. The last piece
 	// follows them, and cannot be handed off.
 	Placements *Placements
@@ -142,6 +145,7 @@ func (w *Write) advanceLanding() {
 	switch {
 	case isSafe && w.options.LandOnly:
 		w.end(nil)
+	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut:
 	case isSafe && w.hasQuorum(waiting == 0 || w.timedOut):
 		w.startCommit(w.buildState())
 	case isSafe && waiting == 0:

@@ -51,3 +51,23 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 		require.NoError(t, write.Err(), "iteration=%d failing=%014b sent=%v", iteration, failing, write.sent)
 	}
 }
+
+func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
+	const lastSlot = SlotCount - 1
+	for name, endWait := range map[string]func(*Write){
+		"reply":   func(w *Write) { w.HandleReply(lastSlot, tagLand+lastSlot, &Reply{Clock: Instant{Boot: 1}}) },
+		"error":   func(w *Write) { w.HandleError(lastSlot, tagLand+lastSlot) },
+		"timeout": func(w *Write) { w.HandleTimer(TimerReplyTimeout) },
+	} {
+		var write Write
+		write.Init(Route{Sender: new(landQueue)}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, AwaitsAllSlots: true})
+		write.Start()
+		for slot := range Slot(lastSlot) {
+			write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+		}
+		write.HandleTimer(TimerHedge)
+		require.False(t, write.committing, name)
+		endWait(&write)
+		require.True(t, write.committing, name)
+	}
+}
