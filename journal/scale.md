@@ -1,0 +1,120 @@
+# Scaling to 1,000 nodes
+
+## Problem
+
+Everything had been tuned with 14 servers, where each connection carries 46,000 requests/s and batching makes a message
+cost 2 µs. With 600 servers and 32 proxies a connection carries 90, and a server 2,700 in all. Each message then wakes a
+process, and each synced record has its own sync. [Scale](../docs/scale.md) describes the machines and the workload.
+Figures are single runs unless a row lists several.
+
+## One machine
+
+1,000 nodes on 32 cores at an offered 10,000 operations/s. Other work ran throughout (load average 40 to 70 before each
+run).
+
+| Version | Answers/s | CPU-µs per operation | Descriptors per server afterwards |
+|---|---|---|---|
+| First run | 3,754, and 38% dropped | 5,006 | 244 |
+| `GOMAXPROCS=1`, syncs 100 ms apart (422c6cb), confirms wait 20 ms (ef2ad4e) | 3,556 | 6,514 | 187 |
+| No survey of overwrites in flight (5b5aed1), backlog scans from memory (7f1ee4e) | 6,562, on half of the cores | 2,588 | 26 |
+
+The guess was that syncs and wake-ups were the whole cost, and the second row shows that it was wrong. The descriptors
+were the clue: a healthy server had connected to all its peers. Between commit and confirm, the fragment of the previous
+version counted as expired, so any overwrite that a repair pass saw caused a probe and a survey of 14 slots. Slow writes
+widen that window, and the surveys slow the writes. Separately, each partition's pass opened a Pebble iterator every
+second to list writes in flight, which was 9% of the cluster's CPU. The two fixes were not measured apart.
+
+200 nodes at 2,000 operations/s, with the load average between 120 and 380, too noisy to rank the middle rows:
+
+| Setting | Storage CPU-µs per operation | Group commits of one server |
+|---|---|---|
+| `GOMAXPROCS=2`, on tmpfs | 2,603 | 696 in 8 s |
+| `GOMAXPROCS=2`, on disk | 5,638 | 543 in 8 s |
+| `GOMAXPROCS=1` | 2,953 | 454 in 5 s |
+| And confirms wait 20 ms | 3,741 | 433 in 5 s |
+| And syncs 100 ms apart | 2,500 | 148 in 7 s |
+
+With two processors, 37% of the samples were Go's `sysmon`: it leaves a processor with a thread that is in a system
+call while another is idle, and meanwhile polls every 20 µs. With one it was 13%. No gain from the longer wait of
+confirms could be shown here; it stays because a confirm otherwise nearly always needs its own packet.
+
+On quiet machines (42 servers on three, 5,000 operations/s), `--commit-interval 5ms` lowered the storage CPU from 1,973
+to 1,418 µs and the disk writes from 11.8 to 5.6 per operation, and raised the median write from 15 to 18 ms. It is off
+by default because a server with its own disk has those resources to spare.
+
+## Separate machines
+
+The first run of 600 servers on 92 machines held 112,000 operations/s without a refusal, at a GET median of 163 ms and
+a p99 of 1.2 s. Half that load still had a median of 37 ms, with a third of the cores idle.
+
+- **Wrong guess: the servers starve the tunnel of CPU.** `nice 15`, `SCHED_BATCH` and syncs 20 ms apart gave 33 ms at
+  half load and 180 ms at full load.
+- **TLS handshakes were 14% of the storage CPU** during the first cursor refresh, when all servers connect to 117 peers.
+  That is with the probes already 100 ms apart (b3d3ad8); the unspaced version was not run.
+- **The sizes showed the cause.** The closed loop gave 36,800, 56,000, 89,500 and 114,600 operations/s on 12, 23, 46 and
+  92 machines, or 41% of linear, while the segments per operation rose from 6.8 to 26.7. A small cluster batches by
+  itself when it saturates. A large one queues its packets in the network, where they no longer merge.
+
+### Batching by latency
+
+| Option | Outcome |
+|---|---|
+| A fixed sweep interval | Not built: 90 requests/s need 10 ms or more, which a healthy network should not pay |
+| Nagle's algorithm | Not built: a read would wait behind the delayed acknowledgement of a write or a confirm |
+| Route each key to a proxy that serves one group of 120 servers | Not built: five times the rate per connection, but it needs a key-aware load balancer or another hop |
+| Sweep at a fraction of the median read latency (70af065) | Chosen. It is off while replies take less than 4 ms. |
+
+600 servers at 112,000 operations/s, the same servers throughout. The first two rows alternated.
+
+| Interval | GET median, ms | GET p99, ms | Closed loop, operations/s |
+|---|---|---|---|
+| None | 163, 163, 147 | 2,374, 1,867, 2,191 | 114,600 (an earlier build) |
+| Half of the latency | 78, 65, 69 | 224, 184, 187 | 224,900 |
+| The whole latency | 64 | 163 | 236,900 |
+
+The whole latency is slightly better here. Half was chosen because a latency that is not congestion, such as distance,
+grows by a third instead of doubling. With 250 servers on 8 shared cores at 3,000 operations/s, the three settings had
+medians of 56, 89 and 1,303 ms. The load average passed 200 during those runs, so they prove little, but they show no
+gain where packets are cheap.
+
+With it the four sizes reach 46,200, 79,100, 143,900 and 224,900 operations/s. That build also had a faster store.
+
+### Restarts
+
+Before the batching, at 112,000 operations/s: four racks gave a GET p99 of 2,105 ms before and 1,867 after, with no
+refusal; a random 50 gave 2,191 and 1,983, with 1,477 refusals, all for keys with 5 or 6 servers down. Voters took 8.5 s
+and redundancy 13 s. With old and empty disks at 56,000/s, pacing made no difference: 133 ms and 23 s with it, 128 ms and
+25 s without.
+
+The expectation was that pacing would flatten the rise in p99 at low load. Even 4 MiB/s left it at 44 ms against 42
+unpaced, and whole racks with intact disks rise as much. It coincides with new TLS connections and catch-up.
+
+`--fault` needs a local cluster, so a script on each machine killed and started the servers at agreed
+times. Another merged the saved histories, and counted for each refusal the key's servers that were down.
+
+## Repair that outlasts an overload
+
+1,000 nodes on 8 cores were overloaded with 4,096 closed-loop clients. Minutes after the load, repair still used all 8
+cores, and one sampled server's backlog stayed at 65 keys. Each server runs 8 steps of 13 scans, so 100,000 calls were
+outstanding on a machine that answers about 50,000 per second. Their latency was the 2 s timeout, surveys got 2 to 9
+replies, and none could settle a key.
+
+A server now delays its steps while most replies are late. Timeouts do not count, since they would also slow the
+recovery from a network outage.
+
+A second overload did not reproduce it, because the newer proxy shed the excess. Killing both proxies under 4,096
+writers did. The same commit with and without the delay (b3941e4), on two equal machines, one run each:
+
+| | Unsettled records after 10 s | Later |
+|---|---|---|
+| Without | 18,790 | 21,305 after 280 s, with every core busy |
+| With | 18,914 | 1,183 after 56 s, and 0 after 70 s |
+
+With the delay, a restart of all 1,000 servers on those 8 cores takes 140 s until the last one votes, and the machine is
+partly idle toward the end. That was not run without it.
+
+## Open
+
+- The 20 ms limit at 112,000 operations/s needs a network that is cheaper per packet, or fewer and larger proxies.
+- Hedges raise the requests per read from 5.7 to 7 or 8 when every server is equally slow.
+- A server that returns empty fetches ten times its data alone. The control plane could spread its slots instead.
