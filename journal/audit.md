@@ -29,13 +29,14 @@ Each of these edits to `internal/protocol` was built into a real cluster and run
 
 ## Findings
 
-No run showed a stale, mixed or lost object.
+No run showed a stale or mixed object. One lost an object.
 
 | Finding | Fix |
 |---|---|
-| A rolling restart aborted a 48 MiB download with all 14 servers up, after 18 of its 28 requests. A restart loses the stream, and a source's second request was never used. | The download reopens the stream. The same test now takes 22 requests. |
-| The guarantees promised 28 requests for every read, and did not mention windows. That download takes 780 to 830. | Documented |
-| `X-Ecstore-Backend-Requests` said 10 or 14 where the servers counted 14 to 22, because a download opens streams after its headers. | Documented |
+| `OldAndEmptyDisks` lost a multipart object when 4 disks were rolled back 2.4 s after its completion. One server's log shows that it refused the completion because it did not have the last part, whose upload had been acknowledged without it. That left 13 fragments until repair, where a PUT has 14 within milliseconds. The race is rare: 40 uploads under load did not repeat it. | A part waits for every live server, for at most 2 s. Waiting on the server instead would have parked requests in the commit path. |
+| A rolling restart aborted a 48 MiB download with all 14 servers up, after 18 of its 28 requests. A restart loses the stream, and a source's second request was never used. | The download reopens the stream. The same test now takes 22 to 26 requests. |
+| The guarantees promised 28 requests for every read, and did not mention windows. That download takes 780 to 832. | Documented |
+| `X-Ecstore-Backend-Requests` said 10 or 14 where the servers counted 14 to 26, because a download opens streams after its headers. | Documented |
 | A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented. Avoiding it means buffering the whole body. |
 | "Others get 503" with 5 servers down was not exact. A GET succeeded with 9 servers shortly after the PUT; once handoff fragments and their retention were waited out, it was refused in 3 of 3 runs. | Documented, and the test waits |
 | The test launcher restarted a killed proxy while its port was still bound. | `Kill` waits for the ports |
