@@ -80,9 +80,14 @@ bound, not the lowest.
 | 26b54dd | Hot | 10 | 61, 62 | 373 | | Passed |
 | 6c13f6b | `tiles`, 10,000/s | 6 | 7 | 73 | 1.231 | Passed |
 | 6c13f6b | Hot | 6 | 33 | 124 | | Defect 7 |
+| e8a3d14 | The same, on two machines | 6 | 33 | 248 | | Passed |
+| e8a3d14 | `tiles`, 10,000/s | 5 | 70, 74 | 62, 55 | 1.193, 1.208 | Passed |
 
 Adding three servers, draining three and replacing one at 3,000 operations/s, while one and then all three control
 members were down, caused no refusal either.
+
+At 6d83a32, four servers were wiped under load, and after the repair four others were killed. All 20,000 and all
+480,000 tiles read back without a proxy cache.
 
 At 10,000 operations/s these machines are at about 90% of their CPU. The backlog of an outage therefore drains slowly,
 and the p90 of such a run is seconds. The runs say nothing about latency.
