@@ -43,6 +43,7 @@ func newBenchCommand() *cobra.Command {
 	options.addTargetFlags(command.Flags())
 	options.addLoadFlags(command.Flags())
 	command.Flags().StringVar(&options.workloadName, "workload", "tiles", "one of "+strings.Join(workload.Names, ", ")+"; the flags down to --seed override its values")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("workload", cobra.FixedCompletions(workload.Names, cobra.ShellCompDirectiveNoFileComp)))
 	addWorkloadFlags(command.Flags(), new(workload.Workload))
 	options.addFaultFlags(command.Flags())
 	options.addOutputFlags(command.Flags())

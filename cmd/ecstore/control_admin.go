@@ -47,10 +47,18 @@ func newResumeCommand() *cobra.Command {
 }
 
 func newMemberCommand() *cobra.Command {
+	removeCommand := newOperatorCommand("remove (NAME | PEER_ADDRESS)", "Remove a member", cobra.ExactArgs(1), removeMember)
+	removeCommand.ValidArgsFunction = completeFromCluster(func(ctx context.Context, s *operatorSession) (names []string) {
+		members, _ := s.ListMembers(ctx) // A failure leaves no candidates.
+		for _, member := range members {
+			names = append(names, cmp.Or(member.Name, member.PeerAddress))
+		}
+		return names
+	})
 	return newGroupCommand("member", "List and replace control members",
 		newOperatorCommand("list", "List the members", cobra.NoArgs, listMembers),
 		newOperatorCommand("add NAME PEER_ADDRESS", "Announce a new member and print the flags that start it", cobra.ExactArgs(2), addMember),
-		newOperatorCommand("remove (NAME | PEER_ADDRESS)", "Remove a member", cobra.ExactArgs(1), removeMember))
+		removeCommand)
 }
 
 func listMembers(ctx context.Context, s *operatorSession, _ []string) error {

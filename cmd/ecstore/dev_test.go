@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,6 +112,17 @@ func TestOperatorCommandsReportAndChangeTheCluster(t *testing.T) {
 		_, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: testBucket})
 		require.ErrorContains(collect, err, "InvalidAccessKeyId")
 	}, time.Minute, 10*time.Millisecond)
+
+	for expected, arguments := range map[string][]string{
+		"storage-13": {"node", "drain"},
+		"rack-13":    {"node", "ok-to-stop", "--rack"},
+		"control-0":  {"control", "member", "remove"},
+	} {
+		arguments = slices.Concat([]string{"__complete"}, arguments[:2], []string{"--dir", cluster.Directory}, arguments[2:], []string{""})
+		candidates, err := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t), arguments...).Output()
+		require.NoError(t, err)
+		require.Contains(t, strings.Fields(string(candidates)), expected)
+	}
 
 	cluster.RunCommand("node", "ok-to-stop", "storage-0", "--rack", "rack-1")
 	cluster.Kill("storage-5")

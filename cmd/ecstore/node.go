@@ -22,16 +22,22 @@ func newNodeCommand() *cobra.Command {
 		newNodeWaitCommand(), newOKToStopCommand(), newDeadTimeoutCommand())
 }
 
-var completeNodeNames = completeFromCluster(func(ctx context.Context, s *operatorSession) (names []string) {
-	if m, err := s.ReadMap(ctx); err == nil {
-		for _, node := range m.Nodes {
-			if node.State != placement.StateRemoved {
-				names = append(names, node.Name)
+var completeNodeNames = completeNodeField(func(node placement.Node) string { return node.Name })
+
+// completeNodeField completes the distinct, non-empty values of a field of the nodes that are not removed.
+func completeNodeField(getValue func(placement.Node) string) cobra.CompletionFunc {
+	return completeFromCluster(func(ctx context.Context, s *operatorSession) (values []string) {
+		if m, err := s.ReadMap(ctx); err == nil {
+			for _, node := range m.Nodes {
+				if value := getValue(node); value != "" && node.State != placement.StateRemoved {
+					values = append(values, value)
+				}
 			}
 		}
-	}
-	return names
-})
+		slices.Sort(values)
+		return slices.Compact(values)
+	})
+}
 
 func newNodeListCommand() *cobra.Command {
 	return newOperatorCommand("list", "List the storage servers", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
@@ -174,6 +180,8 @@ func newOKToStopCommand() *cobra.Command {
 	command.Flags().StringVar(&rack, "rack", "", "also select every server in this rack")
 	command.Flags().StringVar(&host, "host", "", "also select every server on this host")
 	command.Flags().IntVar(&maxUnavailable, "max-unavailable", protocol.ToleratedLossCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("rack", completeNodeField(func(node placement.Node) string { return node.Rack })))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("host", completeNodeField(func(node placement.Node) string { return node.Host })))
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }
@@ -213,6 +221,9 @@ func newDeadTimeoutCommand() *cobra.Command {
 			settings, err := s.UpdateSettings(ctx, func(settings *control.Settings) { settings.DeadServerTimeout = timeout })
 			if err != nil {
 				return err
+			}
+			if timeout == 0 {
+				return s.printMessage(settings, "Automatic replacement is off.")
 			}
 			return s.printMessage(settings, "The dead-server timeout is %s.", timeout)
 		})

@@ -58,7 +58,11 @@ func (s *clusterStatus) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Control:\t%d of %d members reachable\n", s.countReachableMembers(), len(s.ControlMembers))
 	fmt.Fprintf(w, "Nodes:\t%d (%d down, %d catching up)\n", s.Nodes, s.DownNodes, s.CatchingUpNodes)
 	fmt.Fprintf(w, "Partitions:\t%d (%d degraded, %d unavailable)\n", s.Partitions, s.DegradedPartitions, s.UnavailablePartitions)
-	fmt.Fprintf(w, "Membership:\t%d planned moves, %d joining slots, dead-server timeout %s\n", s.PendingMoves, s.JoiningSlots, s.Settings.DeadServerTimeout)
+	replacement := "automatic replacement off"
+	if timeout := s.Settings.DeadServerTimeout; timeout != 0 {
+		replacement = "dead-server timeout " + timeout.String()
+	}
+	fmt.Fprintf(w, "Membership:\t%d planned moves, %d joining slots, %s\n", s.PendingMoves, s.JoiningSlots, replacement)
 	fmt.Fprintf(w, "Repair:\t%d unsettled keys, %s\n", s.UnsettledKeys, formatRepairRate(s.Settings.RepairBytesPerSecond))
 	fmt.Fprintf(w, "Data:\t%s live, %s on disk\n", formatBytes(s.LiveBytes), formatBytes(s.DiskBytes))
 	if s.Settings.MembershipPaused {
