@@ -1,7 +1,7 @@
 # Independent audit
 
 **Problem.** The simulator and the load generator's checker were written together with the protocol, and the count of
-backend requests came from the proxy itself. `internal/audit` was written from the requirements and the documents, before
+backend requests came from the proxy itself. `internal/audit` was written from the stated promises and the documents, before
 its author (a model) read either checker. [docs/audit.md](../docs/audit.md) describes it.
 
 ## Choices
@@ -57,5 +57,5 @@ so a 2 MB layer costs about 10 requests and 40 windows. The documents have to sa
 | Refusal rules of `bench/faults` | `classify.go` is unchanged. A server counts as recovering for up to 2 s longer, which matters only with more than 4 impaired. |
 | Refusal rules of `sim` | Looser than at first, in five ways: fragments that land after the first replies; a corrupt fragment between two requests; an epoch that a holder adopts during the request, or an unknown tenure; old disks that outlive a tombstone; write-backs that count a scrubbed fragment. `docs/guarantees.md` lists each as a limit. The check of the voters was added. |
 
-The first and the last of those five are cases in which an unfinished write can fail a read, which the requirements exclude.
+The first and the last of those five are cases in which an unfinished write can fail a read, which the promises exclude.
 The first needs 3 unreachable servers and a race, and a retry ends it. The last needs 3 corrupt fragments of one unfinished write.
