@@ -118,3 +118,8 @@ partly idle toward the end. That was not run without it.
 - The 20 ms limit at 112,000 operations/s needs a network that is cheaper per packet, or fewer and larger proxies.
 - Hedges raise the requests per read from 5.7 to 7 or 8 when every server is equally slow.
 - A server that returns empty fetches ten times its data alone. The control plane could spread its slots instead.
+
+## 1,000 nodes on the whole machine
+
+At commit 1ac5eaa, with at most 8 of the 32 cores used by other work, 1,000 nodes took 10,000 operations/s
+for 30 s with no refusal and no violation: 9,886 answers/s, 2,417 CPU-µs each, GET p50 23 ms and p99 141 ms.
