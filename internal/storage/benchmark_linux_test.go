@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/heap"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/security"
@@ -32,6 +33,12 @@ const (
 	tagUpdatesPerTick = 20
 	readsPerTick      = 44
 	messagesPerTick   = 3*overwritesPerTick + 2*tagUpdatesPerTick + readsPerTick
+
+	// The same for the cold workload at 50,000 operations a second. Its tag updates begin with a read.
+	coldOverwritesPerTick = 5
+	coldTagUpdatesPerTick = 9
+	coldFetchesPerTick    = 26
+	coldMessagesPerTick   = 3*coldOverwritesPerTick + 3*coldTagUpdatesPerTick + coldFetchesPerTick
 
 	peakServerCount    = 4
 	peakPartitionCount = 128
@@ -57,6 +64,8 @@ func serveUntilEOF(directory string) error {
 	if err != nil {
 		return err
 	}
+	const cacheBytes, overheadBytes = 256 << 20, 208 << 20
+	heap.Configure(cacheBytes - store.GetOffHeapBytes(cacheBytes) + overheadBytes)
 	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: store.Options{Directory: directory}})
 	if err != nil {
 		return err
@@ -84,12 +93,11 @@ type peakDriver struct {
 	states     []atomic.Pointer[protocol.State]
 	data       []byte
 	clock      uint64
-	isUniform  bool
 	inFlight   atomic.Int64
 }
 
-func startPeakDriver(b *testing.B, keyCount int, isUniform bool) *peakDriver {
-	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], keyCount), isUniform: isUniform}
+func startPeakDriver(b *testing.B, keyCount int) *peakDriver {
+	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], keyCount)}
 	for index := range keyCount {
 		d.keys = append(d.keys, fmt.Sprintf("0123456789abcdef/tiles/17/%05d/%03d.jpg", index/1000, index%1000))
 	}
@@ -190,21 +198,42 @@ func (d *peakDriver) startOverwrite(keyIndex int) {
 
 // drawKey returns a key index with an approximate Zipf distribution of an exponent below 1.
 func (d *peakDriver) drawKey(exponent float64) int {
-	if d.isUniform {
-		return rand.IntN(len(d.keys))
-	}
 	return int(math.Pow(1+rand.Float64()*(math.Pow(float64(len(d.keys)), 1-exponent)-1), 1/(1-exponent))) - 1
 }
 
-func (d *peakDriver) offerTick() {
+func (d *peakDriver) startTagUpdate(keyIndex int) {
+	o := d.newOperation(keyIndex)
+	o.request.State = *d.states[keyIndex].Load()
+	o.request.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
+	o.sendRequest(protocol.RequestCommit)
+}
+
+func (d *peakDriver) startRead(keyIndex int, fetch protocol.Fetch) {
+	o := d.newOperation(keyIndex)
+	o.request.Describe, o.request.Fetch = true, fetch
+	o.sendRequest(protocol.RequestRead)
+}
+
+func (d *peakDriver) offerColdTick() {
+	for range coldOverwritesPerTick {
+		d.startOverwrite(rand.IntN(len(d.keys)))
+	}
+	for range coldTagUpdatesPerTick {
+		keyIndex := rand.IntN(len(d.keys))
+		d.startRead(keyIndex, protocol.Fetch{})
+		d.startTagUpdate(keyIndex)
+	}
+	for range coldFetchesPerTick {
+		d.startRead(rand.IntN(len(d.keys)), fetchDurable)
+	}
+}
+
+func (d *peakDriver) offerPeakTick() {
 	for range overwritesPerTick {
 		d.startOverwrite(rand.IntN(len(d.keys)))
 	}
 	for range tagUpdatesPerTick {
-		o := d.newOperation(d.drawKey(0.6))
-		o.request.State = *d.states[o.keyIndex].Load()
-		o.request.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
-		o.sendRequest(protocol.RequestCommit)
+		d.startTagUpdate(d.drawKey(0.6))
 	}
 	// One read in four misses the cache of the proxy, and half of those fetch the fragment.
 	for index := range readsPerTick {
@@ -224,12 +253,12 @@ func (d *peakDriver) waitForInFlight(limit int64) {
 	}
 }
 
-func (d *peakDriver) offerTicks(tickCount int) {
+func (d *peakDriver) offerTicks(tickCount int, offerTick func()) {
 	start := time.Now()
 	for tick := range tickCount {
 		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
 		d.waitForInFlight(4000)
-		d.offerTick()
+		offerTick()
 	}
 	d.waitForInFlight(0)
 }
@@ -246,21 +275,27 @@ func (d *peakDriver) getServerCPUTime() (total time.Duration) {
 
 // BenchmarkPeakMessages reports the CPU time of server processes, each under the message rate that
 // it has at the peak. An iteration is one second: use -benchtime 10x.
-func BenchmarkPeakMessages(b *testing.B) { runPeakMessages(b, startPeakDriver(b, 20_000, false)) }
+func BenchmarkPeakMessages(b *testing.B) {
+	d := startPeakDriver(b, 20_000)
+	runPeakMessages(b, d, d.offerPeakTick, messagesPerTick)
+}
 
-// BenchmarkColdMessages draws uniformly from more keys than the cache holds as entries.
-func BenchmarkColdMessages(b *testing.B) { runPeakMessages(b, startPeakDriver(b, 240_000, true)) }
+// BenchmarkColdMessages is the same for the cold workload, which needs 8 GB of disk.
+func BenchmarkColdMessages(b *testing.B) {
+	d := startPeakDriver(b, 480_000)
+	runPeakMessages(b, d, d.offerColdTick, coldMessagesPerTick)
+}
 
-func runPeakMessages(b *testing.B, d *peakDriver) {
+func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageCount int) {
 	for keyIndex := range len(d.keys) {
 		d.waitForInFlight(2000)
 		d.startOverwrite(keyIndex)
 	}
 	d.waitForInFlight(0)
-	d.offerTicks(warmupTickCount)
+	d.offerTicks(warmupTickCount, offerTick)
 	startTime := d.getServerCPUTime()
 	for b.Loop() {
-		d.offerTicks(1000)
+		d.offerTicks(1000, offerTick)
 	}
-	b.ReportMetric(float64(d.getServerCPUTime()-startTime)/float64(b.N*1000*messagesPerTick*peakServerCount), "server-ns/message")
+	b.ReportMetric(float64(d.getServerCPUTime()-startTime)/float64(b.N*1000*tickMessageCount*peakServerCount), "server-ns/message")
 }
