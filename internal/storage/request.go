@@ -32,6 +32,8 @@ type exchange struct {
 	batch *replyBatch
 	// visitState is reportState, bound once so that no request allocates a method value.
 	visitState func(*protocol.KeyState)
+	// viewBuffer may back the marker and the values of reply.
+	viewBuffer store.ViewBuffer
 }
 
 var exchanges sync.Pool
@@ -126,10 +128,10 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 			return status, true
 		}
 		if !mayBlock {
-			if !s.store.TryView(e.request.Key, e.visitState) {
+			if !s.store.TryView(e.request.Key, &e.viewBuffer, e.visitState) {
 				return protocol.StatusOK, false
 			}
-		} else if err := s.store.View(e.request.Key, e.visitState); err != nil {
+		} else if err := s.store.View(e.request.Key, &e.viewBuffer, e.visitState); err != nil {
 			return s.classifyError(e.request.Key, err), true
 		}
 	}

@@ -104,7 +104,7 @@ func (d *loadDriver) startTagUpdate(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, isLanded: true}
-	d.noteError(d.target.View(d.getKey(keyIndex), func(state *protocol.KeyState) { write.state = state.State }))
+	d.noteError(d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { write.state = state.State }))
 	write.state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 	d.submit(keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: write.state}, nil, write)
 }
@@ -125,7 +125,7 @@ func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
 // read looks a key up, and with shouldFetch also reads and checks its fragment.
 func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
 	var fragment protocol.Fragment
-	err := d.target.View(d.getKey(keyIndex), func(state *protocol.KeyState) { fragment = state.Fragments[0] })
+	err := d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { fragment = state.Fragments[0] })
 	if err == nil && shouldFetch {
 		if d.buffer, err = d.target.ReadFragment(d.buffer[:0], d.getKey(keyIndex), &fragment); err == nil && string(d.buffer) != string(d.data) {
 			err = errors.New("the fragment has the wrong bytes")

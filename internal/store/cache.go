@@ -41,6 +41,7 @@ func summarizeState(state *protocol.KeyState, partition protocol.PartitionID, se
 // entry is the cached state of one key, which may be absent.
 type entry struct {
 	key   string
+	hash  uint64
 	shard *cacheShard
 	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
 	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
@@ -131,20 +132,33 @@ type cacheShard struct {
 	_     [72]byte
 }
 
-// keyCache is not a general-purpose cache, because entries are pinned and updated in place.
+// keyCache is not a general-purpose cache, because entries are pinned and updated in place. A change
+// decodes the state of its key into an entry. A read of an encoded state leaves it encoded.
 type keyCache struct {
 	seed       maphash.Seed
+	boots      *bootTable
 	shardLimit int64
+	// memory backs the encoded caches. It is outside the Go heap, where it would raise the garbage
+	// collector's goal by its size. The next three fields locate a bucket in it without a lock.
+	memory                 []byte
+	address                uintptr
+	shardBytes, tableBytes int
+	// hasEvicted says that prefetching a bucket can be of use.
+	hasEvicted atomic.Bool
+	_          [64]byte
 	shards     [shardCount]cacheShard
 }
 
-func newKeyCache(entryBytes, encodedBytes int64) *keyCache {
-	cache := &keyCache{seed: maphash.MakeSeed(), shardLimit: entryBytes / shardCount}
-	for index := range cache.shards {
-		cache.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
-		cache.shards[index].encoded.byteLimit = int(encodedBytes / shardCount)
+func newKeyCache(entryBytes, encodedBytes int64, boots *bootTable) *keyCache {
+	c := &keyCache{seed: maphash.MakeSeed(), boots: boots, shardLimit: entryBytes / shardCount}
+	c.memory = mapAnonymous(int(encodedBytes))
+	c.address, c.shardBytes = uintptr(unsafe.Pointer(unsafe.SliceData(c.memory))), len(c.memory)/shardCount/bucketBytes*bucketBytes
+	for index := range c.shards {
+		c.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
+		c.shards[index].encoded = newEncodedCache(c.memory[index*c.shardBytes:][:c.shardBytes])
 	}
-	return cache
+	c.tableBytes = len(c.shards[0].encoded.buckets)
+	return c
 }
 
 // findShard also returns the hash of key.
@@ -171,7 +185,7 @@ func (c *keyCache) findEntry(shard *cacheShard, hash uint64, key string, shouldC
 		return e
 	}
 	if value := shard.encoded.get(hash, key); value != nil {
-		if state, summary, err := decodeKeyState(value); err == nil {
+		if state, summary, err := decodeKeyState(value, c.boots); err == nil {
 			return c.newEntry(shard, hash, key, &state, summary, shouldCache)
 		}
 	}
@@ -184,7 +198,7 @@ func (c *keyCache) newEntry(shard *cacheShard, hash uint64, key string, state *p
 		return &entry{key: key, state: *state, summary: summary}
 	}
 	c.evict(shard)
-	e := &entry{shard: shard, state: *state, summary: summary, indexed: summary}
+	e := &entry{hash: hash, shard: shard, state: *state, summary: summary, indexed: summary}
 	e.key = aliasString(append(e.inlineKey[:0], key...))
 	e.compactFragments()
 	e.updateCost()
@@ -206,21 +220,44 @@ func (c *keyCache) evict(shard *cacheShard) {
 			e.isReferenced = false
 			probeCount++
 		default:
-			shard.encodeEntry(slots[shard.evictionIndex].hash.Load(), e)
-			shard.table.removeAt(shard.evictionIndex)
-			shard.cost -= e.cost
+			c.removeEntry(shard.evictionIndex, e)
 		}
 	}
 }
 
-// encodeEntry requires shard.mutex, and that e is not pinned.
-func (shard *cacheShard) encodeEntry(hash uint64, e *entry) {
-	if e.generation == 0 && shard.encoded.get(hash, e.key) != nil {
+// evictEntries evicts those of entries that are still cached, unpinned and not recently read. It
+// overlaps their cache misses, which evict cannot.
+func (c *keyCache) evictEntries(entries []*entry) {
+	for _, e := range entries {
+		c.prefetchSlots(e.hash)
+	}
+	for _, e := range entries {
+		e.shard.prefetchEncoded(e.hash)
+	}
+	for _, e := range entries {
+		e.shard.mutex.Lock()
+		if index := e.shard.table.findIndex(e); index >= 0 && !e.isReferenced && e.pinCount.Load() == 0 {
+			c.removeEntry(index, e)
+		}
+		e.isReferenced = false
+		e.shard.mutex.Unlock()
+	}
+}
+
+// removeEntry requires shard.mutex, and that e is at slotIndex and not pinned.
+func (c *keyCache) removeEntry(slotIndex int, e *entry) {
+	shard := e.shard
+	shard.table.removeAt(slotIndex)
+	shard.cost -= e.cost
+	if !c.hasEvicted.Load() {
+		c.hasEvicted.Store(true)
+	}
+	if e.generation == 0 && shard.encoded.get(e.hash, e.key) != nil {
 		return // The entry has not changed since it was decoded.
 	}
 	const maxBufferBytes = 4 << 10
-	value := appendKeyState(shard.buffer[:0], &e.state, &e.summary)
-	if shard.encoded.put(hash, e.key, value); cap(value) <= maxBufferBytes {
+	value := appendKeyState(shard.buffer[:0], c.boots, &e.state, &e.summary)
+	if shard.encoded.put(e.hash, e.key, value); cap(value) <= maxBufferBytes {
 		shard.buffer = value
 	}
 }
@@ -229,16 +266,17 @@ func (c *keyCache) close() {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		shard.encoded.close()
+		shard.encoded = encodedCache{}
 		shard.mutex.Unlock()
 	}
+	unmapAnonymous(c.memory)
 }
 
 func (c *keyCache) getCost() (cost int64) {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		cost += shard.cost + int64(len(shard.encoded.memory))
+		cost += shard.cost + int64(shard.encoded.liveBytes)
 		shard.mutex.Unlock()
 	}
 	return cost

@@ -119,7 +119,7 @@ func (s *Store) captureEntry(e *entry) {
 		c.put(c.key, nil)
 	}
 	if after.exists() {
-		c.key, c.value = appendStateKey(c.key[:0], getStateTable(after), e.key), appendKeyState(c.value[:0], &e.state, after)
+		c.key, c.value = appendStateKey(c.key[:0], getStateTable(after), e.key), appendKeyState(c.value[:0], s.index.boots, &e.state, after)
 		c.put(c.key, c.value)
 	}
 	for filter := range filterCount {
@@ -182,7 +182,7 @@ func (s *Store) writeCheckpoint() error {
 		}
 	}
 	s.beginCheckpoint()
-	s.visitInChunks(s.unfinished.entries, s.captureEntry)
+	s.captureEntries()
 	return s.finishCheckpoint()
 }
 
@@ -231,9 +231,14 @@ func (s *Store) beginCheckpoint() {
 // finishCheckpoint writes s.unfinished, and then lets the cache forget what the index has.
 func (s *Store) finishCheckpoint() error {
 	c := s.unfinished
+	boots := s.index.boots.getBoots()
+	for index := s.index.boots.indexedCount; index < len(boots); index++ {
+		c.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
+	}
 	if err := s.index.write(c.batch); err != nil {
 		return err
 	}
+	s.index.boots.indexedCount = len(boots)
 	s.mutex.Lock()
 	s.durableGeneration.Store(uint64(c.generation))
 	s.unfinished = nil
@@ -241,8 +246,34 @@ func (s *Store) finishCheckpoint() error {
 		s.evictBlob(b)
 	}
 	s.mutex.Unlock()
-	s.visitInChunks(c.entries, func(e *entry) {
-		if e.generation == c.generation {
+	visitInChunks(c.entries, func(chunk []*entry) {
+		s.releaseEntries(chunk, c.generation)
+		// The next checkpoint will probably need the memory for as many other keys.
+		if c.memoryBytes >= s.checkpointMemoryBytes {
+			s.cache.evictEntries(chunk)
+		}
+	})
+	s.counters.indexBytes.Store(s.index.getDiskBytes())
+	s.maintenanceWakeup.notify()
+	return nil
+}
+
+func (s *Store) captureEntries() {
+	visitInChunks(s.unfinished.entries, func(chunk []*entry) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, e := range chunk {
+			s.captureEntry(e)
+		}
+	})
+}
+
+// releaseEntries unpins the entries of a durable checkpoint.
+func (s *Store) releaseEntries(entries []*entry, durable generation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range entries {
+		if e.generation == durable {
 			e.unlinkChange()
 			if e.isUnindexed {
 				e.isUnindexed = false
@@ -250,20 +281,13 @@ func (s *Store) finishCheckpoint() error {
 			}
 		}
 		e.unpin()
-	})
-	s.counters.indexBytes.Store(s.index.getDiskBytes())
-	s.maintenanceWakeup.notify()
-	return nil
+	}
 }
 
-func (s *Store) visitInChunks(entries []*entry, visit func(*entry)) {
+func visitInChunks(entries []*entry, visit func(chunk []*entry)) {
 	for chunk := range slices.Chunk(entries, entriesPerLock) {
 		prefetchEntries(chunk)
-		s.mutex.Lock()
-		for _, e := range chunk {
-			visit(e)
-		}
-		s.mutex.Unlock()
+		visit(chunk)
 		runtime.Gosched() // Requests would otherwise wait out a whole time slice.
 	}
 }

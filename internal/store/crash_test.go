@@ -214,7 +214,7 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	s.beginCheckpoint()
 	writeVersion(t, s, "key", 2, 200)
 	waitForBarrier(t, s)
-	s.visitInChunks(s.unfinished.entries, s.captureEntry)
+	s.captureEntries()
 	require.NoError(t, s.finishCheckpoint())
 
 	indexed, _, err := s.index.getKeyState("key")

@@ -3,117 +3,188 @@ package store
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
+
+	"ecstore/internal/prefetch"
 )
 
 const (
-	// A bucket is one cache line of slots. A slot has a tag from the hash above a position.
-	slotsPerBucket = 8
-	bucketBytes    = 8 * slotsPerBucket
-	positionBits   = 44
-	// ringBytesPerSlot leaves buckets about half full with records of a typical 400 bytes.
-	ringBytesPerSlot = 200
+	// A bucket is one cache line of slots. A slot has a tag from the hash, which is 0 if the slot is
+	// vacant, and the offset of a record in units of encodedAlignment, in 4 bytes each.
+	slotBytes   = 8
+	bucketBytes = prefetch.LineBytes
+	// ringBytesPerBucket gives a bucket three typical records, so that 0.2% of the keys find it full.
+	ringBytesPerBucket = 3 * typicalEncodedBytes
+	// typicalEncodedBytes is the record of a tile with a few tags.
+	typicalEncodedBytes = 256
 
-	// A record has its capacity, key length and value length in 2 bytes each, the key and the value.
-	encodedHeaderBytes = 6
-	// encodedAlignment is the unit of positions. The padding lets most values be replaced in place.
-	encodedAlignment = 32
-	// minEncodedBytes is the smallest byteLimit that enables an encodedCache.
+	// A record begins with these fields. The key and the value follow.
+	capacityOffset     = 0 // 2 bytes
+	keyLengthOffset    = 2 // 2 bytes
+	valueLengthOffset  = 4 // 2 bytes, 0 in a dead record
+	slotIndexOffset    = 6 // 4 bytes
+	encodedHeaderBytes = 10
+	encodedAlignment   = 16
+	// minEncodedBytes is the least memory that enables an encodedCache.
 	minEncodedBytes = 4 << 10
+	// minGarbageDivisor bounds the live records that are moved per record that is added.
+	minGarbageDivisor = 16
 )
 
-// encodedCache keeps the evicted key states of one shard in their index encoding, which takes a
-// fifth of the memory of an entry. A lookup may miss any key, but never returns a replaced value.
+// encodedCache keeps the evicted key states of one shard in their index encoding, which takes an
+// eighth of the memory of an entry. A lookup may miss any key, but never returns a replaced value.
 //
-// Records are appended to a ring, overwriting the oldest. The memory is outside the Go heap, where
-// it would raise the garbage collector's goal by its size, and is mapped at the first put.
+// Records are written to a ring. The oldest live ones are overwritten only if the ring has little
+// garbage; otherwise they are moved. The zero encodedCache is disabled.
 type encodedCache struct {
-	byteLimit             int
-	memory, buckets, ring []byte
-	// end is the number of bytes ever appended, plus the ring length so that position 0 is invalid.
-	end uint64
+	buckets, ring []byte
+	// The ring has records in [0, head) and older ones in [tail, end), and is unused elsewhere.
+	head, tail, end int
+	liveBytes       int
 }
 
-func (c *encodedCache) mapMemory() {
-	if c.memory = mapAnonymous(c.byteLimit); c.memory == nil {
-		return
+// newEncodedCache takes zeroed memory.
+func newEncodedCache(memory []byte) encodedCache {
+	if len(memory) < minEncodedBytes {
+		return encodedCache{}
 	}
-	tableBytes := c.byteLimit / (ringBytesPerSlot*slotsPerBucket + bucketBytes) * bucketBytes
-	c.buckets, c.ring = c.memory[:tableBytes], c.memory[tableBytes:c.byteLimit/encodedAlignment*encodedAlignment]
-	c.end = uint64(len(c.ring)) + encodedAlignment
+	tableBytes := len(memory) / (ringBytesPerBucket + bucketBytes) * bucketBytes
+	return encodedCache{buckets: memory[:tableBytes], ring: memory[tableBytes:]}
 }
 
-// close releases the memory, and disables the cache.
-func (c *encodedCache) close() {
-	if c.memory != nil {
-		unmapAnonymous(c.memory)
-	}
-	*c = encodedCache{}
+func getBucketOffset(hash uint64, tableBytes int) int {
+	return int(uint64(uint32(hash/shardCount))*uint64(tableBytes/bucketBytes)>>32) * bucketBytes
 }
 
-func (c *encodedCache) getBucket(hash uint64) []byte {
-	return c.buckets[int(hash/shardCount%uint64(len(c.buckets)/bucketBytes))*bucketBytes:][:bucketBytes]
+func getTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
+
+func readField(record []byte, offset int) int {
+	return int(binary.LittleEndian.Uint16(record[offset:]))
 }
 
-func getSlotPosition(slot []byte) uint64 {
-	return binary.LittleEndian.Uint64(slot) & (1<<positionBits - 1) * encodedAlignment
+func writeField(record []byte, offset, value int) {
+	binary.LittleEndian.PutUint16(record[offset:], uint16(value))
 }
 
-// findSlot returns the slot and the record of key, or else the oldest slot of its bucket and nil.
-func (c *encodedCache) findSlot(hash uint64, key string) (slot, record []byte) {
-	order := binary.LittleEndian
-	for bucket := c.getBucket(hash); len(bucket) != 0; bucket = bucket[8:] {
-		position := getSlotPosition(bucket)
-		if order.Uint64(bucket)>>positionBits == hash>>positionBits && c.end-position <= uint64(len(c.ring)) {
-			record = c.ring[position%uint64(len(c.ring)):]
-			if string(record[encodedHeaderBytes:][:order.Uint16(record[2:])]) == key {
-				return bucket[:8], record[:order.Uint16(record)]
-			}
-		}
-		if slot == nil || position < getSlotPosition(slot) {
-			slot = bucket[:8]
+func (c *encodedCache) getRecord(slotOffset int) []byte {
+	return c.ring[int(binary.LittleEndian.Uint32(c.buckets[slotOffset+4:]))*encodedAlignment:]
+}
+
+// findTag returns the offset of the first slot from start to the end of its bucket that has tag, or -1.
+func (c *encodedCache) findTag(start int, tag uint32) int {
+	for offset := start; offset < start|(bucketBytes-1); offset += slotBytes {
+		if binary.LittleEndian.Uint32(c.buckets[offset:]) == tag {
+			return offset
 		}
 	}
-	return slot, nil
+	return -1
+}
+
+// findRecord returns nil for a miss. put keeps the tags of a bucket distinct.
+func (c *encodedCache) findRecord(hash uint64) []byte {
+	if c.liveBytes == 0 {
+		return nil
+	}
+	slotOffset := c.findTag(getBucketOffset(hash, len(c.buckets)), getTag(hash))
+	if slotOffset < 0 {
+		return nil
+	}
+	return c.getRecord(slotOffset)
+}
+
+func (c *encodedCache) prefetchRecord(hash uint64) {
+	if record := c.findRecord(hash); record != nil {
+		prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(record))), typicalEncodedBytes)
+	}
 }
 
 // get returns nil for a miss. The value is valid until the next put.
 func (c *encodedCache) get(hash uint64, key string) []byte {
-	if c.memory == nil {
+	record := c.findRecord(hash)
+	if record == nil || string(record[encodedHeaderBytes:][:readField(record, keyLengthOffset)]) != key {
 		return nil
 	}
-	_, record := c.findSlot(hash, key)
-	if record == nil {
-		return nil
-	}
-	return record[encodedHeaderBytes+len(key):][:binary.LittleEndian.Uint16(record[4:])]
+	return record[encodedHeaderBytes+len(key):][:readField(record, valueLengthOffset)]
 }
 
-// put replaces the value of key. It only removes the previous value if the new one is too large.
+// put replaces the value of key with one that is not empty. It only removes the previous value if
+// the new one is too large.
 func (c *encodedCache) put(hash uint64, key string, value []byte) {
-	if c.memory == nil && c.byteLimit >= minEncodedBytes {
-		c.mapMemory()
-	}
-	if c.memory == nil {
+	if c.ring == nil {
 		return
 	}
-	order := binary.LittleEndian
-	slot, record := c.findSlot(hash, key)
-	if size := encodedHeaderBytes + len(key) + len(value); size > len(record) {
-		capacity := (size + encodedAlignment - 1) / encodedAlignment * encodedAlignment
-		if capacity > min(math.MaxUint16, len(c.ring)) {
-			clear(slot)
+	size, record := encodedHeaderBytes+len(key)+len(value), c.findRecord(hash)
+	capacity := (size + encodedAlignment - 1) / encodedAlignment * encodedAlignment
+	if record != nil {
+		if previous := readField(record, capacityOffset); capacity > previous || 2*capacity < previous {
+			c.removeRecord(record)
+			record = nil
+		}
+	}
+	if record == nil {
+		if capacity > min(math.MaxUint16, len(c.ring)/2) {
 			return
 		}
-		ringBytes := uint64(len(c.ring))
-		if remaining := ringBytes - c.end%ringBytes; remaining < uint64(capacity) {
-			c.end += remaining
-		}
-		order.PutUint64(slot, hash>>positionBits<<positionBits|c.end/encodedAlignment)
-		record, c.end = c.ring[c.end%ringBytes:][:capacity], c.end+uint64(capacity)
-		order.PutUint16(record, uint16(capacity))
-		order.PutUint16(record[2:], uint16(len(key)))
-		copy(record[encodedHeaderBytes:], key)
+		record = c.addRecord(hash, capacity)
 	}
-	order.PutUint16(record[4:], uint16(len(value)))
-	copy(record[encodedHeaderBytes+len(key):], value)
+	writeField(record, keyLengthOffset, len(key))
+	writeField(record, valueLengthOffset, len(value))
+	copy(record[encodedHeaderBytes+copy(record[encodedHeaderBytes:], key):], value)
+}
+
+func getSlotOffset(record []byte) int {
+	return int(binary.LittleEndian.Uint32(record[slotIndexOffset:])) * slotBytes
+}
+
+func (c *encodedCache) removeRecord(record []byte) {
+	clear(c.buckets[getSlotOffset(record):][:slotBytes])
+	writeField(record, valueLengthOffset, 0)
+	c.liveBytes -= readField(record, capacityOffset)
+}
+
+// addRecord returns a record whose lengths the caller must set.
+func (c *encodedCache) addRecord(hash uint64, capacity int) []byte {
+	c.freeSpace(capacity)
+	bucketOffset := getBucketOffset(hash, len(c.buckets))
+	slotOffset := c.findTag(bucketOffset, 0)
+	if slotOffset < 0 {
+		slotOffset = bucketOffset + c.head/encodedAlignment*slotBytes%bucketBytes
+		c.removeRecord(c.getRecord(slotOffset))
+	}
+	record := c.ring[c.head:]
+	writeField(record, capacityOffset, capacity)
+	binary.LittleEndian.PutUint32(record[slotIndexOffset:], uint32(slotOffset/slotBytes))
+	binary.LittleEndian.PutUint32(c.buckets[slotOffset:], getTag(hash))
+	c.liveBytes += capacity
+	c.linkHead()
+	return record
+}
+
+// linkHead points the slot of the record at c.head to it, and advances c.head.
+func (c *encodedCache) linkHead() {
+	record := c.ring[c.head:]
+	binary.LittleEndian.PutUint32(c.buckets[getSlotOffset(record)+4:], uint32(c.head/encodedAlignment))
+	c.head += readField(record, capacityOffset)
+}
+
+// freeSpace makes byteCount bytes at c.head unused.
+func (c *encodedCache) freeSpace(byteCount int) {
+	for c.tail-c.head < byteCount {
+		if c.tail >= c.end {
+			if c.tail = len(c.ring); c.tail-c.head < byteCount {
+				c.head, c.tail, c.end = 0, 0, c.head
+			}
+			continue
+		}
+		record := c.ring[c.tail:]
+		record = record[:readField(record, capacityOffset)]
+		switch c.tail += len(record); {
+		case readField(record, valueLengthOffset) == 0:
+		case c.liveBytes+byteCount > len(c.ring)-len(c.ring)/minGarbageDivisor:
+			c.removeRecord(record)
+		default:
+			copy(c.ring[c.head:], record)
+			c.linkHead()
+		}
+	}
 }

@@ -36,9 +36,16 @@ func startWriteback(file vfs.File, offset, length int64) {
 	}
 }
 
-// mapAnonymous returns zeroed memory outside the Go heap, or nil if there is none.
+// mapAnonymous returns zeroed memory outside the Go heap, or nil if there is none. Pages become
+// resident when they are first written.
 func mapAnonymous(size int) []byte {
-	memory, _ := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	// Smaller mappings belong to the many small processes of a test cluster.
+	const minHugePageMappingBytes = 32 << 20
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil && size >= minHugePageMappingBytes {
+		// A kernel without huge pages refuses, which costs only speed.
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	}
 	return memory
 }
 

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
@@ -38,14 +40,62 @@ func FuzzRecord(f *testing.F) {
 	})
 }
 
+// newSampleState sets every field, with boots from firstBoot on.
+func newSampleState(firstBoot protocol.BootID) protocol.KeyState {
+	marker := &protocol.Marker{Size: 30, Checksum: 2, Seed: 3, Parts: []protocol.PartRun{{FirstNumber: 1, Count: 3, Size: 10}}, Attributes: "etag"}
+	for index := range protocol.Slot(protocol.SlotCount - 1) {
+		marker.Holders[index] = protocol.Holder{Slot: index &^ 1, Boot: firstBoot + protocol.BootID(index)}
+	}
+	state := protocol.KeyState{
+		State:     protocol.State{ID: newStateID(2), Marker: marker, Values: [2]string{"headers", "tags"}},
+		Confirmed: newStateID(1), Complete: true, Abstention: protocol.StandingJoining,
+	}
+	state.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(5, 6)
+	for number := range uint64(3) {
+		fragment := newLand(number+1, 4).Fragment
+		fragment.Timestamp, fragment.Landed.Boot = protocol.NewDataTimestamp((number+1)%3), firstBoot
+		fragment.Size, fragment.Location = 7, protocol.Location{Segment: 8 << 32, Offset: 40, Length: 100}
+		state.Fragments = append(state.Fragments, fragment)
+	}
+	return state
+}
+
+func TestKeyStateRoundTripsBeyondTheLastBootCode(t *testing.T) {
+	boots, buffer := newBootTable(), new(ViewBuffer)
+	for boot := protocol.BootID(0); boot < maxBootCodeCount+100; boot += 13 {
+		for _, expected := range []protocol.KeyState{newSampleState(boot), {State: newDelete(3).State, Fragments: []protocol.Fragment{}}} {
+			summary, err := buffer.decode(appendKeyState(nil, boots, &expected, &keySummary{sequence: 9, partition: 7}), boots)
+			require.NoError(t, err)
+			require.Equal(t, expected, buffer.state)
+			require.Equal(t, summarizeState(&expected, 7, 9), summary)
+		}
+	}
+	require.Len(t, boots.getBoots(), maxBootCodeCount)
+}
+
+func TestBootCodesSurviveRestarts(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	for count := range 3 {
+		s := openStore(t, options)
+		commit := protocol.Mutation{Kind: protocol.MutationCommit, State: newSampleState(protocol.BootID(1000 - 5*count)).State}
+		require.NoError(t, s.Apply(fmt.Sprint(count), testPartition, &commit, nil))
+		requestCheckpoint(t, s)
+		for number := range count {
+			require.Equal(t, newSampleState(protocol.BootID(1000-5*number)).State, getState(t, s, fmt.Sprint(number)).State)
+		}
+		require.NoError(t, s.Close())
+	}
+}
+
 func FuzzIndexValue(f *testing.F) {
-	state := protocol.KeyState{State: newCommit(1).State, Fragments: []protocol.Fragment{newLand(1, 2).Fragment}}
-	f.Add(appendKeyState(nil, &state, &keySummary{sequence: 1}))
+	state := newSampleState(1)
+	boots := newBootTable()
+	f.Add(appendKeyState(nil, boots, &state, &keySummary{sequence: 1}))
 	f.Add(appendBlob(nil, &blob{referenceCount: 1, extents: []extent{{end: 10}}}))
 	f.Add((&checkpointRecord{boots: []Position{{1, 2}}}).encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if state, summary, err := decodeKeyState(value); err == nil {
-			decoded, decodedSummary, err := decodeKeyState(appendKeyState(nil, &state, &summary))
+		if state, summary, err := decodeKeyState(value, boots); err == nil {
+			decoded, decodedSummary, err := decodeKeyState(appendKeyState(nil, boots, &state, &summary), boots)
 			require.NoError(t, err)
 			require.Equal(t, state, decoded)
 			require.Equal(t, summary, decodedSummary)

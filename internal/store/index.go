@@ -18,6 +18,7 @@ type index struct {
 	fs         vfs.FS
 	directory  string
 	cacheBytes int64
+	boots      *bootTable
 	logger     *slog.Logger
 	onDamage   func(error)
 
@@ -95,7 +96,7 @@ func (x *index) get(key []byte, decode func(value []byte) error) (isFound bool, 
 func (x *index) getKeyState(key string) (state protocol.KeyState, summary keySummary, err error) {
 	indexKey := appendStateKey(make([]byte, 0, 1+len(key)), tableListable, key)
 	decode := func(value []byte) (err error) {
-		state, summary, err = decodeKeyState(value)
+		state, summary, err = decodeKeyState(value, x.boots)
 		return err
 	}
 	isFound, err := x.get(indexKey, decode)

@@ -12,6 +12,7 @@ import (
 const (
 	tableBlob       = 'b'
 	tableCheckpoint = 'c'
+	tableBootCode   = 'd'
 	tableFeed       = 'f'
 	// A key state is in one of two tables, so that a listing does not step over tombstones.
 	tableListable  = 'k'
@@ -47,38 +48,6 @@ func appendFeedKey(buffer []byte, filter Filter, partition protocol.PartitionID,
 
 func formatNumericKey(table byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{table}, id)
-}
-
-func appendKeyState(buffer []byte, state *protocol.KeyState, summary *keySummary) []byte {
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
-	buffer = wire.AppendConfirmed(wire.AppendState(buffer, &state.State), &state.Confirmed, &state.State.ID)
-	buffer = append(wire.AppendBool(buffer, state.Complete), byte(state.Abstention))
-	buffer = wire.AppendUvarint(buffer, uint64(len(state.Fragments)))
-	for index := range state.Fragments {
-		fragment := &state.Fragments[index]
-		buffer = wire.AppendDataTimestamp(appendFragmentID(buffer, fragment), fragment.Timestamp)
-		buffer = wire.AppendUvarint(wire.AppendInstant(buffer, fragment.Landed), uint64(fragment.Size))
-		buffer = appendLocation(buffer, fragment.Location)
-	}
-	return buffer
-}
-
-func decodeKeyState(value []byte) (state protocol.KeyState, summary keySummary, err error) {
-	reader := wire.NewReader(value)
-	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
-	state.State = reader.ReadState()
-	state.Confirmed = reader.ReadConfirmed(&state.State.ID)
-	state.Complete, state.Abstention = reader.ReadBool(), reader.ReadStanding()
-	if count := reader.ReadCount("fragment_count", math.MaxInt32); count != 0 {
-		state.Fragments = make([]protocol.Fragment, count)
-	}
-	for index := range state.Fragments {
-		fragment := &state.Fragments[index]
-		readFragmentID(&reader, fragment)
-		fragment.Timestamp, fragment.Landed = reader.ReadDataTimestamp(), reader.ReadInstant()
-		fragment.Size, fragment.Location = reader.ReadSize(), readLocation(&reader)
-	}
-	return state, summarizeState(&state, partition, sequence), finishDecoding(&reader, "key state")
 }
 
 func appendExtents(buffer []byte, extents []extent) []byte {

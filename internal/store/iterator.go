@@ -114,7 +114,7 @@ func (i *KeyIterator) readCurrent(key string, source *indexIterator) (Item, keyS
 	if !isCurrent {
 		return i.store.readItem(key)
 	}
-	state, summary, err := decodeKeyState(source.Value())
+	state, summary, err := decodeKeyState(source.Value(), i.store.index.boots)
 	return Item{key, summary.partition, summary.sequence, state}, summary, source.instance.classifyError(err)
 }
 

@@ -168,6 +168,12 @@ func (s *Store) loadSegments() error {
 
 func (s *Store) loadTables() error {
 	return errors.Join(
+		s.visitNumericTable(tableBootCode, func(code uint64, value *wire.Reader) {
+			boots := s.index.boots
+			if boots.indexedCount++; uint64(boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
+				value.Fail("boot_code=%d is out of sequence", code)
+			}
+		}),
 		s.visitNumericTable(tablePartition, func(id uint64, value *wire.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)

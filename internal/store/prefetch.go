@@ -45,22 +45,21 @@ type PrefetchHint struct {
 	NeedsValues bool
 }
 
-// Prefetch starts loading the cached states of keys into the processor cache. It takes no lock. Each
+// Prefetch starts loading the cached states of keys into the processor cache. It never waits. Each
 // loop follows one pointer for all keys, so that a batch waits for memory three times in total.
 func (s *Store) Prefetch(hints []PrefetchHint) {
 	var hashes [MaxPrefetchCount]uint64
 	var entries [MaxPrefetchCount]*entry
 	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
 		for index, hint := range chunk {
-			shard, hash := s.cache.findShard(hint.Key)
-			slots := shard.table.getSlots()
-			prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
-			prefetch.OwnValue(&shard.mutex)
-			hashes[index] = hash
+			_, hashes[index] = s.cache.findShard(hint.Key)
+			s.cache.prefetchSlots(hashes[index])
 		}
 		for index, hash := range hashes[:len(chunk)] {
-			entries[index] = s.cache.shards[hash%shardCount].table.findCandidate(hash)
-			if chunk[index].IsChange {
+			shard := &s.cache.shards[hash%shardCount]
+			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
+				shard.prefetchEncoded(hash)
+			} else if chunk[index].IsChange {
 				prefetch.OwnValue(entries[index])
 			} else {
 				prefetch.LoadValue(entries[index])
@@ -74,6 +73,24 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 				}
 			}
 		}
+	}
+}
+
+// prefetchSlots loads what a lookup of hash reads first.
+func (c *keyCache) prefetchSlots(hash uint64) {
+	shardIndex := int(hash % shardCount)
+	slots := c.shards[shardIndex].table.getSlots()
+	prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
+	prefetch.OwnValue(&c.shards[shardIndex].mutex)
+	if c.hasEvicted.Load() {
+		prefetch.LoadRange(c.address+uintptr(shardIndex*c.shardBytes+getBucketOffset(hash, c.tableBytes)), 1)
+	}
+}
+
+func (shard *cacheShard) prefetchEncoded(hash uint64) {
+	if shard.mutex.TryLock() {
+		shard.encoded.prefetchRecord(hash)
+		shard.mutex.Unlock()
 	}
 }
 

@@ -99,7 +99,7 @@ func bulkLoadGroup(b *testing.B, s *Store, d *loadDriver, c *checkpoint, first i
 		summary := summarizeState(&state, o.partition, s.sequence)
 		s.countKey(s.getPartition(o.partition), &summary, 1)
 		s.getPartition(o.partition).lastSequence = s.sequence
-		c.key, c.value = appendStateKey(c.key[:0], tableListable, o.key), appendKeyState(c.value[:0], &state, &summary)
+		c.key, c.value = appendStateKey(c.key[:0], tableListable, o.key), appendKeyState(c.value[:0], s.index.boots, &state, &summary)
 		c.put(c.key, c.value)
 		s.releaseOperation(o)
 	}

@@ -90,17 +90,18 @@ type Store struct {
 }
 
 // GetOffHeapBytes returns the part of Options.CacheBytes that the Go memory limit does not count.
-func GetOffHeapBytes(cacheBytes int64) int64 { return cacheBytes * 3 / 8 }
+func GetOffHeapBytes(cacheBytes int64) int64 { return cacheBytes * 9 / 16 }
 
 func newStore(options Options, root directory) *Store {
 	const btreeDegree = 16
-	indexCacheBytes, encodedBytes := options.CacheBytes/4, GetOffHeapBytes(options.CacheBytes)
+	indexCacheBytes, encodedBytes := options.CacheBytes/8, GetOffHeapBytes(options.CacheBytes)
 	entryBytes := options.CacheBytes - indexCacheBytes - encodedBytes
+	boots := newBootTable()
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		checkpointMemoryBytes: entryBytes / backlogFactor,
+		checkpointMemoryBytes: entryBytes * 5 / 8,
 
-		cache: newKeyCache(entryBytes, encodedBytes),
+		cache: newKeyCache(entryBytes, encodedBytes, boots),
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
@@ -124,7 +125,7 @@ func newStore(options Options, root directory) *Store {
 	}
 	s.index = &index{
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
-		cacheBytes: indexCacheBytes / heapFactor, logger: options.Logger, onDamage: s.handleIndexDamage,
+		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger, onDamage: s.handleIndexDamage,
 	}
 	s.lastBlobID.Store(rand.Uint64())
 	return s

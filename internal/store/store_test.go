@@ -156,7 +156,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "segment_bytes=1")
 	require.NoError(t, s.Close())
 	require.ErrorIs(t, s.Apply("key", 0, newCommit(1), nil), ErrClosed)
-	require.ErrorIs(t, s.View("uncached", func(*protocol.KeyState) {}), ErrClosed)
+	require.ErrorIs(t, s.View("uncached", new(ViewBuffer), func(*protocol.KeyState) {}), ErrClosed)
 }
 
 func TestDirectoryIsLockedAndVersioned(t *testing.T) {
@@ -183,8 +183,9 @@ func TestCachedReadDoesNotAllocate(t *testing.T) {
 	waitForBarrier(t, s)
 	buffer, fragments := make([]byte, 2, 2+2000+len("key")+ReadOverheadBytes), make([]protocol.Fragment, 0, 1)
 	var err error
+	var viewBuffer ViewBuffer
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
-		s.TryView("key", func(state *protocol.KeyState) {
+		s.TryView("key", &viewBuffer, func(state *protocol.KeyState) {
 			fragments = s.AppendFragments(fragments[:0], "key", state, state.State.ID.Version.ID)
 		})
 		buffer, err = s.ReadFragment(buffer[:2], "key", &fragments[0])
@@ -202,7 +203,7 @@ func TestTryReadFragmentDoesNotOpenFiles(t *testing.T) {
 	writeVersion(t, s, "key", 1, 2000)
 	require.NoError(t, s.Close())
 	s = openStore(t, options)
-	require.False(t, s.TryView("key", func(*protocol.KeyState) {}))
+	require.False(t, s.TryView("key", new(ViewBuffer), func(*protocol.KeyState) {}))
 	fragment := findFragments(t, s, "key", 1)[0]
 	_, err := s.TryReadFragment(nil, "key", &fragment)
 	require.ErrorIs(t, err, ErrWouldBlock)

@@ -33,6 +33,19 @@ func (t *entryTable) find(hash uint64, key string) *entry {
 	}
 }
 
+// findIndex returns the slot of e, or -1.
+func (t *entryTable) findIndex(e *entry) int {
+	slots := t.getSlots()
+	for index := getHomeIndex(slots, e.hash); ; index = getNextIndex(slots, index) {
+		switch slots[index].entry.Load() {
+		case e:
+			return index
+		case nil:
+			return -1
+		}
+	}
+}
+
 // findCandidate needs no lock. It returns an entry that probably has hash, or nil.
 func (t *entryTable) findCandidate(hash uint64) *entry {
 	const maxProbeCount = 4

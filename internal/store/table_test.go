@@ -19,7 +19,7 @@ func getCollidingHash(number int) uint64 { return uint64(number%23) * 0x9e3779b9
 
 func TestEntryTableMatchesMap(t *testing.T) {
 	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[int]*entry)
-	table := &newKeyCache(0, 0).shards[0].table
+	table := &newKeyCache(0, 0, nil).shards[0].table
 	for range 20_000 {
 		number := random.IntN(60)
 		key, hash := fmt.Sprint(number), getCollidingHash(number)
@@ -41,8 +41,7 @@ func TestEntryTableMatchesMap(t *testing.T) {
 
 func TestEncodedCacheNeverReturnsReplacedValue(t *testing.T) {
 	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[int][]byte)
-	cache, hitCount := encodedCache{byteLimit: 20_000}, 0
-	defer cache.close()
+	cache, hitCount := newEncodedCache(make([]byte, 20_000)), 0
 	const roundCount = 100_000
 	for round := range roundCount {
 		number := random.IntN(100)
@@ -59,6 +58,22 @@ func TestEncodedCacheNeverReturnsReplacedValue(t *testing.T) {
 		cache.put(hash, key, expected[number])
 	}
 	require.Greater(t, hitCount, roundCount/10)
+}
+
+func TestEncodedCacheKeepsLiveRecordsWhileOthersGrow(t *testing.T) {
+	const keyCount, roundCount = 150, 20_000
+	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[int][]byte)
+	cache := newEncodedCache(make([]byte, 64<<10))
+	// These hashes fill the buckets evenly.
+	getHash := func(number int) uint64 { return uint64(number)<<40 | uint64(number)<<32/keyCount*shardCount }
+	for round := range roundCount {
+		number := random.IntN(keyCount)
+		expected[number] = bytes.Repeat([]byte{byte(round)}, 1+random.IntN(350))
+		cache.put(getHash(number), fmt.Sprint(number), expected[number])
+	}
+	for number, value := range expected {
+		require.Equal(t, value, cache.get(getHash(number), fmt.Sprint(number)), "number=%d", number)
+	}
 }
 
 func TestEvictedStatesNeedNoIndexLookup(t *testing.T) {
@@ -80,6 +95,14 @@ func TestEvictedStatesNeedNoIndexLookup(t *testing.T) {
 		require.Equal(t, newCommit(2).State, getState(t, s, fmt.Sprint(index)).State)
 	}
 	require.Less(t, s.GetStats().CacheMissCount-missCount, int64(keyCount/10))
+
+	keys, buffer, hitCount := []string{"0", "1", "2", "3"}, new(ViewBuffer), 0
+	require.Zero(t, testing.AllocsPerRun(1, func() {
+		for _, key := range keys {
+			s.TryView(key, buffer, func(*protocol.KeyState) { hitCount++ })
+		}
+	}))
+	require.Equal(t, 2*len(keys), hitCount)
 }
 
 func TestRetiredTableWrapsAndResizes(t *testing.T) {

@@ -7,27 +7,35 @@ import (
 )
 
 // TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O,
-// and allocates only for a key that was evicted. An absent key has the zero state. visit runs under a lock: it must not
-// block, modify or retain the state, or call any method of the store but AppendFragments.
-func (s *Store) TryView(key string, visit func(*protocol.KeyState)) bool {
+// and allocates only to grow buffer. An absent key has the zero state. visit runs under a lock: it
+// must not block, modify the state, or call any method of the store but AppendFragments. It may
+// retain the marker and the strings of the state until buffer is used again, and nothing else.
+func (s *Store) TryView(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) bool {
 	shard, hash := s.cache.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := s.cache.findEntry(shard, hash, key, true)
-	if e == nil {
+	if e := shard.table.find(hash, key); e != nil {
+		// A redundant store would invalidate the cache line on other cores.
+		if !e.isReferenced {
+			e.isReferenced = true
+		}
+		visit(&e.state)
+		return true
+	}
+	value := shard.encoded.get(hash, key)
+	if value == nil {
 		return false
 	}
-	// A redundant store would invalidate the cache line on other cores.
-	if !e.isReferenced {
-		e.isReferenced = true
+	_, err := buffer.decode(value, s.cache.boots)
+	if err == nil {
+		visit(&buffer.state)
 	}
-	visit(&e.state)
-	return true
+	return err == nil
 }
 
 // View is TryView that reads the index if the key is not cached.
-func (s *Store) View(key string, visit func(*protocol.KeyState)) error {
-	if s.TryView(key, visit) {
+func (s *Store) View(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) error {
+	if s.TryView(key, buffer, visit) {
 		return nil
 	}
 	return s.loadEntry(key, true, func(e *entry) { visit(&e.state) })
@@ -35,7 +43,7 @@ func (s *Store) View(key string, visit func(*protocol.KeyState)) error {
 
 // GetState returns a copy of the state of key.
 func (s *Store) GetState(key string) (state protocol.KeyState, err error) {
-	err = s.View(key, func(current *protocol.KeyState) { copyKeyState(&state, current) })
+	err = s.View(key, new(ViewBuffer), func(current *protocol.KeyState) { copyKeyState(&state, current) })
 	return state, err
 }
 
