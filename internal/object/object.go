@@ -5,8 +5,10 @@ package object
 import (
 	"errors"
 	"io"
+	"time"
 
 	"ecstore/internal/buffer"
+	"ecstore/internal/protocol"
 )
 
 // Every error of a Store matches one of these with errors.Is, or comes from a callback or a
@@ -75,6 +77,9 @@ func (o *Object) Close() {
 	o.Bytes.Release()
 }
 
+// Modification is the time that the store gives a new version.
+type Modification = protocol.Modification
+
 // PutRequest writes a new version of Key.
 type PutRequest struct {
 	Key string
@@ -83,6 +88,8 @@ type PutRequest struct {
 	Size    int64
 	Headers string
 	Tags    string
+	// DateHeaders, if not nil, returns Headers with the version's Modification. It must not block.
+	DateHeaders func(headers string, modification Modification) string
 	// Finish is called once, after Size bytes were read and before anything becomes visible,
 	// with their CRC64NVME. It returns Info.Attributes; an error cancels the write.
 	Finish func(checksum uint64) (attributes string, err error)
@@ -110,8 +117,9 @@ type ComposeRequest struct {
 	Sources []Source
 	Headers string
 	Tags    string
-	// Finish has the meaning of PutRequest.Finish.
-	Finish func(checksum uint64) (attributes string, err error)
+	// DateHeaders and Finish have the meaning that they have in PutRequest.
+	DateHeaders func(headers string, modification Modification) string
+	Finish      func(checksum uint64) (attributes string, err error)
 }
 
 // ListRequest asks for live keys in byte order.
@@ -147,8 +155,10 @@ type Store interface {
 	// UpdateTags replaces the tags of the current version and moves no bytes.
 	UpdateTags(key, tags string) error
 	// UpdateHeaders replaces the headers of the current version with the result of update,
-	// which is called once and cancels the update by returning an error.
-	UpdateHeaders(key string, update func(Info) (headers string, err error)) (Info, error)
+	// which is called once and cancels the update by returning an error. The result must not have
+	// a later second as its date. That is left to advanceDate, which the store applies only if no
+	// later version can report an earlier Modification.
+	UpdateHeaders(key string, update func(Info) (headers string, err error), advanceDate func(headers string, date time.Time) string) (Info, error)
 	// Delete succeeds for a missing key too.
 	Delete(key string) error
 	List(request ListRequest) (ListPage, error)

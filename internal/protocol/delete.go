@@ -40,6 +40,7 @@ func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	d.pending.Remove(slot)
 	if standing, usable := d.screenReply(slot, reply); usable {
 		d.recordVote(slot, standing, reply)
+		d.recordHeaderTime(reply)
 	}
 	d.discardVotes(d.replaced)
 	d.advanceQuery()

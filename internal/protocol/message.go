@@ -148,7 +148,8 @@ type Reply struct {
 	Reclaimed DataTimestamp
 	// Held is the set of indexes of the durable version that the server holds.
 	Held SlotSet
-	// Inventory lists non-durable and superseded fragments.
+	// Inventory lists non-durable and superseded fragments. Without Describe, the reply to a land or
+	// to a commit with updated headers lists those of unfinished writes.
 	Inventory []InventoryEntry
 
 	// Fragments all belong to FragmentVersion.

@@ -5,6 +5,9 @@ import "errors"
 // ErrNotFound fails an Update of a key that is absent or deleted.
 var ErrNotFound = errors.New("key not found")
 
+// ErrSuperseded fails an Update whose UpdateOptions.Amended is no longer current.
+var ErrSuperseded = errors.New("the amended value was replaced")
+
 // Refusal is a retryable failure of an Operation.
 type Refusal string
 

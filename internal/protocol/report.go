@@ -13,6 +13,9 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.Standing = max(reply.Standing, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
 	if !request.Describe {
+		if request.needsUnfinished() {
+			k.reportUnfinished(request, reply)
+		}
 		return
 	}
 	reply.State = k.State

@@ -12,6 +12,9 @@ type UpdateOptions struct {
 	WallNanos uint64
 	// Writer is random and unique per update.
 	Writer uint64
+	// Amended, if not nil, is the result of an earlier Update of Register. The new value directly
+	// follows that one, so it undoes no concurrent update. It fails with ErrSuperseded after any other.
+	Amended *StateID
 }
 
 // Update replaces one metadata register of the current version. It moves no fragment bytes.
@@ -19,11 +22,13 @@ type Update struct {
 	committer
 	read    Read
 	options UpdateOptions
+	// isOverlapped is set if a reply to the commit showed a newer or an unfinished version.
+	isOverlapped bool
 }
 
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
-	u.committer, u.options = committer{}, options
+	u.committer, u.options, u.isOverlapped = committer{}, options, false
 	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true})
 }
 
@@ -36,6 +41,7 @@ func (u *Update) Start() {
 // HandleReply implements Operation.
 func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	if u.committing {
+		u.observeCommitReply(tag, reply)
 		u.handleCommitReply(slot, tag, reply)
 		return
 	}
@@ -98,7 +104,13 @@ func (u *Update) buildState() (State, error) {
 		}
 	}
 	register := u.options.Register
-	state.ID.Metadata[register] = state.ID.Metadata[register].advance(u.options.WallNanos, u.options.Writer)
+	if amended := u.options.Amended; amended == nil {
+		state.ID.Metadata[register] = state.ID.Metadata[register].advance(u.options.WallNanos, u.options.Writer)
+	} else if state.ID.compareRegister(amended, register) == 0 {
+		state.ID.Metadata[register].writer++
+	} else {
+		return state, ErrSuperseded
+	}
 	state.Values[register] = value
 	return state, nil
 }

@@ -9,6 +9,8 @@ type WriteOptions struct {
 	// Marker passes to the Write, which fills in its slot list.
 	Marker *Marker
 	Values [RegisterCount]string
+	// DateHeaders, if not nil, adds the version's Modification to the value of RegisterHeaders.
+	DateHeaders func(headers string, modification Modification) string
 	// WallNanos is the coordinator's wall clock. Order does not depend on it.
 	WallNanos uint64
 	// LandOnly ends the Write after the first step. It places the first piece of a large object.
@@ -25,7 +27,8 @@ type WriteOptions struct {
 type Write struct {
 	committer
 	votes
-	options WriteOptions
+	options    WriteOptions
+	unfinished unfinishedVersions
 
 	// These hold fragment indexes by slot. landed and outstanding are subsets of sent.
 	sent, outstanding, landed Placements
@@ -85,6 +88,8 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	switch {
 	case usable && standing != StandingJoining:
 		w.recordVote(slot, standing, reply)
+		w.recordHeaderTime(reply)
+		w.unfinished.addInventory(reply.Inventory)
 		if w.boots[slot] != reply.Clock.Boot {
 			// The server may have restarted without what it acknowledged before.
 			w.boots[slot], w.landed[slot] = reply.Clock.Boot, 0
@@ -208,5 +213,8 @@ func (w *Write) buildState() State {
 		}
 	}
 	version := Version{w.highest.advance(w.options.WallNanos), w.options.Version}
+	if headers := &w.options.Values[RegisterHeaders]; w.options.DateHeaders != nil {
+		*headers = w.options.DateHeaders(*headers, w.getModification(version.Timestamp))
+	}
 	return State{ID: StateID{Version: version}, Marker: marker, Values: w.options.Values}
 }

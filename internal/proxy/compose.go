@@ -103,7 +103,7 @@ func (p *Proxy) linkSources(request *object.ComposeRequest, marker *protocol.Mar
 	for i, source := range request.Sources {
 		sources[i] = protocol.Source{Key: source.Key, Version: source.Version}
 	}
-	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, WallNanos: p.getWallNanos()}
+	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, WallNanos: p.getWallNanos()}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	run, write := &coordinator.Run{Attacher: sources}, &protocol.Write{}
 	write.Init(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options)
@@ -124,7 +124,7 @@ func (p *Proxy) copySources(request *object.ComposeRequest, marker *protocol.Mar
 		writer.CloseWithError(err)
 	}()
 	return p.Put(object.PutRequest{
-		Key: request.Key, Body: reader, Size: marker.Size, Headers: request.Headers, Tags: request.Tags,
+		Key: request.Key, Body: reader, Size: marker.Size, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders,
 		Finish: func(checksum uint64) (string, error) {
 			if checksum != marker.Checksum {
 				return "", fmt.Errorf("%w: the copied parts have checksum %016x, expected %016x", object.ErrUnavailable, checksum, marker.Checksum)

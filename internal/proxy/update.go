@@ -3,6 +3,7 @@ package proxy
 import (
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -23,19 +24,33 @@ func (c *updateCall) Recycle() { updateCalls.Put(c) }
 
 // UpdateTags implements object.Store.
 func (p *Proxy) UpdateTags(key, tags string) error {
-	_, err := p.updateRegister(key, protocol.UpdateOptions{Register: protocol.RegisterTags, Value: tags})
+	_, err := p.updateRegister(key, protocol.UpdateOptions{Register: protocol.RegisterTags, Value: tags}, nil)
 	return err
 }
 
 // UpdateHeaders implements object.Store.
-func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, error)) (object.Info, error) {
-	return p.updateRegister(key, protocol.UpdateOptions{
+func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, error), advanceDate func(string, time.Time) string) (object.Info, error) {
+	amendment := protocol.UpdateOptions{Register: protocol.RegisterHeaders}
+	info, err := p.updateRegister(key, protocol.UpdateOptions{
 		Register:     protocol.RegisterHeaders,
 		ComputeValue: func(current *protocol.State) (string, error) { return update(buildInfo(current)) },
+	}, func(committed *protocol.Update) {
+		if date, isReportable := committed.GetReportableTime(); isReportable {
+			state := committed.Result()
+			amendment.Amended, amendment.Value = new(state.ID), advanceDate(state.Values[protocol.RegisterHeaders], date)
+		}
 	})
+	if amendment.Amended != nil && amendment.Value != info.Headers {
+		// The headers are committed, so a failure only leaves them with their earlier date.
+		if amended, err := p.updateRegister(key, amendment, nil); err == nil {
+			return amended, nil
+		}
+	}
+	return info, err
 }
 
-func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (object.Info, error) {
+// updateRegister passes a successful Update to onCommit, unless that is nil.
+func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions, onCommit func(*protocol.Update)) (object.Info, error) {
 	if err := p.writeAdmission.acquire(); err != nil {
 		return object.Info{}, err
 	}
@@ -50,6 +65,9 @@ func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions) (obje
 	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	if err := call.run.Execute(&call.update); err != nil {
 		return object.Info{}, classifyError(err)
+	}
+	if onCommit != nil {
+		onCommit(&call.update)
 	}
 	p.cache.validate(key, entry, call.update.Result())
 	return buildInfo(call.update.Result()), nil

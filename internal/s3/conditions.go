@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"ecstore/internal/object"
 	"ecstore/internal/s3/metadata"
@@ -48,21 +47,20 @@ func (c *conditions) addHeader(name, value string) {
 	}
 }
 
-// evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a
-// date, which cannot distinguish two versions written in the same second.
+// evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a date.
 func (c conditions) evaluateVersion(v *version) int {
 	if c.match != "" {
 		if !matchETag(c.match, v, false) {
 			return http.StatusPreconditionFailed
 		}
-	} else if order, isValid := compareModificationTime(v, c.unmodifiedSince); isValid && order > 0 {
+	} else if isModified, isValid := checkModification(v, c.unmodifiedSince); isValid && isModified {
 		return http.StatusPreconditionFailed
 	}
 	if c.noneMatch != "" {
 		if matchETag(c.noneMatch, v, true) {
 			return http.StatusNotModified
 		}
-	} else if order, isValid := compareModificationTime(v, c.modifiedSince); isValid && order <= 0 {
+	} else if isModified, isValid := checkModification(v, c.modifiedSince); isValid && !isModified {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
@@ -84,12 +82,12 @@ func matchETag(candidates string, v *version, allowWeak bool) bool {
 	return false
 }
 
-func compareModificationTime(v *version, httpDate string) (order int, isValid bool) {
+func checkModification(v *version, httpDate string) (isModified, isValid bool) {
 	if httpDate == "" {
-		return 0, false
+		return false, false
 	}
 	date, err := http.ParseTime(httpDate)
-	return v.headers.LastModified.Truncate(time.Second).Compare(date), err == nil
+	return v.headers.MayBeModifiedSince(date), err == nil
 }
 
 // byteRange is the part of an object that a response or a copy contains.

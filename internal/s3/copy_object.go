@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"time"
 
 	"ecstore/internal/object"
 	"ecstore/internal/s3/checksum"
@@ -179,34 +178,27 @@ func (s *Server) copyObject(r *request) error {
 		}
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(cmp.Or(options.algorithm, current.attributes.Checksum.Algorithm))
-		attributes, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
+		stored, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
 		if err != nil {
 			return err
 		}
-		return r.sendCopyResult("CopyObjectResult", &attributes, r.now)
+		return r.sendCopyResult("CopyObjectResult", &stored)
 	})
 }
 
 // replaceMetadata performs a self-copy without moving bytes.
 func (s *Server) replaceMetadata(r *request, source copySource, options copyOptions) error {
-	var current version
-	_, err := s.config.Store.UpdateHeaders(source.storeKey, func(info object.Info) (_ string, err error) {
-		if current, err = source.checkVersion(&info); err != nil {
-			return "", err
-		}
-		// Last-Modified advances even if this proxy's clock is behind the writer's.
-		if earliest := current.headers.LastModified.Add(time.Millisecond); options.headers.LastModified.Before(earliest) {
-			options.headers.LastModified = earliest
-		}
-		return options.headers.Encode(), nil
-	})
+	stored, err := s.config.Store.UpdateHeaders(source.storeKey, func(info object.Info) (string, error) {
+		current, err := source.checkVersion(&info)
+		return current.headers.ReplaceLines(options.headers.Lines).Encode(), err
+	}, metadata.AdvanceDate)
 	if err == nil && options.replacesTags {
 		err = s.config.Store.UpdateTags(source.storeKey, options.tags)
 	}
 	if err != nil {
 		return err
 	}
-	return r.sendCopyResult("CopyObjectResult", &current.attributes, options.headers.LastModified)
+	return r.sendCopyResult("CopyObjectResult", &stored)
 }
 
 func (s *Server) uploadPartCopy(r *request) error {
@@ -225,17 +217,21 @@ func (s *Server) uploadPartCopy(r *request) error {
 	return s.readSource(source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(record.Algorithm)
-		attributes, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
+		stored, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
 		if err != nil {
 			return err
 		}
-		return r.sendCopyResult("CopyPartResult", &attributes, r.now)
+		return r.sendCopyResult("CopyPartResult", &stored)
 	})
 }
 
-func (r *request) sendCopyResult(rootName string, attributes *metadata.Attributes, lastModified time.Time) error {
+func (r *request) sendCopyResult(rootName string, info *object.Info) error {
+	stored, err := decodeVersion(info)
+	if err != nil {
+		return err
+	}
 	return r.sendDocument(rootName, struct {
 		LastModified, ETag string
 		Checksums          []namedElement `xml:",any"`
-	}{formatXMLTime(lastModified), attributes.FormatETag(), formatChecksumElements(attributes, rootName == "CopyObjectResult")})
+	}{formatXMLTime(stored.headers.LastModified), stored.attributes.FormatETag(), formatChecksumElements(&stored.attributes, rootName == "CopyObjectResult")})
 }

@@ -108,7 +108,12 @@ func (r *request) selectPart(v *version) (byteRange, error) {
 // addVersionHeaders adds the headers that 200, 206 and 304 have in common.
 func (r *request) addVersionHeaders(v *version) {
 	r.EndHeader(v.attributes.AppendETag(r.BeginHeader("ETag")))
-	r.EndHeader(v.headers.LastModified.AppendFormat(r.BeginHeader("Last-Modified"), http.TimeFormat))
+	lastModified := v.headers.LastModified
+	// RFC 9110 section 8.8.2.1 forbids a date in the future, which a writer's clock can produce.
+	if lastModified.After(r.now) {
+		lastModified = r.now.UTC()
+	}
+	r.EndHeader(lastModified.AppendFormat(r.BeginHeader("Last-Modified"), http.TimeFormat))
 	r.AddHeader("X-Ecstore-Tagging", v.tags.Query)
 	if v.tags.Count > 0 {
 		r.AddIntegerHeader("x-amz-tagging-count", int64(v.tags.Count))

@@ -95,11 +95,11 @@ func (s *Server) uploadPart(r *request) error {
 	} else if record.Algorithm != checksum.None && record.Algorithm != body.algorithm {
 		return s3err.InvalidRequest.Errorf("the part has a %s checksum, but the upload uses %s", body.algorithm, record.Algorithm)
 	}
-	attributes, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
+	info, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
 	if err != nil {
 		return err
 	}
-	return r.sendStored(&attributes)
+	return r.sendStored(&info)
 }
 
 func (s *Server) abortMultipartUpload(r *request) error {

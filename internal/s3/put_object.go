@@ -27,16 +27,20 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	attributes, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
 	if err != nil {
 		return err
 	}
-	return r.sendStored(&attributes)
+	return r.sendStored(&info)
 }
 
-func (r *request) sendStored(attributes *metadata.Attributes) error {
+func (r *request) sendStored(info *object.Info) error {
+	attributes, err := metadata.DecodeAttributes(info.Attributes)
+	if err != nil {
+		return err
+	}
 	r.EndHeader(attributes.AppendETag(r.BeginHeader("ETag")))
-	r.addChecksumHeaders(attributes)
+	r.addChecksumHeaders(&attributes)
 	return r.sendStatus(http.StatusOK)
 }
 
@@ -63,9 +67,9 @@ func (r *request) openUpload() (*payload, error) {
 }
 
 // storePayload completes put with body, and stores it only if body passes every check.
-func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) (metadata.Attributes, error) {
+func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) (object.Info, error) {
 	if body.size > maxPutSize {
-		return metadata.Attributes{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
+		return object.Info{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
 			body.size, int64(maxPutSize))
 	}
 	if body.size < minBackgroundHashSize {
@@ -75,7 +79,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		defer background.Close()
 		body.md5Hash = background
 	}
-	put.Body, put.Size = body, body.size
+	put.Body, put.Size, put.DateHeaders = body, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil {
@@ -88,10 +92,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	if err == nil {
 		err = s.retainBucket(r.bucketName)
 	}
-	if err != nil {
-		return metadata.Attributes{}, err
-	}
-	return metadata.DecodeAttributes(info.Attributes)
+	return info, err
 }
 
 func (r *request) addChecksumHeaders(attributes *metadata.Attributes) {

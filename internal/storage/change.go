@@ -23,8 +23,11 @@ type pendingChange struct {
 	partition protocol.PartitionID
 	epoch     protocol.Epoch
 	fetch     protocol.Fetch
-	key       []byte
-	inlineKey [80]byte
+	// landed and headerTimestamp select the unfinished writes that the reply lists.
+	landed          protocol.VersionID
+	headerTimestamp protocol.MetadataTimestamp
+	key             []byte
+	inlineKey       [80]byte
 }
 
 var pendingChanges = sync.Pool{New: func() any {
@@ -47,6 +50,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c := prefetch.GetFromPool[pendingChange](&pendingChanges)
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
+		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
 		c.key, completion = append(c.key[:0], request.Key...), c
 	}
 	mutation := request.GetMutation(view.Slot, now)
@@ -62,6 +66,7 @@ func (c *pendingChange) Complete(state *protocol.KeyState, err error) store.Flus
 	s, admitted := c.server, c.admitted
 	e := s.newExchange(c.call)
 	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch}
+	e.request.Fragment.Version, e.request.State.ID.Metadata[protocol.RegisterHeaders] = c.landed, c.headerTimestamp
 	e.setKey(c.key)
 	e.view, e.batch = c.view, &s.committedReplies
 	c.call = rpc.Call{}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/btree"
 	"github.com/minio/crc64nvme"
@@ -26,7 +27,7 @@ type record struct {
 	part object.PartIdentity
 }
 
-// Store is a linearizable in-memory object.Store.
+// Store is a linearizable in-memory object.Store. It reports no version as ambiguous.
 type Store struct {
 	// InjectError, if not nil, runs before each call with the method name ("Get", "WriteRange"
 	// and so on), and its error fails the call. WriteRange fails halfway. Set it before use.
@@ -142,6 +143,9 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 	if _, found := s.records[request.Key]; !found {
 		s.keys.ReplaceOrInsert(request.Key)
 	}
+	if request.DateHeaders != nil {
+		info.Headers = request.DateHeaders(info.Headers, object.Modification{Time: time.Now()})
+	}
 	s.records[request.Key] = record{info: info, data: data, part: request.Part}
 	return info, nil
 }
@@ -164,7 +168,7 @@ func (s *Store) Compose(request object.ComposeRequest) (object.Info, error) {
 		}
 		parts, previous = append(parts, stored.data), stored.part
 	}
-	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, Finish: request.Finish}
+	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders, Finish: request.Finish}
 	return s.commitRecord(put, bytes.Join(parts, nil))
 }
 
@@ -195,9 +199,11 @@ func (s *Store) UpdateTags(key, tags string) error {
 }
 
 // UpdateHeaders implements object.Store.
-func (s *Store) UpdateHeaders(key string, update func(object.Info) (string, error)) (object.Info, error) {
+func (s *Store) UpdateHeaders(key string, update func(object.Info) (string, error), advanceDate func(string, time.Time) string) (object.Info, error) {
 	return s.updateInfo("UpdateHeaders", key, func(info *object.Info) (err error) {
-		info.Headers, err = update(*info)
+		if info.Headers, err = update(*info); err == nil {
+			info.Headers = advanceDate(info.Headers, time.Now())
+		}
 		return err
 	})
 }

@@ -40,9 +40,11 @@ func GetResponseName(requestName string) string {
 	return ""
 }
 
-// Headers is the headers register. Format 1 is: version(1) unixMilliseconds(8) lines(rest).
+// Headers is the headers register. Format 1 is: version(1) ambiguousSeconds(1) unixMilliseconds(7) lines(rest).
 type Headers struct {
 	LastModified time.Time
+	// AmbiguousSeconds has the meaning that it has in object.Modification.
+	AmbiguousSeconds uint8
 	// Lines holds validated "Name: value\r\n" lines, which a response includes as they are.
 	Lines string
 }
@@ -51,6 +53,7 @@ type Headers struct {
 func (h Headers) Encode() string {
 	prefix := [9]byte{formatVersion}
 	binary.BigEndian.PutUint64(prefix[1:], uint64(h.LastModified.UnixMilli()))
+	prefix[1] = h.AmbiguousSeconds
 	return string(prefix[:]) + h.Lines
 }
 
@@ -59,8 +62,8 @@ func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt
 	}
-	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])))
-	return Headers{LastModified: time.UnixMilli(milliseconds).UTC(), Lines: encoded[9:]}, nil
+	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
+	return Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}, nil
 }
 
 // ExtractHeaders selects and validates the request headers that are stored with an object.

@@ -28,7 +28,9 @@ func TestFormat1(t *testing.T) {
 	}
 	headers, err := DecodeHeaders("\x01\x00\x00\x00\x00\x00\x00\x03\xe9A: b\r\n")
 	require.NoError(t, err)
-	require.Equal(t, Headers{time.UnixMilli(1001).UTC(), "A: b\r\n"}, headers)
+	require.Equal(t, Headers{time.UnixMilli(1001).UTC(), 0, "A: b\r\n"}, headers)
+	headers.AmbiguousSeconds = 2
+	require.Equal(t, "\x01\x02\x00\x00\x00\x00\x00\x03\xe9A: b\r\n", headers.Encode())
 	tags, err := DecodeTags("\x01\x02a=1&b=")
 	require.NoError(t, err)
 	require.Equal(t, Tags{2, "a=1&b="}, tags)

@@ -98,7 +98,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	}
 	attributes.UploadDigest, record.Headers.LastModified = digest, completion.Now
 	request := object.ComposeRequest{
-		Key: u.Key, Headers: record.Headers.Encode(), Tags: record.Tags,
+		Key: u.Key, Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
 		Finish: func(uint64) (string, error) { return attributes.Encode(), nil },
 	}
 	for _, part := range parts {

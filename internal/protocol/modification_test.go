@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requestQueue is a Sender that executes requests on in-memory servers when the test says so.
+type requestQueue struct {
+	servers   *[SlotCount]KeyState
+	operation Operation
+	pending   []func()
+}
+
+func (q *requestQueue) Send(slot Slot, tag Tag, request *Request) bool {
+	sent := *request
+	q.pending = append(q.pending, func() {
+		mutation, reply := sent.GetMutation(slot, Instant{Boot: 1}), Reply{Clock: Instant{Boot: 1}}
+		q.servers[slot].Apply(&mutation, nil)
+		q.servers[slot].Report(&sent, &reply)
+		if sent.Kind != RequestConfirm && !q.operation.IsFinished() {
+			q.operation.HandleReply(slot, tag, &reply)
+		}
+	})
+	return true
+}
+
+// runRound executes the requests that have been sent so far.
+func (q *requestQueue) runRound() {
+	round := q.pending
+	q.pending = nil
+	for _, execute := range round {
+		execute()
+	}
+}
+
+func (q *requestQueue) runToEnd() {
+	for len(q.pending) > 0 {
+		q.runRound()
+	}
+}
+
+// startWrite starts a write at wallTime, which sets modification when it commits.
+func startWrite(servers *[SlotCount]KeyState, id byte, wallTime time.Duration, modification *Modification) *requestQueue {
+	write := new(Write)
+	queue := &requestQueue{servers: servers, operation: write}
+	write.Init(Route{Sender: queue}, WriteOptions{
+		Version: VersionID{id}, Marker: &Marker{}, WallNanos: uint64(wallTime),
+		DateHeaders: func(headers string, chosen Modification) string {
+			*modification = chosen
+			return headers
+		},
+	})
+	write.Start()
+	return queue
+}
+
+func runHeaderUpdate(servers *[SlotCount]KeyState, options UpdateOptions) *Update {
+	update := new(Update)
+	queue := &requestQueue{servers: servers, operation: update}
+	update.Init(Route{Sender: queue}, options)
+	update.Start()
+	queue.runToEnd()
+	return update
+}
+
+func TestOverlappingWritesDoNotShareAnUnambiguousSecond(t *testing.T) {
+	for _, secondWallTime := range []time.Duration{100_100 * time.Millisecond, 100_900 * time.Millisecond} {
+		var servers [SlotCount]KeyState
+		var first, second Modification
+		firstWrite, secondWrite := startWrite(&servers, 1, 100_500*time.Millisecond, &first), startWrite(&servers, 2, secondWallTime, &second)
+		firstWrite.runRound()
+		secondWrite.runToEnd()
+		firstWrite.runToEnd()
+		require.Equal(t, Modification{Time: time.UnixMilli(100_500)}, first)
+		require.Equal(t, Modification{Time: time.Unix(-1, int64(secondWallTime)), AmbiguousSeconds: 2}, second)
+
+		var later Modification
+		startWrite(&servers, 3, 101*time.Second, &later).runToEnd()
+		require.Equal(t, Modification{Time: time.Unix(101, 0)}, later)
+	}
+}
+
+func TestHeaderUpdateReportsNoTimeWhileAWriteIsUnfinished(t *testing.T) {
+	var servers [SlotCount]KeyState
+	startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
+	date, isReportable := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 5e9}).GetReportableTime()
+	require.True(t, isReportable)
+	require.Equal(t, time.Unix(5, 0), date)
+
+	startWrite(&servers, 2, 6*time.Second, new(Modification)).runRound()
+	update := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 7e9})
+	require.NoError(t, update.Err())
+	_, isReportable = update.GetReportableTime()
+	require.False(t, isReportable)
+}
+
+func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
+	var servers [SlotCount]KeyState
+	startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
+	first := runHeaderUpdate(&servers, UpdateOptions{Value: "first", WallNanos: 5e9, Writer: 7}).Result().ID
+	amended := runHeaderUpdate(&servers, UpdateOptions{Value: "amended", WallNanos: 9e9, Amended: &first}).Result().ID
+	require.Equal(t, NewMetadataTimestamp(5e9, 8), amended.Metadata[RegisterHeaders])
+	require.Equal(t, "amended", servers[0].State.Values[RegisterHeaders])
+
+	runHeaderUpdate(&servers, UpdateOptions{Value: "second"})
+	require.ErrorIs(t, runHeaderUpdate(&servers, UpdateOptions{Value: "late", Amended: &amended}).Err(), ErrSuperseded)
+	require.Equal(t, "second", servers[0].State.Values[RegisterHeaders])
+}

@@ -1,0 +1,41 @@
+# Last-Modified as a validator
+
+## Problem
+
+Last-Modified was the second in which the upload began on its proxy. A client that sent it back in `If-Modified-Since` got
+304 for a newer version written in the same second, by an upload that had begun earlier, or by a proxy with a slow clock.
+`If-Unmodified-Since` joined ranges of two versions in the same cases. RFC 9110, section 8.8.2.2, lets a server rely on a
+date only if it knows that the object did not change twice in that second.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Never answer 304 to an equal date | Correct for one clock, and no client ever gets 304 by date |
+| Send an earlier date until the version is a deadline old | Needs synchronized clocks. HEAD and a listing disagree for 6 s, and a tile overwritten every few seconds never validates |
+| Give each version a later second than its predecessor | A key with 100 writes a second moves 100 s into the future each second, and two concurrent writes still pick one second |
+| Flag a version whose predecessor has the same second | Misses two concurrent writes that both see an old predecessor |
+| **The flag, and land replies that list other unfinished writes** | Chosen. The rule and its argument are in `protocol/modification.go` |
+
+The date is now the data timestamp, so it follows the order of versions. The flag is the top byte of the stored time, which
+was always 0. An uncontended PUT sends no extra byte, and encodes its headers again only if it crosses a second.
+
+The cost is that a version written in the same second as its predecessor never gets 304 by date. It still does by ETag.
+
+## Self-copies
+
+A self-copy advances the date without landing anything, so a concurrent PUT cannot see it coming, and could commit the
+same or an earlier second. It therefore commits its headers with the old second first. If none of its 10 replies lists an
+unfinished write, every later write sees its timestamp, and a second update publishes the new second. That update takes the
+timestamp directly after the first, so it cannot undo a concurrent self-copy. It runs at most once per key and second.
+
+A delete lands nothing either. If both updates of a self-copy and a GET fit between a delete's query and its commit, and the
+key is then written by a proxy whose clock is behind that self-copy, the new version can have an earlier date. That takes a
+stalled proxy and a wrong clock together; closing it would add a synced round to every delete.
+
+## Wrong guess
+
+The first version passed the protocol's tests and failed on real servers in both directions. The storage server keeps only
+some fields of a request while it waits for the disk, and the two that select the list were not among them.
