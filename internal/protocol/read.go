@@ -15,7 +15,7 @@ const (
 type FragmentSink interface {
 	// NeedsBytes reports whether returning the live state takes fragments. It does not if the
 	// bytes are cached, or if the client's condition makes the body unnecessary.
-	NeedsBytes(state *State) bool
+	NeedsBytes(state State) bool
 	// AcceptFragment verifies and copies one fragment of state's version, and reports whether it
 	// is intact. It is not called again for an index that it has accepted.
 	AcceptFragment(slot Slot, state *State, fragment *FragmentData) bool

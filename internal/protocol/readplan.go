@@ -140,7 +140,7 @@ func (r *Read) mayLandLate(a *assessment) bool {
 }
 
 func (r *Read) lacksBytes(c *candidate, state *State) bool {
-	return r.options.Sink != nil && state.IsLive() && c.received.Count() < DataFragmentCount && r.options.Sink.NeedsBytes(state)
+	return r.options.Sink != nil && state.IsLive() && c.received.Count() < DataFragmentCount && r.options.Sink.NeedsBytes(*state)
 }
 
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.

@@ -30,8 +30,8 @@ var readCalls = sync.Pool{New: func() any { return new(readCall) }}
 func (c *readCall) Recycle() { readCalls.Put(c) }
 
 // NeedsBytes implements protocol.FragmentSink.
-func (c *readCall) NeedsBytes(state *protocol.State) bool {
-	return !c.hasCachedBytes(state) && c.isBodyRequired(state)
+func (c *readCall) NeedsBytes(state protocol.State) bool {
+	return !c.hasCachedBytes(&state) && c.isBodyRequired(&state)
 }
 
 func (c *readCall) hasCachedBytes(state *protocol.State) bool {

@@ -149,7 +149,7 @@ func (c *clientConnection) connectSocket() error {
 
 func (c *clientConnection) receiveReplies() error {
 	for {
-		if err := c.socket.receiveBytes(); err != nil {
+		if err := c.socket.WaitAndRead(); err != nil {
 			return err
 		}
 		isDropped := c.blocker.shouldDropInbound()

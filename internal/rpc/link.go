@@ -209,7 +209,7 @@ func (l *link) encryptBatch() (ok bool) {
 // writeBatch reports whether it wrote the whole batch. An error closes the link.
 func (l *link) writeBatch(timeout time.Duration) (isComplete bool) {
 	for l.batchIndex < len(l.batch) {
-		count, err := l.socket.writeChunks(l.batch[l.batchIndex:], l.batchOffset, timeout)
+		count, err := l.socket.WriteChunks(l.batch[l.batchIndex:], l.batchOffset, timeout)
 		if err != nil {
 			l.closeLink(wrapConnectionError(err))
 		}

@@ -118,7 +118,7 @@ type serverConnection struct {
 
 func (c *serverConnection) receiveRequests() error {
 	for {
-		if err := c.socket.receiveBytes(); err != nil {
+		if err := c.socket.WaitAndRead(); err != nil {
 			return err
 		}
 		c.holdStartTime = readClock()

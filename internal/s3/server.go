@@ -99,6 +99,8 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	if err := s.dispatch(r); err != nil {
 		s.sendError(r, err)
+	} else if r.operation.releasesStrings {
+		r.ReleaseStrings()
 	}
 	duration := s.config.Now().Sub(r.now)
 	s.metrics.durations[r.operation.index].Observe(duration.Seconds())

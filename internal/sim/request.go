@@ -99,7 +99,7 @@ func (r *clientRequest) String() string {
 }
 
 // NeedsBytes implements protocol.FragmentSink.
-func (r *clientRequest) NeedsBytes(state *protocol.State) bool {
+func (r *clientRequest) NeedsBytes(state protocol.State) bool {
 	return r.needsFragments(state.ID.Version.ID)
 }
 

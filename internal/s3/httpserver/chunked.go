@@ -6,7 +6,7 @@ import "fmt"
 const chunkedLength = -2
 
 // SupportsChunks reports whether the client's HTTP version permits SendChunk.
-func (e *Exchange) SupportsChunks() bool { return e.connection.header.IsHTTP11() }
+func (e *Exchange) SupportsChunks() bool { return e.connection.isHTTP11 }
 
 // IsSendingChunks reports whether SendChunk has started a response that has neither ended nor failed.
 func (e *Exchange) IsSendingChunks() bool { return e.unsentLength == chunkedLength }

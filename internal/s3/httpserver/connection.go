@@ -9,8 +9,6 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -23,7 +21,7 @@ const (
 // connection serves the requests of one client in order. All its buffers are reused.
 type connection struct {
 	server        *Server
-	socket        *socket
+	socket        socket
 	remoteAddress string
 	// stream is socket, or the TLS connection on top of it.
 	stream net.Conn
@@ -35,26 +33,20 @@ type connection struct {
 	exchange  Exchange
 	body      requestBody
 	keepAlive bool
-
-	header      fasthttp.RequestHeader
-	text        []byte
-	textOffsets []int
-
-	head       []byte
-	dateLine   []byte
-	dateSecond int64
+	isHTTP11  bool
+	// text backs the strings of exchange. It is nil once a handler may have retained them.
+	text []byte
 }
 
-func newConnection(server *Server, accepted net.Conn) *connection {
+func newConnection(server *Server, accepted net.Conn, transport transport) *connection {
 	c := &connection{
 		server: server, remoteAddress: accepted.RemoteAddr().String(),
-		socket: &socket{Conn: accepted, stallTimeout: server.config.StallTimeout},
+		socket: socket{Conn: accepted, transport: transport, stallTimeout: server.config.StallTimeout},
 	}
-	if c.stream = c.socket; server.config.TLS != nil {
-		c.stream = tls.Server(c.socket, server.config.TLS)
+	if c.stream = &c.socket; server.config.TLS != nil {
+		c.stream = tls.Server(&c.socket, server.config.TLS)
 	}
 	c.reader = bufio.NewReaderSize(c.stream, MaxHeadLength)
-	c.header.DisableNormalizing()
 	return c
 }
 
@@ -98,6 +90,9 @@ func (c *connection) serveRequest() bool {
 	}
 	c.socket.limitEachRead()
 	c.server.config.Handler(&c.exchange)
+	if !c.exchange.hasReleasedStrings {
+		c.text = nil
+	}
 	if c.exchange.Status == 0 || c.exchange.unsentLength != 0 {
 		return false
 	}
@@ -115,6 +110,6 @@ func (c *connection) serveRequest() bool {
 func (c *connection) lingerBeforeClose() {
 	if halfCloser, supported := c.socket.Conn.(interface{ CloseWrite() error }); supported && halfCloser.CloseWrite() == nil {
 		c.socket.limitTotalRead(lingerTimeout)
-		_, _ = io.Copy(io.Discard, c.socket) // Every outcome leads to Close.
+		_, _ = io.Copy(io.Discard, &c.socket) // Every outcome leads to Close.
 	}
 }

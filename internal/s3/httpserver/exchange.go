@@ -35,8 +35,9 @@ func (h Headers) Get(name string) string {
 	return value
 }
 
-// Exchange is one request and its response. Its strings may outlive the handler; the Exchange,
-// its Headers slice and its Body must not. A handler ends with Send, SendHead, Stream or SendLastChunk.
+// Exchange is one request and its response. Its strings may outlive the handler, unless that calls
+// ReleaseStrings; the Exchange, its Headers slice and its Body must not.
+// A handler ends with Send, SendHead, Stream or SendLastChunk.
 type Exchange struct {
 	Method string
 	// RawPath and RawQuery are neither decoded nor normalized.
@@ -57,8 +58,14 @@ type Exchange struct {
 	streamLength int64
 	// unsentLength is the part of the declared body that was not written. Unless it is 0 when the
 	// handler returns, the connection is aborted.
-	unsentLength int64
+	unsentLength       int64
+	hasReleasedStrings bool
 }
+
+// ReleaseStrings declares that no part of the request's strings outlives the handler, so that the
+// next request may overwrite their memory. Frequent operations call it, because those strings would
+// be a third of the process's garbage.
+func (e *Exchange) ReleaseStrings() { e.hasReleasedStrings = true }
 
 // AddHeader adds a response header. Line breaks in value become spaces.
 func (e *Exchange) AddHeader(name, value string) {

@@ -6,6 +6,10 @@ import (
 	"io"
 	"net/http/httputil"
 	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/valyala/fasthttp"
 )
 
 // maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
@@ -17,18 +21,30 @@ const maxHeaderCount = 256
 
 var errTooManyHeaders = errors.New("too many headers")
 
+// headParser is pooled, because the one that a processor used last is still in its cache.
+type headParser struct {
+	fasthttp.RequestHeader
+	text    []byte
+	offsets []int
+}
+
+var headParsers = sync.Pool{New: func() any { return new(headParser) }}
+
 // readHead fills c.exchange. fasthttp parses and validates the head, including the framing headers.
 func (c *connection) readHead() error {
 	e := &c.exchange
 	*e = Exchange{Headers: e.Headers[:0], headerLines: e.headerLines[:0], Body: &c.body, RemoteAddress: c.remoteAddress, connection: c}
 	c.body, c.keepAlive = requestBody{connection: c}, false
-	if err := c.header.Read(c.reader); err != nil {
+	parser := headParsers.Get().(*headParser)
+	defer headParsers.Put(parser)
+	parser.DisableNormalizing()
+	if err := parser.Read(c.reader); err != nil {
 		return err
 	}
-	if hasAmbiguousLine(c.header.RawHeaders()) {
+	if hasAmbiguousLine(parser.RawHeaders()) {
 		return errors.New("a header line is folded or does not end with CRLF")
 	}
-	target := c.copyHead()
+	target := c.copyHead(parser)
 	if len(e.Headers) > maxHeaderCount {
 		return errTooManyHeaders
 	}
@@ -46,14 +62,15 @@ func (c *connection) readHead() error {
 		}
 	}
 	// fasthttp reports -1 for a chunked body, and -2 for none.
-	if length := int64(c.header.ContentLength()); length == -1 {
+	if length := int64(parser.ContentLength()); length == -1 {
 		e.ContentLength, c.body.chunked = -1, httputil.NewChunkedReader(c.reader)
 	} else {
 		e.ContentLength = max(length, 0)
 	}
 	c.body.unreadLength = e.ContentLength
-	c.body.expectsContinue = c.header.IsHTTP11() && strings.EqualFold(e.Headers.Get("expect"), "100-continue")
-	c.keepAlive = !c.header.ConnectionClose()
+	c.isHTTP11 = parser.IsHTTP11()
+	c.body.expectsContinue = c.isHTTP11 && strings.EqualFold(e.Headers.Get("expect"), "100-continue")
+	c.keepAlive = !parser.ConnectionClose()
 	return nil
 }
 
@@ -69,12 +86,11 @@ func hasAmbiguousLine(headerBlock []byte) bool {
 	return false
 }
 
-// copyHead copies the method, target and headers into one string, so that the handler may retain
-// any of them at the cost of one allocation. It returns the target.
-func (c *connection) copyHead() string {
-	buffer := append(append(c.text[:0], c.header.Method()...), c.header.RequestURI()...)
-	offsets := append(c.textOffsets[:0], len(c.header.Method()), len(buffer))
-	for name, value := range c.header.AllInOrder() {
+// copyHead copies the method, target and headers into c.text, and returns the target.
+func (c *connection) copyHead(parser *headParser) string {
+	buffer := append(append(parser.text[:0], parser.Method()...), parser.RequestURI()...)
+	offsets := append(parser.offsets[:0], len(parser.Method()), len(buffer))
+	for name, value := range parser.AllInOrder() {
 		buffer = append(buffer, name...)
 		copied := buffer[len(buffer)-len(name):]
 		for index, character := range copied {
@@ -85,8 +101,9 @@ func (c *connection) copyHead() string {
 		offsets = append(offsets, len(buffer), len(buffer)+len(value))
 		buffer = append(buffer, value...)
 	}
-	c.text, c.textOffsets = buffer, offsets
-	text, e := string(buffer), &c.exchange
+	parser.text, parser.offsets = buffer, offsets
+	c.text = append(c.text[:0], buffer...)
+	text, e := unsafe.String(unsafe.SliceData(c.text), len(c.text)), &c.exchange
 	for field := offsets[1:]; len(field) > 1; field = field[2:] {
 		e.Headers = append(e.Headers, Header{text[field[0]:field[1]], text[field[1]:field[2]]})
 	}

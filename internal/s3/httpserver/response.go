@@ -6,16 +6,22 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"ecstore/internal/buffer"
 )
+
+// maxOwnHeadLength covers the lines that writeHead adds to those of the handler.
+const maxOwnHeadLength = 192
 
 // writeHead writes the status line, the headers and the start of the body together.
 func (c *connection) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
-	head := strconv.AppendInt(append(c.head[:0], "HTTP/1.1 "...), int64(status), 10)
+	head := strconv.AppendInt(append(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
-	head = append(append(head, c.getDateLine()...), headerLines...)
+	head = append(append(head, getDateLine()...), headerLines...)
 	if contentLength == chunkedLength {
 		head = append(head, "Transfer-Encoding: chunked\r\n"...)
 	} else if status != http.StatusNoContent && status != http.StatusNotModified {
@@ -24,11 +30,12 @@ func (c *connection) writeHead(status int, headerLines []byte, contentLength int
 	c.keepAlive = c.keepAlive && c.body.canDiscardRemainder() && c.server.stopping.Err() == nil
 	if !c.keepAlive {
 		head = append(head, "Connection: close\r\n"...)
-	} else if !c.header.IsHTTP11() {
+	} else if !c.isHTTP11 {
 		head = append(head, "Connection: keep-alive\r\n"...)
 	}
-	c.head = append(head, "\r\n"...)
-	return c.writePair(c.head, body)
+	head = append(head, "\r\n"...)
+	defer buffer.Put(head)
+	return c.writePair(head, body)
 }
 
 func (c *connection) writeBody(body []byte) error { return c.writePair(nil, body) }
@@ -40,12 +47,21 @@ func (c *connection) writePair(head, body []byte) error {
 	return c.socket.writePair(head, body)
 }
 
-func (c *connection) getDateLine() []byte {
-	if now := time.Now(); now.Unix() != c.dateSecond {
-		c.dateSecond = now.Unix()
-		c.dateLine = now.UTC().AppendFormat(c.dateLine[:0], "Date: "+http.TimeFormat+"\r\n")
+// dateLine is the Date header of one second.
+type dateLine struct {
+	second int64
+	text   string
+}
+
+var lastDateLine atomic.Pointer[dateLine]
+
+func getDateLine() string {
+	now, line := time.Now(), lastDateLine.Load()
+	if line == nil || line.second != now.Unix() {
+		line = &dateLine{now.Unix(), now.UTC().Format("Date: " + http.TimeFormat + "\r\n")}
+		lastDateLine.Store(line)
 	}
-	return c.dateLine
+	return line.text
 }
 
 // rejectHead answers a request that readHead refused. It does not repeat the text of err, which

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"ecstore/internal/rawsocket"
 )
 
 const (
@@ -31,7 +33,8 @@ type Config struct {
 
 // Server is an HTTP/1.1 server.
 type Server struct {
-	config Config
+	config        Config
+	openTransport func(net.Conn) (transport, error)
 	// slots holds one element per connection.
 	slots chan struct{}
 	// stopping ends when Shutdown starts, and aborting when it stops waiting for requests.
@@ -47,12 +50,13 @@ type Server struct {
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, slots: make(chan struct{}, maxConnections)}
+	s.openTransport = func(accepted net.Conn) (transport, error) { return rawsocket.NewStream(accepted) }
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborting, s.abort = context.WithCancel(context.Background())
 	return s
 }
 
-// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+// Serve accepts TCP connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	if !s.registerListener() {
@@ -66,7 +70,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		if err == nil {
 			s.active.Go(func() {
 				defer func() { <-s.slots }()
-				newConnection(s, socket).serveRequests()
+				s.serveConnection(socket)
 			})
 			continue
 		}
@@ -80,6 +84,15 @@ func (s *Server) Serve(listener net.Listener) error {
 		s.config.Logger.Warn("accept failed", "error", err)
 		time.Sleep(acceptRetryDelay)
 	}
+}
+
+func (s *Server) serveConnection(accepted net.Conn) {
+	transport, err := s.openTransport(accepted)
+	if err != nil {
+		s.config.Logger.Warn("connection refused", "error", errors.Join(err, accepted.Close()))
+		return
+	}
+	newConnection(s, accepted, transport).serveRequests()
 }
 
 func (s *Server) registerListener() bool {

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -61,6 +62,18 @@ func (l *pipeListener) Close() error {
 	return nil
 }
 
+// pipeTransport gives a pipe the write semantics of a socket.
+type pipeTransport struct{ net.Conn }
+
+func (p pipeTransport) WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
+	p.SetWriteDeadline(time.Now().Add(timeout))
+	count, err := p.Write(bytes.Join(chunks, nil)[offset:])
+	if count > 0 {
+		return count, nil
+	}
+	return 0, err
+}
+
 type client struct {
 	*testing.T
 	server *Server
@@ -71,6 +84,7 @@ type client struct {
 func runWithClient(t *testing.T, test func(*client)) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(Config{Handler: handleTestRequest, Logger: slog.New(slog.DiscardHandler), IdleTimeout: idleTimeout, StallTimeout: stallTimeout})
+		server.openTransport = func(accepted net.Conn) (transport, error) { return pipeTransport{accepted}, nil }
 		listener := &pipeListener{accepted: make(chan net.Conn)}
 		served := make(chan error)
 		go func() { served <- server.Serve(listener) }()
@@ -129,6 +143,23 @@ func TestPipelinedRequestsKeepTheirFraming(t *testing.T) {
 		require.False(c, c.requireResponse(200, "/absolute?").Close)
 		require.True(c, c.requireResponse(200, "/last?").Close)
 		c.requireClosedAfter(0)
+	})
+}
+
+func TestStringsAreOverwrittenOnlyAfterRelease(t *testing.T) {
+	runWithClient(t, func(c *client) {
+		var paths []string
+		c.server.config.Handler = func(e *Exchange) {
+			if paths = append(paths, e.RawPath); e.RawPath == "/release" {
+				e.ReleaseStrings()
+			}
+			e.Send(http.StatusOK, []byte(e.RawPath))
+		}
+		for _, path := range []string{"/keep--1", "/release", "/keep--2", "/keep--3"} {
+			c.sendText("GET " + path + " HTTP/1.1\nHost: h\n\n")
+			c.requireResponse(200, path)
+		}
+		require.Equal(c, []string{"/keep--1", "/keep--2", "/keep--2", "/keep--3"}, paths)
 	})
 }
 

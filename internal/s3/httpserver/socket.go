@@ -1,27 +1,36 @@
 package httpserver
 
 import (
-	"errors"
+	"io"
 	"net"
-	"os"
 	"time"
 )
 
+// transport moves the bytes of a connection. It is a *rawsocket.Stream, except in tests on virtual time.
+type transport interface {
+	io.Reader
+	WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error)
+}
+
+// deadlineTolerance is the fraction of a timeout by which a read deadline may be early. It lets a busy
+// connection keep its deadline for thousands of requests.
+const deadlineTolerance = 16
+
 // socket applies the timeouts to a TCP connection. It lies below TLS, which cannot continue after
-// a write has timed out. It sets a deadline only when a system call is about to be made.
+// a write has timed out.
 type socket struct {
 	net.Conn
+	transport    transport
 	stallTimeout time.Duration
 
 	// pendingTimeout, if not 0, is applied by the next Read.
 	pendingTimeout time.Duration
 	renewsTimeout  bool
+	readDeadline   time.Time
 
+	vector [2][]byte
 	// batch, if not nil, receives the data of Write.
 	batch *[]byte
-
-	vector  [2][]byte
-	buffers net.Buffers
 }
 
 // limitTotalRead gives all following reads together timeout, counted from the first of them.
@@ -33,15 +42,25 @@ func (s *socket) limitTotalRead(timeout time.Duration) {
 func (s *socket) limitEachRead() { s.pendingTimeout, s.renewsTimeout = s.stallTimeout, true }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.pendingTimeout != 0 {
-		if err := s.SetReadDeadline(time.Now().Add(s.pendingTimeout)); err != nil {
-			return 0, err
-		}
-		if !s.renewsTimeout {
-			s.pendingTimeout = 0
-		}
+	if err := s.applyTimeout(); err != nil || len(buffer) == 0 {
+		return 0, err
 	}
-	return s.Conn.Read(buffer)
+	return s.transport.Read(buffer)
+}
+
+func (s *socket) applyTimeout() error {
+	timeout := s.pendingTimeout
+	if !s.renewsTimeout {
+		s.pendingTimeout = 0
+	}
+	if timeout == 0 {
+		return nil
+	}
+	if remaining := time.Until(s.readDeadline); timeout-timeout/deadlineTolerance <= remaining && remaining <= timeout {
+		return nil
+	}
+	s.readDeadline = time.Now().Add(timeout)
+	return s.SetReadDeadline(s.readDeadline)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -56,13 +75,15 @@ func (s *socket) Write(data []byte) (int, error) {
 // writePair writes both buffers with one system call, if the socket has room, and copies neither.
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
-	s.vector = [2][]byte{first, second}
-	for s.buffers = s.vector[:]; ; {
-		if err := s.SetWriteDeadline(time.Now().Add(s.stallTimeout)); err != nil {
+	for len(first)+len(second) > 0 {
+		s.vector = [2][]byte{first, second}
+		count, err := s.transport.WriteChunks(s.vector[:], 0, s.stallTimeout)
+		s.vector = [2][]byte{}
+		if err != nil {
 			return err
 		}
-		if count, err := s.buffers.WriteTo(s.Conn); err == nil || count == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
+		firstCount := min(count, len(first))
+		first, second = first[firstCount:], second[count-firstCount:]
 	}
+	return nil
 }

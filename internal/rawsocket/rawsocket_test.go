@@ -1,0 +1,61 @@
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func connectPair(t *testing.T) (stream *Stream, local, remote net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	local, err = net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	remote, err = listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { local.Close(); remote.Close() })
+	stream, err = NewStream(local)
+	require.NoError(t, err)
+	return stream, local, remote
+}
+
+func TestReadObeysDeadlineAndReportsEnd(t *testing.T) {
+	stream, local, remote := connectPair(t)
+	local.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+	_, err := stream.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	local.SetReadDeadline(time.Time{})
+	remote.Write([]byte("abc"))
+	remote.Close()
+	received, err := io.ReadAll(stream)
+	require.NoError(t, err)
+	require.Equal(t, "abc", string(received))
+}
+
+func TestWriteTimeoutAppliesToOneCall(t *testing.T) {
+	stream, local, remote := connectPair(t)
+	chunks, total := [][]byte{nil, make([]byte, 1<<20)}, 0
+	for {
+		count, err := stream.WriteChunks(chunks, 0, 10*time.Millisecond)
+		if total += count; err != nil {
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			break
+		}
+	}
+	_, err := io.CopyN(io.Discard, remote, int64(total))
+	require.NoError(t, err)
+
+	count, err := stream.WriteChunks([][]byte{[]byte("skip head "), []byte("body")}, len("skip "), time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, len("head body"), count)
+	local.Close()
+	received, err := io.ReadAll(remote)
+	require.NoError(t, err)
+	require.Equal(t, "head body", string(received))
+}
