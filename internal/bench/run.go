@@ -52,7 +52,10 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		if result.Preload, err = r.preload(ctx); err != nil {
 			return nil, err
 		}
+	} else {
+		result.ResumedViolationCount = history.Check(r.log).ViolationCount
 	}
+	r.avoidImpairedEndpoints()
 	switch {
 	case config.SearchCapacity:
 		result.Capacity, result.Load = r.searchCapacity(ctx)
@@ -99,6 +102,20 @@ func newRunner(config Config) (*runner, error) {
 	return r, nil
 }
 
+// avoidImpairedEndpoints stands for the load balancer of a system such as MinIO,
+// whose storage servers are also its endpoints. A storage fault is then measured
+// through the healthy endpoints, as in a system with separate proxies.
+func (r *runner) avoidImpairedEndpoints() {
+	if r.injector == nil {
+		return
+	}
+	for _, endpointIndex := range r.injector.ListImpairedStorageEndpoints() {
+		for _, thread := range r.threads {
+			thread.client.AvoidEndpoint(endpointIndex)
+		}
+	}
+}
+
 // execute performs one request and records it. A zero scheduledTime means now.
 func (r *runner) execute(session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) (history.Outcome, error) {
 	var operation history.Operation
@@ -137,7 +154,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 	monitor := usage.StartMonitor(r.listProcesses)
 	firstIndex, ownCPUTime := r.log.Len(), usage.GetOwnCPUTime()
 	r.bodyBytes.Store(0)
-	phase := report.Phase{Start: r.log.Now(), Timeout: r.config.Timeout, TimelineInterval: r.config.TimelineInterval,
+	phase := report.Phase{Start: r.log.Now(), Duration: duration, Timeout: r.config.Timeout, TimelineInterval: r.config.TimelineInterval,
 		ClientCount: r.config.ClientCount}
 	if r.config.ClientCount == 0 {
 		phase.OfferedRate = rate

@@ -46,6 +46,9 @@ func New(cluster *clusterfile.Cluster, dataset *workload.Dataset, log *history.L
 	return client, nil
 }
 
+// AvoidEndpoint makes the endpoint at index the last choice of every later request.
+func (c *Client) AvoidEndpoint(index int) { c.endpoints[index].avoidUntil = math.MaxInt64 }
+
 // connect returns a connection to the first endpoint, counting from
 // preferredIndex, that accepts one. Endpoints that failed recently come last.
 func (c *Client) connect(task *eventloop.Task, preferredIndex uint64, now time.Duration) (endpointIndex int, result *connection, err error) {
@@ -59,7 +62,7 @@ func (c *Client) connect(task *eventloop.Task, preferredIndex uint64, now time.D
 			if result, err = endpoint.acquireConnection(task); err == nil {
 				return endpointIndex, result, nil
 			}
-			endpoint.avoidUntil = c.log.Now() + redialDelay
+			endpoint.avoidUntil = max(endpoint.avoidUntil, c.log.Now()+redialDelay)
 		}
 	}
 	return endpointIndex, nil, err

@@ -162,6 +162,18 @@ func (i *Injector) checkTarget(kind Kind, id string) error {
 	}
 }
 
+// ListImpairedStorageEndpoints returns the indexes of the endpoints that are
+// storage servers and the target of a scripted fault.
+func (i *Injector) ListImpairedStorageEndpoints() (indexes []int) {
+	for index, id := range i.classifier.endpointProcesses {
+		isTarget := slices.ContainsFunc(i.options.Script, func(scripted Fault) bool { return slices.Contains(scripted.IDs, id) })
+		if isTarget && i.targets[id].Role == clusterfile.RoleStorage {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (i *Injector) readClock() Instant { return Instant(i.log.Now() - i.classifier.origin) }
 
 func (i *Injector) addEvent(event *Event) {

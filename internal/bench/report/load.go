@@ -12,6 +12,7 @@ import (
 // Phase holds the measurements of a load phase that are not in its operations.
 type Phase struct {
 	Start, End                time.Duration // on the log's clock
+	Duration                  time.Duration // in which requests were scheduled
 	Timeout, TimelineInterval time.Duration
 	OfferedRate               float64
 	ClientCount               int
@@ -33,7 +34,8 @@ type Load struct {
 	OperationCount int64   `json:"operation_count"`
 	AnswerCount    int64   `json:"answer_count"`
 	RefusalCount   int64   `json:"refusal_count"`
-	// Throughput is answers per second.
+	BodyBytes      int64   `json:"body_bytes"`
+	// Throughput is answers per second. A closed loop divides by its clients' mean running time.
 	Throughput         float64                        `json:"throughput"`
 	BodyBytesPerSecond float64                        `json:"body_bytes_per_second"`
 	Operations         map[string]OperationStatistics `json:"operations"`
@@ -86,6 +88,19 @@ func (p *Phase) getLatency(operation *history.Operation) time.Duration {
 	return max(latency, p.Timeout)
 }
 
+// getLoadSeconds returns the divisor of the throughput. In a closed loop one slow
+// last request extends the phase, but the other clients send nothing meanwhile.
+func (p *Phase) getLoadSeconds(operations iter.Seq[*history.Operation]) float64 {
+	if p.ClientCount == 0 {
+		return (p.End - p.Start).Seconds()
+	}
+	scheduleEnd, overrunSeconds := min(p.Start+p.Duration, p.End), 0.0
+	for operation := range operations {
+		overrunSeconds += max(operation.End-scheduleEnd, 0).Seconds()
+	}
+	return (scheduleEnd - p.Start).Seconds() + overrunSeconds/float64(p.ClientCount)
+}
+
 // SummarizeLoad computes the statistics of the operations of one phase.
 func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 	load := &Load{OfferedRate: phase.OfferedRate, ClientCount: phase.ClientCount, StartSeconds: phase.Start.Seconds(),
@@ -106,7 +121,9 @@ func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 		load.BackendRequests.addOperation(operation)
 	}
 	load.ScheduleLateness, load.RefusalLatency = lateness.getPercentiles(), refusalLatency.getPercentiles()
-	load.Throughput, load.BodyBytesPerSecond = float64(load.AnswerCount)/load.Seconds, float64(phase.BodyBytes)/load.Seconds
+	loadSeconds := phase.getLoadSeconds(operations)
+	load.Throughput, load.BodyBytesPerSecond = float64(load.AnswerCount)/loadSeconds, float64(phase.BodyBytes)/loadSeconds
+	load.BodyBytes = phase.BodyBytes
 	microsecondsPerCPUSecond := 1e6 / float64(max(load.AnswerCount, 1))
 	load.GeneratorCPUMicroseconds = phase.GeneratorCPUTime.Seconds() * microsecondsPerCPUSecond
 	load.Roles = map[string]RoleUsage{}

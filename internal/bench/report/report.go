@@ -28,6 +28,8 @@ type Report struct {
 	Audit        *faults.Audit     `json:"audit,omitempty"`
 	Check        history.Result    `json:"check"`
 	CheckSeconds float64           `json:"check_seconds"`
+	// ResumedViolationCount is the number of violations in the resumed history by itself.
+	ResumedViolationCount int `json:"resumed_violation_count,omitempty"`
 	// Errors covers every phase.
 	Errors      []ErrorSample `json:"errors,omitempty"`
 	Interrupted bool          `json:"interrupted,omitempty"`
