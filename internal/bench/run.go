@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,8 @@ type runner struct {
 	// sequenceBase is the sequence number of the next phase's first request.
 	sequenceBase uint64
 	bodyBytes    atomic.Int64
+	// verifiedCount is the length of the log's prefix that verifyPutETags has covered.
+	verifiedCount int
 }
 
 // Run performs the run that config describes. An error means that the run could
@@ -63,6 +67,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		r.warmUp(ctx, config.Rate)
 		result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
 	}
+	r.verifyPutETags()
 	result.FinalRead = r.readAllKeys(ctx)
 	if config.Audit {
 		fmt.Fprintln(config.Progress, "audit")
@@ -91,6 +96,7 @@ func newRunner(config Config) (*runner, error) {
 			return nil, err
 		}
 	}
+	r.verifiedCount = r.log.Len()
 	if err := r.config.validate(); err != nil {
 		return nil, err
 	}
@@ -152,6 +158,7 @@ func (r *runner) warmUp(ctx context.Context, rate float64) {
 // measureLoad runs one load phase and summarizes it.
 func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Duration) *report.Load {
 	monitor := usage.StartMonitor(r.listProcesses)
+	countSentBytes := usage.StartTrafficCounter(r.config.Cluster.Processes)
 	firstIndex, ownCPUTime := r.log.Len(), usage.GetOwnCPUTime()
 	r.bodyBytes.Store(0)
 	phase := report.Phase{Start: r.log.Now(), Duration: duration, Timeout: r.config.Timeout, TimelineInterval: r.config.TimelineInterval,
@@ -166,12 +173,39 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 	r.generateLoad(ctx, "load", rate, duration)
 	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
 	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
+	if r.config.Cluster.System == client.SystemECStore {
+		phase.StorageSentBytes = countSentBytes()
+	}
 	if r.injector != nil {
 		fmt.Fprintln(&r.progress, "recovery")
 		finishFaults()
 		phase.Faults = r.injector.Summarize(r.log.IterateFrom(firstIndex), r.config.Timeout)
 	}
+	r.verifyPutETags()
 	return report.SummarizeLoad(phase, r.log.IterateFrom(firstIndex))
+}
+
+// verifyPutETags hashes the bodies of the PUTs since its last call, on every CPU.
+func (r *runner) verifyPutETags() {
+	var puts []*history.Operation
+	for operation := range r.log.IterateFrom(r.verifiedCount) {
+		if operation.Kind == history.Put && operation.DataID != 0 {
+			puts = append(puts, operation)
+		}
+	}
+	r.verifiedCount = r.log.Len()
+	var nextIndex atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(puts)); index = nextIndex.Add(1) - 1 {
+				if err := client.VerifyPutETag(&r.config.Workload.Dataset, puts[index]); err != nil {
+					r.errors.AddError(*puts[index], err)
+				}
+			}
+		})
+	}
+	workers.Wait()
 }
 
 // listProcesses reads the cluster file again, because a restart changes a PID.

@@ -89,6 +89,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 		mockstore.ShiftedRange:   history.RuleInvalidResponse,
 		mockstore.MissingTags:    history.RuleInvalidResponse,
 		mockstore.WrongETag:      history.RuleETagMismatch,
+		mockstore.WrongPutETag:   history.RuleInvalidResponse,
 		mockstore.FalseNotFound:  history.RuleFalseNotFound,
 		mockstore.ExceededBudget: history.RuleRequestBudget,
 	} {

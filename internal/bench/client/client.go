@@ -24,6 +24,8 @@ type Client struct {
 	log       *history.Log
 	timeout   time.Duration
 	endpoints []*endpoint
+	// idleParsers is a stack, so that most responses are read into a buffer that is in the CPU's cache.
+	idleParsers []*responseParser
 }
 
 // New returns a client that takes its times and write IDs from log. A request
@@ -78,11 +80,12 @@ func (s *Session) CreateBucket() error {
 	defer connection.socket.Close()
 	endpoint := c.endpoints[endpointIndex]
 	s.begin(connection)
+	defer s.releaseParser()
 	s.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
 	if _, err = connection.stream.Write(s.message); err == nil {
-		err = s.header.Read(s.reader)
+		err = s.readHeader()
 	}
-	if status := s.header.StatusCode(); err == nil && status/100 != 2 && status != http.StatusConflict {
+	if err == nil && s.header.StatusCode()/100 != 2 && s.header.StatusCode() != http.StatusConflict {
 		err = s.readStatusError()
 	}
 	if err != nil {

@@ -52,8 +52,9 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 	case operation.Kind.IsRead():
 		return s.readObject(operation)
 	case operation.Kind == history.Put:
-		if etagHash, valid := s.hashETag(); !valid || etagHash != operation.ETagHash {
-			return 0, newWrongAnswer("PUT returned ETag %q, which is not the MD5 of its body", s.header.Peek("ETag"))
+		var valid bool
+		if operation.ETagHash, valid = s.hashETag(); !valid { // VerifyPutETag checks the value
+			return 0, newWrongAnswer("PUT returned ETag %q, which is not an MD5", s.header.Peek("ETag"))
 		}
 	}
 	return s.request.size, s.readBody(io.Discard)
@@ -140,6 +141,23 @@ func (s *Session) hashETag() (uint32, bool) {
 	}
 	_, err := hex.Decode(s.digest[:], etag)
 	return crc32.ChecksumIEEE(s.digest[:]), err == nil
+}
+
+// VerifyPutETag sets the ETagHash of a Put that was sent from the MD5 of its body.
+// If the server acknowledged it with another ETag, the outcome becomes WrongAnswer.
+// Execute leaves this to the caller, so that MD5 takes no CPU time during the load.
+func VerifyPutETag(dataset *workload.Dataset, put *history.Operation) error {
+	content, bodyMD5 := dataset.GetContent(put.Key, put.DataID), md5.New()
+	for offset := int64(0); offset < content.Size; {
+		length, _ := bodyMD5.Write(content.GetSegment(offset))
+		offset += int64(length)
+	}
+	digest, returnedHash := bodyMD5.Sum(nil), put.ETagHash
+	if put.ETagHash = crc32.ChecksumIEEE(digest); put.Outcome == history.OK && returnedHash != put.ETagHash {
+		put.Outcome = history.WrongAnswer
+		return newWrongAnswer("PUT returned an ETag other than the MD5 of its body, %x", digest)
+	}
+	return nil
 }
 
 func parseNumber(value []byte, prefix string) (uint32, bool) {

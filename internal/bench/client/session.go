@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"crypto/md5"
 	"errors"
-	"hash"
-	"hash/crc32"
 	"net/http"
 	"os"
 	"time"
@@ -36,16 +34,21 @@ type Session struct {
 	content    workload.Content
 	message    message
 	segments   [][]byte
-	bodyMD5    hash.Hash
 	digest     [md5.Size]byte
-	reader     *bufio.Reader
-	header     fasthttp.ResponseHeader
 	verifier   bodyVerifier
+	// responseParser is nil except from a response's first byte to its last.
+	*responseParser
+}
+
+// responseParser holds the memory that reading one response takes.
+type responseParser struct {
+	reader *bufio.Reader
+	header fasthttp.ResponseHeader
 }
 
 // NewSession returns a session for use by task.
 func (c *Client) NewSession(task *eventloop.Task) *Session {
-	session := &Session{client: c, task: task, bodyMD5: md5.New(), reader: bufio.NewReaderSize(nil, readBufferSize)}
+	session := &Session{client: c, task: task}
 	if c.cluster.API == clusterfile.APISwift {
 		session.dialect = swiftDialect{c.cluster.AuthToken}
 	} else {
@@ -80,13 +83,33 @@ func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, op
 	} else {
 		connection.socket.Close()
 	}
+	s.releaseParser()
 	return bodySize, err
 }
 
 func (s *Session) begin(connection *connection) {
 	s.connection, s.reusable, s.message = connection, false, s.message[:0]
-	s.reader.Reset(connection.stream)
 	s.extendDeadline()
+}
+
+// readHeader waits for the response, and only then takes a parser for it.
+func (s *Session) readHeader() error {
+	if err := s.connection.socket.AwaitReadable(); err != nil {
+		return err
+	}
+	if c, last := s.client, len(s.client.idleParsers)-1; last >= 0 {
+		s.responseParser, c.idleParsers = c.idleParsers[last], c.idleParsers[:last]
+	} else {
+		s.responseParser = &responseParser{reader: bufio.NewReaderSize(nil, readBufferSize)}
+	}
+	s.reader.Reset(s.connection.stream)
+	return s.header.Read(s.reader)
+}
+
+func (s *Session) releaseParser() {
+	if s.responseParser != nil {
+		s.client.idleParsers, s.responseParser = append(s.client.idleParsers, s.responseParser), nil
+	}
 }
 
 func (s *Session) extendDeadline() {
@@ -114,12 +137,11 @@ func (s *Session) exchange(operation *history.Operation) (int64, error) {
 	var sendErr error
 	if operation.Kind == history.Put {
 		sendErr = s.sendPut()
-		operation.ETagHash = crc32.ChecksumIEEE(s.bodyMD5.Sum(s.digest[:0]))
 	} else {
 		_, sendErr = s.connection.stream.Write(s.message)
 	}
 	// A server that refuses an upload can answer and close before the body is sent.
-	if err := s.header.Read(s.reader); err != nil {
+	if err := s.readHeader(); err != nil {
 		return 0, errors.Join(sendErr, err)
 	}
 	bodySize, err := s.readResponse(operation)
@@ -127,13 +149,11 @@ func (s *Session) exchange(operation *history.Operation) (int64, error) {
 	return bodySize, err
 }
 
-// sendPut streams the head and the body with vectored writes, and hashes the body.
+// sendPut streams the head and the body with vectored writes.
 func (s *Session) sendPut() error {
-	s.bodyMD5.Reset()
 	s.segments = append(s.segments[:0], s.message)
 	for offset, flushedOffset := int64(0), int64(0); offset < s.content.Size; {
 		segment := s.content.GetSegment(offset)
-		s.bodyMD5.Write(segment)
 		s.segments = append(s.segments, segment)
 		offset += int64(len(segment))
 		if offset-flushedOffset < progressQuantum && offset < s.content.Size {

@@ -99,6 +99,9 @@ func (c *Connection) awaitEvent(event uint32) error {
 	return nil
 }
 
+// AwaitReadable returns once a Read has data or an error to return.
+func (c *Connection) AwaitReadable() error { return c.awaitEvent(unix.EPOLLIN) }
+
 // Read implements io.Reader.
 func (c *Connection) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {

@@ -22,8 +22,9 @@ type Loop struct {
 	connections map[int32]*Connection
 	tasks       map[*Task]struct{}
 	// runnable holds the tasks that yielded or whose event has arrived.
-	runnable          []*Task
-	nextDeadlineCheck time.Time
+	runnable []*Task
+	// No task's wakeTime precedes earliestWakeTime, so the tasks are rarely scanned.
+	earliestWakeTime, nextDeadlineCheck time.Time
 }
 
 // New returns a loop without tasks.
@@ -82,6 +83,7 @@ func (t *Task) Yield() {
 // waitUntil returns false if wakeTime passed, and true if a connection's event came first.
 func (t *Task) waitUntil(wakeTime time.Time) bool {
 	t.wakeTime = wakeTime
+	t.loop.noteWakeTime(wakeTime)
 	t.Suspend()
 	hasEvent := !t.wakeTime.IsZero()
 	t.wakeTime = time.Time{}
@@ -90,17 +92,21 @@ func (t *Task) waitUntil(wakeTime time.Time) bool {
 
 // Run resumes tasks until all have returned.
 func (l *Loop) Run() {
-	for len(l.tasks) > 0 {
-		if !l.Poll() && len(l.tasks) > 0 {
-			l.WaitForEvent(deadlineResolution)
+	for timeout := time.Duration(0); len(l.tasks) > 0; {
+		if l.pollWithTimeout(timeout) {
+			timeout = 0
+		} else {
+			timeout = deadlineResolution
 		}
 	}
 }
 
 // Poll resumes the tasks that can continue, without blocking. It reports
 // whether there may be more to do at once.
-func (l *Loop) Poll() bool {
-	eventCount, _ := unix.EpollWait(l.epoll, l.events[:], 0) // -1 after a signal
+func (l *Loop) Poll() bool { return l.pollWithTimeout(0) }
+
+func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
+	eventCount, _ := unix.EpollWait(l.epoll, l.events[:], int(timeout.Milliseconds())) // -1 after a signal
 	events := l.events[:max(eventCount, 0)]
 	// All connections are updated before any task runs, because a task can close
 	// one and open another with the same descriptor.
@@ -114,18 +120,29 @@ func (l *Loop) Poll() bool {
 		l.runnable[index].resume()
 	}
 	l.runnable = append(l.runnable[:0], l.runnable[runnableCount:]...)
-	if now := time.Now(); now.After(l.nextDeadlineCheck) && len(events) < len(l.events) {
+	if now := time.Now(); now.After(l.nextDeadlineCheck) && now.After(l.earliestWakeTime) && len(events) < len(l.events) {
 		l.nextDeadlineCheck = now.Add(deadlineResolution)
 		l.resumeExpiredTasks(now)
 	}
 	return len(l.runnable) > 0 || len(events) == len(l.events)
 }
 
+func (l *Loop) noteWakeTime(wakeTime time.Time) {
+	if wakeTime.Before(l.earliestWakeTime) {
+		l.earliestWakeTime = wakeTime
+	}
+}
+
 func (l *Loop) resumeExpiredTasks(now time.Time) {
+	l.earliestWakeTime = now.Add(time.Hour)
 	for task := range l.tasks {
-		if !task.wakeTime.IsZero() && now.After(task.wakeTime) {
+		switch {
+		case task.wakeTime.IsZero():
+		case now.After(task.wakeTime):
 			task.wakeTime = time.Time{}
 			task.resume()
+		default:
+			l.noteWakeTime(task.wakeTime)
 		}
 	}
 }

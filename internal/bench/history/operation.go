@@ -72,6 +72,7 @@ type Operation struct {
 	// returned. A Put has TagID == DataID. Zero means that the read reported no tags.
 	TagID uint32
 	// ETagHash is a hash of the MD5 that a Put sent or of the ETag that a read returned.
+	// Until client.VerifyPutETag, a Put has the hash of the ETag that it returned.
 	ETagHash uint32
 	// LatenessMicroseconds is Start minus the scheduled send time.
 	LatenessMicroseconds uint32

@@ -28,6 +28,7 @@ const (
 	ShortBody      Defect = "short body"
 	ShiftedRange   Defect = "shifted range"
 	WrongETag      Defect = "wrong ETag"
+	WrongPutETag   Defect = "wrong ETag of a PUT"
 	FalseNotFound  Defect = "false 404"
 	MissingTags    Defect = "missing tags"
 	ExceededBudget Defect = "exceeded budget"
@@ -89,8 +90,11 @@ func (s *Store) handleRequest(request *fasthttp.RequestCtx) {
 	}
 	s.objects[string(request.Path())] = applyWrite(request, stored, uploaded)
 	s.mutex.Unlock()
-	if defect == AmbiguousWrite {
+	switch defect {
+	case AmbiguousWrite:
 		request.Error("ServiceUnavailable", http.StatusServiceUnavailable)
+	case WrongPutETag:
+		request.Response.Header.Set("ETag", strings.Repeat("0", hex.EncodedLen(md5.Size)))
 	}
 }
 

@@ -17,6 +17,7 @@ type Phase struct {
 	OfferedRate               float64
 	ClientCount               int
 	BodyBytes                 int64
+	StorageSentBytes          uint64
 	GeneratorCPUTime          time.Duration
 	Roles                     map[string]usage.Role
 	Faults                    *faults.Summary
@@ -34,11 +35,13 @@ type Load struct {
 	OperationCount int64   `json:"operation_count"`
 	AnswerCount    int64   `json:"answer_count"`
 	RefusalCount   int64   `json:"refusal_count"`
-	BodyBytes      int64   `json:"body_bytes"`
 	// Throughput is answers per second. A closed loop divides by its clients' mean running time.
 	Throughput         float64                        `json:"throughput"`
 	BodyBytesPerSecond float64                        `json:"body_bytes_per_second"`
 	Operations         map[string]OperationStatistics `json:"operations"`
+	// StorageBytesPerBodyByte counts the RPC replies with their headers. It is 0 for another
+	// system, whose connections to storage servers may not last for the phase.
+	StorageBytesPerBodyByte float64 `json:"storage_bytes_per_body_byte,omitempty"`
 	// RefusalLatency is the actual time to a 503, which shows whether shedding is quick.
 	RefusalLatency   Percentiles          `json:"refusal_latency_ms"`
 	ScheduleLateness Percentiles          `json:"schedule_lateness_ms"`
@@ -123,7 +126,7 @@ func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 	load.ScheduleLateness, load.RefusalLatency = lateness.getPercentiles(), refusalLatency.getPercentiles()
 	loadSeconds := phase.getLoadSeconds(operations)
 	load.Throughput, load.BodyBytesPerSecond = float64(load.AnswerCount)/loadSeconds, float64(phase.BodyBytes)/loadSeconds
-	load.BodyBytes = phase.BodyBytes
+	load.StorageBytesPerBodyByte = float64(phase.StorageSentBytes) / float64(max(phase.BodyBytes, 1))
 	microsecondsPerCPUSecond := 1e6 / float64(max(load.AnswerCount, 1))
 	load.GeneratorCPUMicroseconds = phase.GeneratorCPUTime.Seconds() * microsecondsPerCPUSecond
 	load.Roles = map[string]RoleUsage{}

@@ -68,13 +68,14 @@ func (l *Load) writeCosts(table io.Writer) {
 	if l.BackendRequests.ReadCount > 0 {
 		fmt.Fprintf(table, "Backend requests per read: mean %.2f, max %d\n", l.BackendRequests.Mean, l.BackendRequests.Max)
 	}
+	if l.StorageBytesPerBodyByte > 0 {
+		fmt.Fprintf(table, "Bytes sent by storage servers per body byte: %.2f\n", l.StorageBytesPerBodyByte)
+	}
 	if len(l.Roles) > 0 {
 		fmt.Fprintf(table, "Cluster: %.0f CPU-µs per operation\n", l.ClusterCPUMicroseconds)
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.Roles)) {
-		role, bodyBytes := l.Roles[name], float64(max(l.BodyBytes, 1))
-		fmt.Fprintf(table, "  %s: %.1f CPU-µs, peak RSS %d MiB in one process group; %.2f bytes read and %.2f written per body byte\n",
-			name, role.CPUMicroseconds, role.PeakRSSBytes>>20, float64(role.ReadBytes)/bodyBytes, float64(role.WrittenBytes)/bodyBytes)
+		fmt.Fprintf(table, "  %s: %.1f CPU-µs, peak RSS %d MiB in one process group\n", name, l.Roles[name].CPUMicroseconds, l.Roles[name].PeakRSSBytes>>20)
 	}
 	fmt.Fprintf(table, "Generator: %.1f CPU-µs per operation; schedule lateness p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
 		l.GeneratorCPUMicroseconds, l.ScheduleLateness.P50, l.ScheduleLateness.P99, l.ScheduleLateness.Max)

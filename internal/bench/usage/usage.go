@@ -1,4 +1,4 @@
-// Package usage measures the CPU time, I/O and memory of a local cluster's process
+// Package usage measures the CPU time and memory of a local cluster's process
 // groups, and describes the hardware, from /proc.
 package usage
 
@@ -17,10 +17,6 @@ import (
 // Role is the resource use of all process groups with one role.
 type Role struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
-	// ReadBytes and WrittenBytes count the read and write system calls on files and
-	// sockets, as rchar and wchar of /proc/PID/io do. They omit recvmsg and sendmsg.
-	ReadBytes    uint64 `json:"read_bytes"`
-	WrittenBytes uint64 `json:"written_bytes"`
 	// PeakRSSBytes is the highest peak resident set of one process group since it started.
 	PeakRSSBytes uint64 `json:"peak_rss_bytes"`
 }
@@ -35,7 +31,7 @@ type processIdentity struct {
 // at most one interval of its CPU time.
 type Monitor struct {
 	listProcesses func() []clusterfile.Process
-	lastSamples   map[processIdentity]Role
+	cpuSeconds    map[processIdentity]float64
 	roles         map[string]Role
 	stop          chan struct{}
 	sampling      sync.WaitGroup
@@ -44,7 +40,7 @@ type Monitor struct {
 // StartMonitor starts measuring the process groups that listProcesses returns
 // at each sample.
 func StartMonitor(listProcesses func() []clusterfile.Process) *Monitor {
-	monitor := &Monitor{listProcesses: listProcesses, lastSamples: map[processIdentity]Role{},
+	monitor := &Monitor{listProcesses: listProcesses, cpuSeconds: map[processIdentity]float64{},
 		roles: map[string]Role{}, stop: make(chan struct{})}
 	monitor.takeSample()
 	clear(monitor.roles) // the first sample is the baseline
@@ -83,6 +79,10 @@ func (m *Monitor) takeSample() {
 	processes, _ := procfs.AllProcs() // without /proc the report has no roles
 	groupRSS := map[int]uint64{}
 	for _, process := range processes {
+		// getpgid costs a small fraction of parsing the stat file.
+		if group, _ := syscall.Getpgid(process.PID); rolesByGroup[group] == "" {
+			continue
+		}
 		stat, err := process.Stat()
 		roleName, isMember := rolesByGroup[stat.PGRP]
 		if err != nil || !isMember {
@@ -92,16 +92,9 @@ func (m *Monitor) takeSample() {
 			groupRSS[stat.PGRP] += status.VmHWM
 		}
 		identity, role := processIdentity{stat.PID, stat.Starttime}, m.roles[roleName]
-		previous := m.lastSamples[identity]
-		sample := Role{CPUSeconds: stat.CPUTime(), ReadBytes: previous.ReadBytes, WrittenBytes: previous.WrittenBytes}
-		if counters, err := process.IO(); err == nil {
-			sample.ReadBytes, sample.WrittenBytes = counters.RChar, counters.WChar
-		}
-		role.CPUSeconds += sample.CPUSeconds - previous.CPUSeconds
-		role.ReadBytes += sample.ReadBytes - previous.ReadBytes
-		role.WrittenBytes += sample.WrittenBytes - previous.WrittenBytes
+		role.CPUSeconds += stat.CPUTime() - m.cpuSeconds[identity]
 		role.PeakRSSBytes = max(role.PeakRSSBytes, groupRSS[stat.PGRP])
-		m.lastSamples[identity], m.roles[roleName] = sample, role
+		m.cpuSeconds[identity], m.roles[roleName] = stat.CPUTime(), role
 	}
 }
 
