@@ -24,23 +24,15 @@ type Recycler interface{ Recycle() }
 // Run executes one Operation: Prepare, Execute and, if it has a Recycler, Release. The Operation
 // runs on the goroutines that deliver its replies, so only the result wakes the caller.
 type Run struct {
-	// Nodes is set by Prepare. An entry is nil if the map lacks that server.
-	Nodes [protocol.SlotCount]*Node
-	// Attacher and Recycler may be nil.
-	Attacher Attacher
-	Recycler Recycler
-
-	cluster   *Cluster
-	lane      rpc.Lane
-	partition protocol.PartitionID
-	joining   protocol.SlotSet
-	result    chan struct{}
-	timer     *time.Timer
-
-	// mutex guards the Operation and the fields below.
+	// mutex guards the Operation and all unexported fields. Those that a held reply needs come first,
+	// so that they share a cache line.
 	mutex sync.Mutex
+	inbox inbox
+
 	// operation is nil once it has finished.
 	operation protocol.Operation
+	// event is set while mutex is held for one, and nil otherwise.
+	event *event
 	// references counts outstanding calls and the caller.
 	references  int
 	resultSent  bool
@@ -51,9 +43,51 @@ type Run struct {
 	outstanding [trafficClassCount]protocol.SlotSet
 	// answered holds the slots that replied in each class.
 	answered [trafficClassCount]protocol.SlotSet
-	request  *protocol.Request
-	reply    protocol.Reply
+	// described is the last state of a reply with a marker or a value. Later replies share its memory.
+	described protocol.State
+
+	cluster   *Cluster
+	lane      rpc.Lane
+	partition protocol.PartitionID
+	joining   protocol.SlotSet
+	result    chan struct{}
+	timer     *time.Timer
+
+	// Nodes is set by Prepare. An entry is nil if the map lacks that server.
+	Nodes [protocol.SlotCount]*Node
+	// Attacher and Recycler may be nil.
+	Attacher Attacher
+	Recycler Recycler
+
+	heldReplies [protocol.SlotCount]heldReply
 }
+
+// event is the working memory of one call into an Operation. It is pooled, because the one that a
+// processor used last is still in its cache, and the Run is not.
+type event struct {
+	fanOut  rpc.FanOut
+	request *protocol.Request
+	reply   protocol.Reply
+	// callCount counts the calls of this event, and lastKind is the kind of the last one.
+	callCount int
+	lastKind  protocol.RequestKind
+}
+
+var events = sync.Pool{New: func() any { return new(event) }}
+
+// AppendTo implements rpc.Encoder.
+func (e *event) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, e.request) }
+
+// callToken identifies a call of a Run.
+type callToken uint32
+
+func packToken(slot protocol.Slot, tag protocol.Tag, class trafficClass) uint32 {
+	return uint32(slot) | uint32(tag)<<8 | uint32(class)<<16
+}
+
+func (t callToken) getSlot() protocol.Slot { return protocol.Slot(t) }
+func (t callToken) getTag() protocol.Tag   { return protocol.Tag(t >> 8) }
+func (t callToken) getClass() trafficClass { return trafficClass(t >> 16) }
 
 // schedule holds the local times of the timer events.
 type schedule struct {
@@ -75,13 +109,13 @@ func (r *Run) Execute(operation protocol.Operation) error {
 	}
 	r.mutex.Lock()
 	timing := r.cluster.config.Timing
-	r.now = getUptime()
+	r.beginEvent()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
 	r.outstanding, r.answered = [trafficClassCount]protocol.SlotSet{}, [trafficClassCount]protocol.SlotSet{}
 	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
-	r.settle()
+	r.endEvent()
 	r.mutex.Unlock()
 	<-r.result
 	return operation.Err()
@@ -118,15 +152,16 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	if r.Attacher != nil {
 		r.Attacher.Attach(request)
 	}
-	r.request = request
-	if request.Kind == protocol.RequestConfirm {
-		return node.Peer.Notify(r.lane, (*requestEncoder)(r)) == nil
+	e := r.event
+	if e.request = request; request.Kind == protocol.RequestConfirm {
+		return e.fanOut.Add(node.Peer, r.lane, e, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request.Kind)
-	if err := node.Peer.Call(r.lane, (*requestEncoder)(r), r, uint32(slot)|uint32(tag)<<8|uint32(class)<<16); err != nil {
+	if err := e.fanOut.Add(node.Peer, r.lane, e, r, packToken(slot, tag, class)); err != nil {
 		r.recordError(node, err)
 		return false
 	}
+	e.callCount, e.lastKind = e.callCount+1, request.Kind
 	r.references++
 	r.sentAt[slot] = r.now
 	r.contacted.Add(slot)
@@ -135,39 +170,47 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	return true
 }
 
-// requestEncoder is a Run as the encoder of the request that it is sending.
-type requestEncoder Run
-
-// AppendTo implements rpc.Encoder.
-func (e *requestEncoder) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, e.request) }
-
 // Receive implements rpc.Receiver.
 func (r *Run) Receive(token uint32, payload []byte, err error) {
-	slot, tag, class := protocol.Slot(token), protocol.Tag(token>>8), trafficClass(token>>16)
 	r.mutex.Lock()
+	if err == nil && r.holdReply(callToken(token), payload) {
+		r.mutex.Unlock()
+		return
+	}
+	r.references++
 	defer r.dropReference()
-	r.now = getUptime()
-	r.outstanding[class].Remove(slot)
+	r.beginEvent()
+	r.releaseHeldReplies()
+	r.handleOutcome(callToken(token), payload, err, r.now)
+	r.endEvent()
+}
+
+// handleOutcome ends a call, whose reply or error came at the time arrived.
+func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
+	slot := token.getSlot()
+	r.references--
+	r.outstanding[token.getClass()].Remove(slot)
 	if err == nil {
-		r.recordLatency(slot, class)
+		r.recordLatency(slot, token.getClass(), arrived)
 	}
 	if r.operation == nil {
 		return
 	}
+	reply := &r.event.reply
 	if err == nil {
-		err = wire.DecodeReply(payload, &r.reply)
+		err = wire.DecodeSimilarReply(payload, reply, &r.described)
 	}
 	switch {
 	case r.now >= r.schedule.deadline:
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case err != nil:
 		r.recordError(r.Nodes[slot], err)
-		r.operation.HandleError(slot, tag)
+		r.operation.HandleError(slot, token.getTag())
 	default:
-		r.recordReply(slot)
-		r.operation.HandleReply(slot, tag, &r.reply)
+		r.recordReply(slot, reply, arrived)
+		r.operation.HandleReply(slot, token.getTag(), reply)
 	}
-	r.settle()
+	r.checkFinished()
 }
 
 func (r *Run) recordError(node *Node, err error) {
@@ -178,9 +221,9 @@ func (r *Run) recordError(node *Node, err error) {
 	}
 }
 
-func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
+func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time.Duration) {
 	r.answered[class].Add(slot)
-	latency := r.now - r.sentAt[slot]
+	latency := arrived - r.sentAt[slot]
 	if rand.Uint32()%latencySampling == 0 {
 		r.cluster.observeLatency(class, latency)
 	}
@@ -193,9 +236,12 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
 	}
 }
 
-func (r *Run) recordReply(slot protocol.Slot) {
-	node, reply := r.Nodes[slot], &r.reply
-	node.observeClock(reply.Clock, r.sentAt[slot], r.now, reply.Status == protocol.StatusExpired)
+func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply, arrived time.Duration) {
+	if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
+		r.described = reply.State
+	}
+	node := r.Nodes[slot]
+	node.observeClock(reply.Clock, r.sentAt[slot], arrived, reply.Status == protocol.StatusExpired)
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}
@@ -207,16 +253,40 @@ func (r *Run) recordReply(slot protocol.Slot) {
 	}
 }
 
-// settle publishes the result and adjusts the timer after an event.
-func (r *Run) settle() {
-	if !r.resultSent && r.operation.IsDone() {
+func (r *Run) beginEvent() {
+	r.now, r.event = getUptime(), events.Get().(*event)
+	r.event.callCount = 0
+}
+
+// checkFinished follows every call into the Operation.
+func (r *Run) checkFinished() {
+	if r.operation != nil && r.operation.IsFinished() {
+		r.operation, r.described = nil, protocol.State{}
+	}
+}
+
+// endEvent queues the event's messages, publishes the result and adjusts the timer.
+func (r *Run) endEvent() {
+	r.checkFinished()
+	e, s := r.event, &r.schedule
+	r.setReplyQuota(e.lastKind, e.callCount)
+	for failures := e.fanOut.Send(); len(failures) > 0; failures = e.fanOut.Send() {
+		r.inbox.quota = 0
+		for _, failure := range failures {
+			r.handleOutcome(callToken(failure.Token), nil, failure.Err, r.now)
+		}
+	}
+	clear(e.reply.Fragments)
+	r.event, e.request = nil, nil
+	events.Put(e)
+
+	if !r.resultSent && (r.operation == nil || r.operation.IsDone()) {
 		r.resultSent = true
 		r.result <- struct{}{}
 	}
-	s := &r.schedule
-	if r.operation.IsFinished() {
-		r.operation = nil
+	if r.operation == nil {
 		if s.armed != 0 {
+			s.armed = 0
 			r.timer.Stop()
 		}
 		return
@@ -246,8 +316,13 @@ func (r *Run) handleTimer() {
 	r.references++
 	defer r.dropReference()
 	s := &r.schedule
-	r.now, s.armed = getUptime(), 0
+	r.beginEvent()
+	s.armed = 0
+	if r.now >= min(s.hedge, s.replyTimeout, s.deadline) {
+		r.releaseHeldReplies()
+	}
 	switch {
+	case r.operation == nil:
 	case r.now >= s.deadline:
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case r.now >= s.replyTimeout:
@@ -262,7 +337,7 @@ func (r *Run) handleTimer() {
 			s.replyTimeout = r.now
 		}
 	}
-	r.settle()
+	r.endEvent()
 }
 
 // awaitsOnlySilentServers reports whether earlier operations have already timed out on every server

@@ -4,7 +4,8 @@ package rpc
 type pendingCall struct {
 	// receiver is nil in a free slot.
 	receiver Receiver
-	token    uint32
+	// token of a free slot is the index of the next free one.
+	token uint32
 	// generation distinguishes the successive calls that use one slot. It is
 	// never 0, because call id 0 marks a notification.
 	generation uint32
@@ -15,31 +16,38 @@ type pendingCall struct {
 // callTable maps call ids to pending calls. An id is a slot's generation and
 // index, so a late or duplicate reply never reaches another call.
 type callTable struct {
-	slots       []pendingCall
-	freeIndexes []uint32
+	slots []pendingCall
+	// freeIndex starts the list of free slots, which ends with len(slots).
+	freeIndex, callCount uint32
 }
 
-func (t *callTable) countCalls() int { return len(t.slots) - len(t.freeIndexes) }
+func (t *callTable) countCalls() int { return int(t.callCount) }
+
+// getSlot returns nil for an index beyond the table.
+func (t *callTable) getSlot(index uint32) *pendingCall {
+	if int(index) >= len(t.slots) {
+		return nil
+	}
+	return &t.slots[index]
+}
 
 func (t *callTable) addCall(receiver Receiver, token uint32, tick int) (callID uint64) {
-	index := uint32(len(t.slots))
-	if last := len(t.freeIndexes) - 1; last >= 0 {
-		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
-	} else {
-		t.slots = append(t.slots, pendingCall{})
+	index := t.freeIndex
+	if int(index) == len(t.slots) {
+		t.slots = append(t.slots, pendingCall{token: index + 1})
 	}
 	slot := &t.slots[index]
+	t.freeIndex, t.callCount = slot.token, t.callCount+1
 	*slot = pendingCall{receiver, token, max(1, slot.generation+1), tick}
 	return uint64(slot.generation)<<32 | uint64(index)
 }
 
-// takeCall removes and returns the call with callID, if it is pending.
-func (t *callTable) takeCall(callID uint64) (call pendingCall, ok bool) {
-	index := uint32(callID)
-	if int(index) >= len(t.slots) || t.slots[index].receiver == nil || t.slots[index].generation != uint32(callID>>32) {
-		return pendingCall{}, false
+// takeCall removes and returns the call with callID. The result has no receiver unless it was pending.
+func (t *callTable) takeCall(callID uint64) pendingCall {
+	if slot := t.getSlot(uint32(callID)); slot == nil || slot.receiver == nil || slot.generation != uint32(callID>>32) {
+		return pendingCall{}
 	}
-	return t.releaseSlot(index), true
+	return t.releaseSlot(uint32(callID))
 }
 
 // takeCallsBefore removes and returns the calls whose startTick is below tick.
@@ -54,8 +62,8 @@ func (t *callTable) takeCallsBefore(tick int) (calls []pendingCall) {
 
 func (t *callTable) releaseSlot(index uint32) pendingCall {
 	call := t.slots[index]
-	t.slots[index].receiver = nil
-	t.freeIndexes = append(t.freeIndexes, index)
+	t.slots[index].receiver, t.slots[index].token = nil, t.freeIndex
+	t.freeIndex, t.callCount = index, t.callCount-1
 	return call
 }
 

@@ -26,33 +26,29 @@ const (
 	acknowledgementTimeout = 3500 * time.Millisecond
 )
 
-var (
-	errIdle           = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
-	errReplyTooLarge  = fmt.Errorf("%w: the server discarded the reply", ErrMessageTooLarge)
-	errReplyQueueFull = fmt.Errorf("%w: the server discarded the reply", ErrQueueFull)
-)
+var errIdle = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
 
 // clientConnection is one connection of one lane, from dial to close. Whoever
 // removes a call from calls, under link.mutex, invokes its receiver.
 type clientConnection struct {
-	link
 	peer   *Peer
 	config *ClientConfig
-	// silentSince is the readClock value of the last received byte or the
-	// first outstanding call, whichever is later; 0 without outstanding calls.
-	// It changes under link.mutex.
-	silentSince atomic.Int64
 	// redialTime is the readClock value at which the dial back-off ends.
 	redialTime atomic.Int64
-
-	// link.mutex protects the remaining fields.
-	calls callTable
-	// blocker is inactive until the handshake supplies the server's name.
+	// blocker is inactive until the handshake supplies the server's name. link.mutex protects it.
 	blocker blocker
+
+	// The fields from link.mutex on are those that every message changes. They change under it.
+	link
+	calls callTable
+	// silentSince is the readClock value of the last received byte or the
+	// first outstanding call, whichever is later; 0 without outstanding calls.
+	silentSince atomic.Int64
 	// tick counts watchdog periods; the other two are values of it.
 	tick            int
 	silentSinceTick int
 	lastUseTick     int
+	next            nextAddresses
 }
 
 // enqueueMessage takes ownership of draft unless it returns an error.
@@ -80,6 +76,7 @@ func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, t
 		return nil
 	}
 	c.enqueueLocked(draft.finishFrame(kind, callID))
+	c.publishAddressesLocked()
 	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
 		c.deferFlushAndUnlock()
 	} else {
@@ -140,66 +137,10 @@ func (c *clientConnection) connectSocket() error {
 	c.socket = socket
 	c.blocker.initializeBlocker(&c.link, c.config.Faults, serverName)
 	if c.blocker.shouldDropOutbound() {
-		c.queue = nil
+		c.discardFramesLocked()
 		c.queuedSize.Store(0)
 	}
 	c.flushAndUnlock()
-	return nil
-}
-
-func (c *clientConnection) receiveReplies() error {
-	for {
-		if err := c.socket.WaitAndRead(); err != nil {
-			return err
-		}
-		isDropped := c.blocker.shouldDropInbound()
-		if !isDropped {
-			c.recordProgress()
-		}
-		for {
-			reply, ok, err := c.socket.reader.takeFrame()
-			if ok && !isDropped {
-				err = c.deliverReply(reply)
-			}
-			if err != nil {
-				return err
-			}
-			if !ok {
-				break
-			}
-		}
-	}
-}
-
-func (c *clientConnection) recordProgress() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastUseTick = c.tick
-	if c.calls.countCalls() > 0 {
-		c.restartSilenceLocked()
-	}
-}
-
-func (c *clientConnection) deliverReply(reply frame) error {
-	var callError error
-	switch reply.kind {
-	case kindReply:
-	case kindReplyTooLarge:
-		callError = errReplyTooLarge
-	case kindReplyQueueFull:
-		callError = errReplyQueueFull
-	default:
-		return fmt.Errorf("%w: server sent frame kind=%d", ErrProtocol, reply.kind)
-	}
-	c.mutex.Lock()
-	call, ok := c.calls.takeCall(reply.callID)
-	if c.calls.countCalls() == 0 {
-		c.silentSince.Store(0)
-	}
-	c.mutex.Unlock()
-	if ok {
-		call.receiver.Receive(call.token, reply.payload, callError)
-	}
 	return nil
 }
 

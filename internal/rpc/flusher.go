@@ -58,7 +58,7 @@ func (f *flusher) scheduleDeferredLinks() {
 	for _, l := range links {
 		l.mutex.Lock()
 		l.isDeferred = false
-		if len(l.queue) > 0 {
+		if l.hasFramesLocked() {
 			l.scheduleFlushAndUnlock()
 		} else {
 			l.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/buffer"
+	"ecstore/internal/prefetch"
 )
 
 const (
@@ -34,17 +35,28 @@ type link struct {
 	endLifetime context.CancelCauseFunc
 	// draftCapacity tracks the largest frame, so that encoders rarely reallocate.
 	draftCapacity atomic.Int32
-	// queuedSize is the length of queue plus batch. It changes under mutex.
-	queuedSize atomic.Int64
+	// The padding separates the fields above, which rarely change, from those that every frame changes.
+	_ [prefetch.LineBytes]byte
 
-	mutex sync.Mutex
+	// batch[batchIndex][batchOffset:] is the next data to write.
+	batch       [][]byte
+	batchIndex  int
+	batchOffset int
+	batchSize   int64
 	// drained signals a decrease of queuedSize, or isClosed.
 	drained sync.Cond
 	// socket is nil until the handshake completes, and constant afterwards.
-	socket     *socket
+	socket *socket
+	// queue holds the full chunks, which precede tail.
+	queue [][]byte
+
+	// mutex protects all fields from batch on.
+	mutex sync.Mutex
+	tail  []byte
+	// queuedSize is the length of batch, queue and tail. It may be read without mutex.
+	queuedSize atomic.Int64
+	frameCount int32
 	isClosed   bool
-	queue      [][]byte
-	frameCount int
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
@@ -52,12 +64,6 @@ type link struct {
 	isWriting bool
 	// needsFlush records a flush request that arrived while isWriting was set.
 	needsFlush bool
-
-	// batch[batchIndex][batchOffset:] is the next data to write.
-	batch       [][]byte
-	batchIndex  int
-	batchOffset int
-	batchSize   int64
 }
 
 func (l *link) initializeLink(lane Lane, flusher *flusher, writeTimeout time.Duration) {
@@ -86,20 +92,29 @@ func (l *link) enqueueLocked(data []byte) {
 	l.frameCount++
 	// The capacity condition keeps memory proportional to queuedSize.
 	if len(data) >= minAttachSize && 4*len(data) >= cap(data) {
+		l.sealTailLocked()
 		l.queue = append(l.queue, data)
 		return
 	}
-	last := len(l.queue) - 1
-	if last < 0 {
-		l.queue = append(l.queue, buffer.Get(max(firstChunkSize, len(data)))[:0])
-		last++
-	} else if cap(l.queue[last])-len(l.queue[last]) < len(data) {
-		l.queue = append(l.queue, buffer.Get(max(nextChunkSize, len(data)))[:0])
-		last++
+	if l.tail == nil {
+		l.tail = buffer.Get(max(firstChunkSize, len(data)))[:0]
+	} else if cap(l.tail)-len(l.tail) < len(data) {
+		l.sealTailLocked()
+		l.tail = buffer.Get(max(nextChunkSize, len(data)))[:0]
 	}
-	l.queue[last] = append(l.queue[last], data...)
+	l.tail = append(l.tail, data...)
 	buffer.Put(data)
 }
+
+func (l *link) sealTailLocked() {
+	if l.tail != nil {
+		l.queue, l.tail = append(l.queue, l.tail), nil
+	}
+}
+
+func (l *link) hasFramesLocked() bool { return l.frameCount > 0 }
+
+func (l *link) discardFramesLocked() { l.queue, l.tail, l.frameCount = nil, nil, 0 }
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
@@ -118,7 +133,7 @@ func (l *link) scheduleFlushAndUnlock() {
 // deferFlushAndUnlock arranges for the queue to be written after the flusher's
 // deferDelay, unless other traffic flushes it earlier.
 func (l *link) deferFlushAndUnlock() {
-	isNeeded := !l.isDeferred && !l.isScheduled && len(l.queue) > 0
+	isNeeded := !l.isDeferred && !l.isScheduled && l.hasFramesLocked()
 	l.isDeferred = l.isDeferred || isNeeded
 	l.mutex.Unlock()
 	if isNeeded {
@@ -130,7 +145,7 @@ func (l *link) deferFlushAndUnlock() {
 func (l *link) flushScheduled() (frameCount int) {
 	l.mutex.Lock()
 	l.isScheduled = false
-	frameCount = l.frameCount
+	frameCount = int(l.frameCount)
 	if l.queuedSize.Load() > maxSweepSize {
 		l.startWriterAndUnlock()
 	} else {
@@ -179,10 +194,11 @@ func (l *link) runWriter() {
 // has become the writer.
 func (l *link) takeBatchLocked() bool {
 	l.needsFlush = l.isWriting
-	if l.isWriting || l.isClosed || l.socket == nil || len(l.queue) == 0 {
+	if l.isWriting || l.isClosed || l.socket == nil || !l.hasFramesLocked() {
 		return false
 	}
 	l.isWriting = true
+	l.sealTailLocked()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.batchIndex, l.batchSize, l.frameCount = 0, l.queuedSize.Load(), 0
 	return true
@@ -235,7 +251,8 @@ func (l *link) closeLink(cause error) {
 
 func (l *link) closeAndUnlock(cause error) {
 	socket := l.socket
-	l.isClosed, l.queue = true, nil
+	l.isClosed = true
+	l.discardFramesLocked()
 	l.endLifetime(cause)
 	l.drained.Broadcast()
 	l.mutex.Unlock()

@@ -75,25 +75,43 @@ func (p *Peer) Exchange(ctx context.Context, lane Lane, encoder Encoder) ([]byte
 	}
 }
 
-// sendMessage sends a request, or a notification if receiver is nil.
+// outgoingMessage is an encoded request, or a notification if receiver is nil.
+type outgoingMessage struct {
+	connection *clientConnection
+	draft      draftFrame
+	receiver   Receiver
+	token      uint32
+}
+
 func (p *Peer) sendMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
+	message, err := p.prepareMessage(lane, encoder, receiver, token)
+	if err != nil {
+		return err
+	}
+	return message.enqueue()
+}
+
+func (p *Peer) prepareMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) (outgoingMessage, error) {
 	connection, err := p.getConnection(lane)
 	if err != nil {
-		return err
+		return outgoingMessage{}, err
 	}
+	connection.prefetchQueueState()
 	draft, err := connection.encodeDraft(encoder)
-	if err != nil {
-		return err
-	}
-	err = connection.enqueueMessage(draft, receiver, token)
+	return outgoingMessage{connection, draft, receiver, token}, err
+}
+
+func (m *outgoingMessage) enqueue() error {
+	connection := m.connection
+	err := connection.enqueueMessage(m.draft, m.receiver, m.token)
 	if err == errIdle {
 		// The watchdog closed the connection after getConnection returned it.
-		if connection, err = p.getConnection(lane); err == nil {
-			err = connection.enqueueMessage(draft, receiver, token)
+		if connection, err = connection.peer.getConnection(connection.lane); err == nil {
+			err = connection.enqueueMessage(m.draft, m.receiver, m.token)
 		}
 	}
 	if err != nil {
-		buffer.Put(draft.data)
+		buffer.Put(m.draft.data)
 	}
 	return err
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "ecstore/internal/protocol"
+import (
+	"slices"
+
+	"ecstore/internal/protocol"
+)
 
 // The first byte of a marker.
 const (
@@ -32,19 +36,27 @@ func AppendMarker(buffer []byte, marker *protocol.Marker) []byte {
 }
 
 // ReadMarker reverses AppendMarker. The sizes of the parts of the result add up to its size.
-func (r *Reader) ReadMarker() *protocol.Marker {
+func (r *Reader) ReadMarker() *protocol.Marker { return r.readMarker(nil) }
+
+// readMarker returns previous, which may be nil, instead of allocating an equal marker.
+func (r *Reader) readMarker(previous *protocol.Marker) *protocol.Marker {
 	switch r.readEnum("marker_form", markerLive) {
 	case markerAbsent:
 		return nil
 	case markerTombstone:
 		return &protocol.Marker{Deleted: true}
 	}
-	marker := &protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize))}
+	marker := protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize))}
 	marker.Checksum, marker.Seed = r.ReadUint64(), r.ReadUint64()
 	marker.Parts = r.readParts(marker.Size)
-	marker.Attributes = r.ReadString(MaxValueLength)
+	attributes := r.ReadBytes(MaxValueLength)
 	r.readHolders(&marker.Holders)
-	return marker
+	if p := previous; p != nil && !p.Deleted && p.Size == marker.Size && p.Checksum == marker.Checksum && p.Seed == marker.Seed &&
+		slices.Equal(p.Parts, marker.Parts) && p.Attributes == string(attributes) && p.Holders == marker.Holders {
+		return previous
+	}
+	marker.Attributes = string(attributes)
+	return new(marker)
 }
 
 func (r *Reader) readParts(objectSize int64) []protocol.PartRun {

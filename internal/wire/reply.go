@@ -43,6 +43,12 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 // DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
 // aliases payload. It allocates only for a marker, register values and an assignment.
 func DecodeReply(payload []byte, reply *protocol.Reply) error {
+	return DecodeSimilarReply(payload, reply, &protocol.State{})
+}
+
+// DecodeSimilarReply is DecodeReply that allocates nothing for the marker and the values that
+// previous already has, as another server's reply about the same key mostly does.
+func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protocol.State) error {
 	r := NewMessageReader(payload, MessageReply)
 	*reply = protocol.Reply{Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
 	reply.Status = r.ReadStatus()
@@ -54,7 +60,7 @@ func DecodeReply(payload []byte, reply *protocol.Reply) error {
 	if reply.Status != protocol.StatusOK {
 		return r.Finish()
 	}
-	reply.State = r.ReadState()
+	reply.State = r.readState(previous)
 	reply.Confirmed = r.ReadConfirmed(&reply.State.ID)
 	reply.Standing, reply.Held = r.ReadStanding(), r.ReadSlotSet()
 	if flags&replyHasReclaimed != 0 {

@@ -127,11 +127,18 @@ func AppendState(buffer []byte, state *protocol.State) []byte {
 }
 
 // ReadState reverses AppendState. The result shares no memory with the buffer.
-func (r *Reader) ReadState() (state protocol.State) {
+func (r *Reader) ReadState() protocol.State { return r.readState(&protocol.State{}) }
+
+// readState reuses the marker and the values of previous where they are equal to those read.
+func (r *Reader) readState(previous *protocol.State) (state protocol.State) {
 	state.ID = r.ReadStateID()
-	state.Marker = r.ReadMarker()
-	for register := range state.Values {
-		state.Values[register] = r.ReadString(MaxValueLength)
+	state.Marker = r.readMarker(previous.Marker)
+	for register, known := range previous.Values {
+		if value := r.ReadBytes(MaxValueLength); string(value) == known {
+			state.Values[register] = known
+		} else {
+			state.Values[register] = string(value)
+		}
 	}
 	return state
 }

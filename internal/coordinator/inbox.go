@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"time"
+
+	"ecstore/internal/prefetch"
+	"ecstore/internal/protocol"
+)
+
+// The replies to one fan-out arrive on as many goroutines, and each would move the Operation's
+// memory to its processor. So short replies wait in the Run until enough have come for the Operation
+// to make progress. To the Operation that is a network delay. journal/proxy-hot-path.md has the gain.
+
+// inbox says which of Run.heldReplies are in use.
+type inbox struct {
+	held protocol.SlotSet
+	// quota is the number of further replies that may be held.
+	quota int
+}
+
+// heldReply has the size of two cache lines. That suffices for a reply without a marker or fragments.
+type heldReply struct {
+	arrived time.Duration
+	token   callToken
+	length  uint8
+	payload [115]byte
+}
+
+// setReplyQuota follows an event that made callCount calls, the last of them of the given kind.
+func (r *Run) setReplyQuota(kind protocol.RequestKind, callCount int) {
+	switch {
+	case callCount == 0:
+	case kind == protocol.RequestRead && callCount == protocol.VoteQuorum && r.contacted.Count() == callCount:
+		r.inbox.quota = protocol.VoteQuorum - 1
+	case kind != protocol.RequestRead && callCount >= protocol.SlotCount:
+		r.inbox.quota = protocol.CommitQuorum - 1
+	}
+}
+
+// holdReply reports whether it kept the reply for releaseHeldReplies.
+func (r *Run) holdReply(token callToken, payload []byte) bool {
+	slot := token.getSlot()
+	reply := &r.heldReplies[slot]
+	if r.inbox.quota == 0 || r.inbox.held.Contains(slot) || len(payload) > len(reply.payload) {
+		return false
+	}
+	r.inbox.quota--
+	r.inbox.held.Add(slot)
+	reply.arrived, reply.token, reply.length = getUptime(), token, uint8(copy(reply.payload[:], payload))
+	return true
+}
+
+// releaseHeldReplies delivers the held replies, and holds no more until the next fan-out.
+func (r *Run) releaseHeldReplies() {
+	held := r.inbox.held
+	r.inbox = inbox{}
+	for slot := range held.All() {
+		prefetch.LoadValue(&r.heldReplies[slot])
+	}
+	for slot := range held.All() {
+		reply := &r.heldReplies[slot]
+		r.handleOutcome(reply.token, reply.payload[:reply.length], nil, reply.arrived)
+	}
+}
+
+// PrefetchReceive implements rpc.ReceiverPrefetcher.
+func (r *Run) PrefetchReceive(token uint32) {
+	prefetch.OwnValue(&r.inbox)
+	prefetch.OwnValue(&r.heldReplies[callToken(token).getSlot()])
+}

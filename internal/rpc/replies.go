@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"fmt"
+
+	"ecstore/internal/prefetch"
+)
+
+// receiverPrefetchDistance is short, because the readers of other connections are about to change
+// the same receivers.
+const receiverPrefetchDistance = 3
+
+// replyErrors maps the kinds of frame that answer a call to its error.
+var replyErrors = [...]error{
+	kindReply:          nil,
+	kindReplyTooLarge:  fmt.Errorf("%w: the server discarded the reply", ErrMessageTooLarge),
+	kindReplyQueueFull: fmt.Errorf("%w: the server discarded the reply", ErrQueueFull),
+}
+
+// receivedReply is a frame with the call that it answers, if that is still pending.
+type receivedReply struct {
+	frame
+	call pendingCall
+}
+
+func (c *clientConnection) receiveReplies() error {
+	for {
+		if err := c.socket.WaitAndRead(); err != nil {
+			return err
+		}
+		if err := c.deliverBufferedReplies(); err != nil {
+			return err
+		}
+	}
+}
+
+// deliverBufferedReplies takes the calls of many replies under one lock.
+func (c *clientConnection) deliverBufferedReplies() error {
+	isDropped := c.blocker.shouldDropInbound()
+	var storage [maxPrefetchCount]receivedReply
+	for {
+		replies, err := c.takeReplies(storage[:0])
+		if !isDropped {
+			c.takeCalls(replies)
+			deliverReplies(replies)
+		}
+		if err != nil || len(replies) < len(storage) {
+			return err
+		}
+	}
+}
+
+// takeReplies fills replies up to its capacity. Those before an error are valid.
+func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply, error) {
+	for len(replies) < cap(replies) {
+		reply, ok, err := c.socket.reader.takeFrame()
+		if !ok {
+			return replies, err
+		}
+		if reply.kind < kindReply {
+			return replies, fmt.Errorf("%w: server sent frame kind=%d", ErrProtocol, reply.kind)
+		}
+		replies = append(replies, receivedReply{frame: reply})
+	}
+	return replies, nil
+}
+
+// takeCalls also records that bytes have arrived, so it is called even without a complete reply.
+func (c *clientConnection) takeCalls(replies []receivedReply) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range replies {
+		prefetch.OwnValue(c.calls.getSlot(uint32(replies[index].callID)))
+	}
+	for index := range replies {
+		replies[index].call = c.calls.takeCall(replies[index].callID)
+	}
+	c.publishAddressesLocked()
+	if c.lastUseTick = c.tick; c.calls.countCalls() > 0 {
+		c.restartSilenceLocked()
+	} else {
+		c.silentSince.Store(0)
+	}
+}
+
+func deliverReplies(replies []receivedReply) {
+	for index := -receiverPrefetchDistance; index < len(replies); index++ {
+		if ahead := index + receiverPrefetchDistance; ahead < len(replies) {
+			if prefetcher, isPrefetcher := replies[ahead].call.receiver.(ReceiverPrefetcher); isPrefetcher {
+				prefetcher.PrefetchReceive(replies[ahead].call.token)
+			}
+		}
+		if index >= 0 && replies[index].call.receiver != nil {
+			reply := &replies[index]
+			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
+		}
+	}
+}
