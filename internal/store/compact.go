@@ -14,7 +14,10 @@ const (
 	busyGarbageShare = 0.2
 	idleGarbageShare = 0.1
 	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
-	victimShareFactor   = 0.88
+	victimShareFactor = 0.88
+	// A busy store is also allowed its recent writes as garbage, up to its live bytes and this
+	// fraction of the free disk space. Otherwise uniform overwrites are copied twice (journal/cold-keys.md).
+	freeSpaceDivisor    = 32
 	busyAllowanceFactor = 4
 	idleAllowanceBytes  = 1 << 20
 	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
@@ -29,12 +32,13 @@ const (
 // chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage.
 // isPostponed says that a segment was passed over because its compaction has failed.
 func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segment, isPostponed bool) {
-	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes
+	churnBytes := min(s.activity.getRecentBytes(), s.freeDiskBytes.Load()/freeSpaceDivisor)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+min(churnBytes, s.space.liveBytes)
 	if shouldShrink {
 		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	garbageBytes := s.space.fileBytes - s.space.liveBytes
 	for g := range s.space.empty {
 		garbageBytes -= g.fileBytes
@@ -89,6 +93,7 @@ type compaction struct {
 	store      *Store
 	batch      operationBatch
 	batchBytes int
+	viewBuffer ViewBuffer
 }
 
 func (c *compaction) copyLiveRecords(g *segment) error {
@@ -136,7 +141,7 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 	if r.kind = recordKind(encoded[recordHeaderBytes]); !r.hasFragmentBytes() || r.decode(encoded) != nil {
 		return nil
 	}
-	isLive, err := c.store.isRecordLive(&r, location)
+	isLive, err := c.isRecordLive(&r, location)
 	if !isLive || verifyChecksum(encoded, location) != nil {
 		return err
 	}
@@ -151,9 +156,13 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 	return c.batch.wait()
 }
 
-func (s *Store) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
+func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
+	s := c.store
 	if r.kind == recordFragment {
-		err = s.loadEntry(r.key, false, func(e *entry) { isLive = findFragmentAt(&e.state, location) >= 0 })
+		visit := func(state *protocol.KeyState) { isLive = findFragmentAt(state, location) >= 0 }
+		if !s.TryView(r.key, &c.viewBuffer, visit) {
+			err = s.loadEntry(r.key, false, func(e *entry) { visit(&e.state) })
+		}
 		return isLive, err
 	}
 	b, err := s.pinBlob(r.blobID)

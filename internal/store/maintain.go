@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -10,18 +11,32 @@ import (
 const (
 	busyBytesPerSecond = 200 << 10
 	busyBytes          = 1 << 20
+	// recentWritesPeriod is the time constant of activityMeter.recentBytes.
+	recentWritesPeriod = time.Minute
 )
 
 type activityMeter struct {
 	mutex                 sync.Mutex
 	windowStart, lastBusy time.Duration
 	bytesAtWindowStart    int64
+	// recentBytes is an exponentially decaying sum of the bytes written up to lastUpdate.
+	recentBytes       float64
+	lastUpdate        time.Duration
+	bytesAtLastUpdate int64
+}
+
+func (m *activityMeter) getRecentBytes() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return int64(m.recentBytes)
 }
 
 // isIdle takes the bytes written since Open, and reports whether a whole window has not been busy.
 func (m *activityMeter) isIdle(now time.Duration, writtenBytes int64, window time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.recentBytes = m.recentBytes*math.Exp(-float64(now-m.lastUpdate)/float64(recentWritesPeriod)) + float64(writtenBytes-m.bytesAtLastUpdate)
+	m.lastUpdate, m.bytesAtLastUpdate = now, writtenBytes
 	isBusy := writtenBytes-m.bytesAtWindowStart > min(busyBytes, int64(window.Seconds()*busyBytesPerSecond))
 	if isBusy {
 		m.lastBusy = now

@@ -113,8 +113,10 @@ func (s *Store) deleteSegmentFile(id uint64) {
 	}
 }
 
-// checkFreeSpace updates s.isLowOnSpace. A file system that reports no usage counts as having space.
+// checkFreeSpace updates s.isLowOnSpace. A file system that reports no usage counts as having
+// space, but none for additional garbage.
 func (s *Store) checkFreeSpace() {
 	usage, err := s.fs.GetDiskUsage(s.options.Directory)
+	s.freeDiskBytes.Store(int64(usage.AvailBytes))
 	s.isLowOnSpace.Store(err == nil && usage.AvailBytes < uint64(s.options.ReserveBytes))
 }

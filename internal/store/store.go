@@ -76,6 +76,7 @@ type Store struct {
 	uncachedQueuedCount atomic.Int32
 
 	durableGeneration                               atomic.Uint64
+	freeDiskBytes                                   atomic.Int64
 	lastBlobID                                      atomic.Uint64
 	isClosed                                        atomic.Bool
 	isLowOnSpace, isBacklogged, isCheckpointFailing atomic.Bool
