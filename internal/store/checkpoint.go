@@ -235,6 +235,7 @@ func (s *Store) finishCheckpoint() error {
 	for index := s.index.boots.indexedCount; index < len(boots); index++ {
 		c.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
 	}
+	s.index.setBusy(c.isDue)
 	if err := s.index.write(c.batch); err != nil {
 		return err
 	}

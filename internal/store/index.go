@@ -75,6 +75,14 @@ func (x *index) write(batch *pebble.Batch) error {
 	return x.current.write(batch)
 }
 
+// setBusy is indexInstance.setBusy.
+func (x *index) setBusy(isBusy bool) {
+	if instance, err := x.acquire(); err == nil {
+		defer instance.users.Done()
+		instance.setBusy(isBusy)
+	}
+}
+
 // get calls decode with the value of key, if it has one.
 func (x *index) get(key []byte, decode func(value []byte) error) (isFound bool, err error) {
 	instance, err := x.acquire()

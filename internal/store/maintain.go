@@ -79,6 +79,7 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	isIdle := s.activity.isIdle(now, writtenBytes, s.options.CheckpointInterval)
 	shouldShrink := isIdle || s.isLowOnSpace.Load() || s.isCheckpointFailing.Load()
 	if shouldShrink {
+		s.index.setBusy(false)
 		s.deleteFreeFiles(now)
 	} else {
 		s.deleteFreeFiles(now - 2*s.options.CheckpointInterval)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +21,12 @@ const (
 	memtableBytes   = 256 << 10
 	bloomBitsPerKey = 10
 	// maxSublevelCount bounds the tables of level 0 that a lookup probes.
-	maxSublevelCount = 16
+	maxSublevelCount = 24
+	// busySublevelCount checkpoints of a busy store are compacted together, because each compaction
+	// rewrites the whole base level (journal/cold-keys.md).
+	busySublevelCount = 16
+	// baseLevelBytes keeps the index of two million keys in one level.
+	baseLevelBytes = 256 << 20
 	// backgroundRetryDelay slows Pebble, which retries a failed flush or compaction at once.
 	backgroundRetryDelay = 20 * time.Millisecond
 )
@@ -34,6 +41,7 @@ type indexInstance struct {
 	db        *pebble.DB
 	users     sync.WaitGroup
 	scheduler compactionScheduler
+	isBusy    atomic.Bool
 	// fenced is cancelled with the first failure.
 	fenced context.Context
 	fence  context.CancelCauseFunc
@@ -42,7 +50,7 @@ type indexInstance struct {
 func openIndexInstance(owner *index) (_ *indexInstance, err error) {
 	instance := &indexInstance{owner: owner}
 	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
-	instance.scheduler.fenced = instance.fenced
+	instance.scheduler.fenced, instance.scheduler.shouldPostpone = instance.fenced, instance.shouldPostponeCompactions
 	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
 	instance.scheduler.isRunning.Store(true)
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
@@ -67,6 +75,7 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 		MaxManifestFileSize:         1 << 20,
 		MaxOpenFiles:                4096,
 		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               baseLevelBytes,
 		L0StopWritesThreshold:       math.MaxInt32,
 		MemTableStopWritesThreshold: 1 << 16,
 		EventListener: &pebble.EventListener{
@@ -103,6 +112,22 @@ func (i *indexInstance) write(source *pebble.Batch) error {
 	case <-i.fenced.Done():
 	}
 	return i.getFailure()
+}
+
+// setBusy says whether checkpoints follow each other so quickly that compactions should wait for several.
+func (i *indexInstance) setBusy(isBusy bool) {
+	if i.isBusy.Swap(isBusy) || isBusy {
+		i.scheduler.reschedule(false)
+	}
+}
+
+func (i *indexInstance) shouldPostponeCompactions() bool {
+	if !i.isBusy.Load() {
+		return false
+	}
+	levels := i.db.Metrics().Levels
+	isOverfull := func(level pebble.LevelMetrics) bool { return level.Score > 0 && level.FillFactor > 1 }
+	return levels[0].Sublevels < busySublevelCount && !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
 }
 
 // waitForCompactions replaces the write stalls of Pebble, which a fenced instance would never leave.

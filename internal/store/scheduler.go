@@ -13,8 +13,11 @@ type compactionScheduler struct {
 	fenced    context.Context
 	db        pebble.DBForCompaction
 	isRunning atomic.Bool
+	// isPostponed is the latest result of shouldPostpone, which TrySchedule cannot call under the lock of Pebble.
+	shouldPostpone func() bool
+	isPostponed    atomic.Bool
 
-	// mutex is held while a compaction is being started from Done.
+	// mutex is held while reschedule starts a compaction.
 	mutex          sync.Mutex
 	isUnregistered bool
 }
@@ -28,14 +31,21 @@ func (c *compactionScheduler) Unregister() {
 }
 
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return c.fenced.Err() == nil && c.isRunning.CompareAndSwap(false, true), c
+	return c.fenced.Err() == nil && !c.isPostponed.Load() && c.isRunning.CompareAndSwap(false, true), c
 }
 
-// Done starts the compaction that TrySchedule has refused in the meantime, if any.
-func (c *compactionScheduler) Done() {
+func (c *compactionScheduler) Done() { c.reschedule(true) }
+
+// reschedule starts the compaction that TrySchedule has refused in the meantime, if it is due.
+func (c *compactionScheduler) reschedule(hasCompactionEnded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isRunning.Store(false)
+	if !c.isUnregistered {
+		c.isPostponed.Store(c.shouldPostpone())
+	}
+	if hasCompactionEnded {
+		c.isRunning.Store(false)
+	}
 	for !c.isUnregistered {
 		if isWaiting, _ := c.db.GetWaitingCompaction(); !isWaiting {
 			return
