@@ -8,30 +8,40 @@ type evidence struct {
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
 
-	// boots, confirmedVersions, held and inventory come from first replies.
-	confirmedVersions [SlotCount]VersionID
-	boots             [SlotCount]BootID
-	held              [SlotCount]SlotSet
-	inventory         []InventoryEntry
-	// inventorySpans locates the entries of each slot in inventory.
-	inventorySpans [SlotCount]struct{ start, end int32 }
-	// trustsInventories ignores the slot list beside a complete inventory. The list also counts a
-	// fragment that a scrub has dropped, but a read needs it for one that lands after the first reply.
-	trustsInventories bool
+	// reports and inventory come from the latest reply of each slot that has an inventory.
+	reports   [SlotCount]fragmentReport
+	inventory []InventoryEntry
+	// verified holds the slots whose report had Reply.IsVerified.
+	verified SlotSet
 }
 
-// recordReply adds a usable reply, whose omitted marker and values have been restored.
+// fragmentReport is what one reply says about the fragments on its server.
+type fragmentReport struct {
+	boot BootID
+	// held holds the indexes of durable, the version of the server's marker.
+	durable, confirmed VersionID
+	held               SlotSet
+	// start and end locate the entries of the reply in evidence.inventory.
+	start, end int32
+}
+
+// recordReply adds a usable reply. The omitted marker and values of a first one have been restored.
 func (e *evidence) recordReply(slot Slot, standing Standing, reply *Reply) {
 	if !e.replied.Contains(slot) {
-		e.boots[slot], e.held[slot], e.confirmedVersions[slot] = reply.Clock.Boot, reply.Held, reply.Confirmed.Version.ID
-		span := &e.inventorySpans[slot]
-		span.start = int32(len(e.inventory))
-		e.inventory = append(e.inventory, reply.Inventory...)
-		span.end = int32(len(e.inventory))
+		e.recordReport(slot, reply)
 	}
 	e.recordVote(slot, standing, reply)
 	e.latest[slot] = reply.State.ID
 	e.confirmed.Merge(&reply.Confirmed)
+}
+
+func (e *evidence) recordReport(slot Slot, reply *Reply) {
+	start := int32(len(e.inventory))
+	e.inventory = append(e.inventory, reply.Inventory...)
+	e.reports[slot] = fragmentReport{reply.Clock.Boot, reply.State.ID.Version.ID, reply.Confirmed.Version.ID, reply.Held, start, int32(len(e.inventory))}
+	if e.verified.Remove(slot); reply.IsVerified {
+		e.verified.Add(slot)
+	}
 }
 
 // findHolders returns the slots that hold id or a newer state, by their latest reply.
@@ -57,27 +67,41 @@ func (e *evidence) isCommitted(id *StateID) bool {
 	return true
 }
 
-// findIndexes returns the indexes of state's version that slot is known to hold. A slot-list entry
-// counts only while the server runs in the boot that stored the fragment, and only if the server
-// reports another version, because otherwise its own report is exact.
-func (e *evidence) findIndexes(slot Slot, state *State) (indexes SlotSet) {
-	if e.first[slot].ID.Version == state.ID.Version {
-		return e.held[slot]
+// findListed returns the indexes of version that slot has reported itself.
+func (e *evidence) findListed(slot Slot, version VersionID) (indexes SlotSet) {
+	report := &e.reports[slot]
+	if report.durable == version {
+		return report.held
 	}
-	span := e.inventorySpans[slot]
-	for _, entry := range e.inventory[span.start:span.end] {
-		if entry.Version == state.ID.Version.ID {
+	for _, entry := range e.inventory[report.start:report.end] {
+		if entry.Version == version {
 			indexes.Add(entry.Index)
 		}
 	}
+	return indexes
+}
+
+// countListed returns the indexes of version that those of slots that replied have reported.
+func (e *evidence) countListed(slots SlotSet, version VersionID) (indexes SlotSet) {
+	for slot := range (slots & e.replied).All() {
+		indexes |= e.findListed(slot, version)
+	}
+	return indexes
+}
+
+// findIndexes adds to findListed the slot list, for a fragment that landed after the report. An entry
+// counts only while the server runs in the boot that stored the fragment, and only if the server
+// reports another version, because otherwise its own report is exact.
+func (e *evidence) findIndexes(slot Slot, state *State) SlotSet {
+	report, version := &e.reports[slot], state.ID.Version.ID
+	indexes := e.findListed(slot, version)
 	// A server confirms a version after every land in its slot list, and has then retired none of
 	// them but handoff fragments.
-	isExact := e.trustsInventories || e.confirmedVersions[slot] == state.ID.Version.ID
-	if isExact && span.end-span.start < MaxInventory {
+	if report.durable == version || report.confirmed == version && report.end-report.start < MaxInventory {
 		return indexes
 	}
 	for index, holder := range &state.Marker.Holders {
-		if holder == (Holder{slot, e.boots[slot]}) {
+		if holder == (Holder{slot, report.boot}) {
 			indexes.Add(Slot(index))
 		}
 	}
@@ -94,6 +118,6 @@ func (e *evidence) countIndexes(slots SlotSet, state *State) (indexes SlotSet) {
 
 // mayWriteBack is the write-back rule. Spreading the marker of an uncommitted version that cannot
 // be rebuilt would turn a readable object into an error.
-func (e *evidence) mayWriteBack(state *State, counted SlotSet) bool {
-	return !state.IsLive() || counted.Count() >= DataFragmentCount || e.isCommitted(&StateID{Version: state.ID.Version})
+func (e *evidence) mayWriteBack(state *State, intact SlotSet) bool {
+	return !state.IsLive() || intact.Count() >= DataFragmentCount || e.isCommitted(&StateID{Version: state.ID.Version})
 }

@@ -102,6 +102,9 @@ type Rebuild struct {
 	State   State
 	Index   Slot
 	Sources Placements
+	// VerifyOnly stores nothing and ignores Index. It succeeds if every stripe of the version, which
+	// need not be committed, has DataFragmentCount verified chunks.
+	VerifyOnly bool
 	// Err wraps ErrFewFragments if the sources failed, and not if the local disk did.
 	Err error
 }

@@ -27,6 +27,8 @@ type Request struct {
 	// sender has as part of Known. Otherwise the reply identifies the state only.
 	Describe bool
 	Known    StateID
+	// Verify (Read with Describe) asks for Reply.IsVerified.
+	Verify bool
 
 	// Fetch (Read, Commit) asks for fragments.
 	Fetch Fetch
@@ -151,6 +153,11 @@ type Reply struct {
 	// Inventory lists non-durable and superseded fragments. Without Describe, the reply to a land or
 	// to a commit with updated headers lists those of unfinished writes.
 	Inventory []InventoryEntry
+	// IsRecent says that the marker is unconfirmed, and that a fragment of it has only just landed.
+	IsRecent bool
+	// IsVerified says that each fragment of an unconfirmed version in Held and Inventory has just
+	// landed, or has just passed its checksums.
+	IsVerified bool
 
 	// Fragments all belong to FragmentVersion.
 	FragmentVersion VersionID

@@ -5,7 +5,7 @@ import "slices"
 // The tags of all Operations in this file and its neighbours. A land has tagLand plus its index.
 const (
 	tagFirst Tag = iota
-	tagSecond
+	tagFollowUp
 	tagCommit
 	tagConfirm
 	tagLand Tag = 16
@@ -42,15 +42,19 @@ type candidate struct {
 	version Version
 	// reporter is a slot whose first reply has the marker of the version.
 	reporter Slot
-	// received holds the verified indexes.
-	received SlotSet
-	// fetched holds the slots whose second request asked for this version's bytes, and delivered
-	// the slots that have sent what they hold of it.
+	// isRecent says that a first reply with the marker had Reply.IsRecent.
+	isRecent bool
+	// received holds the accepted indexes, and checksummed those that were not merely opened as streams.
+	received, checksummed SlotSet
+	// fetched holds the slots whose follow-up asked for this version's bytes, and delivered the slots
+	// that have sent what they hold of it.
 	fetched, delivered SlotSet
+	// probing holds the slots that were sent a probe for this version, and probed those that answered.
+	probing, probed SlotSet
 }
 
-// Read finds a state that is current, committed and, for a GET, rebuildable. It sends each slot at
-// most a first request, whose reply is the slot's vote, and a second one for a single target.
+// Read finds a state that is current, committed and, for a GET, rebuildable. A slot's reply to its
+// first request is its vote. Follow-up requests serve a single target, within MaxReadRequests in all.
 type Read struct {
 	exchange
 	evidence
@@ -60,12 +64,13 @@ type Read struct {
 	candidates      []candidate
 	candidateBuffer [3]candidate
 
-	// A slot in failed gave an error, to either request, and is not asked again.
-	firstSent, firstPending, secondSent, secondPending, failed SlotSet
-	requestCount                                               int
-	hedged, timedOut                                           bool
+	// A slot in failed gave an error, and is not asked again.
+	firstSent, firstPending, followUpSent, followUpPending, failed SlotSet
+	// excessCount is the number of requests that went to a slot beyond MaxRequestsPerSlot.
+	requestCount, excessCount int
+	hedged, timedOut          bool
 
-	// target is the version of the second requests, once hasTarget.
+	// target is the version of the follow-ups, once hasTarget.
 	target    Version
 	hasTarget bool
 
@@ -90,7 +95,13 @@ func (r *Read) GetRequestCount() int { return r.requestCount }
 func (r *Read) GetVersionCount() int { return len(r.candidates) }
 
 // GetSpareSlots returns the slots that may still get one request, to resume a stream.
-func (r *Read) GetSpareSlots() SlotSet { return AllSlots &^ r.secondSent &^ r.replaced }
+func (r *Read) GetSpareSlots() SlotSet {
+	spare := AllSlots &^ r.followUpSent &^ r.replaced
+	// Each excess request has used the share of another slot, if possible one that is of no use.
+	lenders := r.chooseSlots(spare&^r.replied, r.excessCount)
+	lenders |= r.chooseSlots(spare&^lenders, r.excessCount-lenders.Count())
+	return spare &^ lenders
+}
 
 // IsFinished implements Operation.
 func (r *Read) IsFinished() bool { return r.done }
@@ -123,7 +134,9 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	r.Slow.Remove(slot)
 	r.recordReply(slot, standing, reply)
 	if tag == tagFirst {
-		r.addCandidate(slot)
+		r.addCandidate(slot, reply.IsRecent)
+	} else {
+		r.recordProbe(slot, reply)
 	}
 	r.receiveFragments(slot, reply)
 	r.advance()
@@ -144,23 +157,34 @@ func (r *Read) HandleTimer(timer Timer) {
 	}
 	r.hedged = true
 	r.timedOut = r.timedOut || timer == TimerReplyTimeout
-	r.Slow |= r.firstPending | r.secondPending
+	r.Slow |= r.firstPending | r.followUpPending
 	r.advance()
 }
 
-// clearPending relies on a slot never having both of its requests outstanding.
+// clearPending relies on a slot never having two requests outstanding.
 func (r *Read) clearPending(slot Slot) {
 	r.firstPending.Remove(slot)
-	r.secondPending.Remove(slot)
+	r.followUpPending.Remove(slot)
 }
 
-func (r *Read) addCandidate(slot Slot) {
+func (r *Read) addCandidate(slot Slot, isRecent bool) {
 	version := r.first[slot].ID.Version
 	position, found := slices.BinarySearchFunc(r.candidates, version, func(c candidate, version Version) int {
 		return c.version.Compare(version)
 	})
 	if !found {
 		r.candidates = slices.Insert(r.candidates, position, candidate{version: version, reporter: slot})
+	}
+	r.candidates[position].isRecent = r.candidates[position].isRecent || isRecent
+}
+
+// recordProbe takes the inventory of reply if it answers a probe.
+func (r *Read) recordProbe(slot Slot, reply *Reply) {
+	for i := range r.candidates {
+		if c := &r.candidates[i]; (c.probing &^ c.probed).Contains(slot) {
+			c.probed.Add(slot)
+			r.recordReport(slot, reply)
+		}
 	}
 }
 
@@ -179,6 +203,9 @@ func (r *Read) receiveFragments(slot Slot, reply *Reply) {
 			fragment := &reply.Fragments[f]
 			if !c.received.Contains(fragment.Index) && r.options.Sink.AcceptFragment(slot, state, fragment) {
 				c.received.Add(fragment.Index)
+				if len(fragment.Data) > 0 {
+					c.checksummed.Add(fragment.Index)
+				}
 			}
 		}
 	}
@@ -208,63 +235,16 @@ func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
 	return r.failed&slots == 0
 }
 
-// sendSecondRequests asks every slot that can help the target and has not been asked twice. It
-// reports whether every request was sent.
-func (r *Read) sendSecondRequests(target *assessment) bool {
-	var fetch, behind SlotSet
-	if target.needsBytes {
-		fetch = ^target.delivered
-	}
-	if !target.committed {
-		// Where a write-back is not allowed, asking again still finds a commit that has arrived since.
-		behind = ^r.findHolders(&target.state.ID)
-	}
-	slots := (fetch&^r.findDispensable(target) | behind) & r.replied &^ r.failed &^ r.secondSent
-	if slots == 0 {
-		return true
-	}
-	r.target, r.hasTarget = target.state.ID.Version, true
-	r.secondSent |= slots
-	target.fetched |= slots & fetch
-	for slot := range slots.All() {
-		request := r.prepareRequest(RequestRead)
-		if behind.Contains(slot) && target.mayWriteBack {
-			request.Kind, request.State = RequestCommit, target.state
-		}
-		if fetch.Contains(slot) {
-			request.Fetch = Fetch{Mode: FetchTarget, Version: r.target.ID}
-		}
-		r.sendCounted(slot, tagSecond, &r.secondPending)
-	}
-	return r.failed&slots == 0
-}
-
-// findDispensable returns the slots that are not known to hold a fragment of target, provided that
-// the healthy slots have enough. They keep their second request, in case another target needs it.
-func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
-	if !target.needsBytes {
-		return 0
-	}
-	expected := target.received
-	for slot := range (r.replied &^ r.failed &^ target.delivered).All() {
-		indexes := r.findIndexes(slot, &target.state)
-		if indexes == 0 {
-			slots.Add(slot)
-		} else if !(r.Slow | r.findSpent(target.candidate)).Contains(slot) {
-			expected |= indexes
-		}
-	}
-	if expected.Count() < DataFragmentCount {
-		return 0
-	}
-	return slots
-}
-
 func (r *Read) sendCounted(slot Slot, tag Tag, pending *SlotSet) {
-	if r.sendRequest(slot, tag) {
-		pending.Add(slot)
-		r.requestCount++
-	} else {
+	if !r.sendRequest(slot, tag) {
 		r.failed.Add(slot)
+		return
+	}
+	pending.Add(slot)
+	r.requestCount++
+	if r.followUpSent.Contains(slot) {
+		r.excessCount++
+	} else if tag == tagFollowUp {
+		r.followUpSent.Add(slot)
 	}
 }

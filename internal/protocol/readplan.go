@@ -10,11 +10,15 @@ type assessment struct {
 	mayWriteBack bool
 	// counted holds the indexes that are received, or known to be on slots that can still be asked.
 	counted SlotSet
+	// intact holds the indexes that count for a write-back, and verifiable adds those that a probe can
+	// make count. Both are empty for a committed state.
+	intact, verifiable SlotSet
 }
 
-// isAttainable reports whether one round of second requests makes the state returnable.
+// isAttainable reports whether follow-ups make the state returnable, if they find what was reported.
 func (a *assessment) isAttainable() bool {
-	return (a.committed || a.mayWriteBack) && (!a.needsBytes || a.counted.Count() >= DataFragmentCount)
+	mayCommit := a.committed || a.mayWriteBack || a.verifiable.Count() >= DataFragmentCount
+	return mayCommit && (!a.needsBytes || a.counted.Count() >= DataFragmentCount)
 }
 
 // isBetterTarget compares a with an older attainable state. A committed state needs no fsync.
@@ -30,7 +34,7 @@ type readPlan struct {
 	// target is an attainable state, if hasTarget.
 	target    assessment
 	hasTarget bool
-	// fallback is the oldest current state that late fragments could make attainable, or oldest.
+	// fallback is the oldest current state that unlisted fragments could make attainable, or oldest.
 	fallback    assessment
 	hasFallback bool
 }
@@ -44,11 +48,11 @@ func (r *Read) advance() {
 			return
 		}
 		firstSent := r.firstSent
-		if !r.extendFirstRound(&plan) || !r.startSecondRound(&plan) {
+		if !r.extendFirstRound(&plan) || !r.startFollowUps(&plan) {
 			continue // A send failed at once, which changes the plan.
 		}
 		switch {
-		case r.firstPending|r.secondPending != 0:
+		case r.firstPending|r.followUpPending != 0:
 			return
 		case firstSent != r.firstSent:
 		case !plan.hasCurrent:
@@ -98,10 +102,13 @@ func (r *Read) buildPlan(plan *readPlan) {
 		if !plan.hasCurrent {
 			plan.oldest, plan.fallback, plan.hasCurrent = a, a, true
 		}
-		if exhausted && !plan.hasFallback && r.mayLandLate(&a) {
+		if !r.canAfford(&a) {
+			continue
+		}
+		if exhausted && !plan.hasFallback && r.mayHaveUnlisted(&a) {
 			plan.fallback, plan.hasFallback = a, true
 		}
-		// Second requests stay with one target, because two targets would split their budget.
+		// Follow-ups stay with one target, because two targets would split their budget.
 		isTarget := r.hasTarget && c.version == r.target
 		if a.isAttainable() && !keepsTarget && (isTarget || !plan.hasTarget || a.isBetterTarget(&plan.target)) {
 			plan.target, plan.hasTarget, keepsTarget = a, true, isTarget
@@ -119,20 +126,32 @@ func (r *Read) assess(a *assessment) {
 	if a.committed && !a.needsBytes {
 		return
 	}
-	var existing SlotSet
 	if a.state.IsLive() {
 		a.counted = r.countObtainable(a.candidate, &a.state)
-		existing = a.counted | r.countIndexes(r.findSpent(a.candidate)&^r.failed&^a.delivered, &a.state)
 	}
-	a.mayWriteBack = r.mayWriteBack(&a.state, existing)
+	if a.committed {
+		return
+	}
+	if a.state.IsLive() {
+		a.intact = a.checksummed | r.countListed(r.verified&^r.failed, a.version.ID)&a.counted
+		unprobed := r.countIndexes(^r.failed&^a.probed, &a.state) & a.counted
+		if a.isRecent {
+			a.intact |= unprobed | r.countListed(a.probed&^r.failed, a.version.ID)&a.counted
+		}
+		// Probes use most of the budget, so they wait while a first reply can still make them unnecessary.
+		if a.verifiable = a.intact; r.isExhausted() {
+			a.verifiable |= unprobed
+		}
+	}
+	a.mayWriteBack = r.mayWriteBack(&a.state, a.intact)
 }
 
-// mayLandLate reports whether a has enough indexes if each slot that reported an older version has
-// received its home fragment since.
-func (r *Read) mayLandLate(a *assessment) bool {
+// mayHaveUnlisted reports whether a has enough indexes if each slot that reported another version has
+// its home fragment too: one that has landed since, or one that is retired.
+func (r *Read) mayHaveUnlisted(a *assessment) bool {
 	indexes := a.counted
-	for slot := range (r.replied &^ r.failed &^ a.delivered &^ r.findSpent(a.candidate)).All() {
-		if r.first[slot].ID.Version.Compare(a.version) < 0 {
+	for slot := range (r.replied &^ r.failed &^ a.delivered &^ a.probed).All() {
+		if r.first[slot].ID.Version != a.version {
 			indexes.Add(slot)
 		}
 	}
@@ -145,11 +164,9 @@ func (r *Read) lacksBytes(c *candidate, state *State) bool {
 
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
 func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
-	return c.received | r.countIndexes(AllSlots&^r.failed&^c.delivered&^r.findSpent(c), state)
+	askable := ^r.failed &^ c.delivered
+	return c.received | r.countIndexes(askable&^c.probed, state) | r.countListed(askable&c.probed, c.version.ID)
 }
-
-// findSpent returns the slots whose second request did not ask for the bytes of c.
-func (r *Read) findSpent(c *candidate) SlotSet { return r.secondSent &^ c.fetched }
 
 // extendFirstRound sends more first requests if the outstanding ones cannot suffice, and reports
 // whether every request was sent.
@@ -171,7 +188,7 @@ func (r *Read) extendFirstRound(plan *readPlan) bool {
 		// With all replies in hand, the oldest current state is always committed: it is the fifth
 		// oldest of 14. Asking everybody is therefore quicker than a write-back and its fsync.
 		slots = healthy
-	case expected != 0 || r.secondPending != 0:
+	case expected != 0 || r.followUpPending != 0:
 	case !plan.hasTarget || !r.canAdvance(&plan.target):
 		slots = unasked
 	}
@@ -184,8 +201,8 @@ func (r *Read) extendFirstRound(plan *readPlan) bool {
 
 // canAdvance reports whether the slots that have replied suffice to commit target.
 func (r *Read) canAdvance(target *assessment) bool {
-	fresh := r.replied &^ r.failed &^ r.secondSent
-	return fresh != 0 && (target.committed || (fresh|r.findHolders(&target.state.ID)).Count() >= CommitQuorum)
+	reachable := r.replied&^r.failed | r.findHolders(&target.state.ID)
+	return r.planFollowUps(target).slots != 0 && (target.committed || reachable.Count() >= CommitQuorum)
 }
 
 // findShortfall returns the least number of further first replies that the read needs.
@@ -226,21 +243,21 @@ func (r *Read) isUnanimous() bool {
 	return true
 }
 
-// startSecondRound sends second requests unless prompt first replies can make them unnecessary, and
+// startFollowUps sends follow-ups unless prompt first replies can make them unnecessary, and
 // reports whether every request was sent.
-func (r *Read) startSecondRound(plan *readPlan) bool {
+func (r *Read) startFollowUps(plan *readPlan) bool {
 	expected := (r.firstPending &^ r.Slow).Count()
 	switch {
 	case plan.hasTarget && plan.target.committed:
 		if plan.target.received.Count()+expected >= DataFragmentCount {
 			return true
 		}
-		return r.sendSecondRequests(&plan.target)
+		return r.sendFollowUps(&plan.target)
 	case plan.hasTarget && expected == 0:
-		return r.sendSecondRequests(&plan.target)
+		return r.sendFollowUps(&plan.target)
 	case !plan.hasTarget && plan.hasCurrent && r.isExhausted():
 		// Inventories are bounded and fragments land late, so asking can still find enough.
-		return r.sendSecondRequests(&plan.fallback)
+		return r.sendFollowUps(&plan.fallback)
 	}
 	return true
 }

@@ -32,6 +32,9 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 			return err
 		}
 	}
+	if err := r.verifyTargets(p, findings); err != nil {
+		return err
+	}
 	if err := r.writeBack(p, findings); err != nil {
 		return err
 	}
@@ -63,6 +66,49 @@ func (r *Recovery) dropAbandoned(findings []*finding, expired [][]Fragment) erro
 	}
 	r.progress.AbandonedFragments += len(changes)
 	return r.host.Apply(changes)
+}
+
+// verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to
+// an older target if too few are intact.
+func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
+	// Both are indexed like findings.
+	intact, rejected := make([]VersionID, len(findings)), make([][]VersionID, len(findings))
+	var examined []int
+	for {
+		var rebuilds []Rebuild
+		var indexes []int
+		for i, f := range findings {
+			if f.needsVerification() && f.target.ID.Version.ID != intact[i] {
+				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.target, Sources: f.placements, VerifyOnly: true}), append(indexes, i)
+			}
+		}
+		if len(rebuilds) == 0 {
+			break
+		}
+		if examined == nil {
+			examined = indexes
+		}
+		r.host.RebuildFragments(&p.Assignment, rebuilds)
+		for j, i := range indexes {
+			if version := rebuilds[j].State.ID.Version.ID; rebuilds[j].Err == nil {
+				intact[i] = version
+			} else {
+				rejected[i] = append(rejected[i], version)
+				findings[i].selectTarget(rejected[i])
+				r.repair.pass.failedRebuilds = true
+			}
+		}
+	}
+	// Reading a large object can outlast the deadline of the survey.
+	if err := r.refreshFindings(p, findings, examined, nil); err != nil {
+		return err
+	}
+	for _, i := range examined {
+		for f := findings[i]; f.needsVerification() && f.target.ID.Version.ID != intact[i]; f.selectTarget(rejected[i]) {
+			rejected[i] = append(rejected[i], f.target.ID.Version.ID)
+		}
+	}
+	return nil
 }
 
 // writeBack sends each target to the slots that lack it, unless it cannot become committed.

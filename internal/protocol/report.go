@@ -18,7 +18,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		}
 		return
 	}
-	reply.State = k.State
+	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
 		if f := &k.Fragments[i]; !k.isDurable(f) {

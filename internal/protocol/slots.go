@@ -22,7 +22,8 @@ const (
 	ToleratedLossCount = 2
 	// MaxStaleServers of a partition may have lost data and not yet caught up.
 	MaxStaleServers = 5
-	// MaxRequestsPerSlot bounds the requests of one read to one slot.
+	// MaxRequestsPerSlot is a slot's share of the requests of one read. It gets more only out of the
+	// unused shares of other slots.
 	MaxRequestsPerSlot = 2
 	// MaxReadRequests bounds the requests of one read.
 	MaxReadRequests = MaxRequestsPerSlot * SlotCount

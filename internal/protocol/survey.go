@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // survey holds what the slots of a partition report about some keys.
 type survey struct {
@@ -96,41 +99,47 @@ type finding struct {
 // getFinding evaluates the key with the given index.
 func (s *survey) getFinding(index int) *finding {
 	f := &finding{key: s.keys[index], survey: s, index: index}
-	f.trustsInventories = true
 	for slot := range s.replied.All() {
 		entry := f.getEntry(slot)
 		f.recordReply(slot, max(s.standings[slot], entry.Abstention), &Reply{
 			Clock: s.clocks[slot], State: entry.State, Confirmed: entry.Confirmed, Held: entry.Held, Inventory: entry.Inventory,
 		})
 	}
-	f.selectTarget()
-	if f.target.IsLive() {
-		for slot := range f.replied.All() {
-			f.placements[slot] = f.findIndexes(slot, &f.target)
-		}
-	}
+	f.selectTarget(nil)
 	return f
 }
 
 func (f *finding) getEntry(slot Slot) *ScanEntry { return &f.survey.entries[slot][f.index] }
 
-// selectTarget merges the states that the write-back rule allows, which gives the newest such
-// version with its newest metadata. Only voters propose: the marker of a restored disk may have been
-// deleted by a tombstone that is gone.
-func (f *finding) selectTarget() {
+// selectTarget merges the states that the write-back rule allows if their listed fragments are intact,
+// which gives the newest such version with its newest metadata. It counts no fragment of a version in
+// damaged. Only voters propose: the marker of a restored disk may have been deleted by a tombstone
+// that is gone.
+func (f *finding) selectTarget(damaged []VersionID) {
+	f.target, f.placements = State{}, Placements{}
 	for slot := range f.voters.All() {
 		state := &f.first[slot]
 		if f.target.ID.Covers(&state.ID) {
 			continue
 		}
-		var counted SlotSet
-		if state.IsLive() {
-			counted = f.countIndexes(AllSlots, state)
+		var listed SlotSet
+		if !slices.Contains(damaged, state.ID.Version.ID) {
+			listed = f.countListed(AllSlots, state.ID.Version.ID)
 		}
-		if f.mayWriteBack(state, counted) {
+		if f.mayWriteBack(state, listed) {
 			f.target.Merge(state)
 		}
 	}
+	if f.target.IsLive() {
+		for slot := range f.replied.All() {
+			f.placements[slot] = f.findListed(slot, f.target.ID.Version.ID)
+		}
+	}
+}
+
+// needsVerification reports whether writing the target back would commit a version by its fragments.
+func (f *finding) needsVerification() bool {
+	return f.replied.Count() >= CommitQuorum && !f.mayWriteBack(&f.target, 0)
 }
 
 // isTargetCommitted reports whether there is a target, and it is committed.
@@ -141,7 +150,7 @@ func (f *finding) isTargetCommitted() bool {
 // isComplete reports whether all slots hold the target, each with its home fragment.
 func (f *finding) isComplete() bool {
 	for slot := range AllSlots.All() {
-		if !f.replied.Contains(slot) || f.latest[slot] != f.target.ID || f.target.IsLive() && !f.held[slot].Contains(slot) {
+		if !f.replied.Contains(slot) || f.latest[slot] != f.target.ID || f.target.IsLive() && !f.reports[slot].held.Contains(slot) {
 			return false
 		}
 	}

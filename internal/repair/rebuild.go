@@ -80,7 +80,7 @@ func (r *rebuilder) run() error {
 	s := r.worker.service
 	local, err := r.worker.GetKey(r.Key)
 	if err != nil || local.Confirmed.Version.Compare(r.State.ID.Version) > 0 {
-		return err // An overwrite has made the fragment pointless.
+		return err // An overwrite has made the fragment, or its verification, pointless.
 	}
 	if err := s.diskBreaker.check(s.Timing.GetRecoveryInterval()); err != nil {
 		return err
@@ -103,7 +103,7 @@ func (r *rebuilder) run() error {
 		}
 		stripes = append(stripes, stripe)
 	}
-	if err := r.landPiece(stripes, false); err != nil {
+	if err := r.landPiece(stripes, false); err != nil || r.VerifyOnly {
 		return err
 	}
 	s.metrics.rebuiltFragmentCount.Add(1)
@@ -134,7 +134,7 @@ func (r *rebuilder) selectSources() (selected []*source) {
 			indexes.Add(candidate.index)
 			selected = append(selected, candidate)
 		}
-		if candidate.index == r.Index || len(selected) == protocol.DataFragmentCount {
+		if candidate.index == r.Index && !r.VerifyOnly || len(selected) == protocol.DataFragmentCount {
 			return selected
 		}
 	}
@@ -148,13 +148,16 @@ func (r *rebuilder) landPiece(stripes []erasure.Stripe, more bool) error {
 		return err
 	}
 	data := selected[0].piece
-	if len(selected) > 1 {
+	if len(selected) > 1 && !r.VerifyOnly {
 		if data, err = r.decodePiece(stripes, selected); err != nil {
 			return err
 		}
 	}
 	for _, used := range selected {
 		used.piece = nil
+	}
+	if r.VerifyOnly {
+		return nil
 	}
 	s, version := r.worker.service, r.State.ID.Version.ID
 	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: version, Index: r.Index, Landed: r.worker.Now()}}

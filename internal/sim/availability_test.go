@@ -24,6 +24,7 @@ func TestUnlistedFragmentBehindManyAbandonedOnes(t *testing.T) {
 				}
 				s.stop(span(9, 11))
 				s.restart(restarted)
+				s.requireState(s.begin(1, requestHead), v2, v2)
 				s.requireData(v2)
 			})
 		})
@@ -57,8 +58,7 @@ func TestFragmentsLandAfterFirstRepliesWithoutCommit(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2, head, _, replies := s.beginReadBeforeLateFragments()
 		replies.release()
-		s.requireOutcome(head, outcomeRefused)
-		s.requireState(s.begin(1, requestHead), v2, v2)
+		s.requireState(head, v2, v2)
 	})
 }
 

@@ -20,6 +20,7 @@ func (s *server) runRecovery(t *task) {
 			continue
 		}
 		changeCount := s.changeCount
+		s.stepStarted = c.now
 		progress := recovery.Step()
 		s.recordProgress(&progress)
 		if immediateCount++; progress.Wait > 0 || progress.Idle {
@@ -104,7 +105,7 @@ func (s *server) startScrub() {
 				for _, f := range s.records[k.index].Fragments {
 					if isCorrupt(c.payloads[f.Location.Offset]) {
 						s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: f})
-						s.scrubbed, s.faultAt, k.lossAt = append(s.scrubbed, f), c.now, c.now
+						s.faultAt = c.now
 					}
 				}
 			}

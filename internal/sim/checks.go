@@ -11,12 +11,13 @@ import (
 
 // The numbers of the promises. They repeat those of package protocol on purpose.
 const (
-	dataFragmentCount  = 10
-	commitQuorum       = 10
-	voteQuorum         = 5
-	maxRequestsPerSlot = 2
-	maxReadRequests    = 28
-	maxStaleServers    = 5
+	dataFragmentCount = 10
+	commitQuorum      = 10
+	voteQuorum        = 5
+	maxReadRequests   = 28
+	maxStaleServers   = 5
+	// recentWriteAge is one second on the slowest clock.
+	recentWriteAge = 1010 * time.Millisecond
 )
 
 // Check names a property that every run must have.
@@ -54,19 +55,26 @@ func (k *key) recordCommitted(version protocol.Version) {
 }
 
 // checkBudget counts the requests of a read, and the rare branches that they show.
-func (r *clientRequest) checkBudget() {
+func (r *clientRequest) checkBudget(spare protocol.SlotSet) {
 	var requestCounts [protocol.SlotCount]int
-	c, hasSecondRequest := r.cluster, false
+	c := r.cluster
 	for _, call := range r.driver.calls {
-		requestCounts[call.slot]++
-		hasSecondRequest = hasSecondRequest || requestCounts[call.slot] > 1
+		if !call.isUnsent {
+			requestCounts[call.slot]++
+		}
 	}
-	if slices.Max(requestCounts[:]) > maxRequestsPerSlot || len(r.driver.calls) > maxReadRequests {
-		c.fail(CheckBudget, "%v: request_count=%d, by slot %v", r, len(r.driver.calls), requestCounts)
+	// A download asks each spare slot once more, and twice if the read has not asked it.
+	totalCount := r.driver.countRequests()
+	for slot := range spare.All() {
+		totalCount += max(1, 2-requestCounts[slot])
 	}
-	c.counters.addIf(hasSecondRequest, "read: sent second requests")
+	if totalCount > maxReadRequests {
+		c.fail(CheckBudget, "%v: request_count=%d, by slot %v, and spare slots %s", r, r.driver.countRequests(), requestCounts, formatSlots(spare))
+	}
+	c.counters.addIf(slices.Max(requestCounts[:]) > 1, "read: sent follow-up requests")
+	c.counters.addIf(slices.Max(requestCounts[:]) > 2 && r.err == nil, "read: succeeded with a third request to a slot")
 	c.counters.addIf(r.isCommitSent, "read: wrote a state back")
-	c.counters.addIf(len(r.driver.calls) == maxReadRequests, "read: used all 28 requests")
+	c.counters.addIf(r.driver.countRequests() == maxReadRequests, "read: used all 28 requests")
 }
 
 // checkTransfers requires that no server sends a read the same fragment twice.
@@ -152,37 +160,39 @@ func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment
 	}
 }
 
-// checkCommit requires that nobody spreads the marker of a version that is neither committed nor
-// rebuildable, unless a fault has only just made it so. With mayUseSlotList, a fragment that was
-// corrupted in the present boot of its server counts, as it did before the scrub found it.
-func (c *cluster) checkCommit(s *server, k *key, request *protocol.Request, mayUseSlotList bool) {
-	state := &request.State
+// checkWriteBack requires that sender, which began its work at started, spreads the marker of another's
+// uncommitted version only if 10 of its fragments were intact since then. Only while
+// the write was still landing just before may it count, as the writer does, a fragment that was lost
+// unnoticed.
+func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, started time.Duration) {
 	version := state.ID.Version
-	if !state.IsLive() || version.Compare(k.committed) <= 0 || version.Compare(s.records[k.index].State.ID.Version) <= 0 ||
-		c.now-k.lossAt < 2*timing.Deadline {
+	if !state.IsLive() || version.Compare(k.committed) <= 0 {
 		return
 	}
+	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
 	var indexes protocol.SlotSet
-	for _, other := range c.servers {
-		indexes |= other.records[k.index].GetHeld(version.ID)
-		for _, f := range other.scrubbed {
-			if mayUseSlotList && f.Version == version.ID && f.Landed.Boot == other.disk.boot {
-				indexes.Add(f.Index)
+	holderCount := 0
+	for _, s := range c.servers {
+		for r, isOutdated := s.records[k.index], false; r != nil; r, isOutdated = r.previous, isOutdated || r.since < started {
+			for _, f := range r.Fragments {
+				corruptedAt, isCorrupted := c.corruptedAt[f.Location.Offset]
+				isIntact := !isOutdated && (!isCorrupted || corruptedAt >= started)
+				if f.Version == version.ID && (isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot)) {
+					indexes.Add(f.Index)
+				}
 			}
 		}
-	}
-	if indexes.Count() >= dataFragmentCount {
-		return
-	}
-	holderCount := 0
-	for _, other := range c.servers {
-		if other.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
+		if s.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
 			holderCount++
 		}
 	}
-	if holderCount < commitQuorum {
-		c.fail(CheckDurability, "%v admitted the marker of %s v%d, which has holder_count=%d and indexes=%s",
-			s, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
+	if holderCount >= commitQuorum {
+		return
+	}
+	c.counters.addIf(!isRecent, "write-back: spread a verified unfinished version")
+	if indexes.Count() < dataFragmentCount {
+		c.fail(CheckDurability, "%s spreads the marker of %s v%d, which has holder_count=%d and intact indexes=%s",
+			sender, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
 	}
 }
 

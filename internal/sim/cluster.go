@@ -43,6 +43,8 @@ type cluster struct {
 	isHealing bool
 	// isRepairDisabled stops the background work of voters. Catch-up continues.
 	isRepairDisabled bool
+	// isScrubDisabled leaves corrupt fragments undetected on a running server.
+	isScrubDisabled bool
 	// mayLackQuorum says that faults have left too few disks for catch-up to be certain.
 	mayLackQuorum bool
 	// hasReachedStaleLimit says that too few intact disks were left to disprove an old marker.
@@ -52,6 +54,8 @@ type cluster struct {
 	requests []*clientRequest
 	// payloads holds the bytes of every stored fragment, by Location.Offset.
 	payloads [][]byte
+	// corruptedAt says when each corrupt payload became so.
+	corruptedAt map[uint32]time.Duration
 	// sequence orders calls and returns within one virtual instant.
 	sequence int64
 
@@ -77,12 +81,10 @@ type key struct {
 	reclaimed protocol.Version
 	// mayBeUnreadable says that faults destroyed more fragments than the protocol tolerates.
 	mayBeUnreadable bool
-	// lossAt is the last time at which fragments vanished other than by a rule of the protocol.
-	lossAt time.Duration
 }
 
 func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
-	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, assignmentChangedAt: -1}
+	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, assignmentChangedAt: -1, corruptedAt: map[uint32]time.Duration{}}
 	c.assignment.Epoch = 1
 	for slot := range c.assignment.Nodes {
 		c.assignment.Nodes[slot] = protocol.NodeID(slot + 1)

@@ -34,6 +34,9 @@ type config struct {
 	spareVotes                              int
 	wrongHintRate, evictionRate             float64
 
+	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
+	streamsFragments bool
+
 	faultWeights [faultKindCount]int
 	// shortFaultRate is the share of faults that end by a timer rather than between two rounds.
 	shortFaultRate, disturbanceRate float64
@@ -89,6 +92,8 @@ func drawConfig(random *rand.Rand) config {
 		wrongHintRate:  drawOne(random, 0, 0.2, 1),
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 
+		streamsFragments: random.IntN(4) == 0,
+
 		maxFaultsInRound: drawOne(random, 0, 1, 2, 4, 8),
 		shortFaultRate:   drawOne(random, 0.2, 0.5, 1),
 		disturbanceRate:  drawOne(random, 0, 0.02, 0.2),
@@ -108,6 +113,8 @@ func drawConfig(random *rand.Rand) config {
 		c.focusOnReclaim(random)
 	case 1:
 		c.focusOnLostMarkers(random)
+	case 2:
+		c.focusOnUnfinishedWrites(random)
 	}
 	return c
 }
@@ -119,6 +126,15 @@ func (c *config) focusOnReclaim(random *rand.Rand) {
 	c.longIdleRate, c.maxIdleTime = 0.4, 2*timing.ReclaimAge
 	c.maxFaultsInRound, c.shortFaultRate, c.lossRate, c.evictionRate = 2, 1, 0, 0
 	c.faultWeights[faultOldDisks], c.faultWeights[faultMassRestart] = 20, drawOne(random, 0, 10)
+}
+
+// focusOnUnfinishedWrites makes reads meet interrupted commits that are seconds old, with corrupt
+// fragments and too few servers to prove the older version current.
+func (c *config) focusOnUnfinishedWrites(random *rand.Rand) {
+	c.keyCount, c.interruptionRate, c.maxFaultsInRound, c.longIdleRate = 1, 0.6, 4, 0
+	c.requestWeights[requestHead], c.requestsPerRound, c.roundCount = 4, drawOne(random, 3, 6), 6
+	c.faultWeights[faultCorruption], c.faultWeights[faultStoppedServers] = drawOne(random, 0, 20, 20), 10
+	c.faultWeights[faultMassRestart], c.exceedsTolerance = drawOne(random, 0, 10), true
 }
 
 // focusOnLostMarkers makes servers forget commits that are still in flight or have few holders.

@@ -87,7 +87,6 @@ func (s *server) replaceDisk(at time.Duration) {
 	disk.partition, disk.move, disk.cursors, disk.boot, disk.bootEnds = old.partition, old.move, old.cursors, old.boot, old.bootEnds
 	for _, k := range c.keys {
 		s.restoreRecord(k, s.records[k.index].findAt(at))
-		k.lossAt = c.now
 	}
 	s.hasLostData = true
 }
@@ -185,6 +184,19 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	c.checkRetirement(s, k, retired)
 	if mutation.Kind == protocol.MutationAbstain {
 		c.checkVoters(k)
+	}
+}
+
+// verifyFragments withdraws the corrupt ones among fragments from reply.
+func (s *server) verifyFragments(fragments []protocol.Fragment, reply *protocol.Reply) {
+	for i := range fragments {
+		if f := &fragments[i]; isCorrupt(s.cluster.payloads[f.Location.Offset]) {
+			s.cluster.counters.add("server: withdrew a corrupt fragment from a report")
+			reply.OmitFragment(f)
+			reply.Fragments = slices.DeleteFunc(reply.Fragments, func(data protocol.FragmentData) bool {
+				return f.Version == reply.FragmentVersion && f.Index == data.Index
+			})
+		}
 	}
 }
 

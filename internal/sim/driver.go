@@ -18,6 +18,8 @@ type call struct {
 	sentAt, resolvedAt time.Duration
 	// sentUptime is sentAt on the sender's clock.
 	sentUptime time.Duration
+	// isUnsent says that Send failed, so no request left the process.
+	isUnsent bool
 	// isResolved says that the Operation got the reply or an error, and status is then the reply's
 	// or StatusFailed.
 	isResolved bool
@@ -39,8 +41,13 @@ type driver struct {
 	joining protocol.SlotSet
 	// deadline is in the owner's clock.
 	deadline time.Duration
+	started  time.Duration
 	calls    []*call
 
+	// opensStreams says that the Operation reads for a client, so config.streamsFragments applies.
+	opensStreams bool
+	// isWriter says that the Operation commits a version of its own.
+	isWriter bool
 	// getPayload returns the bytes of a Land request.
 	getPayload func(upload *protocol.Upload) []byte
 	// onSend and onReply, if set, observe the traffic. onSend returns false to take over the message.
@@ -61,6 +68,7 @@ func newDriver(owner *process, name string, k *key, assignment protocol.Assignme
 
 func (d *driver) start(operation protocol.Operation) {
 	d.operation, d.deadline = operation, d.owner.getUptime()+timing.Deadline
+	d.started = d.owner.cluster.now
 	operation.Start()
 	d.reportResult()
 	d.startTimers(d.owner.cluster.config.hedgeDelay, false)
@@ -111,6 +119,15 @@ func (d *driver) reportResult() {
 	}
 }
 
+func (d *driver) countRequests() (count int) {
+	for _, call := range d.calls {
+		if !call.isUnsent {
+			count++
+		}
+	}
+	return count
+}
+
 func (d *driver) markSlow() {
 	for _, call := range d.calls {
 		if !call.isResolved {
@@ -131,12 +148,15 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 		call.request.Fragment.Data = d.getPayload(&request.Fragment)
 	}
 	d.key.recordCommitted(request.Confirmed.Version)
+	if request.Kind == protocol.RequestCommit && !d.isWriter {
+		c.checkWriteBack(d.name, d.key, &request.State, d.started)
+	}
 	m := &message{from: d.owner, to: &s.process, call: call, deliver: func() { s.handleRequest(call) }}
 	if request.Kind != protocol.RequestConfirm {
 		d.calls, m.refuse = append(d.calls, call), call.refuse
 	}
 	if !s.isUp && !s.isSilent && c.drawChance(0.3) {
-		call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
+		call.isUnsent, call.isResolved, call.resolvedAt, call.status = true, true, c.now, protocol.StatusFailed
 		c.log("%v -> %v not sent: %v", d.owner, s, call)
 		return false
 	}

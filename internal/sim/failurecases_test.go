@@ -145,7 +145,7 @@ func TestCollectionBetweenLandAndCommit(t *testing.T) {
 
 // loseFragments corrupts the fragments on slots, and waits until the scrub has dropped them.
 func (s *script) loseFragments(slots protocol.SlotSet) {
-	s.forEachHolder(slots, func(holder *server) { holder.corruptFragments(s.key) })
+	s.forEachHolder(slots, func(holder *server) { holder.corruptFragments(s.key, func(*protocol.Fragment) bool { return true }) })
 	s.waitUntil("the fragments are dropped", func() bool {
 		return slots&s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) > 0 }) == 0
 	})

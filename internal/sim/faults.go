@@ -99,7 +99,7 @@ var faults = [faultKindCount]fault{
 		return nil
 	}},
 	faultCorruption: {"fault: fragments corrupted", func(c *cluster) func() {
-		k := drawOne(c.random, c.keys...)
+		k, sparesCommitted := drawOne(c.random, c.keys...), c.drawChance(0.3)
 		for _, s := range c.drawGroup() {
 			if c.tryLoseFragments(s, func(other *key) *protocol.KeyState {
 				if other == k {
@@ -107,7 +107,7 @@ var faults = [faultKindCount]fault{
 				}
 				return &s.records[other.index].KeyState
 			}) {
-				s.corruptFragments(k)
+				s.corruptFragments(k, func(f *protocol.Fragment) bool { return !sparesCommitted || f.Version != k.committed.ID })
 			}
 		}
 		return nil
@@ -198,13 +198,15 @@ func (c *cluster) getProcesses() (processes []*process) {
 	return processes
 }
 
-func (s *server) corruptFragments(k *key) {
+func (s *server) corruptFragments(k *key, matches func(*protocol.Fragment) bool) {
 	c := s.cluster
 	c.log("%v has corrupt fragments of %s", s, k.name)
 	for _, f := range s.records[k.index].Fragments {
-		c.payloads[f.Location.Offset] = corruptPayload
+		if offset := f.Location.Offset; matches(&f) && !isCorrupt(c.payloads[offset]) {
+			c.payloads[offset], c.corruptedAt[offset] = corruptPayload, c.now
+		}
 	}
-	if s.faultAt = c.now; s.isUp {
+	if s.faultAt = c.now; s.isUp && !c.isScrubDisabled {
 		s.startScrub()
 	}
 }

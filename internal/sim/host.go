@@ -76,7 +76,6 @@ func (h host) Execute(requests []protocol.Request) (err error) {
 		if status := h.admitRequest(request); status != protocol.StatusOK {
 			err = fmt.Errorf("execute a change of %s: status=%d", k.name, status)
 		} else {
-			h.cluster.checkCommit(h.server, k, request, false)
 			h.enqueueChange(k, request, nil)
 		}
 	}
@@ -107,7 +106,6 @@ func (h host) DropPartition() error {
 				h.cluster.log("%v drops %s with its former slot", h.server, k.name)
 				h.cluster.counters.add("membership: former holder dropped a key")
 				h.changeRecord(k, protocol.KeyState{}, true)
-				k.lossAt = h.cluster.now
 			}
 		}
 	})
@@ -156,6 +154,9 @@ func (h host) Scan(calls []protocol.ScanCall) {
 		}
 	}
 	for index := range calls {
+		for _, change := range calls[index].Request.Changes {
+			h.cluster.checkWriteBack(h.name, h.cluster.getKey(change.Key), &change.State, h.stepStarted)
+		}
 		h.sendScan(&calls[index], func(reply *protocol.ScanReply) { resolve(index, reply) })
 	}
 	h.startTimer(timing.GetReplyTimeout(), func() {
@@ -204,8 +205,9 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []proto
 		fetch := &fragmentFetch{decoder: decoder{cluster: h.cluster}, route: route, rebuild: rebuild}
 		d.onDone = group.markDone
 		d.start(fetch)
-		if group.waitForAll(); fetch.Err() != nil {
+		if group.waitForAll(); fetch.Err() != nil || rebuild.VerifyOnly {
 			rebuild.Err = fetch.Err()
+			h.cluster.counters.addIf(rebuild.VerifyOnly && rebuild.Err != nil, "repair: could not verify an unfinished version")
 			continue
 		}
 		version := rebuild.State.ID.Version.ID
@@ -260,7 +262,7 @@ func (f *fragmentFetch) IsDone() bool     { return f.pending == 0 || f.Err() == 
 func (f *fragmentFetch) IsFinished() bool { return f.IsDone() }
 
 func (f *fragmentFetch) Err() error {
-	if indexes := f.getIndexes(); indexes.Contains(f.rebuild.Index) || indexes.Count() >= dataFragmentCount {
+	if indexes := f.getIndexes(); indexes.Contains(f.rebuild.Index) && !f.rebuild.VerifyOnly || indexes.Count() >= dataFragmentCount {
 		return nil
 	}
 	return protocol.ErrFewFragments

@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{name: "uncommitted state returned without a write-back", edits: []edit{
 		{"readplan.go", "a.needsBytes = r.lacksBytes(", "a.committed = a.committed || BROKEN; OLD"}}},
 	{name: "write-back never sent", edits: []edit{
-		{"read.go", "behind.Contains(slot) && target.mayWriteBack", "OLD && !BROKEN"}}},
+		{"followup.go", "if f.writeBack.Contains(slot)", "OLD && !BROKEN"}}},
 	{name: "metadata timestamp used as data timestamp", edits: []edit{
 		{"state.go", "return order > 0", `if BROKEN { return max(id.Version.Timestamp.dataNanos, id.Metadata[RegisterTags].metadataNanos) >
 			max(other.Version.Timestamp.dataNanos, other.Metadata[RegisterTags].metadataNanos) }; OLD`}}},
@@ -48,18 +48,30 @@ var mutants = []mutant{
 	{name: "timestamp from the wall clock alone", edits: []edit{
 		{"timestamp.go", "advance(wallNanos uint64) DataTimestamp {", "OLD if BROKEN { return DataTimestamp{wallNanos} };"}}},
 	{name: "fragment fetched twice", edits: []edit{
-		{"read.go", "fetch = ^target.delivered", "OLD; if BROKEN { fetch = AllSlots }"}}},
-	{name: "third request to a slot", edits: []edit{
-		{"read.go", "r.secondSent |= slots", "OLD; if BROKEN && r.requestCount < 20 { r.secondSent = 0 }"}}},
+		{"followup.go", "f.fetch = ^target.delivered", "OLD; if BROKEN { f.fetch = AllSlots }"}}},
+	{name: "third request not charged to a spare slot", edits: []edit{
+		{"read.go", "r.excessCount++", "if !BROKEN { OLD }"}}},
+	{name: "old fragments count without verification", script: "TestReadDoesNotCommitCorruptVersion", edits: []edit{
+		{"readplan.go", "if a.isRecent", "OLD || BROKEN"}}},
+	{name: "opened stream counts as verified", script: "TestReadDoesNotCommitCorruptVersion", edits: []edit{
+		{"read.go", "if len(fragment.Data) > 0", "OLD || BROKEN"}}},
+	{name: "repair writes back without verification", script: "TestRepairDoesNotCommitCorruptVersion", edits: []edit{
+		{"survey.go", "needsVerification() bool {", "OLD if BROKEN { return false };"}}},
+	{name: "non-voters verify only when asked", script: "TestNonVotersVerifyWithoutProbe", edits: []edit{
+		{"verify.go", "reply.Standing == StandingVoter", "(OLD || BROKEN)"}}},
+	{name: "recent write is verified", script: "TestReadThatOverlapsWriteSendsNoProbe", edits: []edit{
+		{"verify.go", "hasRecentCommit(now Instant) bool {", "OLD if BROKEN { return false };"}}},
+	{name: "no third request to a slot", script: "TestFragmentsLandAfterFirstRepliesWithoutCommit", edits: []edit{
+		{"followup.go", "f.slots &= r.replied &^ r.failed &^ r.followUpPending", "OLD; if BROKEN { f.slots &^= r.followUpSent }"}}},
 	{name: "collection by age alone", edits: []edit{
 		{"collect.go", "isAbandoned(version VersionID) bool {", "OLD if BROKEN { return true };"},
 		{"collect.go", "timing Timing) bool {", "OLD if BROKEN { return true };"}}},
 	{name: "restarted server votes at once", script: "TestOldDiskOutlivesTombstone", edits: []edit{
 		{"membership.go", "restarted.Standing = max(p.Standing, StandingStale)", "if !BROKEN { OLD }"}}},
 	{name: "write-back of any version", script: "TestReaderThatMissesSlotLeavesOldVersionReadable", edits: []edit{
-		{"evidence.go", "counted SlotSet) bool {", "OLD if BROKEN { return true };"}}},
-	{name: "slot list counted across boots", script: "TestStaleSlotListTriggersNoWriteBack", edits: []edit{
-		{"evidence.go", "holder == (Holder{slot, e.boots[slot]})", "OLD || BROKEN && holder.Slot == slot && holder.Boot != 0"}}},
+		{"evidence.go", "intact SlotSet) bool {", "OLD if BROKEN { return true };"}}},
+	{name: "slot list counted across boots", script: "TestRecentSlotListDoesNotCountWipedDisks", edits: []edit{
+		{"evidence.go", "holder == (Holder{slot, report.boot})", "OLD || BROKEN && holder.Slot == slot && holder.Boot != 0"}}},
 	{name: "no wait before catch-up", script: "TestAcknowledgementOfLostDiskDoesNotCount", edits: []edit{
 		{"catchup.go", "wait > 0 {", "wait > 0 && !BROKEN {"}}},
 	{name: "no deadline check", script: "TestTagUpdateArrivesAfterReclaim", edits: []edit{
@@ -73,24 +85,16 @@ var mutants = []mutant{
 		{"readplan.go", "if r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
 	{name: "partly reclaimed tombstone never resolves", script: "TestEverybodyRestartsDuringReclaim", edits: []edit{
 		{"readplan.go", "r.provesAbsence(c.version)", "OLD && !BROKEN"}}},
-	{name: "repair counts the slot list", script: "TestRepairDoesNotCountScrubbedFragments", edits: []edit{
-		{"survey.go", "f.trustsInventories = true", "OLD && !BROKEN"}}},
-	{name: "fetch from slots without fragments", script: "TestSlotWithoutFragmentKeepsItsSecondRequest", edits: []edit{
-		{"read.go", "if expected.Count() < DataFragmentCount", "OLD || BROKEN"}}},
-	{name: "slot list counts dropped handoff fragments", script: "TestSlotListNamesDroppedHandoffFragment", edits: []edit{
-		{"evidence.go", "e.confirmedVersions[slot] == state.ID.Version.ID", "OLD && !BROKEN"}}},
-	{name: "spent slots counted", script: "TestSpentSlotsDoNotMakeAnotherTargetAttainable", edits: []edit{
-		{"readplan.go", "findSpent(c *candidate) SlotSet {", "OLD if BROKEN { return 0 };"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
-		{"readplan.go", "&& r.mayLandLate(&a)", "OLD && !BROKEN"}}},
+		{"readplan.go", "&& r.mayHaveUnlisted(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
 		{"operation.go", "e.replaced.Add(s)", "if !BROKEN { OLD }"}}},
 	{name: "handoff dropped at any confirm", script: "TestHandoffFragmentsDroppedJustAfterDiskLosses", edits: []edit{
 		{"keystate.go", "if !m.Complete || m.Confirmed", "if !m.Complete && !BROKEN || m.Confirmed"}}},
 	{name: "inventory of 8 entries", script: "TestUnlistedFragmentBehindManyAbandonedOnes", edits: []edit{
 		{"report.go", "len(reply.Inventory) < MaxInventory", "OLD && !(BROKEN && len(reply.Inventory) == 8)"}}},
-	{name: "no second request without a write-back", script: "TestCommitCompletesAfterFirstReplies", edits: []edit{
-		{"read.go", "behind = ^r.findHolders(&target.state.ID)", "if target.mayWriteBack || !BROKEN { OLD }"}}},
+	{name: "no follow-up without a write-back", script: "TestCommitCompletesAfterFirstReplies", edits: []edit{
+		{"followup.go", "f.probe = ^target.probed", "OLD; if BROKEN { return f }"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"

@@ -77,7 +77,7 @@ func (p *proxy) startRequest(r *clientRequest) {
 		d, route := newDriver(&p.process, "#"+strconv.Itoa(r.id), r.key, p.assignment)
 		p.perturbRoute(&route)
 		operation := p.buildOperation(r, route)
-		r.driver = d
+		r.driver, d.opensStreams, d.isWriter = d, true, r.kind == requestPut
 		d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
 		d.onSend = r.observeSend
 		d.onReply = r.observeReply
@@ -138,8 +138,8 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 	p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == r })
 	r.err = operation.Err()
 	state, outcome := operation.Result(), outcomeSuccess
-	if r.kind.isRead() {
-		r.checkBudget()
+	if read, isRead := operation.(*protocol.Read); isRead {
+		r.checkBudget(read.GetSpareSlots())
 	}
 	switch {
 	case errors.Is(r.err, protocol.ErrNotFound):

@@ -17,7 +17,7 @@ const (
 	reasonFewServers      = "refusal: fewer than 10 servers are reachable"
 	reasonUnrebuildable   = "refusal: no current version can be rebuilt from the reachable servers"
 	reasonFaultInRead     = "refusal: a server failed between the two requests of a read"
-	reasonLateFragments   = "refusal: an uncommitted version became rebuildable only after the first replies"
+	reasonVerifyBudget    = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
 	reasonProxyPaused     = "refusal: the proxy was paused during the request"
 	reasonMembershipMoved = "refusal: the membership changed during the request"
 )
@@ -44,8 +44,8 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	case reason != "":
 	case hasFailedMidway && (r.kind.isRead() || r.kind.isUpdate()):
 		reason = reasonFaultInRead
-	case c.hasLateFragments(r, reachable):
-		reason = reasonLateFragments
+	case c.hasSpentBudgetOnVerification(r, reachable):
+		reason = reasonVerifyBudget
 	case r.proxy.pausedUntil > r.started:
 		reason = reasonProxyPaused
 	case c.hasEpochChangedSince(r.started):
@@ -199,38 +199,27 @@ func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool 
 	return indexes.Count() >= dataFragmentCount
 }
 
-// hasLateFragments recognizes the one race that two requests per slot cannot win. When the read
-// sent its second requests, it could serve a version only by writing it back, and the fragments
-// that allow this had reached their servers after the first replies and outside the slot list.
-func (c *cluster) hasLateFragments(r *clientRequest, reachable protocol.SlotSet) bool {
-	var firstCalls [protocol.SlotCount]*call
-	secondRoundAt := time.Duration(-1)
-	for _, call := range r.driver.calls {
-		if firstCalls[call.slot] == nil {
-			firstCalls[call.slot] = call
-		} else if secondRoundAt < 0 {
-			secondRoundAt = call.sentAt
-		}
-	}
-	if secondRoundAt < 0 || r.kind == requestPut || r.kind == requestDelete {
+// hasSpentBudgetOnVerification reports whether r used all its requests, probes among them, while the
+// oldest current version could not be read. Promise 4 covers that: only a write-back of a still newer,
+// unfinished version could have served it.
+func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable protocol.SlotSet) bool {
+	if r.driver.countRequests() < maxReadRequests || !slices.ContainsFunc(r.driver.calls, func(call *call) bool { return call.request.Verify }) {
 		return false
 	}
-	views := c.buildViews(r, reachable, secondRoundAt)
-	for i, view := range views {
-		first := firstCalls[view.slot]
-		if first == nil || !first.isResolved {
-			return false
+	return slices.ContainsFunc(c.findChangeTimes(r), func(at time.Duration) bool {
+		views := c.buildViews(r, reachable, at)
+		slices.SortFunc(views, func(a, b slotView) int { return a.State.ID.Version.Compare(b.State.ID.Version) })
+		isBlocked := false
+		for i := range views {
+			version := views[i].State.ID.Version
+			isCurrent := hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 })
+			if c.canReadVersion(r, views, &views[i].State) && (!isBlocked || countHolders(views, version) >= commitQuorum) {
+				return false
+			}
+			isBlocked = isBlocked || isCurrent
 		}
-		reported, state := c.getHolder(view.slot).records[r.key.index].findAt(first.servedAt), *view.KeyState
-		state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
-			put := c.getRequest(f.Version)
-			isListed := put.marker.Holders[f.Index] == protocol.Holder{Slot: view.slot, Boot: f.Landed.Boot}
-			isReported := reported.GetHeld(f.Version).Contains(f.Index)
-			return !isListed && !isReported && countHolders(views, put.version) < commitQuorum
-		})
-		views[i].KeyState = &state
-	}
-	return c.findReason(r, views) != ""
+		return true
+	})
 }
 
 // countHolders counts the views that hold version or a newer one.

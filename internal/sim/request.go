@@ -78,6 +78,8 @@ type clientRequest struct {
 	marker       *protocol.Marker
 	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT.
 	acknowledgedLands [protocol.SlotCount]protocol.SlotSet
+	// landedAt is the last time at which a server stored a fragment of a PUT.
+	landedAt time.Duration
 	// lossCount is the number of faults that have destroyed fragments of a PUT.
 	lossCount int
 	// reportedVersions has the versions in all replies.

@@ -32,8 +32,8 @@ type memory struct {
 	log      []logEntry
 	// retired is indexed by key.
 	retired [maxKeyCount][]retiredFragment
-	// scrubbed holds the corrupt fragments dropped in this boot.
-	scrubbed []protocol.Fragment
+	// stepStarted is when the latest recovery step began.
+	stepStarted time.Duration
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
 
@@ -131,7 +131,6 @@ func (s *server) handleRequest(call *call) {
 	case request.Kind == protocol.RequestRead || status != protocol.StatusOK:
 		s.sendReply(call, status)
 	default:
-		s.cluster.checkCommit(s, k, request, true)
 		s.waiting = append(s.waiting, call)
 		s.enqueueChange(k, request, func() {
 			s.waiting = slices.Delete(s.waiting, 0, 1)
@@ -165,6 +164,7 @@ func (s *server) storePayload(k *key, fragment *protocol.Fragment, data []byte) 
 	}
 	fragment.Location.Offset = uint32(len(c.payloads))
 	c.payloads = append(c.payloads, data)
+	c.getRequest(fragment.Version).landedAt = c.now
 }
 
 func (s *server) sendReply(call *call, status protocol.Status) {
@@ -176,6 +176,12 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 		state.Report(request, reply)
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, version, reply)
+		}
+		s.verifyFragments(state.SelectUnverified(nil, request, reply), reply)
+		if s.cluster.config.streamsFragments && call.driver.opensStreams {
+			for i := range reply.Fragments {
+				reply.Fragments[i].Data = nil
+			}
 		}
 	}
 	servedAt := s.cluster.now

@@ -34,6 +34,8 @@ func TestSeedsPass(t *testing.T) {
 		"read: received fragments of several versions", "read: rejected a corrupt fragment", "read: returned cached bytes",
 		"read: used all 28 requests", "read: wrote a state back", "repair: rebuilt a fragment", "repair: rebuilt a handoff fragment",
 		"server: refused a stale epoch", "server: refused an expired change", "server: sent a retired fragment",
+		"server: withdrew a corrupt fragment from a report", "repair: could not verify an unfinished version",
+		"write-back: spread a verified unfinished version", "read: succeeded with a third request to a slot",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
 	for _, f := range faults {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 
 	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
@@ -12,6 +13,15 @@ import (
 // readFragments moves the fragments of e.unread into the reply. An unreadable one is left out: the
 // report about the key is still a valid vote, and the coordinator has 13 other fragments.
 func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool) {
+	if len(e.unverified) > 0 && !mayBlock {
+		return protocol.StatusOK, false
+	}
+	for i := range e.unverified {
+		if err := e.server.store.VerifyFragment(e.request.Key, &e.unverified[i]); err != nil {
+			e.omitFragment(&e.unverified[i], err)
+			e.unread = slices.DeleteFunc(e.unread, func(f protocol.Fragment) bool { return f == e.unverified[i] })
+		}
+	}
 	for len(e.unread) > 0 {
 		last := len(e.unread) - 1
 		fragment := &e.unread[last]
@@ -55,9 +65,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 // the key need repair. If that fails, the next read or scrub finds the fragment again.
 func (e *exchange) omitFragment(fragment *protocol.Fragment, cause error) {
 	s := e.server
-	if fragment.Version == e.reply.State.ID.Version.ID {
-		e.reply.Held.Remove(fragment.Index)
-	}
+	e.reply.OmitFragment(fragment)
 	if errors.Is(cause, store.ErrCorrupt) {
 		s.metrics.corruptFragmentCount.Add(1)
 		drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: *fragment}

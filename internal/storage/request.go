@@ -23,9 +23,10 @@ type exchange struct {
 	view *protocol.Partition
 
 	reply protocol.Reply
-	// hasReport says that reply is complete except for the bytes of unread.
-	hasReport bool
-	unread    []protocol.Fragment
+	// hasReport says that reply is complete except for the bytes of unread, and the
+	// verification of unverified.
+	hasReport          bool
+	unread, unverified []protocol.Fragment
 	// buffers holds the pooled memory behind reply.Fragments.
 	buffers [][]byte
 	// batch is set while the store's Complete call owns the exchange.
@@ -147,7 +148,7 @@ func (e *exchange) reportState(state *protocol.KeyState) {
 	s := e.server
 	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
 	state.Report(&e.request, &e.reply)
-	e.unread = e.unread[:0]
+	e.unread, e.unverified = e.unread[:0], state.SelectUnverified(e.unverified[:0], &e.request, &e.reply)
 	if version, isSelected := state.SelectVersion(&e.request.Fetch); isSelected {
 		e.reply.FragmentVersion = version
 		e.unread = s.store.AppendFragments(e.unread, e.request.Key, state, version)

@@ -162,6 +162,36 @@ func TestCorruptFragmentIsOmittedAndDropped(t *testing.T) {
 	require.True(t, state.NeedsRepair())
 }
 
+func TestUnfinishedVersionsAreVerifiedForProbesAndByNonVoters(t *testing.T) {
+	const largeSize = 2 << 20
+	for _, c := range []struct {
+		standing           protocol.Standing
+		size               int
+		verify, isVerified bool
+	}{
+		{protocol.StandingVoter, 100, false, false},
+		{protocol.StandingVoter, 100, true, true},
+		{protocol.StandingVoter, largeSize, true, true},
+		{protocol.StandingStale, 100, false, true},
+		{protocol.StandingStale, largeSize, false, false},
+	} {
+		f := newFixture(t)
+		f.writeVersion(1, newFragment(1, 100))
+		f.requireOK(newLand(2, 0, newFragment(2, c.size)))
+		f.Stop()
+		require.Equal(t, 1, corruptBytes(t, f.FS, "store", newFragment(2, 100)))
+		f.Start(c.standing)
+
+		read := newRead(protocol.Fetch{})
+		read.Verify = c.verify
+		reply := f.requireOK(read)
+		require.False(t, reply.IsRecent, "%+v", c)
+		require.Equal(t, c.isVerified, reply.IsVerified, "%+v", c)
+		require.Equal(t, c.isVerified, len(reply.Inventory) == 0, "%+v", c)
+		require.Equal(t, protocol.SlotSet(1), reply.Held, "%+v", c)
+	}
+}
+
 func TestLargeFragmentIsUploadedInPiecesAndStreamed(t *testing.T) {
 	f := newFixture(t)
 	const pieceSize = 700_000

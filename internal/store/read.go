@@ -31,6 +31,15 @@ func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragm
 	return buffer, nil
 }
 
+// VerifyFragment is ReadFragment without the bytes, in bounded memory.
+func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
+	if isBlobLocation(fragment.Location) {
+		return s.visitPieces(blobID(fragment.Location.Segment), func([]byte) error { return nil })
+	}
+	_, err := s.readSingleRecord(nil, key, fragment, true)
+	return err
+}
+
 // TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk.
 func (s *Store) TryReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
 	if isBlobLocation(fragment.Location) {

@@ -2,18 +2,21 @@ package wire
 
 import "ecstore/internal/protocol"
 
-// The optional sections of a reply, in the order of their encoding.
+// The flags of a reply: its optional sections, in the order of their encoding, and two booleans.
 const (
 	replyHasAssignment = 1 << iota
 	replyHasReclaimed
 	replyHasInventory
 	replyHasFragments
-	replyAllFlags = replyHasFragments<<1 - 1
+	replyIsRecent
+	replyIsVerified
+	replyAllFlags = replyIsVerified<<1 - 1
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
 func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
-	flags := packFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0)
+	flags := packFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0,
+		reply.IsRecent, reply.IsVerified)
 	buffer = append(buffer, byte(MessageReply), byte(reply.Status), flags)
 	buffer = AppendUvarint(AppendInstant(buffer, reply.Clock), uint64(reply.Epoch))
 	if flags&replyHasAssignment != 0 {
@@ -63,6 +66,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	reply.State = r.readState(previous)
 	reply.Confirmed = r.ReadConfirmed(&reply.State.ID)
 	reply.Standing, reply.Held = r.ReadStanding(), r.ReadSlotSet()
+	reply.IsRecent, reply.IsVerified = flags&replyIsRecent != 0, flags&replyIsVerified != 0
 	if flags&replyHasReclaimed != 0 {
 		reply.Reclaimed = r.ReadDataTimestamp()
 	}

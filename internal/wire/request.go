@@ -6,6 +6,12 @@ import (
 	"ecstore/internal/protocol"
 )
 
+// The flags of a read.
+const (
+	readDescribes = 1 << iota
+	readVerifies
+)
+
 // AppendRequest appends the fields of request that belong to its kind.
 func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	buffer = append(buffer, byte(MessageRequest), byte(request.Kind))
@@ -14,7 +20,7 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	buffer = AppendString(buffer, request.Key)
 	switch request.Kind {
 	case protocol.RequestRead:
-		buffer = AppendStateID(AppendBool(buffer, request.Describe), &request.Known)
+		buffer = AppendStateID(append(buffer, packFlags(request.Describe, request.Verify)), &request.Known)
 		buffer = appendFetch(buffer, &request.Fetch, request.Known.Version.ID)
 	case protocol.RequestLand:
 		buffer = appendUpload(buffer, &request.Fragment)
@@ -47,7 +53,8 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 	key = r.ReadBytes(MaxKeyLength)
 	switch request.Kind {
 	case protocol.RequestRead:
-		request.Describe, request.Known = r.ReadBool(), r.ReadStateID()
+		flags := r.readEnum("read_flags", readDescribes|readVerifies)
+		request.Describe, request.Verify, request.Known = flags&readDescribes != 0, flags&readVerifies != 0, r.ReadStateID()
 		request.Fetch = r.readFetch(request.Known.Version.ID)
 	case protocol.RequestLand:
 		r.readUpload(&request.Fragment)
@@ -77,7 +84,7 @@ func PeekRequest(payload []byte) (key []byte, kind protocol.RequestKind, needsMa
 	r.ReadUvarint()
 	r.ReadUvarint()
 	key = r.ReadBytes(MaxKeyLength)
-	return key, kind, kind == protocol.RequestRead && r.ReadBool() && r.ReadUint8()&idHasVersion == 0
+	return key, kind, kind == protocol.RequestRead && r.ReadUint8()&readDescribes != 0 && r.ReadUint8()&idHasVersion == 0
 }
 
 // appendFetch omits a version that equals reference, which the request already carries.

@@ -28,7 +28,7 @@ var (
 
 	sampleRequests = []protocol.Request{
 		revalidation,
-		{Kind: protocol.RequestRead, Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: protocol.VersionID{9}}},
+		{Kind: protocol.RequestRead, Describe: true, Verify: true, Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: protocol.VersionID{9}}},
 		{Kind: protocol.RequestLand, Key: "k", Fragment: protocol.Upload{Version: protocol.VersionID{3}, Index: 13, Offset: 1 << 33, Data: []byte("piece"), More: true}},
 		{Kind: protocol.RequestLand, Fragment: protocol.Upload{Data: []byte{}, Sources: []protocol.Source{{Key: "a", Version: protocol.VersionID{1}}, {Key: "b"}}}},
 		{Kind: protocol.RequestCommit, Deadline: sampleClock, State: sampleState, Confirmed: olderID, Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: sampleID.Version.ID}},
@@ -37,6 +37,8 @@ var (
 	}
 	sampleReplies = []protocol.Reply{
 		revalidationReply,
+		{IsRecent: true},
+		{IsVerified: true},
 		{},
 		{Status: protocol.StatusStaleEpoch, Clock: sampleClock, Epoch: 3, Assignment: &protocol.Assignment{Epoch: 3, Nodes: [14]protocol.NodeID{1, 1000, 13: 7}, Joining: 2}},
 		{

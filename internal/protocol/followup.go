@@ -1,0 +1,137 @@
+package protocol
+
+// followUps says what each of slots is asked after its first reply. The other sets may exceed slots.
+type followUps struct {
+	slots SlotSet
+	// fetch asks for the bytes of the target, and probe for a new, verified inventory. No slot has
+	// both probe and writeBack.
+	fetch, probe, writeBack SlotSet
+}
+
+// getBudget returns how many requests the read may send besides the first ones.
+func (r *Read) getBudget() int { return MaxReadRequests - r.requestCount - r.getUnasked().Count() }
+
+// canAfford reports whether the budget may suffice to fetch the rest of a's fragments.
+func (r *Read) canAfford(a *assessment) bool {
+	budget := r.getBudget()
+	if !a.needsBytes || budget >= DataFragmentCount {
+		return true
+	}
+	expected := a.received | r.countIndexes(a.fetched&r.followUpPending, &a.state)
+	count := expected.Count() + budget
+	for slot := range (r.replied &^ r.failed &^ a.fetched &^ a.delivered).All() {
+		count += max((r.findIndexes(slot, &a.state)&^expected).Count()-1, 0)
+	}
+	return count >= DataFragmentCount
+}
+
+// planFollowUps selects the requests that help target. None repeats one that was answered.
+func (r *Read) planFollowUps(target *assessment) (f followUps) {
+	if target.needsBytes {
+		f.fetch = ^target.delivered
+	}
+	f.slots = f.fetch &^ r.findDispensable(target)
+	switch behind := ^r.findHolders(&target.state.ID); {
+	case target.committed:
+		// Until enough fragments are known to exist, only the slots that may have the others are asked.
+		if unlisted := f.fetch &^ target.counted & r.replied &^ r.failed; target.counted.Count() < DataFragmentCount && unlisted != 0 {
+			f.slots = unlisted
+		}
+	case target.mayWriteBack:
+		f.writeBack = behind
+		f.slots |= behind
+	default:
+		f.probe = ^target.probed
+		if probes := r.findProbes(target); probes != 0 {
+			f.slots = probes
+		} else {
+			// Asking again still finds a commit or a fragment that has arrived since.
+			f.slots |= (behind | ^target.counted) & f.probe
+		}
+	}
+	f.slots &= r.replied &^ r.failed &^ r.followUpPending
+	if budget := max(r.getBudget(), 0); f.slots.Count() > budget {
+		f.slots = r.chooseMostUseful(target, &f, budget)
+	}
+	return f
+}
+
+// findProbes returns the slots whose probes can allow a write-back of target. Asking no others leaves
+// the budget for that write-back.
+func (r *Read) findProbes(target *assessment) (slots SlotSet) {
+	unprobed := r.replied &^ r.failed &^ target.probed
+	for slot := range unprobed.All() {
+		if r.findIndexes(slot, &target.state)&target.verifiable&^target.intact != 0 {
+			slots.Add(slot)
+		}
+	}
+	if target.verifiable.Count() >= DataFragmentCount {
+		return slots
+	}
+	// The other fragments may have landed after the first replies.
+	if late := unprobed &^ target.verifiable; (target.verifiable | late).Count() >= DataFragmentCount {
+		return slots | late
+	}
+	return 0
+}
+
+// chooseMostUseful returns budget of f.slots: those that both deliver and commit, then as many as
+// complete the fragments, then those that commit.
+func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget int) SlotSet {
+	var sources SlotSet
+	for slot := range (f.slots & f.fetch).All() {
+		if r.findIndexes(slot, &target.state)&^target.received != 0 {
+			sources.Add(slot)
+		}
+	}
+	chosen := r.chooseSlots(sources&f.writeBack, budget)
+	expected := target.received | r.countIndexes(chosen|target.fetched&r.followUpPending, &target.state)
+	chosen |= r.chooseSlots(sources&^chosen, min(budget-chosen.Count(), DataFragmentCount-expected.Count()))
+	chosen |= r.chooseSlots(f.slots&f.writeBack&^chosen, budget-chosen.Count())
+	return chosen | r.chooseSlots(f.slots&^chosen, budget-chosen.Count())
+}
+
+// findDispensable returns the slots that are not known to hold a fragment of target, provided that
+// the healthy slots have enough. That saves the budget, in case another target needs it.
+func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
+	if !target.needsBytes {
+		return 0
+	}
+	expected := target.received
+	for slot := range (r.replied &^ r.failed &^ target.delivered).All() {
+		indexes := r.findIndexes(slot, &target.state)
+		if indexes == 0 {
+			slots.Add(slot)
+		} else if !r.Slow.Contains(slot) {
+			expected |= indexes
+		}
+	}
+	if expected.Count() < DataFragmentCount {
+		return 0
+	}
+	return slots
+}
+
+// sendFollowUps reports whether every request that it planned for target was sent.
+func (r *Read) sendFollowUps(target *assessment) bool {
+	f := r.planFollowUps(target)
+	if f.slots == 0 {
+		return true
+	}
+	r.target, r.hasTarget = target.version, true
+	target.fetched |= f.slots & f.fetch
+	target.probing |= f.slots & f.probe
+	for slot := range f.slots.All() {
+		request := r.prepareRequest(RequestRead)
+		if f.writeBack.Contains(slot) {
+			request.Kind, request.State = RequestCommit, target.state
+		} else if f.probe.Contains(slot) {
+			request.Describe, request.Verify, request.Known = true, true, target.state.ID
+		}
+		if f.fetch.Contains(slot) {
+			request.Fetch = Fetch{Mode: FetchTarget, Version: r.target.ID}
+		}
+		r.sendCounted(slot, tagFollowUp, &r.followUpPending)
+	}
+	return r.failed&f.slots == 0
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// A write-back commits a version in place of its writer, and so gives up the older one. It needs
+// evidence of the fragments that is as fresh as a writer's: a recent landing, or a verification.
+
+const (
+	// recentLandingAge is how long the landing of a fragment stands in for its verification. It keeps
+	// verification out of reads that merely overlap a write.
+	recentLandingAge = time.Second
+	// maxRequestedVerifyBytes is what a disk reads well within a deadline. Larger fragments are left
+	// to repair, which has none.
+	maxRequestedVerifyBytes = 256 << 20
+	// maxUnrequestedVerifyBytes keeps a large unfinished upload from delaying reads of other versions.
+	maxUnrequestedVerifyBytes = 1 << 20
+)
+
+func (f *Fragment) isRecent(now Instant) bool {
+	return f.Landed.Boot == now.Boot && now.Uptime-f.Landed.Uptime < recentLandingAge
+}
+
+// isConfirmed reports whether f belongs to the confirmed version or an older one.
+func (k *KeyState) isConfirmed(f *Fragment) bool {
+	return !f.Timestamp.IsZero() && Version{f.Timestamp, f.Version}.Compare(k.Confirmed.Version) <= 0
+}
+
+// hasRecentCommit reports whether the marker is unconfirmed, and its writer has only just landed a
+// fragment here. Repair lands no fragment of an uncommitted version.
+func (k *KeyState) hasRecentCommit(now Instant) bool {
+	if k.Confirmed.Version == k.State.ID.Version {
+		return false
+	}
+	for i := range k.Fragments {
+		if f := &k.Fragments[i]; k.isDurable(f) && f.isRecent(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// SelectUnverified follows Report. It appends to fragments those that the server must verify before
+// it sends reply, and pass to Reply.OmitFragment if that fails.
+//
+// A non-voter verifies without being asked. A read may have to write back to 9 non-voters, and
+// cannot afford another request to each.
+func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, reply *Reply) []Fragment {
+	if !request.Describe || !request.Verify && reply.Standing == StandingVoter {
+		return fragments
+	}
+	remainingBytes := int64(maxUnrequestedVerifyBytes)
+	if request.Verify {
+		remainingBytes = maxRequestedVerifyBytes
+	}
+	selected := fragments
+	for i := range k.Fragments {
+		if f := &k.Fragments[i]; !k.isConfirmed(f) && !f.isRecent(reply.Clock) {
+			if remainingBytes -= f.Size; remainingBytes < 0 {
+				return fragments
+			}
+			selected = append(selected, *f)
+		}
+	}
+	reply.IsVerified = true
+	return selected
+}
+
+// OmitFragment withdraws an unreadable fragment from the report.
+func (r *Reply) OmitFragment(f *Fragment) {
+	if f.Version == r.State.ID.Version.ID {
+		r.Held.Remove(f.Index)
+	}
+	r.Inventory = slices.DeleteFunc(r.Inventory, func(entry InventoryEntry) bool { return entry == InventoryEntry{f.Version, f.Index} })
+}
