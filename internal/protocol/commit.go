@@ -14,6 +14,8 @@ type committer struct {
 	// complete is the subset of holders that have the version itself and their home fragment.
 	commitPending, holders, complete SlotSet
 	confirmSent, finished            bool
+	// abridged holds the slots whose commit has only the ID and the tags of state.
+	abridged SlotSet
 }
 
 // Result returns the state that a successful change committed.
@@ -35,8 +37,11 @@ func (c *committer) startCommit(state State) {
 }
 
 func (c *committer) sendCommits(slots SlotSet) {
-	c.prepareRequest(RequestCommit).State = c.state
+	request := c.prepareRequest(RequestCommit)
 	for slot := range slots.All() {
+		if request.State = c.state; c.abridged.Contains(slot) {
+			request.State.Marker, request.State.Values[RegisterHeaders] = nil, ""
+		}
 		if c.sendRequest(slot, tagCommit) {
 			c.commitPending.Add(slot)
 		}
@@ -62,7 +67,8 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 			if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 				c.complete.Add(slot)
 			}
-		} else if c.mayResend(slot, reply.Status) {
+		} else if usable && c.abridged.Contains(slot) || c.mayResend(slot, reply.Status) {
+			c.abridged.Remove(slot)
 			c.sendCommits(1 << slot)
 		}
 	}

@@ -122,7 +122,8 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		k.recordTimestamp(k.State.ID.Version)
 		changed = true
 	case MutationCommit:
-		if changed = k.State.Merge(&m.State); changed {
+		isApplicable := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version
+		if changed = isApplicable && k.State.Merge(&m.State); changed {
 			k.Complete = false
 		}
 		changed = k.recordTimestamp(m.State.ID.Version) || changed

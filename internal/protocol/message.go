@@ -36,7 +36,7 @@ type Request struct {
 	// Fragment (Land) identifies the fragment and carries its bytes.
 	Fragment Upload
 
-	// State (Commit) is the state to merge.
+	// State (Commit) is the state to merge. It IsCommittable.
 	State State
 
 	// Confirmed (Confirm; optional for Commit) is a state that reached CommitQuorum servers.

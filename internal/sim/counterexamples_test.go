@@ -96,14 +96,27 @@ func TestPausedWriteBackOfCollectedVersionIsRefused(t *testing.T) {
 }
 
 func TestTagUpdateArrivesAfterReclaim(t *testing.T) {
+	// Only the commit of a header update always carries the marker.
+	for _, kind := range []requestKind{requestUpdateTags, requestUpdateHeaders} {
+		runScript(t, func(s *script) {
+			s.enableRepair()
+			update := s.hold(s.via(1, commitsTo(allSlots)))
+			s.begin(1, kind)
+			s.change(0, requestDelete)
+			s.waitForReclaim(allSlots)
+			update.release()
+			s.requireNotFound()
+		})
+	}
+}
+
+func TestTagUpdateBringsTheMarkerToSlotsWithoutIt(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableRepair()
-		update := s.hold(s.via(1, commitsTo(allSlots)))
-		s.begin(1, requestUpdateTags)
-		s.change(0, requestDelete)
-		s.waitForReclaim(allSlots)
-		update.release()
-		s.requireNotFound()
+		v2 := s.interrupt(requestPut, allSlots, span(0, 9))
+		s.stop(span(6, 9))
+		update := s.change(0, requestUpdateTags)
+		require.Equal(t, allSlots, s.findMarkers(v2))
+		s.requireVersion(v2, update)
 	})
 }
 

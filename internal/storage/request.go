@@ -77,9 +77,13 @@ func (e *exchange) setKey(key []byte) {
 	e.request.Key = aliasString(e.keyBytes)
 }
 
+var prefetchHints = sync.Pool{New: func() any { return new([store.MaxPrefetchCount]store.PrefetchHint) }}
+
 // Prefetch implements rpc.Prefetcher.
 func (s *Server) Prefetch(payloads [][]byte) {
-	hints := make([]store.PrefetchHint, 0, store.MaxPrefetchCount)
+	pooled := prefetchHints.Get().(*[store.MaxPrefetchCount]store.PrefetchHint)
+	defer prefetchHints.Put(pooled)
+	hints := pooled[:0]
 	for _, payload := range payloads {
 		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
 			hints = append(hints, store.PrefetchHint{
@@ -89,6 +93,7 @@ func (s *Server) Prefetch(payloads [][]byte) {
 		}
 	}
 	s.store.Prefetch(hints)
+	clear(hints)
 }
 
 // aliasString returns a string that is valid while data does not change. The store retains no key.

@@ -62,8 +62,8 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 		request.Deadline, request.State = r.ReadInstant(), r.ReadState()
 		request.Confirmed = r.ReadConfirmed(&request.State.ID)
 		request.Fetch = r.readFetch(request.State.ID.Version.ID)
-		if request.State.Marker == nil || request.State.ID.Version.IsZero() {
-			r.Fail("commit has no marker or no data timestamp")
+		if !request.State.IsCommittable() {
+			r.Fail("commit has no data timestamp, or a header timestamp without a marker")
 		}
 	case protocol.RequestConfirm:
 		request.Deadline, request.Confirmed, request.Complete = r.ReadInstant(), r.ReadStateID(), r.ReadBool()

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,6 +138,8 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 	newCommit := func(marker *protocol.Marker) protocol.Request {
 		return protocol.Request{Kind: protocol.RequestCommit, State: protocol.State{ID: sampleID, Marker: marker}}
 	}
+	headersWithoutMarker := newCommit(nil)
+	headersWithoutMarker.State.ID.Metadata[protocol.RegisterHeaders] = protocol.NewMetadataTimestamp(1, 1)
 	for expected, request := range map[string]protocol.Request{
 		"request_kind=9":           {Kind: 9},
 		"byte_length=4097":         {Kind: protocol.RequestRead, Key: string(make([]byte, MaxKeyLength+1))},
@@ -144,7 +147,8 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		"slot=14":                  {Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 14}},
 		"upload_offset=":           {Kind: protocol.RequestLand, Fragment: protocol.Upload{Offset: -1}},
 		"both sources and a piece": {Kind: protocol.RequestLand, Fragment: protocol.Upload{More: true, Sources: make([]protocol.Source, 1)}},
-		"no marker":                newCommit(nil),
+		"without a marker":         headersWithoutMarker,
+		"no data timestamp":        {Kind: protocol.RequestCommit},
 		"object_size=":             newCommit(&protocol.Marker{Size: -1}),
 		"part_count=0":             newCommit(&protocol.Marker{Parts: make([]protocol.PartRun, 1)}),
 		"part_size=6":              newCommit(&protocol.Marker{Size: 10, Parts: []protocol.PartRun{{Count: 2, Size: 6}}}),
@@ -152,6 +156,36 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		"slot=20":                  newCommit(&protocol.Marker{Holders: [14]protocol.Holder{{Slot: 20}}}),
 	} {
 		require.ErrorContains(t, DecodeRequest(AppendRequest(nil, &request), new(protocol.Request)), expected)
+	}
+}
+
+func TestSimilarReplyDecodesLikeAnyOther(t *testing.T) {
+	for _, previous := range sampleReplies {
+		for _, sample := range sampleReplies {
+			var expected, actual protocol.Reply
+			payload := AppendReply(nil, &sample)
+			require.NoError(t, DecodeReply(payload, &expected))
+			require.NoError(t, DecodeSimilarReply(payload, &actual, &previous.State))
+			require.Equal(t, expected, actual)
+		}
+	}
+}
+
+// TestEveryMarkerFieldPreventsReuse fails for a new field that readMarker does not compare.
+func TestEveryMarkerFieldPreventsReuse(t *testing.T) {
+	marker := protocol.Marker{Size: 2, Checksum: 3, Seed: 4, Parts: []protocol.PartRun{{Count: 1, Size: 2}}, Attributes: "a", Holders: [14]protocol.Holder{{Boot: 5}}}
+	readAfter := func(previous *protocol.Marker) *protocol.Marker {
+		return new(NewReader(AppendMarker(nil, &marker))).readMarker(previous)
+	}
+	require.Same(t, &marker, readAfter(&marker))
+	for index := range reflect.TypeOf(marker).NumField() {
+		previous := marker
+		if field := reflect.ValueOf(&previous).Elem().Field(index); field.IsZero() {
+			field.SetBool(true)
+		} else {
+			field.SetZero()
+		}
+		require.NotSame(t, &previous, readAfter(&previous), "field %d", index)
 	}
 }
 
