@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"ecstore/internal/wire"
 )
 
@@ -56,17 +54,8 @@ func newDirtySet(g generation) dirtySet {
 // are copied on write: each is encoded by the checkpointer or by its next change, whichever is first.
 type checkpoint struct {
 	dirtySet
-	batch      *pebble.Batch
+	indexBatch
 	key, value []byte
-}
-
-// put deletes key if value is empty. A batch without an index returns no errors.
-func (c *checkpoint) put(key, value []byte) {
-	if len(value) == 0 {
-		_ = c.batch.Delete(key, nil)
-	} else {
-		_ = c.batch.Set(key, value, nil)
-	}
 }
 
 func (c *checkpoint) putCount(table byte, id, count uint64) {
@@ -129,7 +118,7 @@ func (s *Store) captureEntry(e *entry) {
 		}
 		if before.sequence != after.sequence && after.matches[filter] {
 			c.key, c.value = appendFeedKey(c.key[:0], filter, after.partition, after.sequence), append(c.value[:0], e.key...)
-			_ = c.batch.Set(c.key, c.value, nil)
+			c.set(c.key, c.value)
 		}
 	}
 	e.indexed, e.capturedGeneration = e.summary, c.generation
@@ -188,13 +177,13 @@ func (s *Store) writeCheckpoint() error {
 
 // beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
 func (s *Store) beginCheckpoint() {
-	// The batch is allocated in advance, because growing it would copy it under s.mutex.
+	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state and
+	// its feed keys take about a fifth of the cost of an entry.
+	const costPerBatchByte, recordsPerEntry = 5, 4
 	s.mutex.Lock()
-	capacity := s.dirty.memoryBytes / heapFactor
+	byteCount, recordCount := s.dirty.memoryBytes/costPerBatchByte, recordsPerEntry*len(s.dirty.entries)
 	s.mutex.Unlock()
-	c := &checkpoint{batch: new(pebble.Batch)}
-	const batchHeaderBytes = 12
-	_ = c.batch.SetRepr(make([]byte, batchHeaderBytes, batchHeaderBytes+capacity))
+	c := &checkpoint{indexBatch: indexBatch{make([]byte, 0, byteCount), make([]batchRecord, 0, recordCount)}}
 
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
@@ -236,7 +225,7 @@ func (s *Store) finishCheckpoint() error {
 		c.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
 	}
 	s.index.setBusy(c.isDue)
-	if err := s.index.write(c.batch); err != nil {
+	if err := s.index.write(&c.indexBatch); err != nil {
 		return err
 	}
 	s.index.boots.indexedCount = len(boots)

@@ -66,7 +66,7 @@ func (x *index) close() {
 
 // write applies batch atomically and durably. After an error it may or may not be on disk, so the
 // caller must write the same batch again before any other.
-func (x *index) write(batch *pebble.Batch) error {
+func (x *index) write(batch *indexBatch) error {
 	if x.current.getFailure() != nil {
 		if err := x.open(); err != nil {
 			return err

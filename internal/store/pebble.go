@@ -91,16 +91,11 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 
 func (i *indexInstance) getFailure() error { return context.Cause(i.fenced) }
 
-// write copies source, because Pebble takes ownership of a large batch and the caller may retry.
-func (i *indexInstance) write(source *pebble.Batch) error {
+func (i *indexInstance) write(batch *indexBatch) error {
 	if err := i.waitForCompactions(); err != nil {
 		return err
 	}
-	batch := i.db.NewBatchWithSize(source.Len())
-	if err := batch.Apply(source, nil); err != nil {
-		return err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := batch.buildPebbleBatch(i.db).Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	flushed, err := i.db.AsyncFlush()

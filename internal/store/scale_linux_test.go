@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -58,10 +57,10 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // bypasses the committer and writes the index in key order, which is many times faster.
 func bulkLoad(b *testing.B, s *Store, d *loadDriver) {
 	var feedKey []byte
-	c := checkpoint{batch: new(pebble.Batch)}
+	var c checkpoint
 	flush := func() {
-		require.NoError(b, s.index.write(c.batch))
-		c.batch = new(pebble.Batch)
+		require.NoError(b, s.index.write(&c.indexBatch))
+		c = checkpoint{}
 	}
 	for first := 0; first < d.keyCount; first += bulkLoadKeyCount {
 		bulkLoadGroup(b, s, d, &c, first)
