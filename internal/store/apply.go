@@ -60,7 +60,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	growth := e.updateCost()
 	// A reader finds each fragment either in the state or in the retired table.
 	if len(retired) != 0 && !s.isReplaying {
-		s.retired.add(e.key, retired, now, now+s.options.GracePeriod)
+		s.retired.add(e.key, e.state.State.ID.Version, retired, now, now+s.options.GracePeriod)
 	}
 	e.shard.mutex.Unlock()
 

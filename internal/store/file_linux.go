@@ -9,10 +9,10 @@ import (
 
 // tryReadCached fills buffer if the page cache holds all of it. Every failure is left to a blocking
 // read to diagnose. A file without a descriptor is in memory.
-func tryReadCached(file vfs.File, buffer []byte, offset int64) bool {
+func tryReadCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int64) bool {
 	var count int
-	if descriptor := file.Fd(); descriptor == vfs.InvalidFd {
-		count, _ = file.ReadAt(buffer, offset)
+	if descriptor == vfs.InvalidFd {
+		count, _ = (*file).ReadAt(buffer, offset)
 	} else {
 		count = readWithoutWaiting(descriptor, buffer, offset)
 	}
@@ -27,6 +27,13 @@ func readWithoutWaiting(descriptor uintptr, buffer []byte, offset int64) int {
 	// Segment offsets fit in the low half of the offset argument on every architecture.
 	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
 	return int(count)
+}
+
+// disableAccessTimes saves each read a look at the inode. It fails, harmlessly, on a file of another user.
+func disableAccessTimes(file vfs.File) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_NOATIME)
+	}
 }
 
 // startWriteback is a hint that does not wait. The following fdatasync reports any error.

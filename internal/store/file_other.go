@@ -5,7 +5,9 @@ package store
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // tryReadCached always fails, because only Linux has a non-blocking read of regular files.
-func tryReadCached(vfs.File, []byte, int64) bool { return false }
+func tryReadCached(*vfs.File, uintptr, []byte, int64) bool { return false }
+
+func disableAccessTimes(vfs.File) {}
 
 func startWriteback(vfs.File, int64, int64) {}
 

@@ -3,6 +3,7 @@ package store
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -32,6 +33,10 @@ type retiredFragment struct {
 // that has expired, so an expiry updates no chain, and the garbage collector has nothing to scan.
 type retiredTable struct {
 	seed maphash.Seed
+	// durableExpiry is the latest expiry of a fragment whose version is, or may become, that of its
+	// key's marker. While it is 0, a read of that version, which is nearly every read, needs no lookup.
+	durableExpiry atomic.Int64
+	_             [64]byte
 
 	mutex sync.RWMutex
 	// ring and buckets have the same length, a power of two or 0.
@@ -47,12 +52,16 @@ func (t *retiredTable) hashVersion(key string, version protocol.VersionID) uint6
 
 func (t *retiredTable) getIndex(number uint64) uint64 { return number & uint64(len(t.ring)-1) }
 
-func (t *retiredTable) add(key string, fragments []protocol.Fragment, now, expiry time.Duration) {
+// add takes the version of the marker that the key has after retiring fragments.
+func (t *retiredTable) add(key string, durable protocol.Version, fragments []protocol.Fragment, now, expiry time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range fragments {
 		if t.lastAdded-t.lastExpired == uint64(len(t.ring)) && !t.removeOldest(now) {
 			t.resize(max(minRetiredCapacity, 2*len(t.ring)))
+		}
+		if f := &fragments[index]; f.Timestamp.IsZero() || (protocol.Version{Timestamp: f.Timestamp, ID: f.Version}).Compare(durable) >= 0 {
+			t.durableExpiry.Store(max(t.durableExpiry.Load(), int64(expiry)))
 		}
 		t.lastAdded++
 		t.link(t.lastAdded, &retiredFragment{fragment: fragments[index], hash: t.hashVersion(key, fragments[index].Version), expiry: expiry})
@@ -89,6 +98,9 @@ func (t *retiredTable) expire(now time.Duration) bool {
 	defer t.mutex.Unlock()
 	for t.removeOldest(now) {
 	}
+	if expiry := t.durableExpiry.Load(); expiry != 0 && expiry <= int64(now) {
+		t.durableExpiry.Store(0)
+	}
 	switch count := int(t.lastAdded - t.lastExpired); {
 	case count == 0:
 		t.resize(0)
@@ -108,6 +120,9 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 			fragments = append(fragments, *fragment)
 			found.Add(fragment.Index)
 		}
+	}
+	if version == state.State.ID.Version.ID && s.retired.durableExpiry.Load() == 0 {
+		return fragments
 	}
 	return s.retired.appendFragments(fragments, found, key, version, s.getUptime())
 }

@@ -46,7 +46,7 @@ func (c *readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.counters.readCount.Add(1); tryReadCached(f.File, buffer, offset) {
+	if f.counters.readCount.Add(1); tryReadCached(&f.File, f.Fd(), buffer, offset) {
 		return len(buffer), nil
 	}
 	f.counters.diskReadCount.Add(1)

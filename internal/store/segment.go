@@ -25,6 +25,8 @@ type segment struct {
 	// pinCount keeps the file open and prevents recycling. It rises from 0 only under segmentTable.mutex.
 	pinCount atomic.Int32
 	file     atomic.Pointer[vfs.File]
+	// descriptor is that of file. Asking the file would cost each read three cache misses.
+	descriptor atomic.Uintptr
 
 	// The remaining fields are guarded by Store.mutex.
 	fileBytes int64
@@ -101,15 +103,18 @@ func (t *segmentTable) getFile(g *segment) (vfs.File, error) {
 
 // attachFile makes file that of the pinned segment g, unless it has one, and returns the one in use.
 func (t *segmentTable) attachFile(g *segment, file vfs.File) (vfs.File, error) {
+	disableAccessTimes(file)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
 		return nil, errors.Join(ErrClosed, file.Close())
 	}
-	if !g.file.CompareAndSwap(nil, &file) {
+	if attached := g.file.Load(); attached != nil {
 		_ = file.Close()
-		return *g.file.Load(), nil
+		return *attached, nil
 	}
+	g.descriptor.Store(file.Fd())
+	g.file.Store(&file)
 	t.open[g] = struct{}{}
 	for other := range t.open {
 		if len(t.open) <= maxOpenSegmentCount {

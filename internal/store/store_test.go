@@ -233,6 +233,22 @@ func TestRetiredFragmentStaysReadableForGracePeriod(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
+func TestRetiredFragmentOfTheDurableVersionStaysReadable(t *testing.T) {
+	for name, mutations := range map[string][]*protocol.Mutation{
+		"handoff": {newLand(2, 0), newLand(2, 1), newCommit(2), newConfirm(2)},
+		// The confirm of version 3 retires the fragment before its own commit arrives.
+		"late commit": {newCommit(1), newLand(2, 1), newConfirm(2), newConfirm(3), newCommit(2)},
+	} {
+		s := openStore(t, newManualOptions(vfs.NewMem()))
+		for _, mutation := range mutations {
+			require.NoError(t, s.Apply("key", testPartition, mutation, &protocol.Upload{}))
+		}
+		state := getState(t, s, "key")
+		require.False(t, state.GetHeld(newVersionID(2)).Contains(1), name)
+		require.Len(t, findFragments(t, s, "key", 2), len(state.Fragments)+1, name)
+	}
+}
+
 func TestPositionOfEarlierBootIsConservative(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	s := openStore(t, newManualOptions(fileSystem))

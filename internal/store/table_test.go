@@ -110,7 +110,7 @@ func TestRetiredTableWrapsAndResizes(t *testing.T) {
 	table := retiredTable{seed: maphash.MakeSeed()}
 	for number := range uint64(2000) {
 		now := time.Duration(number)
-		table.add("key", []protocol.Fragment{{Version: newVersionID(number)}}, now, now+gracePeriod)
+		table.add("key", protocol.Version{}, []protocol.Fragment{{Version: newVersionID(number)}}, now, now+gracePeriod)
 		if number%700 == 0 {
 			table.expire(now)
 		}
