@@ -16,25 +16,28 @@ const (
 	failedCommitDelay = 5 * time.Millisecond
 	backlogPollDelay  = time.Millisecond
 
-	// The commit interval grows with the cube of the rate of changes, up to its maximum at fullLoadRate
-	// changes per second, so that only a server short of CPU adds much latency. Below minPacedRate
-	// there is none.
-	fullLoadRate = 40_000
-	minPacedRate = 5_000
-	rateWindow   = 100 * time.Millisecond
+	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
+	// per second, so that only a server short of CPU adds much latency. Below minPacedRate there is
+	// none. readsPerChange fragment reads count as one change.
+	readsPerChange = 2
+	fullLoadRate   = 40_000
+	minPacedRate   = 5_000
+	rateWindow     = 100 * time.Millisecond
 )
 
 // commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records.
 type commitPacer struct {
-	// rate is an exponential moving average of the changes per second.
+	// rate is an exponential moving average of the load, in changes per second.
 	rate      float64
 	lastStart time.Duration
 	lastCount int
 }
 
-func (p *commitPacer) observe(start time.Duration, changeCount int) {
+func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
 	decay := math.Exp(-float64(start-p.lastStart) / float64(rateWindow))
-	p.rate = p.rate*decay + float64(changeCount)/rateWindow.Seconds()
+	// The reads are spread over the time since the last group, which may be long.
+	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
+	p.rate = p.rate*decay + load/rateWindow.Seconds()
 	p.lastStart, p.lastCount = start, changeCount
 }
 
@@ -68,7 +71,7 @@ func (s *Store) runCommitter() {
 				urgentCount++
 			}
 		}
-		pacer.observe(start, urgentCount)
+		pacer.observe(start, urgentCount, s.segments.pinnedCount.Swap(0))
 		for remaining := operations; len(remaining) != 0; {
 			length := getGroupLength(remaining)
 			s.commitGroup(remaining[:length])

@@ -49,10 +49,12 @@ type segmentTable struct {
 	directory string
 
 	// mutex guards both maps. byID changes only under Store.mutex too, so either one permits reading it.
-	mutex    sync.RWMutex
-	byID     map[uint64]*segment
-	open     map[*segment]struct{}
-	isClosed bool
+	mutex sync.RWMutex
+	// pinnedCount counts the reads since the last group. It shares a cache line with mutex.
+	pinnedCount atomic.Int64
+	byID        map[uint64]*segment
+	open        map[*segment]struct{}
+	isClosed    bool
 }
 
 func (t *segmentTable) getPath(id uint64) string {
@@ -83,6 +85,7 @@ func (t *segmentTable) pin(id uint64) (*segment, error) {
 		return nil, fmt.Errorf("%w: segment=%016x has been recycled", ErrNotFound, id)
 	}
 	g.pinCount.Add(1)
+	t.pinnedCount.Add(1)
 	return g, nil
 }
 
