@@ -26,7 +26,6 @@ const (
 	// outageChangeCount is one minute of the peak overwrites and tag updates of one server among 600.
 	outageChangeCount = 45_000
 	scaleReadCount    = 100_000
-	bulkLoadKeyCount  = 20_000
 )
 
 // readCountingFS counts the reads of files, and those that miss the page cache.
@@ -51,61 +50,6 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	f.counters.diskReadCount.Add(1)
 	return f.File.ReadAt(buffer, offset)
-}
-
-// bulkLoad writes the segments and the index that settled writes of all keys of d would leave. It
-// bypasses the committer and writes the index in key order, which is many times faster.
-func bulkLoad(b *testing.B, s *Store, d *loadDriver) {
-	var feedKey []byte
-	var c checkpoint
-	flush := func() {
-		require.NoError(b, s.index.write(&c.indexBatch))
-		c = checkpoint{}
-	}
-	for first := 0; first < d.keyCount; first += bulkLoadKeyCount {
-		bulkLoadGroup(b, s, d, &c, first)
-		flush()
-	}
-	for partition := range loadPartitionCount {
-		for index := partition; index < d.keyCount; index += loadPartitionCount {
-			feedKey = appendFeedKey(feedKey[:0], FilterAll, protocol.PartitionID(partition), Sequence(index+1))
-			c.put(feedKey, []byte(d.getKey(index)))
-		}
-		flush()
-	}
-	d.clock = uint64(d.keyCount)
-}
-
-func bulkLoadGroup(b *testing.B, s *Store, d *loadDriver, c *checkpoint, first int) {
-	var operations []*operation
-	for index := first; index < min(first+bulkLoadKeyCount, d.keyCount); index++ {
-		o := newOperation(0)
-		o.record = record{kind: recordFragment, key: d.getKey(index), partition: protocol.PartitionID(index % loadPartitionCount), mutation: *newLand(uint64(index+1), 0), data: d.data}
-		o.encoded, operations = o.encode(o.encoded), append(operations, o)
-	}
-	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
-	require.NoError(b, s.appendGroup(operations))
-	s.mutex.Lock()
-	for _, o := range operations {
-		s.sequence++
-		s.addLiveRecord(o.location)
-		o.mutation.Fragment.Location, o.mutation.Fragment.Size = o.location, int64(len(o.data))
-		var state protocol.KeyState
-		state.Apply(&o.mutation, nil)
-		state.Apply(&protocol.Mutation{Kind: protocol.MutationCommit, State: d.newState(uint64(s.sequence))}, nil)
-		state.Apply(newConfirm(uint64(s.sequence)), nil)
-		summary := summarizeState(&state, o.partition, s.sequence)
-		s.countKey(s.getPartition(o.partition), &summary, 1)
-		s.getPartition(o.partition).lastSequence = s.sequence
-		c.key, c.value = appendStateKey(c.key[:0], tableListable, o.key), appendKeyState(c.value[:0], s.index.boots, &state, &summary)
-		c.put(c.key, c.value)
-		s.releaseOperation(o)
-	}
-	s.mutex.Unlock()
-	if s.advancePosition(logPosition{s.log.active.id, s.log.offset}); int64(s.log.offset) >= s.options.SegmentBytes {
-		s.sealSegment()
-	}
 }
 
 func evictFromPageCache(b *testing.B, directory string) {
@@ -140,14 +84,15 @@ func BenchmarkLargeStore(b *testing.B) {
 		}
 		return nil
 	}}
-	s := openStore(b, options)
-	d := newLoadDriver(s, b.N, 16)
-	bulkLoad(b, s, d)
-	require.NoError(b, s.Close())
+	d := newLoadDriver(nil, b.N, 16)
+	require.NoError(b, BulkLoad(options, BulkSource{Count: b.N, GetKey: d.getKey, GetObject: func(index int, _ string) BulkObject {
+		d.clock++
+		return BulkObject{Partition: protocol.PartitionID(index % loadPartitionCount), State: d.newState(d.clock), Data: d.data}
+	}}))
 	debug.FreeOSMemory()
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0), "reset the peak resident size")
 
-	s = openStore(b, options)
+	s := openStore(b, options)
 	d.target = s
 	position := s.GetPosition()
 	for change := range outageChangeCount {
