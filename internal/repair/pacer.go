@@ -13,6 +13,8 @@ const (
 	// never gets less than minShare, so that it finishes under any load.
 	halvingRequestRate = 5000
 	minShare           = 1.0 / 8
+	// minClientRate is the requests per second from which a server has clients whose latency counts.
+	minClientRate = 50
 	// burstDuration is the time's worth of bytes that may go at once.
 	burstDuration = 20 * time.Millisecond
 )
@@ -26,13 +28,13 @@ type pacer struct {
 
 	mutex          sync.Mutex
 	bytesPerSecond int64
-	share          float64
+	requestRate    float64
 	requestCount   uint64
 	sampled        time.Time
 }
 
 func newPacer(bytesPerSecond int64) *pacer {
-	p := &pacer{limiter: rate.NewLimiter(rate.Inf, 1), turn: make(chan struct{}, 1), share: 1, sampled: time.Now()}
+	p := &pacer{limiter: rate.NewLimiter(rate.Inf, 1), turn: make(chan struct{}, 1), sampled: time.Now()}
 	p.setRate(bytesPerSecond)
 	return p
 }
@@ -49,9 +51,15 @@ func (p *pacer) setRate(bytesPerSecond int64) {
 func (p *pacer) recordLoad(requestCount uint64, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	requestRate := float64(requestCount-p.requestCount) / now.Sub(p.sampled).Seconds()
-	p.requestCount, p.sampled, p.share = requestCount, now, max(1/(1+requestRate/halvingRequestRate), minShare)
+	p.requestRate = float64(requestCount-p.requestCount) / now.Sub(p.sampled).Seconds()
+	p.requestCount, p.sampled = requestCount, now
 	p.updateLimiter()
+}
+
+func (p *pacer) hasClients() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.requestRate >= minClientRate
 }
 
 func (p *pacer) updateLimiter() {
@@ -59,7 +67,7 @@ func (p *pacer) updateLimiter() {
 		p.limiter.SetLimit(rate.Inf)
 		return
 	}
-	limit := float64(p.bytesPerSecond) * p.share
+	limit := float64(p.bytesPerSecond) * max(1/(1+p.requestRate/halvingRequestRate), minShare)
 	p.limiter.SetLimit(rate.Limit(limit))
 	p.limiter.SetBurst(max(int(limit*burstDuration.Seconds()), 1))
 }

@@ -179,6 +179,9 @@ func (s *Service) startTask(task func()) {
 
 // waitFor returns false if the service closes before timeout has passed or wake has a value.
 func (s *Service) waitFor(wake <-chan struct{}, timeout time.Duration) bool {
+	if timeout <= 0 {
+		return s.ctx.Err() == nil
+	}
 	select {
 	case <-wake:
 	case <-time.After(timeout):
@@ -214,7 +217,8 @@ func (s *Service) watchStore() {
 			nextReclaim = time.Now().Add(s.Timing.ReclaimAge / 16)
 		}
 		for _, id := range due {
-			s.getWorker(id).start()
+			w := s.getWorker(id)
+			w.start(w.getOffset(interval))
 		}
 		s.scheduleCursors(&schedule, sequence, isQuiet)
 	}

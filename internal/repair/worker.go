@@ -2,6 +2,7 @@ package repair
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,28 +45,41 @@ func (s *Service) getWorker(id protocol.PartitionID) *worker {
 // wake makes the worker take a step that begins after the call.
 func (w *worker) wake() {
 	signal(w.changed)
-	w.start()
+	w.start(0)
 }
 
-// start gives an idle worker a goroutine.
-func (w *worker) start() {
+// start gives an idle worker a goroutine, whose first step is after delay or a wake.
+func (w *worker) start(delay time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isRunning {
 		w.isRunning = true
-		w.service.startTask(w.run)
+		w.service.startTask(func() { w.run(delay) })
 	}
 }
 
-func (w *worker) run() {
-	for {
+// getOffset returns the partition's point in a period over which a server with clients spreads the
+// work of all its partitions, and 0 without clients. Done at once, that work occupies every processor,
+// and the requests in progress wait for it (journal/restart-latency.md).
+func (w *worker) getOffset(period time.Duration) time.Duration {
+	if !w.service.pacer.hasClients() {
+		return 0
+	}
+	// Multiples of the golden ratio are evenly spaced, and the node shifts them apart between servers.
+	_, fraction := math.Modf(float64(w.id)*math.Phi + float64(w.service.Node)*math.Sqrt2)
+	return time.Duration(fraction * float64(period))
+}
+
+func (w *worker) run(delay time.Duration) {
+	for w.service.waitFor(w.changed, delay) {
 		progress, err := w.takeStep()
 		if err != nil || w.recordProgress(&progress) {
 			return
 		}
-		if w.service.pacer.wait(w.service.ctx, progress.ExaminedKeys*surveyCost) != nil || !w.service.waitFor(w.changed, progress.Wait) {
+		if w.service.pacer.wait(w.service.ctx, progress.ExaminedKeys*surveyCost) != nil {
 			return
 		}
+		delay = progress.Wait
 	}
 }
 
@@ -75,6 +89,9 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 	s, view := w.service, w.GetPartition()
 	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
 	if view != nil && view.IsHolder && !view.IsVoter() {
+		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, w.getOffset(s.Timing.Deadline)-elapsed) {
+			return protocol.Progress{}, s.ctx.Err()
+		}
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
 		if steps, priority = s.catchUpStepSemaphore, 0; w.getProgress().Wait > 0 {
 			priority = 1
