@@ -25,7 +25,7 @@ type catchUpState struct {
 	asked, failed, started SlotSet
 
 	missedTombstones bool
-	// oldRecords holds the local records from before catch-up, unless hasManyOldRecords.
+	// oldRecords holds the local records from when missedTombstones was set, unless hasManyOldRecords.
 	oldRecords        []Record
 	hasManyOldRecords bool
 	// comparedSequence is how far the local records have been compared with the sources.
@@ -33,16 +33,10 @@ type catchUpState struct {
 }
 
 // continueCatchUp scans one page from each source, and makes the server a voter after the last.
-func (r *Recovery) continueCatchUp(p *Partition) (err error) {
+func (r *Recovery) continueCatchUp(p *Partition) error {
 	c := &r.catchUp
 	if c.epoch != p.Assignment.Epoch {
-		*c = catchUpState{}
-		if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, MaxScanEntries); err != nil {
-			return err
-		}
-		if c.epoch = p.Assignment.Epoch; c.hasManyOldRecords {
-			c.oldRecords = nil
-		}
+		*c = catchUpState{epoch: p.Assignment.Epoch}
 	}
 	if wait := r.catchUpStart - r.host.Now().Uptime; wait > 0 {
 		r.progress.Wait = wait
@@ -157,7 +151,10 @@ func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
 			replies[slot] = nil
 			c.failed.Add(slot)
 		} else if reply.MissedTombstones {
-			c.missedTombstones, reclaimed = true, reclaimed.Max(reply.Reclaimed)
+			if err := r.recordMissedTombstones(); err != nil {
+				return err
+			}
+			reclaimed = reclaimed.Max(reply.Reclaimed)
 		}
 	}
 	if err := r.learnReclaimed(reclaimed); err != nil {
@@ -171,6 +168,19 @@ func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
 		scan.standing, scan.next, scan.isDone = max(scan.standing, reply.Standing), reply.Next, !reply.More
 	}
 	return nil
+}
+
+// recordMissedTombstones lists the local records before catch-up adds to them, if they fit a page.
+func (r *Recovery) recordMissedTombstones() (err error) {
+	c := &r.catchUp
+	if c.missedTombstones {
+		return nil
+	}
+	if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, MaxScanEntries); c.hasManyOldRecords {
+		c.oldRecords = nil
+	}
+	c.missedTombstones = err == nil
+	return err
 }
 
 // adoptEntries makes the local state of each reported key current. A voter's confirmed state is

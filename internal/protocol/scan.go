@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // Bounds of one ScanRequest or ScanReply. A single entry may exceed the byte bound.
 const (
 	// MaxScanEntries bounds the entries, keys and changes of one message.
@@ -88,8 +90,10 @@ func fillScanReply(host LocalHost, request *ScanRequest, reply *ScanReply) error
 	}
 	// The sender learns the outcome of each change from the entries.
 	_ = host.Execute(request.Changes)
-	if err := host.Barrier(); err != nil {
-		return err
+	if isProbe := request.Phase == ScanKeys && len(request.Keys) == 0; !isProbe {
+		if err := host.Barrier(); err != nil {
+			return err
+		}
 	}
 	before := host.GetPartition()
 	reply.Position, reply.Rebuilding = host.GetPosition(), host.IsRebuilding()
@@ -140,6 +144,7 @@ func (p *entryPage) isFull() bool {
 }
 
 func (p *entryPage) addKeys(host LocalHost, keys []string) error {
+	p.reply.Entries = slices.Grow(p.reply.Entries, len(keys))
 	for _, key := range keys {
 		if p.isFull() {
 			break
@@ -156,6 +161,7 @@ func (p *entryPage) addKeys(host LocalHost, keys []string) error {
 }
 
 func (p *entryPage) addRecords(records []Record, more bool) {
+	p.reply.Entries = slices.Grow(p.reply.Entries, len(records))
 	for i := range records {
 		if p.isFull() {
 			return

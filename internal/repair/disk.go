@@ -79,7 +79,7 @@ func (w *worker) listRecords(filter store.Filter, after uint64, limit int) (reco
 		if err != nil {
 			return nil, false, err
 		}
-		position, more = page.Next, page.HasMore
+		position, more, records = page.Next, page.HasMore, slices.Grow(records, len(page.Items))
 		for _, item := range page.Items {
 			if !more || item.Sequence <= position.Sequence {
 				records = append(records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})

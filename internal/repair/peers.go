@@ -8,11 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/wire"
 )
+
+// typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
+const typicalEntryBytes = 512
 
 // handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine.
 func (s *Service) handleScan(call rpc.Call, payload []byte) {
@@ -20,7 +24,11 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	if err == nil && int(request.Partition) >= len(s.workers) {
 		err = fmt.Errorf("partition=%d exceeds partition_count=%d", request.Partition, len(s.workers))
 	}
-	sendReply := func(reply *protocol.ScanReply) { call.Reply(rpc.Bytes(wire.AppendScanReply(nil, reply))) }
+	sendReply := func(reply *protocol.ScanReply) {
+		encoded := wire.AppendScanReply(buffer.Get((len(reply.Entries) + 1) * typicalEntryBytes)[:0], reply)
+		call.Reply(rpc.Bytes(encoded))
+		buffer.Put(encoded)
+	}
 	if err != nil {
 		s.recordFailure("a scan by "+call.ClientName(), err)
 		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})

@@ -176,6 +176,9 @@ func (s *Store) fillPage(feed *feedSnapshot, filter Filter, start Sequence, limi
 		// An index entry is stale if the key has a later one within the snapshot.
 		isStale := item.Sequence != next.sequence && item.Sequence <= feed.end
 		if summary.matches[filter] && !isStale {
+			if page.Items == nil {
+				page.Items = make([]Item, 0, min(len(feed.recent)+1, limit))
+			}
 			page.Items = append(page.Items, item)
 		}
 		page.Next.Sequence = next.sequence
