@@ -34,6 +34,10 @@ type ScanRequest struct {
 	Changes []Request
 }
 
+// IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
+// adopt a newer assignment.
+func (r *ScanRequest) IsProbe() bool { return r.Phase == ScanKeys && len(r.Keys)+len(r.Changes) == 0 }
+
 // ScanEntry is what one server reports about one key.
 type ScanEntry struct {
 	Key        string
@@ -90,7 +94,7 @@ func fillScanReply(host LocalHost, request *ScanRequest, reply *ScanReply) error
 	}
 	// The sender learns the outcome of each change from the entries.
 	_ = host.Execute(request.Changes)
-	if isProbe := request.Phase == ScanKeys && len(request.Keys) == 0; !isProbe {
+	if !request.IsProbe() {
 		if err := host.Barrier(); err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ func (s *Service) refreshCursors() error {
 		s.waitFor(nil, s.Timing.Deadline/cursorProbesPerDeadline)
 		probes.Go(func() error {
 			position := previous[peer]
-			if reply := s.scanPeer(peer, request); reply != nil && reply.Status == protocol.StatusOK {
+			if reply := decodeScanReply(s.callPeer(peer, (*scanEncoder)(request), s.Timing.GetReplyTimeout())); reply != nil && reply.Status == protocol.StatusOK {
 				position = reply.Position
 			}
 			mutex.Lock()

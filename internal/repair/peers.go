@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ecstore/internal/buffer"
@@ -18,7 +17,7 @@ import (
 // typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
 const typicalEntryBytes = 512
 
-// handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine.
+// handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine if it can block.
 func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	request, err := wire.DecodeScanRequest(payload)
 	if err == nil && int(request.Partition) >= len(s.workers) {
@@ -34,6 +33,11 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})
 		return
 	}
+	w := s.getWorker(request.Partition)
+	if view := w.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
+		sendReply(protocol.AnswerScan(w, request))
+		return
+	}
 	if !s.acceptedScans.TryAcquire(1) {
 		sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
 		return
@@ -42,35 +46,78 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		defer s.acceptedScans.Release(1)
 		if s.runningScans.Acquire(s.ctx, 1) == nil {
 			defer s.runningScans.Release(1)
-			sendReply(protocol.AnswerScan(s.getWorker(request.Partition), request))
+			sendReply(protocol.AnswerScan(w, request))
 		}
 	})
 }
 
 // Scan implements protocol.Host.
 func (w *worker) Scan(calls []protocol.ScanCall) {
-	var pending sync.WaitGroup
-	var replyCount, lateCount atomic.Int32
-	congestion, start := &w.service.congestion, time.Now()
+	s := w.service
+	outcomes := make(chan scanOutcome, len(calls))
+	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
+	receiver := rpc.ReceiverFunc(func(index uint32, payload []byte, err error) {
+		outcomes <- scanOutcome{index, decodeScanReply(payload, err), s.congestion.isLate(time.Since(start))}
+	})
+	outstandingCount := 0
 	for i := range calls {
-		pending.Go(func() {
-			if call := &calls[i]; call.Node == w.service.Node {
-				call.Reply = protocol.AnswerScan(w, &call.Request)
-			} else if call.Reply = w.service.scanPeer(call.Node, &call.Request); call.Reply != nil {
-				if replyCount.Add(1); congestion.isLate(time.Since(start)) {
-					lateCount.Add(1)
+		if calls[i].Node == s.Node {
+			continue
+		}
+		if node, err := s.findPeer(calls[i].Node); err == nil && node.Peer.Call(rpc.LaneRepair, (*scanEncoder)(&calls[i].Request), receiver, uint32(i)) == nil {
+			outstanding[i] = node
+			outstandingCount++
+		}
+	}
+	for i := range calls {
+		if calls[i].Node == s.Node {
+			calls[i].Reply = protocol.AnswerScan(w, &calls[i].Request)
+		}
+	}
+	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
+	timeout := time.After(s.Timing.GetReplyTimeout())
+	lateCount, promptCount := 0, 0
+	for outstandingCount > 0 {
+		select {
+		case outcome := <-outcomes:
+			calls[outcome.index].Reply, outstanding[outcome.index] = outcome.reply, nil
+			if outstandingCount--; outcome.reply != nil && outcome.isLate {
+				lateCount++
+			} else if outcome.reply != nil {
+				promptCount++
+			}
+		case <-timeout:
+			for _, node := range outstanding {
+				if node != nil {
+					node.MarkDown()
 				}
 			}
-		})
+			outstandingCount = 0
+		case <-s.ctx.Done():
+			return
+		}
 	}
-	pending.Wait()
-	congestion.recordScan(int(lateCount.Load()), int(replyCount.Load()-lateCount.Load()), time.Now())
+	s.congestion.recordScan(lateCount, promptCount, time.Now())
 }
 
-// scanPeer returns nil if the peer gives no valid reply.
-func (s *Service) scanPeer(node protocol.NodeID, request *protocol.ScanRequest) *protocol.ScanReply {
-	payload, err := s.callPeer(node, wire.AppendScanRequest(nil, request), s.Timing.GetReplyTimeout())
-	if err != nil {
+// scanOutcome is the result of the call with the given index.
+type scanOutcome struct {
+	index  uint32
+	reply  *protocol.ScanReply
+	isLate bool
+}
+
+// scanEncoder is a request as its own rpc.Encoder.
+type scanEncoder protocol.ScanRequest
+
+// AppendTo implements rpc.Encoder.
+func (e *scanEncoder) AppendTo(destination []byte) []byte {
+	return wire.AppendScanRequest(destination, (*protocol.ScanRequest)(e))
+}
+
+// decodeScanReply returns nil unless the call has a valid reply.
+func decodeScanReply(payload []byte, callErr error) *protocol.ScanReply {
+	if callErr != nil {
 		return nil
 	}
 	reply, err := wire.DecodeScanReply(payload)
@@ -80,9 +127,10 @@ func (s *Service) scanPeer(node protocol.NodeID, request *protocol.ScanRequest) 
 	return reply
 }
 
-// callPeer sends one message on the repair lane. A silent peer fails at once, so a paused server or
-// a dead machine delays one step and not every step of every partition.
-func (s *Service) callPeer(id protocol.NodeID, message []byte, timeout time.Duration) ([]byte, error) {
+// findPeer fails for a silent peer, so a paused server or a dead machine delays one step and not
+// every step of every partition. A call that times out must be followed by MarkDown: the age of the
+// calls starts again with each new connection, so it cannot show a dead machine.
+func (s *Service) findPeer(id protocol.NodeID) (*coordinator.Node, error) {
 	node := s.cluster.GetNode(id)
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster map", id)
@@ -90,11 +138,19 @@ func (s *Service) callPeer(id protocol.NodeID, message []byte, timeout time.Dura
 	if node.IsSilent(rpc.LaneRepair) {
 		return nil, fmt.Errorf("node %d is down or silent", id)
 	}
+	return node, nil
+}
+
+// callPeer sends one message on the repair lane, and waits for the reply.
+func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time.Duration) ([]byte, error) {
+	node, err := s.findPeer(id)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	payload, err := node.Peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(message))
+	payload, err := node.Peer.Exchange(ctx, rpc.LaneRepair, message)
 	if errors.Is(err, context.DeadlineExceeded) {
-		// The age of the calls starts again with each new connection, so it cannot show a dead machine.
 		node.MarkDown()
 	}
 	return payload, err

@@ -282,7 +282,7 @@ func (r *rebuilder) openSource(from *source) error {
 
 func (r *rebuilder) callSource(from *source, message []byte) ([]byte, error) {
 	s := r.worker.service
-	return s.callPeer(r.assignment.Nodes[from.slot], message, s.Timing.Deadline)
+	return s.callPeer(r.assignment.Nodes[from.slot], rpc.Bytes(message), s.Timing.Deadline)
 }
 
 func (r *rebuilder) closeStreams(sources []*source) {

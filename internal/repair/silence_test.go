@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 	"ecstore/internal/testport"
 	"ecstore/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestDeadMachineDelaysOnlyOneCall(t *testing.T) {
 	service, dead := c.servers[0].service, c.servers[1]
 	listener := c.powerOff(dead)
 	sendPing := func() error {
-		_, err := service.callPeer(dead.node.ID, wire.AppendPing(nil), c.timing.GetReplyTimeout())
+		_, err := service.callPeer(dead.node.ID, rpc.Bytes(wire.AppendPing(nil)), c.timing.GetReplyTimeout())
 		return err
 	}
 	require.ErrorIs(t, sendPing(), context.DeadlineExceeded)
