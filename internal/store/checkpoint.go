@@ -37,16 +37,17 @@ type dirtySet struct {
 	named      map[string]struct{}
 
 	memoryBytes, logBytes int64
-	// dueLogBytes is random, so that the servers of a partition do not all checkpoint at once.
-	dueLogBytes int64
+	// The thresholds are random, so that the servers of a partition do not all checkpoint at once.
+	dueMemoryBytes, dueLogBytes int64
 	// isScheduled and isDue say that the checkpointer has been told so.
 	isScheduled, isDue bool
 }
 
-func newDirtySet(g generation) dirtySet {
+func (s *Store) newDirtySet(g generation) dirtySet {
 	return dirtySet{
 		generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
-		dueLogBytes: checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
+		dueMemoryBytes: s.checkpointMemoryBytes*3/4 + rand.Int64N(s.checkpointMemoryBytes/2),
+		dueLogBytes:    checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
 	}
 }
 
@@ -73,7 +74,7 @@ func (s *Store) scheduleCheckpoint() {
 		s.checkpointScheduled.notify()
 		s.maintenanceWakeup.notify()
 	}
-	if d.memoryBytes < s.checkpointMemoryBytes && d.logBytes < d.dueLogBytes {
+	if d.memoryBytes < d.dueMemoryBytes && d.logBytes < d.dueLogBytes {
 		return
 	}
 	if !d.isDue {
@@ -189,7 +190,7 @@ func (s *Store) beginCheckpoint() {
 	defer s.applyMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c.dirtySet, s.dirty, s.unfinished = s.dirty, newDirtySet(s.dirty.generation+1), c
+	c.dirtySet, s.dirty, s.unfinished = s.dirty, s.newDirtySet(s.dirty.generation+1), c
 	s.isBacklogged.Store(false)
 	s.checkpointScheduled.clear()
 	s.checkpointDue.clear()
@@ -239,7 +240,7 @@ func (s *Store) finishCheckpoint() error {
 	visitInChunks(c.entries, func(chunk []*entry) {
 		s.releaseEntries(chunk, c.generation)
 		// The next checkpoint will probably need the memory for as many other keys.
-		if c.memoryBytes >= s.checkpointMemoryBytes {
+		if c.memoryBytes >= c.dueMemoryBytes {
 			s.cache.evictEntries(chunk)
 		}
 	})

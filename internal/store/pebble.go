@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,10 @@ const (
 	memtableBytes   = 256 << 10
 	bloomBitsPerKey = 10
 	// maxSublevelCount bounds the tables of level 0 that a lookup probes.
-	maxSublevelCount = 24
-	// busySublevelCount checkpoints of a busy store are compacted together, because each compaction
-	// rewrites the whole base level (journal/cold-keys.md).
-	busySublevelCount = 16
+	maxSublevelCount = 28
+	// A busy store compacts a random number of checkpoints in this range together. Each compaction
+	// rewrites the whole base level, and should not coincide with those of other servers (journal/cold-keys.md).
+	minBusySublevelCount, maxBusySublevelCount = 8, 22
 	// baseLevelBytes keeps the index of two million keys in one level.
 	baseLevelBytes = 256 << 20
 	// backgroundRetryDelay slows Pebble, which retries a failed flush or compaction at once.
@@ -42,6 +43,8 @@ type indexInstance struct {
 	users     sync.WaitGroup
 	scheduler compactionScheduler
 	isBusy    atomic.Bool
+	// dueSublevelCount is guarded by scheduler.mutex.
+	dueSublevelCount int32
 	// fenced is cancelled with the first failure.
 	fenced context.Context
 	fence  context.CancelCauseFunc
@@ -121,8 +124,11 @@ func (i *indexInstance) shouldPostponeCompactions() bool {
 		return false
 	}
 	levels := i.db.Metrics().Levels
+	if levels[0].Sublevels < minBusySublevelCount {
+		i.dueSublevelCount = minBusySublevelCount + rand.Int32N(maxBusySublevelCount-minBusySublevelCount+1)
+	}
 	isOverfull := func(level pebble.LevelMetrics) bool { return level.Score > 0 && level.FillFactor > 1 }
-	return levels[0].Sublevels < busySublevelCount && !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
+	return levels[0].Sublevels < i.dueSublevelCount && !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
 }
 
 // waitForCompactions replaces the write stalls of Pebble, which a fenced instance would never leave.

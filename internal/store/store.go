@@ -32,7 +32,7 @@ type Store struct {
 	earlierBoots []Position
 	// isReplaying and isRebuilding are true only during Open.
 	isReplaying, isRebuilding bool
-	// checkpointMemoryBytes of dirty state start a checkpoint early.
+	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
 	checkpointMemoryBytes int64
 
 	cache    *keyCache
@@ -118,7 +118,6 @@ func newStore(options Options, root directory) *Store {
 		blobs:      make(map[blobID]*blob),
 		releases:   make(map[blobID]release),
 		space:      spaceAccount{empty: make(map[*segment]struct{})},
-		dirty:      newDirtySet(1),
 
 		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(),
 		closing: make(chan struct{}), committerStopped: make(chan struct{}),
@@ -128,6 +127,7 @@ func newStore(options Options, root directory) *Store {
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
 		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger, onDamage: s.handleIndexDamage,
 	}
+	s.dirty = s.newDirtySet(1)
 	s.lastBlobID.Store(rand.Uint64())
 	return s
 }
