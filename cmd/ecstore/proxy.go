@@ -75,7 +75,8 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
 	config.Store = proxy.New(proxy.Config{
-		Cluster: cluster, CacheBytes: int64(f.cacheSize), Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
+		Cluster: cluster, CacheBytes: int64(f.cacheSize), SpoolDirectory: p.directory,
+		Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
 	})
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)

@@ -58,12 +58,17 @@ type Body interface {
 	Close()
 }
 
+// Pinner bounds the memory that is held while a client reads.
+type Pinner interface{ Unpin(size int) }
+
 // Object is the result of a read. If it has a body, then either Body is not nil or Bytes holds the
 // whole verified object, and the caller must call Close.
 type Object struct {
 	Info
 	Bytes *buffer.Shared
 	Body  Body
+	// Pinner, if not nil, counts Bytes until Close.
+	Pinner Pinner
 	// BackendRequests is the number of requests that the read has sent or shared. It is also
 	// set when Get returns an error.
 	BackendRequests int
@@ -73,6 +78,9 @@ type Object struct {
 func (o *Object) Close() {
 	if o.Body != nil {
 		o.Body.Close()
+	}
+	if o.Pinner != nil {
+		o.Pinner.Unpin(len(o.Bytes.GetBytes()))
 	}
 	o.Bytes.Release()
 }

@@ -39,6 +39,12 @@ func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T
 		return true
 	}, time.Minute, 10*time.Millisecond)
 
+	// A restart discards retired handoff fragments, with which a fifth loss could be survived.
+	for _, node := range cluster.Nodes {
+		node.Stop()
+		node.Start(protocol.StandingVoter)
+	}
+
 	// The lag makes the read hedge to all slots, and the condition makes it ask for no bytes at first.
 	for _, node := range cluster.Nodes {
 		node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 300})
@@ -55,4 +61,39 @@ func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T
 
 	cluster.Nodes[4].Stop()
 	require.ErrorIs(t, result.Body.WriteRange(io.Discard, 0, result.Size), object.ErrUnavailable)
+}
+
+func TestDownloadUsesTheHomeSlotOfAFailedHandoffHolder(t *testing.T) {
+	const key = "b/layer"
+	p, cluster := newSmallProxy(t, t.TempDir())
+	expected := generateBody(2 * erasure.MaxStripeLength)
+	setReplyDelays := func(slots protocol.SlotSet, milliseconds int64) {
+		for slot := range slots.All() {
+			cluster.GetHolder(key, slot).Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: milliseconds})
+		}
+	}
+	// The lagging slots store their fragments, which are handed off too.
+	const lagging protocol.SlotSet = 0b1111
+	setReplyDelays(lagging, 60_000)
+	require.NoError(t, putBody(p, key, bytes.NewReader(expected), len(expected)))
+	setReplyDelays(protocol.AllSlots, 200)
+	setReplyDelays(lagging, 400)
+	reader := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
+	result, err := reader.Get(object.GetRequest{Key: key, NeedsBody: func(object.Info) bool { return true }})
+	require.NoError(t, err)
+	defer result.Close()
+	stoppedCount := 0
+	for slot := range (protocol.AllSlots &^ lagging).All() {
+		node := cluster.GetHolder(key, slot)
+		state, err := node.GetStore().GetState(key)
+		require.NoError(t, err)
+		if len(state.Fragments) > 1 && stoppedCount < protocol.MaxUnavailableSlots {
+			node.Stop()
+			stoppedCount++
+		}
+	}
+	require.Equal(t, protocol.MaxUnavailableSlots, stoppedCount)
+	var actual bytes.Buffer
+	require.NoError(t, result.Body.WriteRange(&actual, 0, result.Size))
+	require.True(t, bytes.Equal(expected, actual.Bytes()))
 }

@@ -43,7 +43,7 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 }
 
 // Get implements object.Store.
-func (p *Proxy) Get(request object.GetRequest) (object.Object, error) {
+func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error) {
 	if err := p.readAdmission.acquire(); err != nil {
 		return object.Object{}, err
 	}
@@ -53,9 +53,14 @@ func (p *Proxy) Get(request object.GetRequest) (object.Object, error) {
 		return result, err
 	}
 	if request.MetadataOnly || request.NeedsBody != nil {
-		return read()
+		result, err = read()
+	} else {
+		result, err = p.sharer.shareRead(request.Key, read)
 	}
-	return p.sharer.shareRead(request.Key, read)
+	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
+		err = p.inlineBudget.AdmitResponse(&result)
+	}
+	return result, err
 }
 
 // readObject fills in result, and returns the marker of its version.

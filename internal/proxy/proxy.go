@@ -19,12 +19,11 @@ import (
 	"ecstore/internal/transfer"
 )
 
-// Buffer memory has two budgets, because a streamed transfer holds its share for as long as its
-// client takes, and a few hundred slow ones would otherwise refuse every write of a tile.
+// Buffer memory has two budgets, so that the write of a tile never waits behind large transfers.
 const (
 	// streamMemory bounds the uploads and downloads of objects above one stripe.
 	streamMemory = 192 << 20
-	// inlineUploadMemory bounds the other uploads.
+	// inlineUploadMemory bounds the other uploads. Responses share its limit on pinned memory.
 	inlineUploadMemory = 128 << 20
 )
 
@@ -33,6 +32,8 @@ type Config struct {
 	Cluster *coordinator.Cluster
 	// CacheBytes bounds the cache of verified objects. 0 turns it off.
 	CacheBytes int64
+	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
+	SpoolDirectory string
 	// Now is the wall clock. It makes timestamps meaningful, but their order does not depend on it.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -62,7 +63,7 @@ func New(config Config) *Proxy {
 		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
 		metrics: newMetrics(config.Registerer),
 	}
-	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory), transfer.NewBudget(inlineUploadMemory)
+	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
 	p.readAdmission, p.writeAdmission, p.sharer.seed = newAdmission(), newAdmission(), maphash.MakeSeed()
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p

@@ -41,9 +41,7 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		budget = p.inlineBudget
 	}
 	call := writeCalls.Get().(*writeCall)
-	if err := call.encoder.Open(budget, erasure.NewLayout(marker), request.Body); err != nil {
-		return object.Info{}, err
-	}
+	call.encoder.Open(budget, erasure.NewLayout(marker), request.Body)
 	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	if err := p.prepareWrite(call, &request, options); err != nil {

@@ -16,13 +16,10 @@ import (
 )
 
 const (
-	// maxPrefetchStripes is how many stripes a Download has in flight.
-	maxPrefetchStripes = 6
 	// pinDelay is when a Download opens the spare slots, before an overwrite can make them drop the
 	// version. Shorter downloads do not need them.
 	pinDelay          = time.Second
 	keepAliveInterval = wire.StreamIdleTimeout / 4
-	stripeMemory      = protocol.SlotCount * erasure.MaxChunkLength
 )
 
 // Streams identifies the streams that one read may have opened.
@@ -77,7 +74,7 @@ type Download struct {
 
 // OpenDownload takes over the streams of a finished read that returned the streamed version state.
 func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, streams *Streams, state *protocol.State) (*Download, error) {
-	if err := budget.reserve(stripeMemory); err != nil {
+	if err := budget.reserveRelay(); err != nil {
 		return nil, err
 	}
 	a := s.getAssembly(state)
@@ -111,16 +108,19 @@ func (d *Download) Close() {
 		d.closed = true
 		d.keepAlive.Stop()
 		d.streams.close(d.stream)
-		d.budget.release(stripeMemory)
+		d.budget.releaseRelay()
 	}
 }
 
 // WriteRange implements object.Body. A whole object is checked against its checksum before its
-// last stripe is written.
+// last byte is written.
 func (d *Download) WriteRange(destination io.Writer, offset, length int64) error {
+	if offset < 0 || length < 0 || offset+length > d.marker.Size {
+		return fmt.Errorf("range offset=%d length=%d is outside an object of %d bytes", offset, length, d.marker.Size)
+	}
 	isWhole := length == d.marker.Size
 	var checksum uint64
-	return d.readRange(offset, length, func(data []byte, isLast bool) error {
+	consume := func(data []byte, isLast bool) error {
 		if isWhole {
 			if checksum = crc64nvme.Update(checksum, data); isLast {
 				if err := verifyChecksum(checksum, d.marker); err != nil {
@@ -130,43 +130,8 @@ func (d *Download) WriteRange(destination io.Writer, offset, length int64) error
 		}
 		_, err := destination.Write(data)
 		return err
-	})
-}
-
-// readRange passes the verified bytes of a range to consume, one stripe at a time.
-func (d *Download) readRange(offset, length int64, consume func(data []byte, isLast bool) error) error {
-	end := offset + length
-	if offset < 0 || length < 0 || end > d.marker.Size {
-		return fmt.Errorf("range offset=%d length=%d is outside an object of %d bytes", offset, length, d.marker.Size)
 	}
-	var queue []*stripeFetch
-	// The first stripe of the queue uses the Download's own reservation.
-	dropFirst := func() {
-		d.releaseFetch(queue[0])
-		if queue = queue[1:]; len(queue) > 0 {
-			d.budget.release(stripeMemory)
-		}
-	}
-	defer func() {
-		for len(queue) > 0 {
-			dropFirst()
-		}
-	}()
-	for next := offset; next < end || len(queue) > 0; dropFirst() {
-		for next < end && (len(queue) == 0 || len(queue) < maxPrefetchStripes && d.budget.reserveSpare(stripeMemory)) {
-			stripe, _ := d.layout.FindStripe(next)
-			fetch := d.startFetch(stripe, int(next-stripe.ObjectOffset), int(min(end-stripe.ObjectOffset, int64(stripe.Length))))
-			queue, next = append(queue, fetch), stripe.ObjectOffset+int64(stripe.Length)
-		}
-		data, err := d.awaitFetch(queue[0])
-		if err == nil {
-			err = consume(data, next >= end && len(queue) == 1)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return (&rangeWriter{download: d, consume: consume, start: offset, end: offset + length}).writeRange()
 }
 
 // keepStreamsOpen runs while the Download is open, however slowly the client reads.
@@ -179,15 +144,16 @@ func (d *Download) keepStreamsOpen() {
 	d.openSpareSlots()
 	for index := range d.open.All() {
 		// A stream that is lost shows in the next window that asks for bytes.
-		_ = d.callWindow(index, 0, 0, rpc.ReceiverFunc(func(uint32, []byte, error) {}))
+		_ = d.callWindow(d.sources[index], index, 0, 0, rpc.ReceiverFunc(func(uint32, []byte, error) {}))
 	}
 	d.keepAlive.Reset(keepAliveInterval)
 }
 
-func (d *Download) callWindow(index protocol.Slot, offset int64, length int, receiver rpc.Receiver) error {
+// callWindow passes the token source*SlotCount + index to receiver.
+func (d *Download) callWindow(source, index protocol.Slot, offset int64, length int, receiver rpc.Receiver) error {
 	window := wire.StreamWindow{Stream: d.stream, Version: d.version, Index: index, Offset: offset, Length: length}
 	message := rpc.Bytes(wire.AppendStreamWindow(nil, window))
-	return d.streams.Nodes[d.sources[index]].Peer.Call(d.streams.DataLane, &message, receiver, uint32(index))
+	return d.streams.Nodes[source].Peer.Call(d.streams.DataLane, &message, receiver, uint32(source)*protocol.SlotCount+uint32(index))
 }
 
 // openSpareSlots sends a request to each slot that is not a source and has one left.

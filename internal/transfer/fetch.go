@@ -66,17 +66,28 @@ func (f *stripeFetch) requestChunks() {
 		}
 		index := candidates.GetLowest()
 		f.requested.Add(index)
-		if d.callWindow(index, f.stripe.FragmentOffset, f.stripe.GetStoredLength(), f) == nil {
+		if d.callWindow(d.sources[index], index, f.stripe.FragmentOffset, f.stripe.GetStoredLength(), f) == nil {
 			f.pending.Add(index)
 		} else {
 			d.slow.Add(index)
+			f.requestFromHome(d.sources[index], index)
 		}
+	}
+}
+
+// requestFromHome asks the home slot of index after failedSource, a handoff holder, did not deliver
+// it. A read keeps one source of each index, although both may have opened it.
+func (f *stripeFetch) requestFromHome(failedSource, index protocol.Slot) {
+	d := f.download
+	if failedSource != index && !f.sealed && d.streams.Contacted.Contains(index) &&
+		d.callWindow(index, index, f.stripe.FragmentOffset, f.stripe.GetStoredLength(), f) == nil {
+		f.pending.Add(index)
 	}
 }
 
 // Receive implements rpc.Receiver.
 func (f *stripeFetch) Receive(token uint32, payload []byte, err error) {
-	d, index := f.download, protocol.Slot(token)
+	d, source, index := f.download, protocol.Slot(token/protocol.SlotCount), protocol.Slot(token%protocol.SlotCount)
 	var reply wire.StreamData
 	if err == nil {
 		reply, err = wire.DecodeStreamData(payload)
@@ -93,6 +104,7 @@ func (f *stripeFetch) Receive(token uint32, payload []byte, err error) {
 		f.copying--
 		if isIntact {
 			f.verified.Add(index)
+			d.sources[index] = source
 		}
 	}
 	f.pending.Remove(index)
@@ -100,10 +112,12 @@ func (f *stripeFetch) Receive(token uint32, payload []byte, err error) {
 	if !isIntact {
 		d.slow.Add(index)
 	}
-	if err == nil && reply.Status == protocol.StatusExpired && !f.retried.Contains(index) {
+	if err == nil && reply.Status == protocol.StatusExpired && source == d.sources[index] && !f.retried.Contains(index) {
 		f.retried.Add(index)
 		f.requested.Remove(index)
 		d.reopenSource(index)
+	} else if !isIntact {
+		f.requestFromHome(source, index)
 	}
 	if !isIntact || f.pending == 0 || f.isSufficient(f.verified) {
 		signal(d.wake)

@@ -9,9 +9,14 @@ const (
 	backgroundBlockSize = 256 << 10
 	// backgroundQueueLength covers the pauses in which a writer does other work with its data.
 	backgroundQueueLength = 4
+	// maxBackgroundCount bounds the blocks of all hashes together to 48 MiB.
+	maxBackgroundCount = 32
 )
 
 type block = [backgroundBlockSize]byte
+
+// backgroundTokens has one element for each running worker.
+var backgroundTokens = make(chan struct{}, maxBackgroundCount)
 
 var blockPool = sync.Pool{New: func() any { return new(block) }}
 
@@ -25,8 +30,14 @@ type BackgroundHash struct {
 	usedLength int
 }
 
-// StartBackgroundHash takes ownership of destination. The caller must call Close.
+// StartBackgroundHash takes ownership of destination. The caller must call Close. While
+// maxBackgroundCount hashes are running, the result hashes on the caller's goroutine.
 func StartBackgroundHash(destination hash.Hash) *BackgroundHash {
+	select {
+	case backgroundTokens <- struct{}{}:
+	default:
+		return &BackgroundHash{hash: destination}
+	}
 	queue := make(chan *block, backgroundQueueLength)
 	b := &BackgroundHash{hash: destination, queue: queue}
 	b.worker.Go(func() {
@@ -70,6 +81,7 @@ func (b *BackgroundHash) Close() {
 	close(b.queue)
 	b.queue = nil
 	b.worker.Wait()
+	<-backgroundTokens
 	if b.current != nil {
 		b.hash.Write(b.current[:b.usedLength])
 		blockPool.Put(b.current)

@@ -30,7 +30,7 @@ type socket struct {
 
 	vector [2][]byte
 	// batch, if not nil, receives the data of Write.
-	batch *[]byte
+	batch []byte
 }
 
 // limitTotalRead gives all following reads together timeout, counted from the first of them.
@@ -65,7 +65,7 @@ func (s *socket) applyTimeout() error {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.batch != nil {
-		*s.batch = append(*s.batch, data...)
+		s.batch = append(s.batch, data...)
 	} else if err := s.writePair(data, nil); err != nil {
 		return 0, err
 	}

@@ -1,31 +1,31 @@
 package httpserver
 
-import "sync"
+import "ecstore/internal/buffer"
 
 // tlsBatchSize is the plaintext whose records go out in one system call.
 const tlsBatchSize = 128 << 10
 
-// The buffers are pooled, because most connections are idle at any moment.
-var tlsBatches = sync.Pool{New: func() any { return new([]byte) }}
+// tlsRecordAllowance covers the headers and tags of the records of a batch, except in a new connection.
+const tlsRecordAllowance = 512
 
 // writeEncrypted collects the records of head and body and writes them together, where crypto/tls
 // alone would make one system call per record of at most 16 KiB.
 func (c *connection) writeEncrypted(head, body []byte) error {
-	batch := tlsBatches.Get().(*[]byte)
-	c.socket.batch = batch
+	// The buffer is no larger than the write, because a slow client keeps it.
+	c.socket.batch = buffer.Get(len(head) + min(len(body), tlsBatchSize) + tlsRecordAllowance)
 	defer func() {
+		buffer.Put(c.socket.batch)
 		c.socket.batch = nil
-		tlsBatches.Put(batch)
 	}()
 	for len(head) > 0 || len(body) > 0 {
-		*batch = (*batch)[:0]
+		c.socket.batch = c.socket.batch[:0]
 		length := min(len(body), tlsBatchSize)
 		for _, plaintext := range [...][]byte{head, body[:length]} {
 			if _, err := c.stream.Write(plaintext); err != nil {
 				return err
 			}
 		}
-		if err := c.socket.writePair(*batch, nil); err != nil {
+		if err := c.socket.writePair(c.socket.batch, nil); err != nil {
 			return err
 		}
 		head, body = nil, body[length:]
