@@ -2,6 +2,7 @@
 package sigv4
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -86,7 +87,7 @@ func (v *Verifier) parseHeader(headers httpserver.Headers, authorization string,
 			signature.timestamp = date.UTC().Format(timestampLayout)
 		}
 	}
-	signedAt, err := time.Parse(timestampLayout, signature.timestamp)
+	signedAt, err := parseTimestamp(signature.timestamp)
 	if err != nil {
 		return signature, s3err.AccessDenied.Errorf("a valid x-amz-date or Date header is required")
 	}
@@ -117,7 +118,7 @@ func (v *Verifier) parseQuery(request *Request, now time.Time) (Signature, error
 	if query.Get("X-Amz-Algorithm") != algorithm {
 		return signature, malformed.Errorf("X-Amz-Algorithm must be %s", algorithm)
 	}
-	signedAt, err := time.Parse(timestampLayout, signature.timestamp)
+	signedAt, err := parseTimestamp(signature.timestamp)
 	if err != nil {
 		return signature, malformed.Errorf("X-Amz-Date %.64q does not have the form %s", signature.timestamp, timestampLayout)
 	}
@@ -135,6 +136,14 @@ func (v *Verifier) parseQuery(request *Request, now time.Time) (Signature, error
 		return signature, s3err.AccessDenied.Errorf("Request has expired")
 	}
 	return signature, nil
+}
+
+// parseTimestamp rewrites timestampLayout as RFC 3339, which package time parses several times faster.
+func parseTimestamp(text string) (time.Time, error) {
+	if len(text) != len(timestampLayout) || text[len(text)-1] != 'Z' {
+		return time.Time{}, errors.New("the timestamp has another length or zone")
+	}
+	return time.Parse(time.RFC3339, text[:4]+"-"+text[4:6]+"-"+text[6:11]+":"+text[11:13]+":"+text[13:])
 }
 
 // parseCredential requires a valid signature.timestamp.
