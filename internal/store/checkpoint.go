@@ -221,15 +221,10 @@ func (s *Store) beginCheckpoint() {
 // finishCheckpoint writes s.unfinished, and then lets the cache forget what the index has.
 func (s *Store) finishCheckpoint() error {
 	c := s.unfinished
-	boots := s.index.boots.getBoots()
-	for index := s.index.boots.indexedCount; index < len(boots); index++ {
-		c.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
-	}
 	s.index.setBusy(c.isDue)
 	if err := s.index.write(&c.indexBatch); err != nil {
 		return err
 	}
-	s.index.boots.indexedCount = len(boots)
 	s.mutex.Lock()
 	s.durableGeneration.Store(uint64(c.generation))
 	s.unfinished = nil

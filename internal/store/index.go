@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/wire"
 )
 
 // index is the Pebble database that holds the last checkpoint. After a failed write the instance
@@ -64,15 +65,23 @@ func (x *index) close() {
 	x.replaced.Wait()
 }
 
-// write applies batch atomically and durably. After an error it may or may not be on disk, so the
-// caller must write the same batch again before any other.
+// write applies batch and the new boot codes atomically and durably. After an error they may or may
+// not be on disk, so the caller must write the same batch again before any other.
 func (x *index) write(batch *indexBatch) error {
 	if x.current.getFailure() != nil {
 		if err := x.open(); err != nil {
 			return err
 		}
 	}
-	return x.current.write(batch)
+	boots := x.boots.getBoots()
+	for index := x.boots.indexedCount; index < len(boots); index++ {
+		batch.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
+	}
+	if err := x.current.write(batch); err != nil {
+		return err
+	}
+	x.boots.indexedCount = len(boots)
+	return nil
 }
 
 // setBusy is indexInstance.setBusy.
