@@ -60,3 +60,20 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	}
 	return route
 }
+
+// Reroute implements protocol.Sender.
+func (r *Run) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) (routed protocol.SlotSet) {
+	v := r.cluster.getView()
+	r.joining |= assignment.Joining
+	for slot := range slots.All() {
+		r.reroutes[slot]++
+		for class := range r.outstanding {
+			r.outstanding[class].Remove(slot)
+		}
+		if node := r.cluster.findNode(v, assignment.Nodes[slot]); node != nil {
+			r.Nodes[slot] = node
+			routed.Add(slot)
+		}
+	}
+	return routed
+}

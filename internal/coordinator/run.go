@@ -34,12 +34,14 @@ type Run struct {
 	// event is set while mutex is held for one, and nil otherwise.
 	event *event
 	// references counts outstanding calls and the caller.
-	references  int
-	resultSent  bool
-	now         time.Duration
-	schedule    schedule
-	sentAt      [protocol.SlotCount]time.Duration
-	contacted   protocol.SlotSet
+	references int
+	resultSent bool
+	now        time.Duration
+	schedule   schedule
+	sentAt     [protocol.SlotCount]time.Duration
+	contacted  protocol.SlotSet
+	// reroutes counts the changes of each slot's server, and so identifies the calls to a former one.
+	reroutes    [protocol.SlotCount]uint8
 	outstanding [trafficClassCount]protocol.SlotSet
 	// answered holds the slots that replied in each class.
 	answered [trafficClassCount]protocol.SlotSet
@@ -53,7 +55,7 @@ type Run struct {
 	result    chan struct{}
 	timer     *time.Timer
 
-	// Nodes is set by Prepare. An entry is nil if the map lacks that server.
+	// Nodes is set by Prepare and Reroute. An entry is nil if the map lacks that server.
 	Nodes [protocol.SlotCount]*Node
 	// Attacher and Recycler may be nil.
 	Attacher Attacher
@@ -81,13 +83,14 @@ func (e *event) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffe
 // callToken identifies a call of a Run.
 type callToken uint32
 
-func packToken(slot protocol.Slot, tag protocol.Tag, class trafficClass) uint32 {
-	return uint32(slot) | uint32(tag)<<8 | uint32(class)<<16
+func packToken(slot protocol.Slot, tag protocol.Tag, class trafficClass, reroutes uint8) uint32 {
+	return uint32(slot) | uint32(tag)<<8 | uint32(class)<<16 | uint32(reroutes)<<24
 }
 
 func (t callToken) getSlot() protocol.Slot { return protocol.Slot(t) }
 func (t callToken) getTag() protocol.Tag   { return protocol.Tag(t >> 8) }
 func (t callToken) getClass() trafficClass { return trafficClass(t >> 16) }
+func (t callToken) getReroutes() uint8     { return uint8(t >> 24) }
 
 // schedule holds the local times of the timer events.
 type schedule struct {
@@ -157,7 +160,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return e.fanOut.Add(node.Peer, r.lane, e, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request.Kind)
-	if err := e.fanOut.Add(node.Peer, r.lane, e, r, packToken(slot, tag, class)); err != nil {
+	if err := e.fanOut.Add(node.Peer, r.lane, e, r, packToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		r.recordError(node, err)
 		return false
 	}
@@ -188,7 +191,9 @@ func (r *Run) Receive(token uint32, payload []byte, err error) {
 // handleOutcome ends a call, whose reply or error came at the time arrived.
 func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
 	slot := token.getSlot()
-	r.references--
+	if r.references--; token.getReroutes() != r.reroutes[slot] {
+		return
+	}
 	r.outstanding[token.getClass()].Remove(slot)
 	if err == nil {
 		r.recordLatency(slot, token.getClass(), arrived)

@@ -1,16 +1,11 @@
 package protocol
 
-// maxResends bounds how often a refused change goes to one slot again: once for the server's clock
-// and once for its epoch.
-const maxResends = 2
-
 // committer is the second and third step of every change: it sends a state to all slots, succeeds
 // when CommitQuorum of them hold it or a newer one, and then confirms.
 type committer struct {
 	exchange
 	state      State
 	committing bool
-	resends    [SlotCount]uint8
 	// complete is the subset of holders that have the version itself and their home fragment.
 	commitPending, holders, complete SlotSet
 	confirmSent, finished            bool
@@ -31,7 +26,7 @@ func (c *committer) end(err error) {
 }
 
 func (c *committer) startCommit(state State) {
-	c.state, c.committing, c.resends = state, true, [SlotCount]uint8{}
+	c.state, c.committing, c.reconnected, c.expiries = state, true, 0, [SlotCount]uint8{}
 	c.sendCommits(AllSlots)
 	c.advanceCommit()
 }
@@ -48,15 +43,6 @@ func (c *committer) sendCommits(slots SlotSet) {
 	}
 }
 
-// mayResend uses up one of the slot's resends if status calls for it.
-func (c *committer) mayResend(slot Slot, status Status) bool {
-	if !isRetryable(status) || c.resends[slot] == maxResends {
-		return false
-	}
-	c.resends[slot]++
-	return true
-}
-
 // handleCommitReply takes every reply after startCommit, including late ones of the first step.
 func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 	standing, usable := c.screenReply(slot, reply)
@@ -67,19 +53,25 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 			if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 				c.complete.Add(slot)
 			}
-		} else if usable && c.abridged.Contains(slot) || c.mayResend(slot, reply.Status) {
+		} else if usable && c.abridged.Contains(slot) || c.mayResend(slot, reply) {
 			c.abridged.Remove(slot)
 			c.sendCommits(1 << slot)
 		}
 	}
-	c.holders &^= c.replaced
-	c.complete &^= c.replaced
+	if changed := c.reroute(); changed != 0 {
+		c.holders &^= changed
+		c.complete &^= changed
+		c.commitPending &^= changed
+		c.sendCommits(changed)
+	}
 	c.advanceCommit()
 }
 
 func (c *committer) handleCommitError(slot Slot, tag Tag) {
 	if tag == tagCommit {
-		c.commitPending.Remove(slot)
+		if c.commitPending.Remove(slot); !c.done && c.mayReconnect(slot) {
+			c.sendCommits(1 << slot)
+		}
 		c.advanceCommit()
 	}
 }

@@ -22,13 +22,17 @@ func (d *Delete) Init(route Route, version VersionID, wallNanos uint64) {
 
 // Start implements Operation.
 func (d *Delete) Start() {
+	d.sendQueries(AllSlots)
+	d.advanceQuery()
+}
+
+func (d *Delete) sendQueries(slots SlotSet) {
 	d.prepareRequest(RequestRead)
-	for slot := range AllSlots.All() {
+	for slot := range slots.All() {
 		if d.sendRequest(slot, tagFirst) {
 			d.pending.Add(slot)
 		}
 	}
-	d.advanceQuery()
 }
 
 // HandleReply implements Operation.
@@ -42,7 +46,10 @@ func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		d.recordVote(slot, standing, reply)
 		d.recordHeaderTime(reply)
 	}
-	d.discardVotes(d.replaced)
+	changed := d.reroute()
+	d.discardVotes(changed)
+	d.pending &^= changed
+	d.sendQueries(changed)
 	d.advanceQuery()
 }
 
@@ -52,7 +59,9 @@ func (d *Delete) HandleError(slot Slot, tag Tag) {
 		d.handleCommitError(slot, tag)
 		return
 	}
-	d.pending.Remove(slot)
+	if d.pending.Remove(slot); d.mayReconnect(slot) {
+		d.sendQueries(1 << slot)
+	}
 	d.advanceQuery()
 }
 

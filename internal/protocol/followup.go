@@ -19,7 +19,7 @@ func (r *Read) canAfford(a *assessment) bool {
 	}
 	expected := a.received | r.countIndexes(a.fetched&r.followUpPending, &a.state)
 	count := expected.Count() + budget
-	for slot := range (r.replied &^ r.failed &^ a.fetched &^ a.delivered).All() {
+	for slot := range (r.getUsable() &^ a.fetched &^ a.delivered).All() {
 		count += max((r.findIndexes(slot, &a.state)&^expected).Count()-1, 0)
 	}
 	return count >= DataFragmentCount
@@ -34,7 +34,7 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 	switch behind := ^r.findHolders(&target.state.ID); {
 	case target.committed:
 		// Until enough fragments are known to exist, only the slots that may have the others are asked.
-		if unlisted := f.fetch &^ target.counted & r.replied &^ r.failed; target.counted.Count() < DataFragmentCount && unlisted != 0 {
+		if unlisted := f.fetch &^ target.counted & r.getUsable(); target.counted.Count() < DataFragmentCount && unlisted != 0 {
 			f.slots = unlisted
 		}
 	case target.mayWriteBack:
@@ -49,7 +49,7 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 			f.slots |= (behind | ^target.counted) & f.probe
 		}
 	}
-	f.slots &= r.replied &^ r.failed &^ r.followUpPending
+	f.slots &= r.getUsable() &^ r.followUpPending
 	if budget := max(r.getBudget(), 0); f.slots.Count() > budget {
 		f.slots = r.chooseMostUseful(target, &f, budget)
 	}
@@ -59,7 +59,7 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 // findProbes returns the slots whose probes can allow a write-back of target. Asking no others leaves
 // the budget for that write-back.
 func (r *Read) findProbes(target *assessment) (slots SlotSet) {
-	unprobed := r.replied &^ r.failed &^ target.probed
+	unprobed := r.getUsable() &^ target.probed
 	for slot := range unprobed.All() {
 		if r.findIndexes(slot, &target.state)&target.verifiable&^target.intact != 0 {
 			slots.Add(slot)
@@ -98,7 +98,7 @@ func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
 		return 0
 	}
 	expected := target.received
-	for slot := range (r.replied &^ r.failed &^ target.delivered).All() {
+	for slot := range (r.getUsable() &^ target.delivered).All() {
 		indexes := r.findIndexes(slot, &target.state)
 		if indexes == 0 {
 			slots.Add(slot)

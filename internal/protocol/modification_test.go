@@ -109,3 +109,5 @@ func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
 	require.ErrorIs(t, runHeaderUpdate(&servers, UpdateOptions{Value: "late", Amended: &amended}).Err(), ErrSuperseded)
 	require.Equal(t, "second", servers[0].State.Values[RegisterHeaders])
 }
+
+func (q *requestQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }

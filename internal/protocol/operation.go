@@ -32,6 +32,9 @@ type Sender interface {
 	// If it returns true, the driver later calls HandleReply or HandleError with the same slot and
 	// tag at most once, except for a confirm. It returns false if nothing was sent.
 	Send(slot Slot, tag Tag, request *Request) bool
+	// Reroute drops the outstanding calls to slots, without any event, and sends later ones to their
+	// servers in assignment. It returns those of slots whose server it knows.
+	Reroute(assignment *Assignment, slots SlotSet) (routed SlotSet)
 }
 
 // Timer is a time event of an Operation.
@@ -84,11 +87,15 @@ type exchange struct {
 	Route
 	// request is reused for every send.
 	request Request
-	// replaced holds the slots whose server lost them in an epoch newer than the initial one. The
-	// Sender still reaches the old servers, so these slots are unusable.
-	replaced SlotSet
-	done     bool
-	err      error
+	// replaced holds the slots that are unusable, because their server lost them in a newer epoch and
+	// the Sender does not reach the new one. changed is the subset that reroute has yet to try.
+	replaced, changed SlotSet
+	// reconnected holds the slots that have had their resend after a lost connection, and expiries
+	// counts the resends after StatusExpired.
+	reconnected SlotSet
+	expiries    [SlotCount]uint8
+	done        bool
+	err         error
 }
 
 // IsDone implements Operation.
@@ -116,16 +123,16 @@ func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
 }
 
 // screenReply adopts a newer epoch from reply, and returns how much the reply counts. Evidence from
-// replaced slots must be discarded afterwards, because a write in the new epoch can miss them.
+// changed slots must be discarded afterwards, because a write in the new epoch can miss them.
 func (e *exchange) screenReply(slot Slot, reply *Reply) (standing Standing, usable bool) {
 	if next := reply.Assignment; next != nil && next.Epoch > e.Assignment.Epoch {
 		for s := range Slot(SlotCount) {
 			// A joining slot may have left and come back to the same server in between.
 			if next.Nodes[s] != e.Assignment.Nodes[s] || next.Joining.Contains(s) && next.Epoch > e.Assignment.Epoch+1 {
-				e.replaced.Add(s)
+				e.changed.Add(s)
 			}
 		}
-		e.Assignment = *next
+		e.Assignment, e.replaced = *next, e.replaced|e.changed
 	}
 	standing = reply.Standing
 	if reply.Epoch < e.Assignment.Epoch && e.Assignment.Joining.Contains(slot) {
@@ -133,6 +140,21 @@ func (e *exchange) screenReply(slot Slot, reply *Reply) (standing Standing, usab
 		standing = StandingJoining
 	}
 	return standing, reply.Status == StatusOK && !e.replaced.Contains(slot)
+}
+
+// reroute follows screenReply, and returns the slots that have changed their server. Nothing that was
+// sent to them is answered, and they are as new to the Operation.
+func (e *exchange) reroute() (changed SlotSet) {
+	if changed, e.changed = e.changed, 0; changed == 0 {
+		return 0
+	}
+	e.replaced &^= e.Sender.Reroute(&e.Assignment, changed)
+	e.Slow &^= changed
+	e.reconnected &^= changed
+	for slot := range changed.All() {
+		e.expiries[slot] = 0
+	}
+	return changed
 }
 
 // chooseSlots returns up to count of the candidates: voters first, and slow slots last.
@@ -148,6 +170,24 @@ func (e *exchange) chooseSlots(candidates SlotSet, count int) (chosen SlotSet) {
 	return chosen
 }
 
-// isRetryable reports whether a refused change can succeed when it is sent again, now that the
-// refusal has told the driver the server's clock and the Operation the server's epoch.
-func isRetryable(status Status) bool { return status == StatusExpired || status == StatusStaleEpoch }
+// maxExpiryResends allows for a first clock sample, and for one that a restart has made useless.
+const maxExpiryResends = 2
+
+// mayResend reports whether a refused change can succeed when it is sent again, now that the refusal
+// has told the driver the server's clock and the Operation the server's epoch.
+func (e *exchange) mayResend(slot Slot, reply *Reply) bool {
+	if reply.Status == StatusExpired && e.expiries[slot] < maxExpiryResends {
+		e.expiries[slot]++
+		return true
+	}
+	// Each such refusal takes a newer epoch than the last.
+	return reply.Status == StatusStaleEpoch && reply.Assignment != nil
+}
+
+// mayReconnect uses up the one resend that slot gets after an error. A connection that has timed out
+// in an outage fails all its calls, those from after the outage too.
+func (e *exchange) mayReconnect(slot Slot) bool {
+	isFirst := !e.reconnected.Contains(slot)
+	e.reconnected.Add(slot)
+	return isFirst
+}

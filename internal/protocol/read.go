@@ -17,7 +17,7 @@ type FragmentSink interface {
 	// bytes are cached, or if the client's condition makes the body unnecessary.
 	NeedsBytes(state State) bool
 	// AcceptFragment verifies and copies one fragment of state's version, and reports whether it
-	// is intact. It is not called again for an index that it has accepted.
+	// is intact. It is not called again for an index that it has accepted, unless the epoch changes.
 	AcceptFragment(slot Slot, state *State, fragment *FragmentData) bool
 }
 
@@ -64,11 +64,14 @@ type Read struct {
 	candidates      []candidate
 	candidateBuffer [3]candidate
 
-	// A slot in failed gave an error, and is not asked again.
-	firstSent, firstPending, followUpSent, followUpPending, failed SlotSet
-	// excessCount is the number of requests that went to a slot beyond MaxRequestsPerSlot.
-	requestCount, excessCount int
-	hedged, timedOut          bool
+	// A slot in failed gave an error, and is not asked again. Those in disconnected are, as a last resort.
+	firstSent, firstPending, followUpPending, failed, disconnected SlotSet
+	requestCount                                                   int
+	// stalled holds the slots whose follow-up has outlasted the reply timeout. No plan relies on them.
+	stalled SlotSet
+	// slotRequestCounts adds up to requestCount.
+	slotRequestCounts [SlotCount]uint8
+	hedged, timedOut  bool
 
 	// target is the version of the follow-ups, once hasTarget.
 	target    Version
@@ -94,12 +97,21 @@ func (r *Read) GetRequestCount() int { return r.requestCount }
 // GetVersionCount returns the number of data versions that first replies reported.
 func (r *Read) GetVersionCount() int { return len(r.candidates) }
 
+// getUsable returns the slots that have replied, and can be expected to reply again.
+func (r *Read) getUsable() SlotSet { return r.replied &^ r.failed &^ r.stalled }
+
 // GetSpareSlots returns the slots that may still get one request, to resume a stream.
 func (r *Read) GetSpareSlots() SlotSet {
-	spare := AllSlots &^ r.followUpSent &^ r.replaced
+	spare, excessCount := AllSlots&^r.replaced, 0
+	for slot, count := range r.slotRequestCounts {
+		if count >= MaxRequestsPerSlot {
+			spare.Remove(Slot(slot))
+			excessCount += int(count) - MaxRequestsPerSlot
+		}
+	}
 	// Each excess request has used the share of another slot, if possible one that is of no use.
-	lenders := r.chooseSlots(spare&^r.replied, r.excessCount)
-	lenders |= r.chooseSlots(spare&^lenders, r.excessCount-lenders.Count())
+	lenders := r.chooseSlots(spare&^r.replied, excessCount)
+	lenders |= r.chooseSlots(spare&^lenders, excessCount-lenders.Count())
 	return spare &^ lenders
 }
 
@@ -120,14 +132,21 @@ func (r *Read) Start() {
 // HandleReply implements Operation.
 func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	standing, usable := r.screenReply(slot, reply)
-	r.discardVotes(r.replaced)
-	r.failed |= r.replaced
+	if changed := r.reroute(); changed != 0 {
+		if r.forgetSlots(changed); changed.Contains(slot) {
+			r.advance()
+			return
+		}
+	}
 	if tag == tagFirst {
 		reply.State.replaceKnown(&r.options.Known.ID, &r.options.Known)
 		usable = usable && (reply.State.Marker != nil) != reply.State.ID.Version.IsZero()
 	}
 	if !usable || standing == StandingJoining {
-		r.HandleError(slot, tag)
+		if r.cancelRequest(slot); !r.mayResend(slot, reply) {
+			r.failed.Add(slot)
+		}
+		r.advance()
 		return
 	}
 	r.clearPending(slot)
@@ -144,8 +163,10 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 
 // HandleError implements Operation.
 func (r *Read) HandleError(slot Slot, _ Tag) {
-	r.clearPending(slot)
-	r.failed.Add(slot)
+	r.cancelRequest(slot)
+	if r.failed.Add(slot); r.mayReconnect(slot) {
+		r.disconnected.Add(slot)
+	}
 	r.advance()
 }
 
@@ -156,7 +177,9 @@ func (r *Read) HandleTimer(timer Timer) {
 		return
 	}
 	r.hedged = true
-	r.timedOut = r.timedOut || timer == TimerReplyTimeout
+	if timer == TimerReplyTimeout {
+		r.timedOut, r.stalled = true, r.followUpPending
+	}
 	r.Slow |= r.firstPending | r.followUpPending
 	r.advance()
 }
@@ -165,6 +188,38 @@ func (r *Read) HandleTimer(timer Timer) {
 func (r *Read) clearPending(slot Slot) {
 	r.firstPending.Remove(slot)
 	r.followUpPending.Remove(slot)
+	r.stalled.Remove(slot)
+}
+
+// cancelRequest makes the outstanding request of slot count as never sent, except in the budget.
+func (r *Read) cancelRequest(slot Slot) {
+	if r.firstPending.Contains(slot) {
+		r.firstSent.Remove(slot)
+	}
+	r.clearPending(slot)
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		c.fetched.Remove(slot)
+		c.probing.Remove(slot)
+	}
+}
+
+// forgetSlots discards what the former servers of slots have said, except the fragments that they sent.
+func (r *Read) forgetSlots(slots SlotSet) {
+	for slot := range slots.All() {
+		r.cancelRequest(slot)
+	}
+	r.discardVotes(slots)
+	r.firstSent &^= slots
+	// A joining server probably counts for nothing yet, so it is a last resort too.
+	joining := slots & r.Assignment.Joining
+	r.disconnected = r.disconnected&^slots | joining&^r.replaced
+	r.failed = r.failed&^slots | joining | r.replaced
+	r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.findReporters(c.version) == 0 })
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		c.reporter, c.delivered, c.probed = r.findReporters(c.version).GetLowest(), c.delivered&^slots, c.probed&^slots
+	}
 }
 
 func (r *Read) addCandidate(slot Slot, isRecent bool) {
@@ -236,15 +291,11 @@ func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
 }
 
 func (r *Read) sendCounted(slot Slot, tag Tag, pending *SlotSet) {
-	if !r.sendRequest(slot, tag) {
+	if r.requestCount == MaxReadRequests || !r.sendRequest(slot, tag) {
 		r.failed.Add(slot)
 		return
 	}
 	pending.Add(slot)
 	r.requestCount++
-	if r.followUpSent.Contains(slot) {
-		r.excessCount++
-	} else if tag == tagFollowUp {
-		r.followUpSent.Add(slot)
-	}
+	r.slotRequestCounts[slot]++
 }

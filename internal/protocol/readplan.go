@@ -48,10 +48,14 @@ func (r *Read) advance() {
 			return
 		}
 		firstSent := r.firstSent
+		if !plan.hasTarget && r.reconnectSlots() {
+			continue
+		}
 		if !r.extendFirstRound(&plan) || !r.startFollowUps(&plan) {
 			continue // A send failed at once, which changes the plan.
 		}
 		switch {
+		case r.followUpPending == r.stalled && r.reconnectSlots():
 		case r.firstPending|r.followUpPending != 0:
 			return
 		case firstSent != r.firstSent:
@@ -63,6 +67,18 @@ func (r *Read) advance() {
 			r.finish(ErrUncommitted)
 		}
 	}
+}
+
+// reconnectSlots lets the disconnected slots be asked again once no other can answer, and reports
+// whether there were any. Doing so earlier would spend the budget on servers that are really down.
+func (r *Read) reconnectSlots() bool {
+	if r.disconnected == 0 || !r.isExhausted() {
+		return false
+	}
+	r.failed, r.disconnected = r.failed&^r.disconnected, 0
+	// The budget may not allow for a later fetch.
+	r.options.Conditional = false
+	return true
 }
 
 func (r *Read) getUnasked() SlotSet { return AllSlots &^ r.firstSent &^ r.failed }
@@ -134,7 +150,7 @@ func (r *Read) assess(a *assessment) {
 	}
 	if a.state.IsLive() {
 		a.intact = a.checksummed | r.countListed(r.verified&^r.failed, a.version.ID)&a.counted
-		unprobed := r.countIndexes(^r.failed&^a.probed, &a.state) & a.counted
+		unprobed := r.countIndexes(r.getUsable()&^a.probed, &a.state) & a.counted
 		if a.isRecent {
 			a.intact |= unprobed | r.countListed(a.probed&^r.failed, a.version.ID)&a.counted
 		}
@@ -150,7 +166,7 @@ func (r *Read) assess(a *assessment) {
 // its home fragment too: one that has landed since, or one that is retired.
 func (r *Read) mayHaveUnlisted(a *assessment) bool {
 	indexes := a.counted
-	for slot := range (r.replied &^ r.failed &^ a.delivered &^ a.probed).All() {
+	for slot := range (r.getUsable() &^ a.delivered &^ a.probed).All() {
 		if r.first[slot].ID.Version != a.version {
 			indexes.Add(slot)
 		}
@@ -164,7 +180,7 @@ func (r *Read) lacksBytes(c *candidate, state *State) bool {
 
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
 func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
-	askable := ^r.failed &^ c.delivered
+	askable := r.getUsable() &^ c.delivered
 	return c.received | r.countIndexes(askable&^c.probed, state) | r.countListed(askable&c.probed, c.version.ID)
 }
 
@@ -201,7 +217,7 @@ func (r *Read) extendFirstRound(plan *readPlan) bool {
 
 // canAdvance reports whether the slots that have replied suffice to commit target.
 func (r *Read) canAdvance(target *assessment) bool {
-	reachable := r.replied&^r.failed | r.findHolders(&target.state.ID)
+	reachable := r.getUsable() | r.findHolders(&target.state.ID)
 	return r.planFollowUps(target).slots != 0 && (target.committed || reachable.Count() >= CommitQuorum)
 }
 

@@ -30,11 +30,11 @@ type Write struct {
 	options    WriteOptions
 	unfinished unfinishedVersions
 
-	// These hold fragment indexes by slot. landed and outstanding are subsets of sent.
-	sent, outstanding, landed Placements
-	boots                     [SlotCount]BootID
-	failed                    SlotSet
-	timedOut                  bool
+	// These hold fragment indexes by slot. The others are subsets of sent.
+	sent, outstanding, landed, resent Placements
+	boots                             [SlotCount]BootID
+	failed                            SlotSet
+	timedOut                          bool
 }
 
 // Init prepares w, which may have been used before, for Start.
@@ -96,15 +96,20 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		}
 		w.landed[slot].Add(index)
 		w.Slow.Remove(slot)
-	case w.mayResend(slot, reply.Status):
+	case w.mayResend(slot, reply):
 		w.sendFragment(slot, index)
 	default:
 		w.failed.Add(slot)
 	}
-	w.discardVotes(w.replaced)
-	w.failed |= w.replaced
-	for replaced := range w.replaced.All() {
-		w.landed[replaced] = 0
+	changed := w.reroute()
+	w.discardVotes(changed)
+	for slot := range changed.All() {
+		w.sent[slot], w.outstanding[slot], w.landed[slot], w.resent[slot] = 0, 0, 0, 0
+		// The new server lacks the earlier pieces of a large object.
+		if w.failed.Add(slot); w.options.Placements == nil {
+			w.failed.Remove(slot)
+			w.sendFragment(slot, slot)
+		}
 	}
 	w.advanceLanding()
 }
@@ -115,8 +120,15 @@ func (w *Write) HandleError(slot Slot, tag Tag) {
 		w.handleCommitError(slot, tag)
 		return
 	}
-	w.outstanding[slot].Remove(Slot(tag - tagLand))
-	w.failed.Add(slot)
+	// As mayReconnect does for a slot, each fragment gets one resend, since they fail together.
+	index := Slot(tag - tagLand)
+	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) {
+		w.failed.Add(slot)
+	} else {
+		w.resent[slot].Add(index)
+		w.Slow.Add(slot)
+		w.sendFragment(slot, index)
+	}
 	w.advanceLanding()
 }
 

@@ -21,6 +21,8 @@ func (q *landQueue) Send(slot Slot, tag Tag, _ *Request) bool {
 	return true
 }
 
+func (q *landQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }
+
 // Wrong hints and early hedges send handoff fragments that prove unnecessary. They must not use up
 // the hosts that the fragments of failed slots need.
 func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
@@ -55,8 +57,11 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 	const lastSlot = SlotCount - 1
 	for name, endWait := range map[string]func(*Write){
-		"reply":   func(w *Write) { w.HandleReply(lastSlot, tagLand+lastSlot, &Reply{Clock: Instant{Boot: 1}}) },
-		"error":   func(w *Write) { w.HandleError(lastSlot, tagLand+lastSlot) },
+		"reply": func(w *Write) { w.HandleReply(lastSlot, tagLand+lastSlot, &Reply{Clock: Instant{Boot: 1}}) },
+		"errors": func(w *Write) {
+			w.HandleError(lastSlot, tagLand+lastSlot)
+			w.HandleError(lastSlot, tagLand+lastSlot)
+		},
 		"timeout": func(w *Write) { w.HandleTimer(TimerReplyTimeout) },
 	} {
 		var write Write

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// dialBackoff is how long calls fail immediately after a failed dial.
+	// dialBackoff is how long after the start of a failed dial calls fail immediately. A dial that
+	// timed out says nothing about the present, so the next one may follow at once.
 	dialBackoff = 50 * time.Millisecond
 	// The kernel retransmits a SYN or a segment about 3 s after its first transmission, and
 	// ever more rarely afterwards. Both timeouts end just after that, so a call that follows
@@ -93,8 +94,9 @@ func (c *clientConnection) restartSilenceLocked() {
 // runConnection connects, delivers replies until the link closes, and then
 // fails the remaining calls.
 func (c *clientConnection) runConnection() {
+	dialStart := readClock()
 	if err := c.connectSocket(); err != nil {
-		c.redialTime.Store(int64(readClock() + dialBackoff))
+		c.redialTime.Store(int64(dialStart + dialBackoff))
 		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.peer.id, c.peer.address, err))
 	} else {
 		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, c.receiveReplies())))

@@ -32,11 +32,10 @@ type cluster struct {
 	keys    []*key
 
 	// These belong to the control plane. slotEpochs says when each slot last changed its holder.
-	assignment          protocol.Assignment
-	move                move
-	mapVersion          int
-	slotEpochs          [protocol.SlotCount]protocol.Epoch
-	assignmentChangedAt time.Duration
+	assignment protocol.Assignment
+	move       move
+	mapVersion int
+	slotEpochs [protocol.SlotCount]protocol.Epoch
 
 	tasks, idleTasks []*task
 	// isHealing says that no further fault may begin.
@@ -84,7 +83,7 @@ type key struct {
 }
 
 func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
-	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, assignmentChangedAt: -1, corruptedAt: map[uint32]time.Duration{}}
+	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, corruptedAt: map[uint32]time.Duration{}}
 	c.assignment.Epoch = 1
 	for slot := range c.assignment.Nodes {
 		c.assignment.Nodes[slot] = protocol.NodeID(slot + 1)

@@ -36,6 +36,8 @@ type config struct {
 
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool
+	// partRate is the share of PUTs that are multipart parts.
+	partRate float64
 
 	faultWeights [faultKindCount]int
 	// shortFaultRate is the share of faults that end by a timer rather than between two rounds.
@@ -93,6 +95,7 @@ func drawConfig(random *rand.Rand) config {
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 
 		streamsFragments: random.IntN(4) == 0,
+		partRate:         drawOne(random, 0, 0, 0.1, 0.5),
 
 		maxFaultsInRound: drawOne(random, 0, 1, 2, 4, 8),
 		shortFaultRate:   drawOne(random, 0.2, 0.5, 1),
@@ -115,6 +118,8 @@ func drawConfig(random *rand.Rand) config {
 		c.focusOnLostMarkers(random)
 	case 2:
 		c.focusOnUnfinishedWrites(random)
+	case 3:
+		c.focusOnMembership(random)
 	}
 	return c
 }
@@ -135,6 +140,12 @@ func (c *config) focusOnUnfinishedWrites(random *rand.Rand) {
 	c.requestWeights[requestHead], c.requestsPerRound, c.roundCount = 4, drawOne(random, 3, 6), 6
 	c.faultWeights[faultCorruption], c.faultWeights[faultStoppedServers] = drawOne(random, 0, 20, 20), 10
 	c.faultWeights[faultMassRestart], c.exceedsTolerance = drawOne(random, 0, 10), true
+}
+
+// focusOnMembership changes epochs during requests, with few servers to spare.
+func (c *config) focusOnMembership(random *rand.Rand) {
+	c.spareCount, c.maxFaultsInRound, c.exceedsTolerance = maxServerCount-protocol.SlotCount, 4, random.IntN(2) == 0
+	c.faultWeights[faultReplacedServers], c.faultWeights[faultMovedSlot], c.faultWeights[faultStoppedServers] = 20, 5, 10
 }
 
 // focusOnLostMarkers makes servers forget commits that are still in flight or have few holders.

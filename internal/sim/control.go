@@ -78,7 +78,7 @@ func (c *cluster) tryChangeHolder(slot protocol.Slot, destination *server) bool 
 	c.assignment.Epoch++
 	c.assignment.Nodes[slot] = destination.node
 	c.assignment.Joining.Add(slot)
-	c.slotEpochs[slot], c.assignmentChangedAt, c.move = c.assignment.Epoch, c.now, move{}
+	c.slotEpochs[slot], c.move = c.assignment.Epoch, move{}
 	holder.hasLostData, destination.hasLostData = false, true
 	c.publishMap()
 	return true

@@ -20,6 +20,8 @@ type call struct {
 	sentUptime time.Duration
 	// isUnsent says that Send failed, so no request left the process.
 	isUnsent bool
+	// isRerouted says that the slot has since changed its server.
+	isRerouted bool
 	// isResolved says that the Operation got the reply or an error, and status is then the reply's
 	// or StatusFailed.
 	isResolved bool
@@ -50,9 +52,10 @@ type driver struct {
 	isWriter bool
 	// getPayload returns the bytes of a Land request.
 	getPayload func(upload *protocol.Upload) []byte
-	// onSend and onReply, if set, observe the traffic. onSend returns false to take over the message.
-	onSend  func(m *message) bool
-	onReply func(call *call, reply *protocol.Reply)
+	// onSend, onReply and onReroute, if set, observe the traffic. onSend returns false to take over the message.
+	onSend    func(m *message) bool
+	onReply   func(call *call, reply *protocol.Reply)
+	onReroute func(slots protocol.SlotSet)
 	// onDone runs once, when the Operation has its result.
 	onDone func()
 }
@@ -130,7 +133,7 @@ func (d *driver) countRequests() (count int) {
 
 func (d *driver) markSlow() {
 	for _, call := range d.calls {
-		if !call.isResolved {
+		if !call.isResolved && !call.isRerouted {
 			d.owner.slow.put(&call.server.process, true)
 		}
 	}
@@ -169,6 +172,19 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 	return true
 }
 
+// Reroute implements protocol.Sender.
+func (d *driver) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) protocol.SlotSet {
+	d.owner.cluster.counters.add("membership: operation followed a new epoch")
+	d.assignment = *assignment
+	for _, call := range d.calls {
+		call.isRerouted = call.isRerouted || slots.Contains(call.slot)
+	}
+	if d.onReroute != nil {
+		d.onReroute(slots)
+	}
+	return slots
+}
+
 // refuse reports a failed connection to the sender of the call.
 func (call *call) refuse() {
 	if d := call.driver; d.owner.incarnation == d.incarnation {
@@ -179,7 +195,7 @@ func (call *call) refuse() {
 // handleReply passes on the first outcome of call. reply is nil for an error.
 func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Duration) {
 	c, owner := d.owner.cluster, d.owner
-	if call.isResolved || owner.incarnation != d.incarnation {
+	if call.isResolved || call.isRerouted || owner.incarnation != d.incarnation {
 		return
 	}
 	if c.trace != nil {

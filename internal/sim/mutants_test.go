@@ -50,7 +50,7 @@ var mutants = []mutant{
 	{name: "fragment fetched twice", edits: []edit{
 		{"followup.go", "f.fetch = ^target.delivered", "OLD; if BROKEN { f.fetch = AllSlots }"}}},
 	{name: "third request not charged to a spare slot", edits: []edit{
-		{"read.go", "r.excessCount++", "if !BROKEN { OLD }"}}},
+		{"read.go", "excessCount += int(count) - MaxRequestsPerSlot", "if !BROKEN { OLD }"}}},
 	{name: "old fragments count without verification", script: "TestReadDoesNotCommitCorruptVersion", edits: []edit{
 		{"readplan.go", "if a.isRecent", "OLD || BROKEN"}}},
 	{name: "opened stream counts as verified", script: "TestReadDoesNotCommitCorruptVersion", edits: []edit{
@@ -62,7 +62,7 @@ var mutants = []mutant{
 	{name: "recent write is verified", script: "TestReadThatOverlapsWriteSendsNoProbe", edits: []edit{
 		{"verify.go", "hasRecentCommit(now Instant) bool {", "OLD if BROKEN { return false };"}}},
 	{name: "no third request to a slot", script: "TestFragmentsLandAfterFirstRepliesWithoutCommit", edits: []edit{
-		{"followup.go", "f.slots &= r.replied &^ r.failed &^ r.followUpPending", "OLD; if BROKEN { f.slots &^= r.followUpSent }"}}},
+		{"followup.go", "f.slots &= r.getUsable() &^ r.followUpPending", "OLD; if BROKEN { f.slots &= r.GetSpareSlots() }"}}},
 	{name: "collection by age alone", edits: []edit{
 		{"collect.go", "isAbandoned(version VersionID) bool {", "OLD if BROKEN { return true };"},
 		{"collect.go", "timing Timing) bool {", "OLD if BROKEN { return true };"}}},
@@ -88,7 +88,19 @@ var mutants = []mutant{
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayHaveUnlisted(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
-		{"operation.go", "e.replaced.Add(s)", "if !BROKEN { OLD }"}}},
+		{"operation.go", "e.changed.Add(s)", "if !BROKEN { OLD }"}}},
+	{name: "new holder not asked", script: "TestRequestsFollowEpochsThatProxyHasMissed", edits: []edit{
+		{"operation.go", "e.replaced &^= e.Sender.Reroute(&e.Assignment, changed)", "OLD; if BROKEN { e.replaced |= changed }"}}},
+	{name: "refused write-back not repeated", script: "TestWriteBackIsRepeatedInNewEpoch", edits: []edit{
+		{"read.go", "!r.mayResend(slot, reply)", "OLD || BROKEN"}}},
+	{name: "no resend after a lost connection", script: "TestRequestsOutliveConnectionsThatTimedOut", edits: []edit{
+		{"operation.go", "return isFirst", "OLD && !BROKEN"}}},
+	{name: "no resend of a fragment after a lost connection", script: "TestRequestsOutliveConnectionsThatTimedOut", edits: []edit{
+		{"write.go", "w.resent[slot].Contains(index)", "OLD || BROKEN"}}},
+	{name: "read relies on stalled slots", script: "TestReadChangesTargetWhenFollowUpsStall", edits: []edit{
+		{"read.go", "r.timedOut, r.stalled = true, r.followUpPending", "OLD; if BROKEN { r.stalled = 0 }"}}},
+	{name: "part does not wait for all slots", edits: []edit{
+		{"write.go", "isSafe && w.options.AwaitsAllSlots", "OLD && !BROKEN"}}},
 	{name: "handoff dropped at any confirm", script: "TestHandoffFragmentsDroppedJustAfterDiskLosses", edits: []edit{
 		{"keystate.go", "if !m.Complete || m.Confirmed", "if !m.Complete && !BROKEN || m.Confirmed"}}},
 	{name: "inventory of 8 entries", script: "TestUnlistedFragmentBehindManyAbandonedOnes", edits: []edit{

@@ -80,7 +80,7 @@ func (p *proxy) startRequest(r *clientRequest) {
 		r.driver, d.opensStreams, d.isWriter = d, true, r.kind == requestPut
 		d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
 		d.onSend = r.observeSend
-		d.onReply = r.observeReply
+		d.onReply, d.onReroute = r.observeReply, r.observeReroute
 		d.onDone = func() { p.endRequest(r, operation) }
 		r.recordCall()
 		d.start(operation)
@@ -113,7 +113,7 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 		r.version.ID = c.drawVersionID(r.id)
 		r.marker = &protocol.Marker{Size: int64(r.id)}
 		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
-			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos()})
+			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos(), AwaitsAllSlots: r.isPart})
 		return write
 	case r.kind == requestDelete:
 		deletion := new(protocol.Delete)
@@ -172,6 +172,9 @@ func (r *clientRequest) observeSend(m *message) bool {
 	if request.Kind != protocol.RequestCommit {
 		return true
 	}
+	if !r.isCommitSent && r.isPart {
+		r.checkPartLanding()
+	}
 	if !r.isCommitSent && r.interruption != nil {
 		r.interruption.begin(r)
 	}
@@ -179,6 +182,16 @@ func (r *clientRequest) observeSend(m *message) bool {
 		r.version = request.State.ID.Version
 	}
 	return r.interruption == nil || r.interruption.admitCommit(m)
+}
+
+func (r *clientRequest) observeReroute(slots protocol.SlotSet) {
+	r.acceptsRepeats = true
+	r.transfers = slices.DeleteFunc(r.transfers, func(t transfer) bool { return slots.Contains(t.slot) })
+	for slot := range slots.All() {
+		if !r.isCommitSent {
+			r.acknowledgedLands[slot] = 0
+		}
+	}
 }
 
 func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {

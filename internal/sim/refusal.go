@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -13,13 +14,12 @@ const maxPromptLatency = 400 * time.Millisecond
 
 // The reasons for which a refusal is permitted.
 const (
-	reasonNoQuorum        = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
-	reasonFewServers      = "refusal: fewer than 10 servers are reachable"
-	reasonUnrebuildable   = "refusal: no current version can be rebuilt from the reachable servers"
-	reasonFaultInRead     = "refusal: a server failed between the two requests of a read"
-	reasonVerifyBudget    = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
-	reasonProxyPaused     = "refusal: the proxy was paused during the request"
-	reasonMembershipMoved = "refusal: the membership changed during the request"
+	reasonNoQuorum      = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
+	reasonFewServers    = "refusal: fewer than 10 servers are reachable"
+	reasonUnrebuildable = "refusal: no current version can be rebuilt from the reachable servers"
+	reasonFaultInRead   = "refusal: a server failed or the epoch changed during a read, too late for another round"
+	reasonVerifyBudget  = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
+	reasonProxyPaused   = "refusal: the proxy was paused during the request"
 )
 
 // slotView is the true state of one reachable slot at one instant.
@@ -42,14 +42,12 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	}
 	switch {
 	case reason != "":
-	case hasFailedMidway && (r.kind.isRead() || r.kind.isUpdate()):
+	case (hasFailedMidway || c.hasEpochChangedSince(r.started)) && (r.kind.isRead() || r.kind.isUpdate()) && !r.hadAnotherRound():
 		reason = reasonFaultInRead
 	case c.hasSpentBudgetOnVerification(r, reachable):
 		reason = reasonVerifyBudget
-	case r.proxy.pausedUntil > r.started:
+	case r.proxy.pausedUntil > r.started && errors.Is(r.err, protocol.ErrDeadline):
 		reason = reasonProxyPaused
-	case c.hasEpochChangedSince(r.started):
-		reason = reasonMembershipMoved
 	default:
 		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
 		return
@@ -63,6 +61,9 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
 	var answered, failed protocol.SlotSet
 	for _, call := range r.driver.calls {
+		if call.isRerouted {
+			continue
+		}
 		latency := c.now - call.sentAt
 		if call.isResolved {
 			latency = call.resolvedAt - call.sentAt
@@ -199,6 +200,22 @@ func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool 
 	return indexes.Count() >= dataFragmentCount
 }
 
+// hadAnotherRound reports whether r was left with the requests for 10 fragments, and with no unanswered
+// request that it sent too late to give up on.
+func (r *clientRequest) hadAnotherRound() bool {
+	return r.driver.countRequests()+dataFragmentCount <= maxReadRequests && !slices.ContainsFunc(r.driver.calls, func(call *call) bool {
+		return !call.isResolved && !call.isRerouted && call.sentUptime >= r.driver.deadline-timing.Deadline+replyTimeout
+	})
+}
+
+// hasEpochChangedSince reports whether a slot holder has moved to a new epoch.
+func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
+	return slices.ContainsFunc(c.servers, func(s *server) bool {
+		before, after := s.disk.findAt(at-1).partition, s.disk.partition
+		return before != nil && after != nil && before.Assignment.Epoch < after.Assignment.Epoch
+	})
+}
+
 // hasSpentBudgetOnVerification reports whether r used all its requests, probes among them, while the
 // oldest current version could not be read. Promise 4 covers that: only a write-back of a still newer,
 // unfinished version could have served it.
@@ -230,12 +247,4 @@ func countHolders(views []slotView, version protocol.Version) (count int) {
 		}
 	}
 	return count
-}
-
-// hasEpochChangedSince reports whether the control plane or a slot holder has moved to a new epoch.
-func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
-	return c.assignmentChangedAt >= at || slices.ContainsFunc(c.servers, func(s *server) bool {
-		before, after := s.disk.findAt(at-1).partition, s.disk.partition
-		return before != nil && after != nil && after.IsHolder && before.Assignment.Epoch < after.Assignment.Epoch
-	})
 }

@@ -62,6 +62,8 @@ type clientRequest struct {
 	cachedData int
 	// unchangedData is the version for which a conditional GET needs no body.
 	unchangedData int
+	// isPart makes a PUT wait for all slots, as a multipart part does.
+	isPart bool
 	// interruption, if set, stops the proxy in the middle of a commit.
 	interruption *interruption
 

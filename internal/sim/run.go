@@ -159,6 +159,7 @@ func (c *cluster) runBurst(faultCount int, injectFault func()) {
 
 func (c *cluster) drawRequest() *clientRequest {
 	r := c.newRequest(requestKind(drawWeighted(c.random, c.config.requestWeights[:])), drawOne(c.random, c.keys...))
+	r.isPart = r.kind == requestPut && c.drawChance(c.config.partRate)
 	if r.kind == requestConditionalGet {
 		r.unchangedData = drawOne(c.random, getRequestID(r.key.committed.ID), c.random.IntN(r.id))
 	}

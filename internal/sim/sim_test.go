@@ -36,6 +36,7 @@ func TestSeedsPass(t *testing.T) {
 		"server: refused a stale epoch", "server: refused an expired change", "server: sent a retired fragment",
 		"server: withdrew a corrupt fragment from a report", "repair: could not verify an unfinished version",
 		"write-back: spread a verified unfinished version", "read: succeeded with a third request to a slot",
+		"membership: operation followed a new epoch", "write: committed a multipart part",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
 	for _, f := range faults {

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts show that an operation sends a request again, or elsewhere, before it refuses a client.
+
+func forEachKind(t *testing.T, body func(s *script, kind requestKind)) {
+	for kind := range requestKindCount {
+		t.Run(kind.String(), func(t *testing.T) { runScript(t, func(s *script) { body(s, kind) }) })
+	}
+}
+
+// reset ends the rule, and fails its calls as a lost connection does.
+func (r *rule) reset() {
+	r.discard()
+	for _, m := range r.held {
+		m.call.refuse()
+	}
+	r.script.settle()
+}
+
+func TestRequestsOutliveConnectionsThatTimedOut(t *testing.T) {
+	forEachKind(t, func(s *script, kind requestKind) {
+		for _, lostKind := range []protocol.RequestKind{protocol.RequestRead, protocol.RequestLand, protocol.RequestCommit} {
+			s.put()
+			lost := s.hold(s.via(1, requestsTo(lostKind, allSlots)))
+			r := s.begin(1, kind)
+			s.wait(time.Second)
+			lost.reset()
+			s.requireOutcome(r, outcomeSuccess)
+		}
+	})
+}
+
+// replaceHolder gives slot to a spare server, and returns when that is a voter with its fragment.
+func (s *script) replaceHolder(slot protocol.Slot, spare *server) {
+	require.True(s.t, s.tryChangeHolder(slot, spare))
+	s.requireConvergence()
+}
+
+func TestRequestsFollowEpochsThatProxyHasMissed(t *testing.T) {
+	forEachKind(t, func(s *script, kind requestKind) {
+		outdated := s.assignment
+		s.replaceHolder(0, s.servers[14])
+		s.replaceHolder(1, s.servers[15])
+		s.stop(span(10, 13))
+		s.proxies[1].assignment = outdated
+		s.change(1, kind)
+	})
+}
+
+func TestCommitFollowsNewEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		v2 := s.begin(0, requestPut)
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.waitUntil("the new holder counts", func() bool {
+			p := s.servers[14].disk.partition
+			return p != nil && p.Standing == protocol.StandingEmpty
+		})
+		s.hold(s.via(0, commitsTo(span(10, 13))))
+		commits.release()
+		s.requireOutcome(v2, outcomeSuccess)
+		require.Equal(s.t, span(0, 9), s.findMarkers(v2))
+	})
+}
+
+func TestWriteBackIsRepeatedInNewEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.stop(span(11, 13))
+		writeBacks := s.hold(s.via(1, commitsTo(allSlots)))
+		get := s.begin(1, requestGet)
+		require.NotEmpty(s.t, writeBacks.held)
+		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
+		s.settle()
+		writeBacks.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
+func TestReadChangesTargetWhenFollowUpsStall(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 is committed and has ten fragments, one of them on a server that falls silent.
+		s.loseFragments(span(0, 3))
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.hold(s.via(1, func(m *message) bool {
+			return requestsTo(protocol.RequestRead, only(8))(m) && m.call.request.Fetch.Mode == protocol.FetchTarget && !m.call.request.Describe
+		}))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestPartSurvivesFourLossesAtItsAcknowledgement(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.setLag(span(12, 13), 500*time.Millisecond)
+		part := s.newRequest(requestPut, s.key)
+		part.isPart = true
+		s.runRequest(s.proxies[0], part)
+		require.Equal(s.t, allSlots, s.findSlots(func(holder *server, state *protocol.KeyState) bool {
+			return state.GetHeld(part.version.ID).Contains(holder.disk.partition.Slot)
+		}))
+		s.wipeDisks(span(0, 3))
+		s.requireData(part)
+	})
+}
