@@ -125,6 +125,20 @@ func TestRefusedConnectionGoesToAnotherEndpoint(t *testing.T) {
 	require.Empty(t, result.Errors)
 }
 
+func TestAvoidedEndpointGetsNoRequest(t *testing.T) {
+	config := newTestConfig(t, mockstore.New(""))
+	r, err := newRunner(config)
+	require.NoError(t, err)
+	defer r.closeThreads()
+	for _, thread := range r.threads {
+		thread.client.AvoidEndpoint(0)
+	}
+	require.EqualValues(t, 2000, r.measureLoad(t.Context(), config.Rate, config.Duration).AnswerCount)
+	for operation := range r.log.IterateFrom(0) {
+		require.EqualValues(t, 1, operation.Endpoint)
+	}
+}
+
 func TestResumedHistoryExposesLostWrite(t *testing.T) {
 	store := mockstore.New("")
 	config := newTestConfig(t, store)
@@ -138,7 +152,10 @@ func TestResumedHistoryExposesLostWrite(t *testing.T) {
 
 	store.RevertObject("/bench/contended/0")
 	config.Duration = 0
-	require.Positive(t, runToCompletion(t, config).Check.CountsByRule[history.RuleDataOrder])
+	result = runToCompletion(t, config)
+	require.Positive(t, result.Check.CountsByRule[history.RuleDataOrder])
+	require.Zero(t, result.ResumedViolationCount)
+	require.Equal(t, result.Check.ViolationCount, runToCompletion(t, config).ResumedViolationCount)
 }
 
 func TestStalledServerCountsFromScheduledTime(t *testing.T) {

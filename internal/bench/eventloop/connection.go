@@ -108,7 +108,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if err := c.awaitEvent(unix.EPOLLIN); err != nil {
 			return 0, err
 		}
-		count, err := unix.Read(c.descriptor, buffer)
+		count, err := receiveBytes(c.descriptor, buffer)
 		if count < len(buffer) {
 			c.readyEvents &^= unix.EPOLLIN // the socket is drained
 		}
@@ -140,7 +140,7 @@ func (c *Connection) WriteSegments(segments [][]byte) error {
 		if err := c.awaitEvent(unix.EPOLLOUT); err != nil {
 			return err
 		}
-		count, err := unix.Writev(c.descriptor, segments)
+		count, err := c.task.loop.sendSegments(c.descriptor, segments)
 		if err == unix.EAGAIN {
 			c.readyEvents &^= unix.EPOLLOUT
 			continue

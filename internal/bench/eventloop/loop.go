@@ -19,6 +19,7 @@ const deadlineResolution = 5 * time.Millisecond
 type Loop struct {
 	epoll       int
 	events      [256]unix.EpollEvent
+	vectors     []unix.Iovec
 	connections map[int32]*Connection
 	tasks       map[*Task]struct{}
 	// runnable holds the tasks that yielded or whose event has arrived.
@@ -106,8 +107,7 @@ func (l *Loop) Run() {
 func (l *Loop) Poll() bool { return l.pollWithTimeout(0) }
 
 func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
-	eventCount, _ := unix.EpollWait(l.epoll, l.events[:], int(timeout.Milliseconds())) // -1 after a signal
-	events := l.events[:max(eventCount, 0)]
+	events := l.collectEvents(timeout)
 	// All connections are updated before any task runs, because a task can close
 	// one and open another with the same descriptor.
 	for _, event := range events {
@@ -152,11 +152,4 @@ func (l *Loop) resumeExpiredTasks(now time.Time) {
 func (l *Loop) WaitForEvent(timeout time.Duration) {
 	timespec := unix.NsecToTimespec(min(timeout, deadlineResolution).Nanoseconds())
 	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}, &timespec, nil)
-}
-
-// SleepThread blocks the whole loop for duration or until a signal arrives.
-// Events that arrive meanwhile wake no thread and are then handled as a batch.
-func SleepThread(duration time.Duration) {
-	timespec := unix.NsecToTimespec(duration.Nanoseconds())
-	_ = unix.Nanosleep(&timespec, nil)
 }

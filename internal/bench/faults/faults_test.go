@@ -244,3 +244,12 @@ func TestUnsafeTargetsAreRefused(t *testing.T) {
 	checkRefused("kind=kill,servers=1", "is not running the argv", func(process *clusterfile.Process) { process.Argv[1] = "121" })
 	checkRefused("kind=lag,servers=1", "needs --fault-file", func(*clusterfile.Process) {})
 }
+
+func TestOnlyStorageEndpointsWithAFaultAreImpaired(t *testing.T) {
+	injector := &Injector{options: Options{Script: parseScript(t, "kind=pause,ids=storage-1+proxy-0")}, targets: map[string]*target{}}
+	for _, process := range describeCluster(t, 14).Processes {
+		injector.targets[process.ID] = newTarget(process, "")
+	}
+	injector.classifier.endpointProcesses = []string{"storage-0", "proxy-0", "storage-1", ""}
+	require.Equal(t, []int{2}, injector.ListImpairedStorageEndpoints())
+}

@@ -15,7 +15,7 @@ import (
 // A history file is one line of JSON (fileHeader) followed by OperationCount
 // little-endian records of recordSize bytes.
 const (
-	fileFormat = "ecstore-history-1"
+	fileFormat = "ecstore-history-2"
 	recordSize = 40
 )
 

@@ -42,6 +42,8 @@ type Load struct {
 	// StorageBytesPerBodyByte counts the RPC replies with their headers. It is 0 for another
 	// system, whose connections to storage servers may not last for the phase.
 	StorageBytesPerBodyByte float64 `json:"storage_bytes_per_body_byte,omitempty"`
+	// MeanInFlight near the connection limit shows that the server, not the generator, caused the lateness.
+	MeanInFlight float64 `json:"mean_in_flight"`
 	// RefusalLatency is the actual time to a 503, which shows whether shedding is quick.
 	RefusalLatency   Percentiles          `json:"refusal_latency_ms"`
 	ScheduleLateness Percentiles          `json:"schedule_lateness_ms"`
@@ -112,6 +114,7 @@ func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 	var lateness, refusalLatency histogram
 	for operation := range operations {
 		load.OperationCount++
+		load.MeanInFlight += (operation.End - operation.Start).Seconds() / load.Seconds
 		if operation.Outcome.IsAnswer() {
 			load.AnswerCount++
 		} else if operation.Outcome.IsRefusal() {

@@ -77,8 +77,8 @@ func (l *Load) writeCosts(table io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(l.Roles)) {
 		fmt.Fprintf(table, "  %s: %.1f CPU-µs, peak RSS %d MiB in one process group\n", name, l.Roles[name].CPUMicroseconds, l.Roles[name].PeakRSSBytes>>20)
 	}
-	fmt.Fprintf(table, "Generator: %.1f CPU-µs per operation; schedule lateness p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
-		l.GeneratorCPUMicroseconds, l.ScheduleLateness.P50, l.ScheduleLateness.P99, l.ScheduleLateness.Max)
+	fmt.Fprintf(table, "Generator: %.1f CPU-µs per operation; schedule lateness p50 %.2f ms, p99 %.2f ms, max %.2f ms; %.0f requests in flight at the mean\n",
+		l.GeneratorCPUMicroseconds, l.ScheduleLateness.P50, l.ScheduleLateness.P99, l.ScheduleLateness.Max, l.MeanInFlight)
 }
 
 func (l *Load) writeTimeline(table io.Writer) {

@@ -15,6 +15,9 @@ const (
 	headerSize = 16
 	blockSize  = 64 << 10
 	poolSize   = 2 << 20
+	// firstBlockPoolSize is the part of the pool in which a body's first block starts,
+	// so that small objects are sent and compared from the CPU's cache.
+	firstBlockPoolSize = 64 << 10
 )
 
 var getPool = sync.OnceValue(func() []byte {
@@ -58,6 +61,9 @@ func (c *Content) GetSegment(offset int64) []byte {
 		segment = c.header[offset:]
 	} else {
 		blockStart := int64(hashPair(c.seed, uint64(offset/blockSize)) % poolSize)
+		if offset < blockSize {
+			blockStart %= firstBlockPoolSize
+		}
 		segment = getPool()[blockStart+offset%blockSize : blockStart+blockSize]
 	}
 	return segment[:min(int64(len(segment)), c.Size-offset)]
