@@ -33,10 +33,9 @@ type retiredFragment struct {
 // that has expired, so an expiry updates no chain, and the garbage collector has nothing to scan.
 type retiredTable struct {
 	seed maphash.Seed
-	// durableExpiry is the latest expiry of a fragment whose version is, or may become, that of its
-	// key's marker. While it is 0, a read of that version, which is nearly every read, needs no lookup.
-	durableExpiry atomic.Int64
-	_             [64]byte
+	// durableExpiries has, by the first byte of a version ID, the latest expiry of a fragment whose
+	// version is or may become that of its key's marker. Few are, so nearly every read needs no lookup.
+	durableExpiries [256]atomic.Int64
 
 	mutex sync.RWMutex
 	// ring and buckets have the same length, a power of two or 0.
@@ -61,7 +60,8 @@ func (t *retiredTable) add(key string, durable protocol.Version, fragments []pro
 			t.resize(max(minRetiredCapacity, 2*len(t.ring)))
 		}
 		if f := &fragments[index]; f.Timestamp.IsZero() || (protocol.Version{Timestamp: f.Timestamp, ID: f.Version}).Compare(durable) >= 0 {
-			t.durableExpiry.Store(max(t.durableExpiry.Load(), int64(expiry)))
+			latest := &t.durableExpiries[f.Version[0]]
+			latest.Store(max(latest.Load(), int64(expiry)))
 		}
 		t.lastAdded++
 		t.link(t.lastAdded, &retiredFragment{fragment: fragments[index], hash: t.hashVersion(key, fragments[index].Version), expiry: expiry})
@@ -98,9 +98,6 @@ func (t *retiredTable) expire(now time.Duration) bool {
 	defer t.mutex.Unlock()
 	for t.removeOldest(now) {
 	}
-	if expiry := t.durableExpiry.Load(); expiry != 0 && expiry <= int64(now) {
-		t.durableExpiry.Store(0)
-	}
 	switch count := int(t.lastAdded - t.lastExpired); {
 	case count == 0:
 		t.resize(0)
@@ -121,10 +118,11 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 			found.Add(fragment.Index)
 		}
 	}
-	if version == state.State.ID.Version.ID && s.retired.durableExpiry.Load() == 0 {
+	now := s.getUptime()
+	if version == state.State.ID.Version.ID && s.retired.durableExpiries[version[0]].Load() <= int64(now) {
 		return fragments
 	}
-	return s.retired.appendFragments(fragments, found, key, version, s.getUptime())
+	return s.retired.appendFragments(fragments, found, key, version, now)
 }
 
 // appendFragments skips the indexes in found.
