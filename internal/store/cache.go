@@ -143,8 +143,8 @@ type keyCache struct {
 	memory                 []byte
 	address                uintptr
 	shardBytes, tableBytes int
-	// hasEvicted says that prefetching a bucket can be of use.
-	hasEvicted atomic.Bool
+	// hasEncoded says that prefetching a bucket can be of use.
+	hasEncoded atomic.Bool
 	_          [64]byte
 	shards     [shardCount]cacheShard
 }
@@ -249,17 +249,22 @@ func (c *keyCache) removeEntry(slotIndex int, e *entry) {
 	shard := e.shard
 	shard.table.removeAt(slotIndex)
 	shard.cost -= e.cost
-	if !c.hasEvicted.Load() {
-		c.hasEvicted.Store(true)
-	}
 	if e.generation == 0 && shard.encoded.get(e.hash, e.key) != nil {
 		return // The entry has not changed since it was decoded.
 	}
 	const maxBufferBytes = 4 << 10
 	value := appendKeyState(shard.buffer[:0], c.boots, &e.state, &e.summary)
-	if shard.encoded.put(e.hash, e.key, value); cap(value) <= maxBufferBytes {
+	if c.putEncoded(shard, e.hash, e.key, value); cap(value) <= maxBufferBytes {
 		shard.buffer = value
 	}
+}
+
+// putEncoded requires shard.mutex.
+func (c *keyCache) putEncoded(shard *cacheShard, hash uint64, key string, value []byte) {
+	if !c.hasEncoded.Load() {
+		c.hasEncoded.Store(true)
+	}
+	shard.encoded.put(hash, key, value)
 }
 
 func (c *keyCache) close() {

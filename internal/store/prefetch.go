@@ -82,7 +82,7 @@ func (c *keyCache) prefetchSlots(hash uint64) {
 	slots := c.shards[shardIndex].table.getSlots()
 	prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
 	prefetch.OwnValue(&c.shards[shardIndex].mutex)
-	if c.hasEvicted.Load() {
+	if c.hasEncoded.Load() {
 		prefetch.LoadRange(c.address+uintptr(shardIndex*c.shardBytes+getBucketOffset(hash, c.tableBytes)), 1)
 	}
 }

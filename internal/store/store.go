@@ -142,6 +142,7 @@ func (s *Store) start() {
 	})
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runMaintenance)
+	s.background.Go(s.warmCache)
 	if s.options.OnIndexDamage != nil {
 		go s.forwardIndexDamage()
 	}

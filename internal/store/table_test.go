@@ -105,6 +105,30 @@ func TestEvictedStatesNeedNoIndexLookup(t *testing.T) {
 	require.Equal(t, 2*len(keys), hitCount)
 }
 
+func TestCacheWarmsUpWithCurrentStates(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	commitAll := func(s *Store, number uint64, step int) {
+		for index := 0; index < minWarmupKeyCount; index += step {
+			require.NoError(t, s.Submit(fmt.Sprint(index), testPartition, newCommit(number), nil, nil))
+		}
+		waitForBarrier(t, s)
+	}
+	s := openStore(t, options)
+	commitAll(s, 1, 1)
+	require.NoError(t, s.Close())
+
+	s = openStore(t, options)
+	commitAll(s, 2, 10)
+	requestCheckpoint(t, s)
+	buffer := new(ViewBuffer)
+	waitUntil(t, "warm-up", func() bool { return s.TryView("9999", buffer, func(*protocol.KeyState) {}) })
+	missCount := s.GetStats().CacheMissCount
+	for index := range minWarmupKeyCount {
+		require.Equal(t, newCommit(uint64(2-min(1, index%10))).State, getState(t, s, fmt.Sprint(index)).State)
+	}
+	require.Equal(t, missCount, s.GetStats().CacheMissCount)
+}
+
 func TestRetiredTableWrapsAndResizes(t *testing.T) {
 	const gracePeriod = 300
 	table := retiredTable{seed: maphash.MakeSeed()}
