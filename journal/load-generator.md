@@ -39,3 +39,41 @@ are 5 and 20 ms. The gains of the coroutines and of the batching were not measur
 
 The 25 µs goal was missed. Of the 30 µs, half is system calls (on loopback, `writev` also runs the receiver's TCP stack) and 13% is
 the MD5 that checks each PUT's ETag. Comparing bodies takes 3%.
+
+## Second round: cost and overload
+
+Offered 150,000 operations/s, the generator ran 2.8 s late with 8,192 connections, and it cost about 45 µs per operation
+beside a busy cluster. The changes below are cumulative. Figures are CPU-µs per operation at 12,000/s on one core against
+the in-memory server, five alternating runs of 1.5 s on a busy machine, so only the whole gain exceeds the noise.
+
+| Change | Median (range) |
+|---|---|
+| Before | 43 (40-49) |
+| Scan deadlines only when the earliest has passed; take a read buffer only when the response arrives; hash PUT bodies after the load | 45 (37-47) |
+| Block in `epoll_wait` instead of `ppoll` in a closed loop; parse `/proc/PID/stat` only for the cluster's processes (this test uses neither) | 40 (36-44) |
+| Raw `sendmsg` and `recvfrom` | 38 (34-45) |
+| Start each body in the first 64 KiB of the pool | 33 (30-42) |
+| Raw `nanosleep` and `epoll_pwait`; `sysmon` had 10% of the profile | 33 (24-38) |
+
+The first row of changes is for many connections. With 8,192 in flight its three parts took the cost from 118 µs to 90,
+95 and 73 (one run each). What remains is mostly the kernel: the loopback TCP path, waking the server, and the loop's sleep.
+
+The guess that the generator caused the lateness was wrong. The new `mean_in_flight` figure showed the connections
+waiting in the cluster: 6,600 of 8,192 on a 3-core cluster at 18,000/s, which shed 189 of 108,000 requests.
+
+## Other systems
+
+- All three peers accepted the requests unchanged. SeaweedFS 4.18 returned overwritten versions (26 violations in
+  6,093 `contended` operations), and none in 6,236 operations without tag updates.
+- A closed loop divided its answers by the time to the last response. One 2 s PUT of SeaweedFS stretched a 3 s run to 5 s
+  while the other clients idled. The divisor is now the clients' mean running time.
+- Pausing 3 MinIO servers also paused 3 of its endpoints, which measures the lack of a load balancer. Those endpoints
+  now get no request.
+- Swift takes 23 s to preload 4,000 keys on 32 cores, and MinIO 12 s, so the scenarios of a comparison resume one history.
+
+## Bytes moved by a range
+
+`wchar` in `/proc/PID/io` gave 0, because it omits `sendmsg`. The loopback interface's counters include other tenants'
+traffic. `tcpi_bytes_acked` of the storage servers' connections has neither problem. A 256 KiB range moved 1.26 times
+its bytes with 2 clients (five chunks of 64 KiB), 1.35 times with 64 clients on 32 cores, and 1.98 times with 64 clients
+on 3 cores. The excess is presumably stripes decoded from ten chunks because a server was late; that was not confirmed.
