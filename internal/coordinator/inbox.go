@@ -30,7 +30,7 @@ type heldReply struct {
 func (r *Run) setReplyQuota(kind protocol.RequestKind, callCount int) {
 	switch {
 	case callCount == 0:
-	case kind == protocol.RequestRead && callCount == protocol.VoteQuorum && r.contacted.Count() == callCount:
+	case kind == protocol.RequestRead && callCount >= protocol.VoteQuorum && r.contacted.Count() == callCount:
 		r.inbox.quota = protocol.VoteQuorum - 1
 	case kind != protocol.RequestRead && callCount >= protocol.SlotCount:
 		r.inbox.quota = protocol.CommitQuorum - 1

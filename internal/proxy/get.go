@@ -77,6 +77,9 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 		call.cachedBytes = call.entry.retainBytes()
 		options.Sink, options.KnownBytes = call, call.cachedBytes != nil
 	}
+	if options.KnownBytes {
+		options.SpareVotes = p.spareVotes.chooseSpareVotes(p.cache.isProbablyOutdated(call.entry, call.cachedVersion))
+	}
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
 	p.observeRead(call, result)
@@ -117,6 +120,9 @@ func (c *readCall) getStreams() *transfer.Streams {
 
 func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	result.BackendRequests = call.read.GetRequestCount()
+	if call.cachedBytes != nil {
+		p.spareVotes.observeRequests(result.BackendRequests)
+	}
 	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
 	if call.read.GetVersionCount() > 1 {
 		p.metrics.mixedReads.Inc()

@@ -52,6 +52,7 @@ type Proxy struct {
 	streamBudget, inlineBudget    *transfer.Budget
 	readAdmission, writeAdmission *admission
 	sharer                        readSharer
+	spareVotes                    spareVotePolicy
 }
 
 var _ object.Store = (*Proxy)(nil)
