@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -358,5 +359,50 @@ func TestScrubRepairsBitRot(t *testing.T) {
 	require.EqualValues(t, 2, damaged.service.GetStatus().Repair.DamagedFragments)
 	for key := range expected {
 		require.True(t, bytes.Equal(expected[key], readOnlyFragment(t, damaged, key)))
+	}
+}
+
+func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
+	for _, size := range []int{20_000, 3 * erasure.MaxStripeLength} {
+		t.Run(fmt.Sprint("size=", size), func(t *testing.T) {
+			c := startCluster(t, 1, testTiming)
+			const key = "b/tile"
+			c.putObject(key, size)
+			c.waitForRepair()
+			// Repair cannot write back while the servers drop its scans.
+			holders := c.getHolders(key)
+			for i, s := range holders {
+				s.setIntercept(func(call rpc.Call, payload []byte) bool {
+					return call.Lane() != rpc.LaneRepair && (i == 0 || dropRequests(protocol.RequestCommit)(call, payload))
+				})
+			}
+			data := c.generateBytes(size)
+			_, err := c.tryPut(key, data, object.PartIdentity{})
+			require.ErrorIs(t, err, object.ErrUnavailable)
+			time.Sleep(c.timing.Deadline) // The last lands and the commit arrive.
+			unfinished := getState(t, holders[0], key).State.ID.Version
+			chunkLength := min(size, erasure.MaxStripeLength) / protocol.DataFragmentCount
+			for index := range protocol.Slot(5) {
+				// A handoff may have made a second copy of the fragment.
+				for _, s := range holders {
+					if state := getState(t, s, key); state.GetHeld(unfinished.ID).Contains(index) {
+						require.True(t, flipBit(t, s.disk, storePath, data[int(index)*chunkLength:][:100]))
+					}
+				}
+			}
+			var isVerifying atomic.Bool
+			for _, s := range holders {
+				s.setIntercept(func(call rpc.Call, payload []byte) bool {
+					isVerifying.CompareAndSwap(false, isRepairFetch(call, payload))
+					return true
+				})
+			}
+			c.waitUntil(func(t require.TestingT) { require.True(t, isVerifying.Load()) })
+			time.Sleep(2 * c.timing.Deadline)
+			for _, s := range holders[1:] {
+				require.NotEqual(t, unfinished, getState(t, s, key).State.ID.Version)
+			}
+			c.checkObjects()
+		})
 	}
 }

@@ -50,10 +50,25 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("%s check failed at %v: %s", v.Check, v.At, v.Detail)
 }
 
-func (k *key) recordCommitted(version protocol.Version) {
-	if version.Compare(k.committed) > 0 {
-		k.committed = version
+// recordCommitted notes that a coordinator acts on version as committed. Other checks rely on that, so
+// it requires that 10 servers have held the version or a newer one.
+func (c *cluster) recordCommitted(k *key, version protocol.Version) {
+	if version.Compare(k.committed) <= 0 {
+		return
 	}
+	if count := c.countPastHolders(k, version); count < commitQuorum {
+		c.fail(CheckVotes, "%s v%d is taken as committed with holder_count=%d", k.name, getRequestID(version.ID), count)
+	}
+	k.committed = version
+}
+
+func (c *cluster) countPastHolders(k *key, version protocol.Version) (count int) {
+	for _, s := range c.servers {
+		if s.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // checkBudget counts the requests of a read, and the rare branches that they show.
@@ -164,7 +179,7 @@ func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protoc
 // impossible to rebuild.
 func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment) {
 	dropped := c.findIntact(&protocol.KeyState{Fragments: retired}, k.committed.ID)
-	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || k.mayBeUnreadable {
+	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || c.getRequest(k.committed.ID).mayBeLost {
 		return
 	}
 	newerCount := 0
@@ -194,7 +209,6 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 	}
 	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
 	var indexes protocol.SlotSet
-	holderCount := 0
 	for _, s := range c.servers {
 		for r, isOutdated := s.records[k.index], false; r != nil; r, isOutdated = r.previous, isOutdated || r.since < started {
 			for _, f := range r.Fragments {
@@ -205,10 +219,8 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 				}
 			}
 		}
-		if s.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
-			holderCount++
-		}
 	}
+	holderCount := c.countPastHolders(k, version)
 	if holderCount >= commitQuorum {
 		return
 	}

@@ -26,9 +26,8 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
-	// servedAt is when the server built that reply, and isCorrupt says that it had a corrupt fragment.
-	servedAt  time.Duration
-	isCorrupt bool
+	// isDisconnected says that it was an error, and isCorrupt that the reply had a corrupt fragment.
+	isDisconnected, isCorrupt bool
 }
 
 // driver runs one protocol.Operation in a process: it is the Operation's Sender and its timers.
@@ -150,7 +149,7 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 	if request.Kind == protocol.RequestLand {
 		call.request.Fragment.Data = d.getPayload(&request.Fragment)
 	}
-	d.key.recordCommitted(request.Confirmed.Version)
+	c.recordCommitted(d.key, request.Confirmed.Version)
 	if request.Kind == protocol.RequestCommit && !d.isWriter {
 		c.checkWriteBack(d.name, d.key, &request.State, d.started)
 	}
@@ -188,12 +187,12 @@ func (d *driver) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet
 // refuse reports a failed connection to the sender of the call.
 func (call *call) refuse() {
 	if d := call.driver; d.owner.incarnation == d.incarnation {
-		d.owner.runWhenAwake(func() { d.handleReply(call, nil, 0) })
+		d.owner.runWhenAwake(func() { d.handleReply(call, nil) })
 	}
 }
 
 // handleReply passes on the first outcome of call. reply is nil for an error.
-func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Duration) {
+func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	c, owner := d.owner.cluster, d.owner
 	if call.isResolved || call.isRerouted || owner.incarnation != d.incarnation {
 		return
@@ -203,8 +202,8 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply, servedAt time.Du
 	}
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
-	if reply != nil {
-		call.status, call.servedAt = reply.Status, servedAt
+	if call.isDisconnected = reply == nil; reply != nil {
+		call.status = reply.Status
 		call.isCorrupt = slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
 		owner.peerClocks[call.server.index].Observe(reply.Clock, call.sentUptime, owner.getUptime())
 		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)

@@ -72,7 +72,7 @@ func (h host) Barrier() error {
 func (h host) Execute(requests []protocol.Request) (err error) {
 	for i := range requests {
 		request, k := &requests[i], h.cluster.getKey(requests[i].Key)
-		k.recordCommitted(request.Confirmed.Version)
+		h.cluster.recordCommitted(k, request.Confirmed.Version)
 		if status := h.admitRequest(request); status != protocol.StatusOK {
 			err = fmt.Errorf("execute a change of %s: status=%d", k.name, status)
 		} else {
@@ -189,7 +189,7 @@ func (h host) RunReads(assignment *protocol.Assignment, keys []string, reads []p
 		d.onDone = func() {
 			h.cluster.counters.addIf(reads[i].Err() != nil, "catch-up: abstained from a key")
 			h.cluster.counters.addIf(reads[i].Err() == nil, "catch-up: resolved a key by a read")
-			d.key.recordCommitted(reads[i].Result().ID.Version)
+			h.cluster.recordCommitted(d.key, reads[i].Result().ID.Version)
 			group.markDone()
 		}
 		d.start(&reads[i])

@@ -158,7 +158,7 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 	case r.kind.isUpdate():
 		r.observedData = getRequestID(state.ID.Version.ID)
 	}
-	r.key.recordCommitted(state.ID.Version)
+	p.cluster.recordCommitted(r.key, state.ID.Version)
 	r.key.returned.Merge(&state.ID)
 	p.cluster.checkVoters(r.key)
 	hasBytes := r.kind == requestPut || r.received[state.ID.Version.ID].Count() >= dataFragmentCount ||

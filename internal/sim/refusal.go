@@ -19,7 +19,7 @@ const (
 	reasonUnrebuildable = "refusal: no current version can be rebuilt from the reachable servers"
 	reasonFaultInRead   = "refusal: a server failed or the epoch changed during a read, too late for another round"
 	reasonVerifyBudget  = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
-	reasonProxyPaused   = "refusal: the proxy was paused during the request"
+	reasonProxyPaused   = "refusal: the proxy was paused until the deadline"
 )
 
 // slotView is the true state of one reachable slot at one instant.
@@ -46,7 +46,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 		reason = reasonFaultInRead
 	case c.hasSpentBudgetOnVerification(r, reachable):
 		reason = reasonVerifyBudget
-	case r.proxy.pausedUntil > r.started && errors.Is(r.err, protocol.ErrDeadline):
+	case r.proxy.pausedUntil > r.started+timing.Deadline-maxPromptLatency && errors.Is(r.err, protocol.ErrDeadline):
 		reason = reasonProxyPaused
 	default:
 		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
@@ -57,9 +57,9 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 }
 
 // findReachable returns the slots that ran throughout r and promptly executed all that it asked.
-// hasFailedMidway says that another slot failed after it had answered a first request.
+// hasFailedMidway says that a connection was lost, or a slot failed after it had answered.
 func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
-	var answered, failed protocol.SlotSet
+	var answered, failed, disconnected protocol.SlotSet
 	for _, call := range r.driver.calls {
 		if call.isRerouted {
 			continue
@@ -67,6 +67,12 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		latency := c.now - call.sentAt
 		if call.isResolved {
 			latency = call.resolvedAt - call.sentAt
+		}
+		if call.isDisconnected && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
+			// One lost connection does not make a server unreachable, but it does cost a request.
+			disconnected.Add(call.slot)
+			hasFailedMidway = true
+			continue
 		}
 		if latency > maxPromptLatency || call.status == protocol.StatusFailed || call.status == protocol.StatusNotHolder {
 			failed.Add(call.slot)

@@ -84,6 +84,8 @@ type clientRequest struct {
 	landedAt time.Duration
 	// lossCount is the number of faults that have destroyed fragments of a PUT.
 	lossCount int
+	// mayBeLost says that they destroyed more than the protocol tolerates.
+	mayBeLost bool
 	// reportedVersions has the versions in all replies.
 	reportedVersions []protocol.VersionID
 	// mayBeObserved says that the tombstone of a DELETE was reported to a request that then found no

@@ -184,9 +184,8 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 			}
 		}
 	}
-	servedAt := s.cluster.now
 	s.cluster.transmit(&message{from: &s.process, to: call.driver.owner, call: call, isReply: true,
-		deliver: func() { call.driver.handleReply(call, reply, servedAt) }})
+		deliver: func() { call.driver.handleReply(call, reply) }})
 }
 
 var statusCounters = map[protocol.Status]string{

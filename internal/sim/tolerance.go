@@ -75,7 +75,7 @@ func (c *cluster) tryLoseFragments(s *server, getRemaining func(*key) *protocol.
 			if !c.config.exceedsTolerance {
 				return false
 			}
-			k.mayBeUnreadable = true
+			k.mayBeUnreadable, put.mayBeLost = true, true
 		}
 	}
 	for _, put := range affected {
