@@ -3,6 +3,7 @@ package proxy
 import (
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"ecstore/internal/object"
 )
@@ -11,7 +12,9 @@ const (
 	// maxRoundsPerKey reads of one key run at a time. More than one keeps a slow read from delaying
 	// those behind it, and leaves keys that are merely warm without any wait.
 	maxRoundsPerKey = 2
-	shareSlotCount  = 4096
+	// maxShareDelay bounds the wait for a running round, which in an outage lasts a whole deadline.
+	maxShareDelay  = 100 * time.Millisecond
+	shareSlotCount = 4096
 )
 
 // readSharer lets concurrent reads of a hot key share their backend requests. A read joins only a
@@ -64,12 +67,28 @@ func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (
 	round := &sharedRound{start: make(chan struct{}), done: make(chan struct{})}
 	slot.next = round
 	slot.mutex.Unlock()
-	<-round.start
+	slot.awaitStart(round)
 	defer slot.finishRound()
 	defer close(round.done)
 	round.result, round.err = read()
 	round.result.Bytes.Retain(round.joinCount)
 	return round.result, round.err
+}
+
+// awaitStart returns when round has started: in place of another one, or beside them after maxShareDelay.
+func (s *shareSlot) awaitStart(round *sharedRound) {
+	timer := time.NewTimer(maxShareDelay)
+	defer timer.Stop()
+	select {
+	case <-round.start:
+	case <-timer.C:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.next == round {
+			s.next = nil
+			s.running++
+		}
+	}
 }
 
 // finishRound closes the next round to further reads, and starts it.

@@ -37,3 +37,23 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 	group.Wait()
 	assert.Less(t, roundCount.Load(), int64(readerCount*readCount))
 }
+
+func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
+	sharer := &readSharer{seed: maphash.MakeSeed()}
+	started, release := make(chan struct{}), make(chan struct{})
+	var group sync.WaitGroup
+	for range maxRoundsPerKey + 2 {
+		group.Go(func() {
+			_, err := sharer.shareRead("key", func() (object.Object, error) {
+				started <- struct{}{}
+				<-release
+				return object.Object{}, nil
+			})
+			assert.NoError(t, err)
+		})
+		<-started
+	}
+	close(release)
+	group.Wait()
+	assert.Zero(t, sharer.slots[maphash.String(sharer.seed, "key")%shareSlotCount].running)
+}
