@@ -125,7 +125,7 @@ func (c *Config) describeProxies() []clusterfile.Process {
 	processes := make([]clusterfile.Process, c.ProxyCount)
 	for index := range processes {
 		process := c.describeProcess(clusterfile.RoleProxy, fmt.Sprintf("proxy-%d", index),
-			c.formatAddress(index), c.formatAddress(proxyAdminOffset+index), runtime.GOMAXPROCS(0)/2/c.ProxyCount)
+			c.formatAddress(index), c.formatAddress(proxyAdminOffset+index), 5*runtime.GOMAXPROCS(0)/8/c.ProxyCount)
 		process.Argv = append(process.Argv, c.ProxyFlags...)
 		maps.Copy(process.Env, c.ProxyEnvironment)
 		processes[index] = process

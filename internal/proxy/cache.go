@@ -13,9 +13,6 @@ import (
 // entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
 const entryOverhead = 640
 
-// validationResolution keeps the reads of a hot key from all writing to its entry.
-const validationResolution = 10 * time.Millisecond
-
 // cache keeps committed states and the verified bytes of small objects. It never answers a read:
 // a quorum chooses the version every time, and the cache only saves fetching its fragments.
 type cache struct {
@@ -32,8 +29,6 @@ type cacheEntry struct {
 	bytes *buffer.Shared
 	// validated is the cache's age at the last read or write that returned this version.
 	validated atomic.Int64
-	// overwriteInterval is the smoothed time between the versions that the cache has seen, or 0.
-	overwriteInterval time.Duration
 }
 
 func newCache(capacity int64, expiry time.Duration) *cache {
@@ -97,7 +92,7 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 	if known.ID.Version != state.ID.Version {
 		return
 	}
-	if now := int64(time.Since(c.started)); now-entry.validated.Load() > int64(validationResolution) {
+	if now := int64(time.Since(c.started)); now-entry.validated.Load() > int64(time.Second) {
 		entry.validated.Store(now)
 	}
 	if known.ID.Covers(&state.ID) {
@@ -126,9 +121,6 @@ func (c *cache) insert(key string, state *protocol.State, bytes *buffer.Shared) 
 		if found && old.state.Load().ID.Version.Compare(state.ID.Version) > 0 {
 			bytes.Release()
 			return old, otter.CancelOp
-		}
-		if found {
-			entry.overwriteInterval = old.estimateOverwriteInterval(state.ID.Version)
 		}
 		return entry, otter.WriteOp
 	})

@@ -57,6 +57,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 	} else {
 		result, err = p.sharer.shareRead(request.Key, read)
 	}
+	p.spareVotes.observeRequests(result.BackendRequests)
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
 		err = p.inlineBudget.AdmitResponse(&result)
 	}
@@ -78,7 +79,7 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 		options.Sink, options.KnownBytes = call, call.cachedBytes != nil
 	}
 	if options.KnownBytes {
-		options.SpareVotes = p.spareVotes.chooseSpareVotes(p.cache.isProbablyOutdated(call.entry, call.cachedVersion))
+		options.SpareVotes = p.spareVotes.chooseSpareVotes()
 	}
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
@@ -120,9 +121,6 @@ func (c *readCall) getStreams() *transfer.Streams {
 
 func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	result.BackendRequests = call.read.GetRequestCount()
-	if call.cachedBytes != nil {
-		p.spareVotes.observeRequests(result.BackendRequests)
-	}
 	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
 	if call.read.GetVersionCount() > 1 {
 		p.metrics.mixedReads.Inc()

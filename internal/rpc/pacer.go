@@ -17,7 +17,7 @@ const (
 	// average active link sends per pacingWindow: 300 µs at 10,000 frames/s.
 	intervalPerFrame = 3 * time.Microsecond
 	minSweepInterval = 150 * time.Microsecond
-	maxSweepInterval = 800 * time.Microsecond
+	maxSweepInterval = 1500 * time.Microsecond
 	// minFramesPerWrite exempts sequential callers at any rate. They send
 	// nothing while they wait, so a delay would not enlarge their batches.
 	minFramesPerWrite = 1.25

@@ -1,0 +1,21 @@
+package proxy
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSpareVotesKeepTheMeanBelowSeven(t *testing.T) {
+	const readCount = 200_000
+	for extraPerTen, expectedMean := range map[int]float64{0: 6, 10: 6.6, 25: 7.5} {
+		var policy spareVotePolicy
+		total := 0
+		for index := range readCount {
+			requestCount := 5 + policy.chooseSpareVotes() + (index%10+extraPerTen)/10
+			policy.observeRequests(requestCount)
+			total += requestCount
+		}
+		require.InDelta(t, expectedMean, float64(total)/readCount, 0.1, "extra_per_ten=%d", extraPerTen)
+	}
+}
