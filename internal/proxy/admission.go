@@ -21,6 +21,10 @@ const (
 	// Even during a backlog, the sustained limit is admitted once per minRatePeriod. A backlog that
 	// persists at so low a rate waits for lagging servers, and new operations may not need those.
 	minRatePeriod = 100 * time.Millisecond
+	// Shedding lowers the limit to 1/sheddingDivisor, because a refusal waits in the same run queue as
+	// the admitted operations. It ends sheddingDuration after its last refusal.
+	sheddingDivisor  = 3
+	sheddingDuration = 100 * time.Millisecond
 )
 
 // admission refuses operations at once while a backlog persists, which keeps the latency of the
@@ -35,6 +39,7 @@ type admission struct {
 	active atomic.Int64
 	// backlogStart is when active exceeded sustainedLimit, or 0 once it has fallen to a quarter.
 	backlogStart atomic.Int64
+	sheddingEnd  atomic.Int64
 }
 
 func newAdmission() *admission {
@@ -51,18 +56,22 @@ func newAdmissionWithLimit(sustainedLimit int, getUptime func() time.Duration) *
 // acquire must be followed by release if it succeeds.
 func (a *admission) acquire() error {
 	active := a.active.Add(1)
-	if active <= a.sustainedLimit {
+	if active <= a.sustainedLimit/sheddingDivisor {
 		return nil
 	}
 	now := a.getUptime()
-	a.backlogStart.CompareAndSwap(0, int64(now))
-	start := a.backlogStart.Load()
-	isLasting := start != 0 && now-time.Duration(start) > burstDuration
-	if active > maxActive || isLasting && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
-		a.release()
-		return object.ErrOverloaded
+	if active > a.sustainedLimit {
+		a.backlogStart.CompareAndSwap(0, int64(now))
 	}
-	return nil
+	start := a.backlogStart.Load()
+	isLasting := start != 0 && active > a.sustainedLimit && now-time.Duration(start) > burstDuration
+	if (isLasting || int64(now) < a.sheddingEnd.Load()) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
+		a.sheddingEnd.Store(int64(now + sheddingDuration))
+	} else if active <= maxActive {
+		return nil
+	}
+	a.release()
+	return object.ErrOverloaded
 }
 
 func (a *admission) release() {

@@ -24,9 +24,10 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	now += 2 * burstDuration
 	drainTo(50)
 	require.EqualValues(t, 100+a.minRate.Burst(), fill())
-	drainTo(50)
-	require.EqualValues(t, 100, fill())
-	drainTo(25)
+	drainTo(0)
+	require.EqualValues(t, 100/sheddingDivisor, fill())
+	drainTo(0)
+	now += sheddingDuration
 	require.EqualValues(t, maxActive, fill())
 }
 

@@ -17,6 +17,11 @@ import (
 	"ecstore/internal/s3/s3err"
 )
 
+var errSlowDown = &s3err.Error{Code: s3err.SlowDown, Message: "the proxy is overloaded; retry with backoff"}
+
+// slowDownDocument is constant, because encoding one took a tenth of an overloaded proxy's CPU.
+var slowDownDocument = fmt.Appendf(nil, "%s<Error><Code>%s</Code><Message>%s</Message></Error>", xml.Header, errSlowDown.Code.Name, errSlowDown.Message)
+
 // classifyError is the one conversion of internal errors to S3 codes. The text of an internal
 // error goes to the log only.
 func classifyError(err error) *s3err.Error {
@@ -25,7 +30,7 @@ func classifyError(err error) *s3err.Error {
 	}
 	switch {
 	case errors.Is(err, object.ErrOverloaded):
-		return &s3err.Error{Code: s3err.SlowDown, Message: "the proxy is overloaded; retry with backoff"}
+		return errSlowDown
 	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
 	case errors.Is(err, object.ErrNotFound):
@@ -64,7 +69,10 @@ type errorDocument struct {
 // response that has started is incomplete, so the HTTP server aborts the connection.
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
-	if r.stopHeartbeat(); r.Status == 0 || r.IsSendingChunks() {
+	if r.stopHeartbeat(); r.Status == 0 && failure == errSlowDown {
+		r.AddHeaderLines(xmlContentType)
+		r.Send(failure.Code.Status, slowDownDocument)
+	} else if r.Status == 0 || r.IsSendingChunks() {
 		document := errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: r.path, RequestID: string(r.appendID(nil))}
 		if failure.Code == s3err.AuthorizationHeaderMalformed || failure.Code == s3err.AuthorizationQueryParametersError {
 			// Clients sign again for this region.
