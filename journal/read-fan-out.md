@@ -28,8 +28,20 @@ the target is 11 requests per read. So reads start with 10, and hedge.
 | 6 | 6.66 | 148 | 2.83 | 3.5% | 0.9% |
 
 The sixth vote helps for the same reason. Near saturation the mean with 5 is already at the target of 7,
-because more reads meet an unconfirmed state, so 5 stays. This is the first thing to revisit if the tail
-matters more than that target.
+because more reads meet an unconfirmed state, so 5 stayed at first.
+
+The proxy now asks a sixth voter while the mean of its recent reads is below 6.6 requests, which spends the spare part
+of that target and nothing near saturation. A second idea was to ask 10 slots at once if the time since the entry's last
+validation exceeded half of the key's estimated overwrite interval, which saves the second round of an outdated entry.
+Commit 9a3df77 has both. `tiles` at 50,000 operations/s on a quiet machine, one design in each proxy:
+
+| Proxy 0 against proxy 1 | Requests sent per read | Mean GET, ms | Over 5 ms |
+|---|---|---|---|
+| 5 votes against the prediction | 5.48, 5.64 | 1.39, 1.37 | 0.21%, 0.18% |
+| The prediction against both | 5.65, 6.38 | 1.38, 1.23 | 0.18%, 0.05% |
+
+The prediction was expected to gain 10 to 15% at p99 and gained nothing measurable, so it was removed: the tail is slow
+servers, not second rounds.
 
 ## Sharing rounds
 

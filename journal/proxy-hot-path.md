@@ -1,0 +1,58 @@
+# CPU and garbage per request in the proxy
+
+## Problem
+
+`tiles` held 70,000 operations/s within the latency limit and saturated at 95,000 to 100,000, at 217 CPU-µs each: 123 in
+the proxies and 95 in the storage servers. [Event loops](proxy-loop.md) had not helped. The profile was flat, but its
+self time was in first touches of memory that another processor had written last: a connection's queue, its call table,
+and an operation's state, which up to 28 replies moved between 14 reader goroutines. Each request also left 1.3 KB of
+garbage, and a [collection](go-heap.md) stops a proxy for 30 ms.
+
+## Method
+
+One cluster runs the old binary in one proxy and the new one in the other, so that both see the same noise. The figures
+are CPU-µs per operation in one 8 s run, near saturation on 16 vCPUs of a busy AMD EPYC (family 26). The same binary on
+both sides gave 161.5 and 155.4, so a difference below 4% proves nothing.
+
+## Changes
+
+| Change | Commit | Old, new | Kept |
+|---|---|---|---|
+| HTTP by raw system calls; a read deadline stays for 1/16 of its timeout; pooled head parsers; recycled head strings; no heap copy of a read's assessment | e0afa8d | 155.6, 145.3 | Yes |
+| A fan-out prefetches all its queues, then fills them; one lock for 32 replies; short replies wait for their quorum; equal markers are decoded once | e66fa1a | 134.4, 126.4 | Yes |
+| Profile-guided optimization, from a profile of both roles | Not committed | 156.4, 154.3; storage servers 216.3, 219.4 | No: no gain, and it doubles the build time |
+
+The parts of a row were not timed separately. In the profiles, queueing a message fell from 6.5% of the proxy to about
+3%, and receiving replies from 24% to 19%. Garbage fell to about 400 bytes per operation, a sixth of it a matrix that the
+Reed-Solomon library allocates on processors with GFNI.
+
+- **Holding replies.** No operation can progress before 5 read replies or 10 write replies. Until then a reply of up to
+  115 bytes is copied into the `Run`, which costs two cache lines instead of about twelve, and the last one runs the state
+  machine for all. To the protocol this is a network delay, so no rule changed. An error, a long reply or the hedge timer
+  ends the wait.
+- **Recycled head strings** are unsafe for a handler that keeps one, so only GetObject, PutObject and PutObjectTagging
+  opt in. A head of any other request gets new memory.
+- **Not built: a batched "still current?" message** for cached reads. They are 4 of an operation's 15 messages but the
+  cheapest, about 27 µs on both sides together, and half of that at best for a second read path.
+
+## Tag commits without the marker
+
+A tag commit carried its version's marker, which every server decoded, allocated and logged, and nearly always had
+already. Since aaf90db the commit has only the state ID and the tags. A server that lacks the version ignores it, its
+reply shows that, and it gets the whole state. Servers that are slow or catching up get that at once. Decoding requests
+fell from 5.7% to 3.5% of the servers' profile; this was not timed by itself.
+
+## Longer sweeps, more processors
+
+With all of the above and the store of d41b05c, on 32 vCPUs of a quiet AMD EPYC (family 25). One 7 s run each, and the
+host took 7% of the first row's CPU time and 3% of the second's.
+
+| Build | Saturation | CPU-µs there | GET p99 at 112,000/s | At 100,000/s | At 56,000/s |
+|---|---|---|---|---|---|
+| Before (65959e1) | 89,400/s | 221 | Not held | Not held | 26.6 ms |
+| After | 111,000/s | 189 | 45.6 ms | 16.9 ms | 5.2 ms |
+| After, 11 processors per proxy instead of 8 | 116,200/s | 185 | 13.1 ms | 13.1 ms | 5.1 ms |
+| After, sweeps up to 1.5 ms apart instead of 0.8 | 124,900/s | 171 | 10.9 ms | 8.9 ms | 4.6 ms |
+
+The guess was that a longer sweep would trade latency for CPU. Near saturation it lowers both, because the latency there
+is queueing for processors. The limit is now 1.5 ms, and `ecstore dev` gives each of two proxies 10 of 32 processors.
