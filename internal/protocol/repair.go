@@ -95,7 +95,6 @@ func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
 			} else {
 				rejected[i] = append(rejected[i], version)
 				findings[i].selectTarget(rejected[i])
-				r.repair.pass.failedRebuilds = true
 			}
 		}
 	}
