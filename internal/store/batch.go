@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ecstore/internal/prefetch"
 )
 
 // keyWindowBytes of a key are compared as one integer.
@@ -75,6 +78,10 @@ func (b *indexBatch) buildPebbleBatch(db *pebble.DB) *pebble.Batch {
 	batch := db.NewBatchWithSize(headerBytes + len(b.data) + typicalRecordOverheadBytes*len(b.records))
 	// A batch without an index returns no errors.
 	for index := range b.records {
+		if ahead := index + 3*prefetchDistance; ahead < len(b.records) {
+			r := &b.records[ahead]
+			prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(b.data)))+uintptr(r.offset), uintptr(r.keyLength+max(0, r.valueLength)))
+		}
 		if r := &b.records[index]; r.valueLength < 0 {
 			_ = batch.Delete(b.getKey(r), nil)
 		} else {
