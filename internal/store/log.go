@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +24,6 @@ type logWriter struct {
 	// lastCounter is the upper half of the highest segment ID so far.
 	lastCounter uint64
 	buffer      []byte
-	ring *syncRing
 }
 
 // appendGroup writes and syncs the records of operations, and sets their locations.
@@ -59,12 +57,6 @@ func (s *Store) appendGroup(operations []*operation) error {
 
 // writeAndSync starts the writeback of each chunk of a large group while it copies the next one.
 func (w *logWriter) writeAndSync(group []byte) error {
-	if descriptor := w.active.descriptor.Load(); os.Getenv("RING") != "" && descriptor != vfs.InvalidFd && len(group) <= writebackChunkBytes {
-		if w.ring == nil {
-			w.ring = newSyncRing()
-		}
-		return w.ring.writeSynced(descriptor, group, int64(w.offset))
-	}
 	for offset := int64(w.offset); ; offset += writebackChunkBytes {
 		chunk := group[:min(len(group), writebackChunkBytes)]
 		if _, err := w.file.WriteAt(chunk, offset); err != nil {
