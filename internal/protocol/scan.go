@@ -123,15 +123,16 @@ func listEntries(host LocalHost, request *ScanRequest, cursor uint64, reply *Sca
 	if request.Phase == ScanKeys {
 		return page.addKeys(host, request.Keys)
 	}
+	var backlog []Record
 	if request.Phase == ScanBacklog {
 		records, more, err := host.ListBacklog(request.BacklogSequence, MaxScanEntries)
-		if page.addRecords(records, more); err != nil || reply.More {
+		if page.addRecords(records, more, nil); err != nil || reply.More {
 			return err
 		}
-		reply.Next.Phase = ScanChanges
+		reply.Next.Phase, backlog = ScanChanges, records
 	}
 	records, more, err := host.ListChanges(cursor, MaxScanEntries)
-	page.addRecords(records, more)
+	page.addRecords(records, more, backlog)
 	return err
 }
 
@@ -164,8 +165,9 @@ func (p *entryPage) addKeys(host LocalHost, keys []string) error {
 	return nil
 }
 
-func (p *entryPage) addRecords(records []Record, more bool) {
-	p.reply.Entries = slices.Grow(p.reply.Entries, len(records))
+// addRecords omits the records in included, which the reply already has. Both are in sequence order.
+func (p *entryPage) addRecords(records []Record, more bool, included []Record) {
+	p.reply.Entries = slices.Grow(p.reply.Entries, max(len(records)-len(included), 0))
 	for i := range records {
 		if p.isFull() {
 			return
@@ -176,7 +178,12 @@ func (p *entryPage) addRecords(records []Record, more bool) {
 		} else {
 			next.Cursor.Sequence = record.Sequence
 		}
-		p.addEntry(record.Key, &record.KeyState, nil)
+		for len(included) > 0 && included[0].Sequence < record.Sequence {
+			included = included[1:]
+		}
+		if len(included) == 0 || included[0].Sequence != record.Sequence {
+			p.addEntry(record.Key, &record.KeyState, nil)
+		}
 	}
 	p.reply.More = more
 }

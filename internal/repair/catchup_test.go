@@ -75,8 +75,8 @@ func TestRestartMovesOnlyWhatChanged(t *testing.T) {
 
 	status := restarted.service.GetStatus().Repair
 	require.EqualValues(t, newCount, status.RebuiltFragments)
-	// Each source lists a changed key at most twice: in its backlog and in its change feed.
-	require.LessOrEqual(t, status.CatchUpEntries, int64(2*protocol.SlotCount*newCount))
+	// Each source lists a changed key once, although it is in its backlog and in its change feed.
+	require.LessOrEqual(t, status.CatchUpEntries, int64(protocol.SlotCount*newCount))
 	c.stop(c.servers[4:8]...)
 	c.checkObjects()
 }
