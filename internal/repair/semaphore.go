@@ -42,6 +42,12 @@ func (s *prioritySemaphore) acquire(ctx context.Context, priority int) error {
 	}
 }
 
+func (s *prioritySemaphore) isExhausted() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.free == 0
+}
+
 func (s *prioritySemaphore) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,6 +13,9 @@ import (
 // surveyCost is what one surveyed key is charged to the pacer: about its bytes from every slot.
 const surveyCost = protocol.SlotCount * 256
 
+// catchUpPrecedenceDeadlines is the uptime until which repair waits for catch-up.
+const catchUpPrecedenceDeadlines = 4
+
 // worker steps the protocol.Recovery of one partition, and is its protocol.Host. It has a goroutine
 // only while the Recovery is not idle.
 type worker struct {
@@ -98,6 +101,8 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 		}
 	} else if !view.IsVoter() {
 		priority = protocol.SlotCount // A planned move adds no redundancy.
+	} else if !s.waitForCatchUpSteps() {
+		return protocol.Progress{}, s.ctx.Err()
 	}
 	if err := steps.acquire(s.ctx, priority); err != nil {
 		return protocol.Progress{}, err
@@ -111,6 +116,18 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 	default:
 	}
 	return w.recovery.Step(), nil
+}
+
+// waitForCatchUpSteps holds repair back while the catch-up of a start runs as many steps as it may,
+// since both then compete for the processors and the disk. A long catch-up, as of an empty disk, loses
+// that precedence. It returns false if the service closes.
+func (s *Service) waitForCatchUpSteps() bool {
+	for s.Server.Now().Uptime < catchUpPrecedenceDeadlines*s.Timing.Deadline && s.catchUpStepSemaphore.isExhausted() {
+		if !s.waitFor(nil, s.Timing.GetRecoveryInterval()) {
+			return false
+		}
+	}
+	return true
 }
 
 // recordProgress publishes the outcome of a step, and reports whether the goroutine ends.
