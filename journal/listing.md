@@ -42,6 +42,10 @@ Each server is asked for its expected share of the page plus one standard deviat
 the page short is followed by one with four times the share, up to 65,536 entries over all servers. Once
 it has a quorum, a round waits as long again for the healthy servers, and not at all for those known to be slow.
 
+A partition with fewer than 5 voters needs the replies of 10 servers, which count only once no more can come. That rule
+prefers voters and is not needed for safety, but every round waited 2 s for a silent server. As a read does, a round now
+ends after 10 ms if earlier requests have already timed out on all the servers that owe a reply.
+
 ## Measurements
 
 Pages of 1,000 entries, from `go test ./internal/listing -run '^$' -bench Page -benchtime 30x` with

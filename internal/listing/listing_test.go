@@ -3,11 +3,13 @@ package listing_test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,7 @@ import (
 	"ecstore/internal/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
 )
 
 // generateKey draws from a small alphabet, so that keys share prefixes and hit both ends of the byte range.
@@ -256,4 +259,21 @@ func TestPartListingAsksOnePartition(t *testing.T) {
 	require.LessOrEqual(t, f.countRequests(), uint64(protocol.SlotCount))
 	// Without the separator, the keys are in several partitions.
 	require.Len(t, f.requireModelPage(object.ListRequest{Prefix: object.PartNamespace + "b/key-", Limit: 100}).Entries, 32)
+}
+
+func TestListingWithoutVotersDoesNotAwaitKnownSilentServers(t *testing.T) {
+	f := newFixture(t, protocol.SlotCount, 1)
+	f.writeSettled("a", true)
+	f.flushStores()
+	for _, node := range f.Nodes {
+		node.PublishMap(f.GetMap(), protocol.StandingStale)
+	}
+	// The reply timeout exceeds the timeout of the test.
+	cluster := f.NewCoordinator(protocol.Timing{Deadline: time.Hour, ReclaimAge: 10 * time.Hour})
+	for _, id := range f.GetMap().Partitions[0].Nodes[:protocol.MaxUnavailableSlots] {
+		f.Nodes[id-1].Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: time.Hour.Milliseconds()})
+		cluster.GetNode(id).MarkDown()
+	}
+	f.proxy = proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
+	require.Len(t, f.requireModelPage(object.ListRequest{Limit: 10}).Entries, 1)
 }

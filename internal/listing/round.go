@@ -17,6 +17,8 @@ const (
 	maxRoundEntries = 64 << 10
 	// minStragglerWait is the least time that a round with a quorum waits for healthy servers.
 	minStragglerWait = 2 * time.Millisecond
+	// silenceCheckInterval is how long a round without enough voters waits for servers that are known to be silent.
+	silenceCheckInterval = 10 * time.Millisecond
 )
 
 var errStaleAssignment = errors.New("the round used an outdated assignment")
@@ -117,6 +119,8 @@ func (r *round) collectReplies() (exhausted bool) {
 	started := time.Now()
 	timeout := time.NewTimer(r.lister.cluster.GetTiming().GetReplyTimeout())
 	defer timeout.Stop()
+	silenceCheck := time.NewTicker(silenceCheckInterval)
+	defer silenceCheck.Stop()
 	var stragglerTimeout <-chan time.Time
 	for len(r.awaited) > 0 {
 		select {
@@ -126,6 +130,10 @@ func (r *round) collectReplies() (exhausted bool) {
 			return false
 		case <-timeout.C:
 			return true
+		case <-silenceCheck.C:
+			if len(r.results) == 0 && r.HasQuorum(true) && r.awaitsOnlySilentServers() {
+				return true
+			}
 		}
 		if stragglerTimeout == nil && len(r.results) == 0 && r.HasQuorum(false) {
 			stragglerTimeout = time.After(max(time.Since(started), minStragglerWait))
@@ -135,6 +143,17 @@ func (r *round) collectReplies() (exhausted bool) {
 		}
 	}
 	return len(r.awaited) == 0
+}
+
+// awaitsOnlySilentServers reports whether earlier requests have already timed out on every server that
+// owes a reply. The quorum that a round then accepts is safe at any time; it only needs more replies.
+func (r *round) awaitsOnlySilentServers() bool {
+	for id := range r.awaited {
+		if node := r.lister.cluster.GetNode(id); node != nil && !node.IsSilent(rpc.LaneBulk) && !node.IsSilent(rpc.LaneInteractive) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *round) recordResult(outcome *result) {
