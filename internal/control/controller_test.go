@@ -51,21 +51,24 @@ func TestControlPlaneSurvivesLossAndReplacementOfLeader(t *testing.T) {
 		return index >= 0
 	})
 	lost.stop()
-	waitUntil(t, "removal", func() bool { return c.RemoveMember(ctx, lost.options.Name) == nil })
+	require.NoError(t, c.RemoveMember(ctx, lost.options.Name))
+	require.ErrorContains(t, c.RemoveMember(ctx, lost.options.Name), "does not exist")
 	c.addServer()
 
-	// etcd refuses a new member until the others have been connected for some seconds.
-	waitUntil(t, "announcement", func() bool {
-		var err error
-		lost.options.Members, err = c.AddMember(ctx, lost.options.Name, lost.options.PeerAddress)
-		return err == nil
-	})
+	announced, err := c.AddMember(ctx, lost.options.Name, lost.options.PeerAddress)
+	require.NoError(t, err)
+	lost.options.Members, err = c.AddMember(ctx, lost.options.Name, lost.options.PeerAddress)
+	require.NoError(t, err)
+	require.Equal(t, announced, lost.options.Members)
 	lost.options.Directory, lost.options.Join = t.TempDir(), true
 	lost.start(t)
 	waitUntil(t, "three reachable members", func() bool {
 		members, err := c.ListMembers(ctx)
 		return err == nil && len(members) == 3 && !slices.ContainsFunc(members, func(member Member) bool { return !member.Reachable })
 	})
+	members, err := c.ListMembers(ctx)
+	require.NoError(t, err)
+	require.Regexp(t, `^\{"id":"[0-9a-f]+",`, encodeJSON(members[0]))
 }
 
 func TestRestoreRecoversEpochsNewerThanTheBackup(t *testing.T) {

@@ -2,16 +2,30 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
-const peerScheme = "https://"
+const (
+	peerScheme = "https://"
+	// memberChangeTimeout covers an election, and the 5 s for which etcd refuses changes after a
+	// member has connected.
+	memberChangeTimeout = 30 * time.Second
+	memberRetryDelay    = 250 * time.Millisecond
+)
 
 // Member is one etcd member of the control plane.
 type Member struct {
-	ID uint64 `json:"id"`
+	// ID is hexadecimal, as in etcd's logs. A JSON number would lose its low bits in most decoders.
+	ID string `json:"id"`
 	// Name and Address are empty until the member has started.
 	Name        string `json:"name"`
 	Address     string `json:"address"`
@@ -31,7 +45,7 @@ func (o *Operator) ListMembers(ctx context.Context) ([]Member, error) {
 	members := make([]Member, len(response.Members))
 	runConcurrently(len(members), func(index int) {
 		source := response.Members[index]
-		member := Member{ID: source.ID, Name: source.Name, PeerAddress: strings.TrimPrefix(source.PeerURLs[0], peerScheme)}
+		member := Member{ID: fmt.Sprintf("%x", source.ID), Name: source.Name, PeerAddress: getPeerAddress(source)}
 		if len(source.ClientURLs) > 0 {
 			member.Address = strings.TrimPrefix(source.ClientURLs[0], peerScheme)
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -46,38 +60,77 @@ func (o *Operator) ListMembers(ctx context.Context) ([]Member, error) {
 	return members, nil
 }
 
-// AddMember announces a new member and returns the ServerOptions.Members with which it must start.
-func (o *Operator) AddMember(ctx context.Context, name, peerAddress string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	response, err := o.etcd.MemberAdd(ctx, []string{peerScheme + peerAddress})
-	if err != nil {
-		return nil, o.wrapError(err)
-	}
-	members := []string{name + "=" + peerAddress}
-	for _, member := range response.Members {
-		if member.ID != response.Member.ID {
-			members = append(members, member.Name+"="+strings.TrimPrefix(member.PeerURLs[0], peerScheme))
+// AddMember announces a new member and returns the ServerOptions.Members with which it must start. It
+// succeeds too if peerAddress is announced and has not started.
+func (o *Operator) AddMember(ctx context.Context, name, peerAddress string) (members []string, err error) {
+	err = o.changeMembers(ctx, func(ctx context.Context, current []*etcdserverpb.Member) error {
+		members = []string{name + "=" + peerAddress}
+		isAnnounced := false
+		for _, member := range current {
+			if member.Name == "" && getPeerAddress(member) == peerAddress {
+				isAnnounced = true
+			} else {
+				members = append(members, member.Name+"="+getPeerAddress(member))
+			}
 		}
-	}
-	slices.Sort(members)
-	return members, nil
+		slices.Sort(members)
+		if isAnnounced {
+			return nil
+		}
+		_, err := o.etcd.MemberAdd(ctx, []string{peerScheme + peerAddress})
+		return err
+	})
+	return members, err
 }
 
 // RemoveMember removes the member with the given name or peer address.
 func (o *Operator) RemoveMember(ctx context.Context, name string) error {
-	members, err := o.ListMembers(ctx)
-	if err != nil {
-		return err
+	wasFound := false
+	return o.changeMembers(ctx, func(ctx context.Context, current []*etcdserverpb.Member) error {
+		for _, member := range current {
+			if member.Name == name || getPeerAddress(member) == name {
+				wasFound = true
+				_, err := o.etcd.MemberRemove(ctx, member.ID)
+				return err
+			}
+		}
+		if wasFound {
+			return nil // An attempt that failed has taken effect.
+		}
+		return fmt.Errorf("member %q does not exist", name)
+	})
+}
+
+// changeMembers calls change with the current members until it has no transient error.
+func (o *Operator) changeMembers(ctx context.Context, change func(context.Context, []*etcdserverpb.Member) error) error {
+	attemptChange := func() error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		response, err := o.etcd.MemberList(ctx)
+		if err != nil {
+			return err
+		}
+		return change(ctx, response.Members)
 	}
-	index := slices.IndexFunc(members, func(member Member) bool { return member.Name == name || member.PeerAddress == name })
-	if index < 0 {
-		return fmt.Errorf("control member %q does not exist", name)
+	for deadline := time.Now().Add(memberChangeTimeout); ; {
+		if err := attemptChange(); err == nil {
+			return nil
+		} else if !isTransient(err) || time.Now().After(deadline) || !sleep(ctx, memberRetryDelay) {
+			return o.wrapError(err)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if _, err := o.etcd.MemberRemove(ctx, members[index].ID); err != nil {
-		return o.wrapError(err)
+}
+
+// isTransient also covers the refusal of a removal that an earlier attempt has just made.
+func isTransient(err error) bool {
+	code := status.Code(err)
+	if etcdError, found := errors.AsType[rpctypes.EtcdError](err); found {
+		code = etcdError.Code()
 	}
-	return nil
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded) ||
+		errors.Is(err, rpctypes.ErrMemberNotFound)
+}
+
+func getPeerAddress(member *etcdserverpb.Member) string {
+	return strings.TrimPrefix(member.PeerURLs[0], peerScheme)
 }
