@@ -57,9 +57,6 @@ every 32 KiB keeps chunks distinct. The map holds ports, so the archive has port
 
 ## Left as it is
 
-- 219 slow downloads still block the other large transfers of one proxy. A minimum transfer rate would end that, at
-  the cost of cutting off slow clients.
-- A response of an inline object is outside both budgets while its client reads: at most 640 KiB per connection.
-- `If-Modified-Since` alone can give 304 for a newer version, when two uploads overlap or share a second. `If-None-Match` is
-  exact and takes precedence.
+- Slow clients and `If-Modified-Since` were left too, and fixed later: see [slow-clients.md](slow-clients.md) and
+  [last-modified.md](last-modified.md).
 - The admin port serves profiles without authentication. They hold stacks and counts, and no object data or secret.

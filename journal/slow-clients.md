@@ -1,0 +1,54 @@
+# Slow clients
+
+## Problem
+
+A download held 896 KiB, and up to six times that, for as long as its client read. An upload held 4.1 MiB. Between 128 and 219
+slow readers, or 46 slow writers, made a proxy refuse every other large transfer. A slow reader of an inline object held up to
+640 KiB outside any budget, and each stalled TLS connection 128 KiB more.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A minimum transfer rate | Cuts off clients that do nothing wrong |
+| One chunk per download, one stripe per upload | 3,000 downloads or 300 uploads fill the budget, and quick clients lose their prefetch |
+| Always copy through a small buffer | A copy and a system call per 16 KiB for every client |
+| **Pin up to two thirds of a budget; beyond that hold 16 KiB** | Chosen. Quick clients on an unloaded proxy take the old path |
+
+A download without a pin copies 16 KiB at a time, so its stripe can be dropped while it waits: after 20 ms if memory is scarce,
+and otherwise after 1 s. Its read-ahead then restarts from one chunk and doubles, which bounds the bytes fetched twice.
+
+An upload cannot fetch its bytes again, and parity needs a whole stripe. Without a pin it receives each piece into an unlinked
+file, and takes memory only to encode and send it. An inline response uses the same file, because its version may be gone when
+the client continues. Blocks of the file have checksums. At most 32 uploads hash MD5 in the background, with 1.5 MiB each.
+
+## Measurements
+
+One proxy, 14 servers and a Python client on 4 cores of a busy machine. The stalled clients have a 16 KiB receive buffer and
+1,400-byte segments, and transfer a 16 MiB object. Another client then does a GET and a PUT of 16 MiB. One run each.
+
+| Stalled clients | Refused, before | Other GET and PUT, before | Refused, after | Other GET and PUT, after | Peak RSS, after |
+|---|---|---|---|---|---|
+| 300 downloads | 172 | 503, 503 | 0 | 21 ms, 68 ms | 245 MiB |
+| 4,000 downloads | 3,872 | 503, 503 | 0 | 37 ms, 77 ms | 473 MiB |
+| 300 uploads | 254 | 87 ms, 503 | 0 | 65 ms, 160 ms | 167 MiB |
+| 4,000 uploads | 3,954 | 118 ms, 503 | 0 | 119 ms, 213 ms | 385 MiB |
+
+The heap limit was 1,472 MiB, so the RSS includes garbage. 4,000 stalled readers of one cached 600 KiB tile raised it from
+219 to 291 MiB: they shared one buffer before, and are now counted, and spooled, separately.
+
+Eight quick clients, alternating, in MiB/s. The noise is larger than any difference.
+
+| | Before | After |
+|---|---|---|
+| GET | 1,268, 1,013, 1,339 | 1,679, 1,160, 1,195 |
+| PUT | 341, 308, 407 | 374, 345, 328 |
+
+## Found on the way
+
+Under the race detector an old test failed in half of its runs. A download kept one source for each index. If that was a
+handoff holder and it failed, the index was lost although its home slot had it open, and a download aborted with 10 servers up.
+It now asks the home slot. The test's other half had assumed that handoff fragments are gone once a version is complete; they
+stay readable for 6 s, so it now restarts the servers first.
