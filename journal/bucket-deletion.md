@@ -20,8 +20,24 @@ fails. Refusing the write instead would let a deleter that crashed block the buc
 synchronized clocks. A write that finds the bucket gone fails, but does not remove its object: the bucket may have been
 created again, and the removal could hit another client's acknowledged write.
 
-## What remains
+A deletion that is canceled at its last step has already aborted the bucket's multipart uploads.
 
-A proxy that does not confirm within 5 s counts as stopped. If it is only cut off from the control plane it goes on
-accepting writes to the bucket, as it goes on accepting a revoked key. Refusing the deletion instead would let one
-crashed proxy block it. A deletion that is canceled at its last step has already aborted the bucket's multipart uploads.
+## Proxies that are cut off
+
+A proxy that did not confirm within 5 s counted as stopped. If it was only cut off from the control plane, it went on
+acknowledging writes to the deleted bucket.
+
+| Option | Result |
+|---|---|
+| Refuse the deletion while a registered proxy has not confirmed | Not built. A crashed proxy blocks every deletion, and a stopped one must stay registered, because it can restart from its cache |
+| Storage servers refuse the keys of deleted buckets | Not built. Keys would need the bucket's incarnation, and the deletion a confirmation from a quorum of every partition |
+| A proxy without the control plane refuses writes | Breaks the promise that writes continue |
+| **A lease on the catalog, and without it a fence object** | Chosen |
+
+A proxy renews a 4 s lease once a second, with one read of etcd, so a lease cannot outlast the deleter's 5 s. With the lease a
+write costs two more clock readings. Without it, the write reads the fence before and after its commit; concurrent writes share
+those reads. The deleter stores the fence before its last listing, so one of the two sees the other. While the control plane is
+down, the writes of a bucket therefore also need 5 voters of the fence's partition.
+
+The fence's key holds the bucket's creation time and the number of the deletion. It never has to be removed, which would race
+with the next deletion: a proxy that knows of a canceled deletion looks for the next number. Each deletion leaves one empty object.

@@ -27,6 +27,8 @@ type Bucket struct {
 	PublicRead bool   `json:"public_read,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`
+	// DeletionCount counts the deletions that have begun, canceled ones included.
+	DeletionCount int `json:"deletion_count,omitempty"`
 }
 
 // AccessKey is one credential. It is immutable, like Bucket.
@@ -51,6 +53,10 @@ type Catalog interface {
 	UpdateBucket(ctx context.Context, name string, update func(*Bucket)) error
 	// DeleteBucket returns ErrDeletionCanceled unless the bucket has deletionToken.
 	DeleteBucket(ctx context.Context, name, deletionToken string) error
-	// WaitForReplicas returns once every reachable proxy has the result of earlier UpdateBucket calls.
+	// WaitForReplicas returns once every proxy has the result of earlier UpdateBucket calls, or else
+	// no lease.
 	WaitForReplicas(ctx context.Context) error
+	// HasLease reports whether GetBucket has every change for which WaitForReplicas has returned on
+	// any proxy. It is false a few seconds after the last contact with the control plane.
+	HasLease() bool
 }

@@ -11,35 +11,65 @@ import (
 )
 
 const (
-	// replicaTimeout is how long WaitForReplicas waits for a proxy before it counts as stopped.
+	// replicaTimeout is how long WaitForReplicas waits for a proxy, whose lease is shorter.
 	replicaTimeout         = 5 * time.Second
+	leaseDuration          = 4 * time.Second
+	leaseRenewalInterval   = time.Second
 	minReplicaPollInterval = 2 * time.Millisecond
 	maxReplicaPollInterval = 200 * time.Millisecond
 	// deregistrationTimeout bounds the delay of Close while the control plane is down.
 	deregistrationTimeout = 200 * time.Millisecond
 )
 
-// reportCatalogRevisions keeps this replica's catalog revision under replicaPrefix until Close.
+// reportCatalogRevisions keeps this replica's catalog revision under replicaPrefix, and its lease
+// renewed, until Close.
 func (c *Client) reportCatalogRevisions() {
 	key := replicaPrefix + rand.Text()
 	changes, unsubscribe := c.Subscribe()
 	defer unsubscribe()
 	for reported := int64(-1); c.lifetime.Err() == nil; {
-		if revision := c.state.Load().catalogRevision; revision == reported {
+		revision := c.state.Load().catalogRevision
+		var err error
+		if reported, err = c.renewLease(key, revision, revision != reported); err != nil || reported == revision {
 			select {
 			case <-changes:
+			case <-time.After(leaseRenewalInterval):
 			case <-c.lifetime.Done():
 			}
-		} else if _, err := c.commit(c.lifetime, nil, clientv3.OpPut(key, strconv.FormatInt(revision, 10))); err == nil {
-			reported = revision
-		} else {
-			sleep(c.lifetime, time.Second)
 		}
 	}
+	c.leaseEnd.Store(0)
 	ctx, cancel := context.WithTimeout(context.Background(), deregistrationTimeout)
 	defer cancel()
 	_, _ = c.commit(ctx, nil, clientv3.OpDelete(key)) // WaitForReplicas removes a key that stays.
 }
+
+// renewLease extends the lease if key and the catalog both have revision, after it has stored that in
+// key with needsReport. WaitForReplicas then awaits this replica for every later change, for longer
+// than the lease. It returns the revision in key, or -1.
+func (c *Client) renewLease(key string, revision int64, needsReport bool) (reported int64, _ error) {
+	started := time.Since(c.started)
+	var operations []clientv3.Op
+	if needsReport {
+		operations = append(operations, clientv3.OpPut(key, strconv.FormatInt(revision, 10)))
+	}
+	response, err := c.commit(c.lifetime, nil, append(operations, clientv3.OpGet(key), clientv3.OpGet(catalogRevisionKey))...)
+	if err != nil {
+		return -1, err
+	}
+	reports, catalogs := response.Responses[len(operations)].GetResponseRange().Kvs, response.Responses[len(operations)+1].GetResponseRange().Kvs
+	if len(reports) == 0 {
+		return -1, nil
+	}
+	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
+	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision {
+		c.leaseEnd.Store(int64(started + leaseDuration))
+	}
+	return reported, nil
+}
+
+// HasLease implements catalog.Catalog.
+func (c *Client) HasLease() bool { return int64(time.Since(c.started)) < c.leaseEnd.Load() }
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited
 // again until it reports a revision.

@@ -34,3 +34,39 @@ func TestWaitForReplicas(t *testing.T) {
 	require.NoError(t, writer.WaitForReplicas(ctx))
 	require.EqualValues(t, 2, countReplicas())
 }
+
+func TestLeaseRequiresTheControlPlane(t *testing.T) {
+	t.Parallel()
+	c, directory := startTestCluster(t, 1, 14), t.TempDir()
+	client := c.connect(directory, true)
+	waitUntil(t, "the lease is granted", client.HasLease)
+
+	// A replica whose key was removed registers again by itself.
+	_, err := client.commit(t.Context(), nil, clientv3.OpDelete(replicaPrefix, clientv3.WithPrefix()))
+	require.NoError(t, err)
+	waitUntil(t, "the replica is registered", func() bool {
+		response, err := client.readKeys(t.Context(), replicaPrefix, clientv3.WithPrefix())
+		return err == nil && response.Count == 1
+	})
+
+	c.members[0].stop()
+	time.Sleep(replicaTimeout)
+	require.False(t, client.HasLease())
+	require.NoError(t, client.Close())
+	restarted := c.connect(directory, true)
+	require.False(t, restarted.HasLease())
+	c.members[0].start(t)
+	waitUntil(t, "the lease is granted again", restarted.HasLease)
+}
+
+func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 14)
+	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
+	replica := c.connect(t.TempDir(), false)
+	for _, reportedRevision := range []int64{revision - 1, revision} {
+		_, err := replica.renewLease(replicaPrefix+"test", reportedRevision, true)
+		require.NoError(t, err)
+		require.Equal(t, reportedRevision == revision, replica.leaseEnd.Load() != 0)
+	}
+}

@@ -1,6 +1,10 @@
 package object
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // Store keys are "bucket/key". The records of a multipart upload add a namespace byte in front and
 // a suffix behind, built from bytes that UTF-8 never contains, so they cannot collide with an
@@ -10,6 +14,8 @@ const (
 	UploadNamespace = "\xfe"
 	// PartNamespace starts the key of every uploaded part.
 	PartNamespace = "\xfd"
+	// fenceNamespace starts the key of every record of a bucket deletion.
+	fenceNamespace = "\xfc"
 	// SuffixSeparator sorts before every continuation of the object key, except one that starts
 	// with a NUL byte.
 	SuffixSeparator = "\x00\xff"
@@ -29,6 +35,12 @@ func FormatUploadKey(objectKey, suffix string) string {
 // FormatPartKey returns the store key of one part of a multipart upload to objectKey.
 func FormatPartKey(objectKey, suffix string) string {
 	return PartNamespace + objectKey + SuffixSeparator + suffix
+}
+
+// FormatFenceKey returns the store key of the record that the bucket with this name and creation time
+// has had at least deletionCount deletions begun.
+func FormatFenceKey(bucket string, created time.Time, deletionCount int) string {
+	return fmt.Sprintf("%s%s/%d/%d", fenceNamespace, bucket, created.UnixNano(), deletionCount)
 }
 
 // SharesPlacementKey reports whether all keys with prefix have the placement key of prefix.

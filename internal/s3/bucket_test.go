@@ -38,7 +38,7 @@ func TestBucketLifecycle(t *testing.T) {
 	f.requireStatus(204, f.sendSigned("DELETE", "/tiles/a", ""))
 	f.requireStatus(204, f.sendSigned("DELETE", "/tiles", ""))
 	f.requireStatus(404, f.sendSigned("HEAD", "/tiles", ""))
-	require.Zero(t, f.store.CountKeys())
+	require.Equal(t, 1, f.store.CountKeys(), "only the fence of the deletion remains")
 }
 
 func TestOtherRegion(t *testing.T) {

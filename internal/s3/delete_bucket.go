@@ -1,10 +1,11 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
+	"strings"
 
 	"ecstore/internal/catalog"
 	"ecstore/internal/object"
@@ -14,19 +15,22 @@ import (
 
 // deleteBucket marks the bucket, waits until the proxies know that, lists the bucket, and deletes it
 // if it is empty and still marked. A write commits and then calls retainBucket. So either the
-// listing sees the object, or the write sees the mark and cancels the deletion or fails.
+// listing sees the object, or the write sees the mark and cancels the deletion or fails. A proxy
+// that cannot learn of the mark sees the fence, a copy of the mark on the storage servers.
 func (s *Server) deleteBucket(r *request) error {
 	if err := s.checkBucketEmpty(r.bucketName); err != nil {
 		return err
 	}
-	var token string
+	var marked catalog.Bucket
 	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
-		token = cmp.Or(bucket.DeletionToken, rand.Text())
-		bucket.DeletionToken = token
+		if bucket.DeletionToken == "" {
+			bucket.DeletionToken, bucket.DeletionCount = rand.Text(), bucket.DeletionCount+1
+		}
+		marked = *bucket
 	}); err != nil {
 		return convertCatalogError(err)
 	}
-	if err := s.deleteMarkedBucket(r.bucketName, token); err != nil {
+	if err := s.deleteMarkedBucket(&marked); err != nil {
 		// A mark that stays is cleared by the next write, which then depends on the control plane.
 		_ = s.retainBucket(r.bucketName)
 		return err
@@ -35,7 +39,17 @@ func (s *Server) deleteBucket(r *request) error {
 	return r.sendStatus(http.StatusNoContent)
 }
 
-func (s *Server) deleteMarkedBucket(name, token string) error {
+func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
+	name := bucket.Name
+	// A proxy may have missed earlier deletions too, which may have failed before their fences.
+	for count := 1; count <= bucket.DeletionCount; count++ {
+		if _, err := s.config.Store.Put(object.PutRequest{
+			Key: object.FormatFenceKey(name, bucket.Created, count), Body: strings.NewReader(""),
+			Finish: func(uint64) (string, error) { return "", nil },
+		}); err != nil {
+			return err
+		}
+	}
 	if err := s.config.Catalog.WaitForReplicas(context.Background()); err != nil {
 		return convertCatalogError(err)
 	}
@@ -46,7 +60,7 @@ func (s *Server) deleteMarkedBucket(name, token string) error {
 	if err := multipart.AbortUploads(s.config.Store, object.FormatKey(name, "")); err != nil {
 		return err
 	}
-	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), name, token))
+	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), name, bucket.DeletionToken))
 }
 
 func (s *Server) checkBucketEmpty(name string) error {
@@ -58,11 +72,26 @@ func (s *Server) checkBucketEmpty(name string) error {
 }
 
 // retainBucket fails if the bucket was deleted, and cancels a pending deletion. Without one it reads
-// only local memory.
+// only local memory, as long as the catalog has its lease.
 func (s *Server) retainBucket(name string) error {
+	hasLease := s.config.Catalog.HasLease()
 	bucket, err := s.config.Catalog.GetBucket(context.Background(), name)
 	if err == nil && bucket.DeletionToken != "" {
 		err = s.config.Catalog.UpdateBucket(context.Background(), name, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
+	} else if err == nil && !hasLease {
+		return s.checkFence(bucket)
 	}
 	return convertCatalogError(err)
+}
+
+// checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.
+func (s *Server) checkFence(bucket *catalog.Bucket) error {
+	fence, err := s.config.Store.Get(object.GetRequest{Key: object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1)})
+	if errors.Is(err, object.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	fence.Close()
+	return s3err.ServiceUnavailable.Errorf("bucket %q may have been deleted, and this proxy cannot reach the control plane", bucket.Name)
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/s3"
 )
 
 // A deletion lists the objects twice and then the uploads. A PUT runs before each of these calls.
@@ -30,6 +32,7 @@ func TestDeleteBucketDuringPutFailsThePut(t *testing.T) {
 	f := newFixture(t)
 	deleteStatus := make(chan int, 1)
 	f.interceptCalls("Put", func() error {
+		f.injectError("", nil) // The deletion stores its fence.
 		deleteStatus <- f.sendSigned("DELETE", "/tiles", "").StatusCode
 		return nil
 	})
@@ -37,4 +40,45 @@ func TestDeleteBucketDuringPutFailsThePut(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, <-deleteStatus)
 	_, err := f.store.Get(object.GetRequest{Key: "tiles/key"})
 	require.ErrorIs(t, err, object.ErrNotFound)
+}
+
+// newDisconnectedFixture returns a second proxy of f's store, whose catalog stays as f's is now.
+func (f *fixture) newDisconnectedFixture() *fixture {
+	disconnected := newFixture(f.T, func(config *s3.Config) { config.Store = f.store })
+	current, err := f.catalog.GetBucket(f.Context(), *bucket)
+	require.NoError(f, err)
+	require.NoError(f, disconnected.catalog.UpdateBucket(f.Context(), *bucket, func(bucket *catalog.Bucket) { *bucket = *current }))
+	disconnected.catalog.IsDisconnected.Store(true)
+	return disconnected
+}
+
+func TestDisconnectedProxyAcknowledgesNoWriteToADeletedBucket(t *testing.T) {
+	f := newFixture(t)
+	disconnected := f.newDisconnectedFixture()
+	disconnected.putObject("key", []byte("data"))
+	disconnected.requireStatus(http.StatusNoContent, disconnected.sendSigned("DELETE", "/tiles/key", ""))
+
+	// The first deletion fails before its fence.
+	f.injectError("Put", object.ErrUnavailable)
+	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles", ""))
+	f.injectError("", nil)
+	f.requireStatus(http.StatusNoContent, f.sendSigned("DELETE", "/tiles", ""))
+	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", disconnected.sendSigned("PUT", "/tiles/key", "data"))
+
+	f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/tiles", ""))
+	f.requireError(http.StatusNotFound, "NoSuchKey", f.sendSigned("GET", "/tiles/key", ""))
+	f.newDisconnectedFixture().putObject("key", []byte("data"))
+}
+
+func TestCanceledDeletionStopsNoWriteWithoutTheControlPlane(t *testing.T) {
+	f := newFixture(t)
+	listCount := 0
+	f.interceptCalls("List", func() error {
+		if listCount++; listCount == 2 {
+			return object.ErrUnavailable
+		}
+		return nil
+	})
+	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles", ""))
+	f.newDisconnectedFixture().putObject("key", []byte("data"))
 }

@@ -6,12 +6,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"ecstore/internal/catalog"
 )
 
 // Catalog is an in-memory catalog.Catalog.
 type Catalog struct {
+	// IsDisconnected makes HasLease false.
+	IsDisconnected atomic.Bool
+
 	accessKeys sync.Map // ID to *catalog.AccessKey
 	buckets    sync.Map // name to *catalog.Bucket
 }
@@ -97,3 +101,6 @@ func (c *Catalog) DeleteBucket(ctx context.Context, name, deletionToken string) 
 
 // WaitForReplicas implements catalog.Catalog. There are no replicas.
 func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
+
+// HasLease implements catalog.Catalog.
+func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }
