@@ -41,3 +41,10 @@ down, the writes of a bucket therefore also need 5 voters of the fence's partiti
 
 The fence's key holds the bucket's creation time and the number of the deletion. It never has to be removed, which would race
 with the next deletion: a proxy that knows of a canceled deletion looks for the next number. Each deletion leaves one empty object.
+
+## Revocations and policies
+
+The same proxy went on accepting a revoked key, and serving a bucket that had been made private. A check per read would put a
+second quorum on the main path during every outage of the control plane. These changes are instead copied to the storage servers,
+and a proxy without a lease polls the copies once a second (`catalog/mirror`). Access thus ends about 5 s after the change at the
+latest, plus one read for each key and bucket. A proxy that reaches neither etcd nor the storage servers serves no object anyway.

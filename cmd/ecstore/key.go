@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/catalog"
+	"ecstore/internal/catalog/mirror"
 	"ecstore/internal/control"
+	"ecstore/internal/coordinator"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/rpc"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -66,7 +73,7 @@ func newKeyListCommand() *cobra.Command {
 
 func newKeyRevokeCommand() *cobra.Command {
 	command := newOperatorCommand("revoke ID", "Delete an access key", cobra.ExactArgs(1), func(ctx context.Context, s *operatorSession, arguments []string) error {
-		if err := s.RevokeAccessKey(ctx, arguments[0]); err != nil {
+		if err := errors.Join(s.RevokeAccessKey(ctx, arguments[0]), mirrorRevocation(ctx, s, arguments[0])); err != nil {
 			return err
 		}
 		return s.printMessage(map[string]any{"revoked": arguments[0]}, "Revoked %s.", arguments[0])
@@ -79,4 +86,19 @@ func newKeyRevokeCommand() *cobra.Command {
 		return ids
 	})
 	return command
+}
+
+// mirrorRevocation runs for an unknown key too, so that the command can be repeated after it has failed here.
+func mirrorRevocation(ctx context.Context, s *operatorSession, id string) error {
+	clusterMap, err := s.ReadMap(ctx)
+	if err == nil {
+		client := rpc.NewClient(rpc.ClientConfig{Name: "operator", Credentials: s.credentials})
+		defer client.Close()
+		cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
+		err = mirror.StoreRevocation(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}), id)
+	}
+	if err != nil {
+		return fmt.Errorf("a proxy that is cut off from the control plane still accepts key %q until this command is repeated: %w", id, err)
+	}
+	return nil
 }

@@ -25,6 +25,8 @@ type Bucket struct {
 	Policy     string `json:"policy,omitempty"`
 	CORS       string `json:"cors,omitempty"`
 	PublicRead bool   `json:"public_read,omitempty"`
+	// ConfigurationVersion counts the changes of Policy, CORS and PublicRead.
+	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`
 	// DeletionCount counts the deletions that have begun, canceled ones included.

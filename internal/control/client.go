@@ -36,7 +36,7 @@ type ClientOptions struct {
 type Client struct {
 	database
 	options ClientOptions
-	// state is nil only inside Connect. Only the synchronization goroutine stores it.
+	// state is nil only inside Connect. Only the synchronization goroutine and amendState store it.
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
@@ -126,6 +126,10 @@ func (c *Client) RequestRefresh() { notify(c.refreshRequests) }
 
 func (c *Client) publishState(next *state) {
 	c.state.Store(next)
+	c.notifySubscribers()
+}
+
+func (c *Client) notifySubscribers() {
 	c.subscriberMutex.Lock()
 	defer c.subscriberMutex.Unlock()
 	for channel := range c.subscribers {

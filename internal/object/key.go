@@ -14,8 +14,8 @@ const (
 	UploadNamespace = "\xfe"
 	// PartNamespace starts the key of every uploaded part.
 	PartNamespace = "\xfd"
-	// fenceNamespace starts the key of every record of a bucket deletion.
-	fenceNamespace = "\xfc"
+	// mirrorNamespace starts the key of every copy of a catalog change.
+	mirrorNamespace = "\xfc"
 	// SuffixSeparator sorts before every continuation of the object key, except one that starts
 	// with a NUL byte.
 	SuffixSeparator = "\x00\xff"
@@ -40,7 +40,17 @@ func FormatPartKey(objectKey, suffix string) string {
 // FormatFenceKey returns the store key of the record that the bucket with this name and creation time
 // has had at least deletionCount deletions begun.
 func FormatFenceKey(bucket string, created time.Time, deletionCount int) string {
-	return fmt.Sprintf("%s%s/%d/%d", fenceNamespace, bucket, created.UnixNano(), deletionCount)
+	return fmt.Sprintf("%s%s/%d/%d", mirrorNamespace, bucket, created.UnixNano(), deletionCount)
+}
+
+// FormatConfigurationKey returns the store key of the copy of a bucket's configuration.
+func FormatConfigurationKey(bucket string, created time.Time) string {
+	return fmt.Sprintf("%s%s/%d/configuration", mirrorNamespace, bucket, created.UnixNano())
+}
+
+// FormatRevocationKey returns the store key of the record that an access key is revoked.
+func FormatRevocationKey(accessKeyID string) string {
+	return mirrorNamespace + "/revoked/" + accessKeyID
 }
 
 // SharesPlacementKey reports whether all keys with prefix have the placement key of prefix.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"ecstore/internal/catalog"
+	"ecstore/internal/catalog/mirror"
 	"ecstore/internal/s3/cors"
 	"ecstore/internal/s3/policy"
 	"ecstore/internal/s3/s3err"
@@ -40,8 +41,14 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 
 // updateBucket applies update and answers with status.
 func (s *Server) updateBucket(r *request, status int, update func(*catalog.Bucket)) error {
-	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, update); err != nil {
+	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
+		update(bucket)
+		bucket.ConfigurationVersion++
+	}); err != nil {
 		return convertCatalogError(err)
+	}
+	if err := mirror.StoreConfiguration(context.Background(), s.config.Store, s.config.Catalog, r.bucketName); err != nil {
+		return err
 	}
 	return r.sendStatus(status)
 }

@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"strings"
 
 	"ecstore/internal/catalog"
+	"ecstore/internal/catalog/mirror"
 	"ecstore/internal/object"
 	"ecstore/internal/s3/multipart"
 	"ecstore/internal/s3/s3err"
@@ -43,10 +43,7 @@ func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
 	name := bucket.Name
 	// A proxy may have missed earlier deletions too, which may have failed before their fences.
 	for count := 1; count <= bucket.DeletionCount; count++ {
-		if _, err := s.config.Store.Put(object.PutRequest{
-			Key: object.FormatFenceKey(name, bucket.Created, count), Body: strings.NewReader(""),
-			Finish: func(uint64) (string, error) { return "", nil },
-		}); err != nil {
+		if err := mirror.StoreFence(s.config.Store, bucket, count); err != nil {
 			return err
 		}
 	}
