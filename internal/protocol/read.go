@@ -17,7 +17,7 @@ type FragmentSink interface {
 	// bytes are cached, or if the client's condition makes the body unnecessary.
 	NeedsBytes(state State) bool
 	// AcceptFragment verifies and copies one fragment of state's version, and reports whether it
-	// is intact. It is not called again for an index that it has accepted, unless the epoch changes.
+	// is intact. It is not called again for an index that it has accepted.
 	AcceptFragment(slot Slot, state *State, fragment *FragmentData) bool
 }
 
@@ -40,11 +40,13 @@ type ReadOptions struct {
 // candidate is a version that some first reply reported.
 type candidate struct {
 	version Version
-	// reporter is a slot whose first reply has the marker of the version.
+	// reporter is a slot whose first reply has the marker of the version, unless all such slots have
+	// changed their server.
 	reporter Slot
 	// isRecent says that a first reply with the marker had Reply.IsRecent.
 	isRecent bool
-	// received holds the accepted indexes, and checksummed those that were not merely opened as streams.
+	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
+	// streams, and retired ones, which will not last.
 	received, checksummed SlotSet
 	// fetched holds the slots whose follow-up asked for this version's bytes, and delivered the slots
 	// that have sent what they hold of it.
@@ -215,10 +217,12 @@ func (r *Read) forgetSlots(slots SlotSet) {
 	joining := slots & r.Assignment.Joining
 	r.disconnected = r.disconnected&^slots | joining&^r.replaced
 	r.failed = r.failed&^slots | joining | r.replaced
-	r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.findReporters(c.version) == 0 })
 	for i := range r.candidates {
 		c := &r.candidates[i]
-		c.reporter, c.delivered, c.probed = r.findReporters(c.version).GetLowest(), c.delivered&^slots, c.probed&^slots
+		c.delivered, c.probed = c.delivered&^slots, c.probed&^slots
+		if reporters := r.findReporters(c.version); reporters != 0 {
+			c.reporter = reporters.GetLowest()
+		}
 	}
 }
 
@@ -228,9 +232,10 @@ func (r *Read) addCandidate(slot Slot, isRecent bool) {
 		return c.version.Compare(version)
 	})
 	if !found {
-		r.candidates = slices.Insert(r.candidates, position, candidate{version: version, reporter: slot})
+		r.candidates = slices.Insert(r.candidates, position, candidate{version: version})
 	}
-	r.candidates[position].isRecent = r.candidates[position].isRecent || isRecent
+	c := &r.candidates[position]
+	c.reporter, c.isRecent = slot, c.isRecent || isRecent
 }
 
 // recordProbe takes the inventory of reply if it answers a probe.
@@ -250,7 +255,8 @@ func (r *Read) receiveFragments(slot Slot, reply *Reply) {
 			c.delivered.Add(slot)
 		}
 		state := &r.first[c.reporter]
-		if len(reply.Fragments) == 0 || c.version.ID != reply.FragmentVersion || !state.IsLive() || r.options.Sink == nil {
+		if len(reply.Fragments) == 0 || c.version.ID != reply.FragmentVersion || !state.IsLive() || r.options.Sink == nil ||
+			state.ID.Version != c.version {
 			continue
 		}
 		c.delivered.Add(slot)
@@ -259,7 +265,7 @@ func (r *Read) receiveFragments(slot Slot, reply *Reply) {
 			if !c.received.Contains(fragment.Index) && r.options.Sink.AcceptFragment(slot, state, fragment) {
 				c.received.Add(fragment.Index)
 				if len(fragment.Data) > 0 {
-					c.checksummed.Add(fragment.Index)
+					c.checksummed |= r.findListed(slot, c.version.ID) & (1 << fragment.Index)
 				}
 			}
 		}

@@ -46,8 +46,6 @@ func (c *cluster) findIntact(state *protocol.KeyState, version protocol.VersionI
 type decoder struct {
 	cluster  *cluster
 	received map[protocol.VersionID]protocol.SlotSet
-	// acceptsRepeats is set once the epoch has changed.
-	acceptsRepeats bool
 }
 
 // AcceptFragment implements protocol.FragmentSink.
@@ -57,7 +55,7 @@ func (d *decoder) AcceptFragment(slot protocol.Slot, state *protocol.State, frag
 		d.cluster.counters.add("read: rejected a corrupt fragment")
 		return false
 	}
-	if fragment.Data != nil && !hasIdentity(fragment.Data, version, fragment.Index) || d.received[version].Contains(fragment.Index) && !d.acceptsRepeats {
+	if fragment.Data != nil && !hasIdentity(fragment.Data, version, fragment.Index) || d.received[version].Contains(fragment.Index) {
 		d.cluster.fail(CheckBytes, "slot %d gave the decoder of v%d index=%d data=%x after indexes=%s",
 			slot, getRequestID(version), fragment.Index, fragment.Data, formatSlots(d.received[version]))
 	}

@@ -185,7 +185,6 @@ func (r *clientRequest) observeSend(m *message) bool {
 }
 
 func (r *clientRequest) observeReroute(slots protocol.SlotSet) {
-	r.acceptsRepeats = true
 	r.transfers = slices.DeleteFunc(r.transfers, func(t transfer) bool { return slots.Contains(t.slot) })
 	for slot := range slots.All() {
 		if !r.isCommitSent {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,29 @@ func TestReadThatOverlapsWriteSendsNoProbe(t *testing.T) {
 		for _, call := range r.driver.calls {
 			require.False(s.t, call.request.Verify)
 		}
+	})
+}
+
+func TestRetiredCopyDoesNotCountForWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// A repeated land retires the first copy on slot 9, which stays readable for the grace period.
+		lands := s.hold(landsTo(only(9)))
+		commits := s.hold(commitsTo(allSlots), handoffs, landsTo(span(12, 13)))
+		v2 := s.begin(0, requestPut)
+		lands.held = append(lands.held, lands.held[0])
+		lands.release()
+		s.proxies[0].crash()
+		s.proxies[0].restart()
+		commits.held = slices.DeleteFunc(commits.held, func(m *message) bool { return !commitsTo(span(0, 7))(m) })
+		commits.release()
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(9, 11))
+		holder := s.getHolder(9)
+		holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: v2.version.ID, Index: 9}})
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Equal(s.t, span(0, 7), s.findMarkers(v2))
 	})
 }
 
