@@ -108,7 +108,7 @@ The last run had 143,873 refusals:
 | Split 7 to 7, a proxy on each side | 4,323 | Neither side has 10 servers |
 | Split 4 to 10, a proxy on each side | 4,344 | All but 2 on the small side. Those 2 fit writes that the other proxy had in flight. |
 | Clocks: proxies at ±10 minutes, 6 storage machines at ±2 days, 2 of them restarted | 0 | |
-| 1 s after a split had healed | 3 timeouts | **Not explained.** The run before had 3 too. No request took the proxy over 10 s and no goroutine was stuck. The generator retransmitted 111,000 segments over all runs, so loss in the tunnels is likely. |
+| 1 s after a split had healed | 3 timeouts | **Not explained.** The run before had 3 too. No request took the proxy over 10 s and no goroutine was stuck. The generator retransmitted 111,000 segments over all runs, so loss in the tunnels is likely. [Resends](resends.md) found another likely cause. |
 | The final read | 260 | Connections that had been idle since the proxy's power loss |
 
 The 109 GETs were matched to the backlog by time, not key by key. As a control, a fourth run (6c13f6b, 310 s) waited

@@ -6,6 +6,8 @@ A read must return a state that is current, committed and rebuildable, with two 
 On a hot tile the servers disagree most of the time, so the disagreeing case is the common one and
 decides the tail latency.
 
+The limit per slot has since become [one budget of 28](write-backs.md).
+
 ## Decisions
 
 **Always aim at the oldest current state.** Sort the voters' first replies; the fifth oldest is

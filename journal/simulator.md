@@ -69,7 +69,7 @@ apart. The next batch of seeds found the case that needs it.
 | Defect | Outcome | Script |
 |---|---|---|
 | Truncated inventories | Fixed (1) | `TestUnlistedFragmentBehindManyAbandonedOnes` |
-| A fragment that landed late | Fixed when the commit arrives too (2, 4). Otherwise unavoidable: the second request is the first chance to learn of the fragment, the write-back rule forbids sending the marker before that, and there is no third. A retry succeeds. | `TestCommitCompletesAfterFirstReplies`, `TestFragmentsLandAfterFirstRepliesWithoutCommit` |
+| A fragment that landed late | Fixed when the commit arrives too (2, 4). Otherwise unavoidable: the second request is the first chance to learn of the fragment, the write-back rule forbids sending the marker before that, and there is no third. A retry succeeds. That argument assumed two requests per slot, and fell with [one budget](write-backs.md). | `TestCommitCompletesAfterFirstReplies`, `TestFragmentsLandAfterFirstRepliesWithoutCommit` |
 | A handoff fragment dropped just after two disk losses | Fixed: handoffs go only when all 14 home fragments were seen, so four unnoticed losses are survived | `TestHandoffFragmentsDroppedJustAfterDiskLosses` |
 | Catch-up adopts an unrebuildable marker | Fixed: the server abstains. With 5 such markers and no voters the key still answers 503 until it is overwritten, because an acknowledged write with 5 rolled-back disks looks the same. | `TestEverybodyRestartsBesideFourUnrebuildableMarkers`, `...Five...` |
 
@@ -87,3 +87,27 @@ Each was corrected by stating the promise more exactly, and no seed was dropped.
 - A planned move could complete, and exceed the budget, after the final checks had begun.
 - Porcupine ran for over a minute on one history with many failed PUTs. A failed change that nothing
   observed is now left out, which only removes explanations, and an update names the version it changed.
+
+## Second review of the checks
+
+The corrections above were reviewed against their commits by a model that had not written them. Each of them holds. The
+checks were nevertheless weaker than the promises in these ways:
+
+| Weakness | Now |
+|---|---|
+| A write-back could count corrupt and scrubbed fragments, and was not checked for 10 s after any loss | It needs 10 fragments that were intact when its sender began, unless the write is under a second old. See [Write-backs](write-backs.md). |
+| Any epoch change excused any refusal, of writes too | It excuses only a read without requests or time for another round. See [Resends](resends.md). |
+| So did any failure of a server that had answered a read | The same condition. That found reads which waited for a silent slot until their deadline, with another version at hand. |
+| Any pause of the proxy excused a refusal | Only one that lasts until the deadline |
+| One connection error made a server unreachable | It takes two |
+| A version counted as committed because the protocol said so | 10 servers must have held it |
+| One version lost beyond the tolerance switched off the retirement check for its key | Only for that version |
+| The budget check ignored what a download may still send | It counts the spare slots |
+| Multipart parts and unverified streams were not simulated | Both are |
+
+Two remain. A run with more than four empty disks is not required to converge. And corruption of any key removes a
+server from the reachable set of the requests in progress.
+
+The two "states that need an overwrite" were documented as needing restarts of all but four servers. The first needs
+fewer: with 8 markers of an unrebuildable version, two restarted servers abstain for good. That cannot be told from an
+acknowledged write whose other two holders were rolled back, so only the text changed.

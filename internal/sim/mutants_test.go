@@ -99,6 +99,8 @@ var mutants = []mutant{
 		{"operation.go", "return isFirst", "OLD && !BROKEN"}}},
 	{name: "no resend of a fragment after a lost connection", script: "TestRequestsOutliveConnectionsThatTimedOut", edits: []edit{
 		{"write.go", "w.resent[slot].Contains(index)", "OLD || BROKEN"}}},
+	{name: "fragments forgotten with their reporter", script: "TestReadKeepsFragmentsWhenTheirOnlyReporterIsReplaced", edits: []edit{
+		{"read.go", "c.delivered, c.probed = c.delivered&^slots, c.probed&^slots", "OLD; if BROKEN && r.findReporters(c.version) == 0 { c.delivered, c.received = 0, 0 }"}}},
 	{name: "read relies on stalled slots", script: "TestReadChangesTargetWhenFollowUpsStall", edits: []edit{
 		{"read.go", "r.timedOut, r.stalled = true, r.followUpPending", "OLD; if BROKEN { r.stalled = 0 }"}}},
 	{name: "part does not wait for all slots", edits: []edit{

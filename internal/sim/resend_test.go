@@ -87,6 +87,24 @@ func TestWriteBackIsRepeatedInNewEpoch(t *testing.T) {
 	})
 }
 
+func TestReadKeepsFragmentsWhenTheirOnlyReporterIsReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseFragments(span(1, 5))
+		s.hold(s.via(0, commitsTo(span(1, 11)|only(13))))
+		commit := s.hold(s.via(0, commitsTo(only(12))))
+		v2 := s.begin(0, requestPut)
+		late := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(12, 13))), s.via(1, commitsTo(span(9, 11))))
+		get := s.begin(1, requestGet)
+		s.waitUntil("the read writes V2 back", func() bool { return s.findMarkers(v2) == span(0, 8) })
+		commit.release()
+		s.config.exceedsTolerance = true // V1 is lost already.
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.settle()
+		late.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
 func TestReadChangesTargetWhenFollowUpsStall(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V1 is committed and has ten fragments, one of them on a server that falls silent.

@@ -1,0 +1,44 @@
+# Lost connections and new epochs within a request
+
+## Problem
+
+An operation gave a slot up at its first error, and treated a replaced slot as down. Clients saw 503 with ten
+servers reachable: just after a partition had healed, because a connection that times out fails its latest calls too,
+and when the proxy's map was behind.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The proxy runs a failed operation again | Not built. A change that has begun its commit could take effect twice ([Tag update rounds](tag-update-rounds.md)), and a read could reach 56 requests. |
+| The transport resends | Not built. The read could not count those requests, and a deadline is translated per boot. |
+| The operation resends, and asks its driver to reroute a slot (chosen) | Lands and commits are idempotent, and the timestamp, the deadline and the budget stay the same |
+
+A change resends at once. A read resends only when the other slots do not suffice, since its budget must also cover
+probes. A conditional read then asks for the bytes at once: 14 failed and 14 repeated requests leave none for a fetch.
+The dial back-off counted from the end of a dial, and so failed every resend after a dial timeout. It counts from the start.
+
+Asking a joining server at once after a reroute was a wrong guess. It usually counts for nothing, and 1 of 12,000 seeds
+lacked those requests for a fetch.
+
+## Measurements
+
+14 servers and 2 proxies on 2 cores, in a network namespace whose routes silently dropped all packets of 7 servers.
+`tiles` with 2,000 keys at 300 operations/s; outages of 3.2, 3.4, 6.6, 6.7, 10 and 15 s. Each run had about 9,900 requests
+that began within 5.5 s after a heal, and no wrong answer.
+
+| Commit | Of those, refused | Latest refused start | Median time to a 503 in the outage | Slowest request |
+|---|---|---|---|---|
+| 65959e1, before | 695, 675 | 2.1 s after the heal | 2.2 s, 2.4 s | 6.9 s, 8.1 s |
+| 2fb2ab9, resends | 0 | | 5.0 s | 9.95 s |
+| da48894, and a bounded wait for shared reads | 0 | | 5.0 s | 5.4 s |
+
+The documented window of one second was thus too short. The price of the resend is that a request to silent servers now
+waits out its deadline. The resend and the dial back-off were not measured apart.
+
+## The three unexplained timeouts
+
+[Fault runs](fault-runs.md) had three client timeouts of 10 s around a healed split, twice, with no request above 10 s in the
+proxy. The 9.95 s above show a mechanism that fits: a GET of a hot key waited for a running round, up to a deadline, and
+then ran its own. That wait now ends after 100 ms. No timeout occurred in these 24 outages, and the old histories were
+not examined again, so this is a likely cause and not a proven one.

@@ -1,0 +1,62 @@
+# What a write-back must know, and the budget that pays for it
+
+## Problem
+
+A read or a repair could commit the version of a dead writer although three of its fragments were corrupt.
+The older version was then retired, and a readable object became a permanent error. Inventories list fragments
+that nobody has read since they landed, and the slot list also names those that a scrub has dropped. The
+simulator did not object, because its check counted corrupt fragments too.
+
+Two refusals had the same root, the limit of two requests per slot: there was no room to look before writing
+back, so a fragment that landed after the first replies could not be used, and a failed second request was final.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Every server verifies non-durable fragments before listing them | Not built. Abandoned fragments stay while any slot is down, so each read of a hot key would verify up to 256 of them on each server, and a large one would delay reads of the older version. |
+| A server accepts a write-back only with an intact fragment | Not built, and unsound: 6 original holders, 3 of them corrupt, and 6 that accept make a quorum with 9 fragments. |
+| Always probe before a write-back | Not built. It adds a round trip to the read that overlaps a write while servers lag, which is the main job. |
+| Probe unless the write is under a second old, out of one budget of 28 (chosen) | Below |
+
+The promise is 28 requests, not two per slot. A write-back is needed only while slots are unreachable or do not
+vote, and those leave requests over. With *H* reachable holders, the older version lacks its votes only if at most 4
+reachable voters lack the marker: 14 + (*H* + 4) probes + (10 − *H*) write-backs = 28. Non-voters break that count,
+since there can be 9 without the marker (33 requests). They therefore verify in their first reply, up to 1 MiB.
+Reads avoid non-voters anyway, and only keys with an old unconfirmed fragment cost anything.
+
+Repair has no deadline to respect, so it reads the whole version through the code of a rebuild, and surveys again.
+
+## What remains, and why
+
+**Losses in the first second.** Take two runs in which V2 lands on 12 servers, and in one of them 3 fragments are
+corrupted just after their last check, be that the landing or a verification. Every message is the same in both. The
+writer must commit in the intact run, so it commits in both. Any rule leaves such a window; this one makes that of a
+read no more than a second longer than the writer's own.
+
+**An unrebuildable current version beside a newer unfinished one with few markers.** The newer one needs 10 probes and
+up to 9 write-backs. Skipping the probes could destroy an older version whose servers are merely away. No durable
+version can be rebuilt, so promise 4 applies. The read writes back as far as its budget goes, and the next succeeds.
+It occurred in 1 or 2 of 12,000 seeds, and is a new refusal: it used to be an unverified write-back.
+
+**A fault late in a read.** A conditional GET has spent 14 first requests and 10 fetches when 3 of the 10 turn out
+corrupt, and only a newer version is intact. Until those replies the run equals one without corruption, in which the
+fetches were right, and 4 requests cannot fetch 10 fragments. The 14 first requests are not always needed, so this bounds
+our plan, and is no proof about every plan.
+
+## What failed
+
+- **Probing as soon as a target looked verifiable.** 13 of 10,000 seeds spent the budget on V2 just before a late first
+  reply made V1 current. Probes now wait until no first reply can come. A read of such a key can therefore take 2 s
+  once, if a slot is silent and not yet known to be.
+- **Recency from slot-listed fragments only.** It is the tighter bound, but the only reporter of a marker may be
+  the 13th slot to land. `TestSlotListNamesDroppedHandoffFragment` failed. Any fragment of the marker now counts.
+- **Dropping the notion of a spent slot without a replacement.** A read turned to a version that its remaining 5
+  requests could not fetch. A target must now be affordable, and a committed version that lacks listed fragments is first
+  asked for only where the others could be.
+- **Counting every fetched fragment as verified.** Seed 50890 of 7b057a0: a resent land had retired an intact copy, the
+  new copy was corrupted and scrubbed, and the server sent the retired one. Only listed fragments count now.
+- **Treating a failed verification as a failed rebuild.** That would have kept a joining server from ever reporting.
+
+Four mutants went. "Repair counts the slot list" and "spent slots counted" patched code that no longer exists. "Fetch from
+slots without fragments" and "slot list counts dropped handoff fragments" now only waste requests in their scripts, which stay.
