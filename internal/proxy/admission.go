@@ -25,6 +25,9 @@ const (
 	// the admitted operations. It ends sheddingDuration after its last refusal.
 	sheddingDivisor  = 3
 	sheddingDuration = 100 * time.Millisecond
+	// burstCooldown is how long after shedding no burst is absorbed. Otherwise reads and writes would take
+	// turns at building a backlog, since the clients of one send less while they wait for the other.
+	burstCooldown = 5 * time.Second
 )
 
 // admission refuses operations at once while a backlog persists, which keeps the latency of the
@@ -63,15 +66,20 @@ func (a *admission) acquire() error {
 	if active > a.sustainedLimit {
 		a.backlogStart.CompareAndSwap(0, int64(now))
 	}
-	start := a.backlogStart.Load()
-	isLasting := start != 0 && active > a.sustainedLimit && now-time.Duration(start) > burstDuration
-	if (isLasting || int64(now) < a.sheddingEnd.Load()) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
+	if a.shouldShed(active, now) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
 		a.sheddingEnd.Store(int64(now + sheddingDuration))
 	} else if active <= maxActive {
 		return nil
 	}
 	a.release()
 	return object.ErrOverloaded
+}
+
+func (a *admission) shouldShed(active int64, now time.Duration) bool {
+	start, sheddingEnd := time.Duration(a.backlogStart.Load()), time.Duration(a.sheddingEnd.Load())
+	isLasting := start != 0 && now-start > burstDuration
+	isCoolingDown := sheddingEnd != 0 && now-sheddingEnd < burstCooldown
+	return now < sheddingEnd || active > a.sustainedLimit && (isLasting || isCoolingDown)
 }
 
 func (a *admission) release() {

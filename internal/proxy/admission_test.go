@@ -28,6 +28,9 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	require.EqualValues(t, 100/sheddingDivisor, fill())
 	drainTo(0)
 	now += sheddingDuration
+	require.EqualValues(t, 100+a.minRate.Burst(), fill())
+	drainTo(0)
+	now += sheddingDuration + burstCooldown
 	require.EqualValues(t, maxActive, fill())
 }
 
