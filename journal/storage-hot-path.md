@@ -65,6 +65,8 @@ compaction and garbage collection would then delay reads by whole time slices.
 
 ## Keys that are not cached
 
+[cold-keys.md](cold-keys.md) continues this section.
+
 A decoded entry is charged about 2 KB, so the default cache held 100,000 keys, and `cold` has 480,000. In a cluster with
 200,000 keys, index lookups were 28% of the servers' CPU, and each also moved its request to a worker goroutine.
 
