@@ -48,3 +48,7 @@ The same proxy went on accepting a revoked key, and serving a bucket that had be
 second quorum on the main path during every outage of the control plane. These changes are instead copied to the storage servers,
 and a proxy without a lease polls the copies once a second (`catalog/mirror`). Access thus ends about 5 s after the change at the
 latest, plus one read for each key and bucket. A proxy that reaches neither etcd nor the storage servers serves no object anyway.
+
+The poll also reads the fences, and drops such a bucket from the proxy's copy: its old policy would otherwise open a new bucket of
+the same name. A restored backup can bring back a deleted bucket whose fence exists; that bucket then gets 503 whenever the control
+plane is down, until it is deleted again.

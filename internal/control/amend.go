@@ -21,6 +21,15 @@ func (c *Client) RemoveAccessKey(id string) {
 	c.amendState(current, next)
 }
 
+// RemoveBucket implements mirror.Replica.
+func (c *Client) RemoveBucket(bucket *catalog.Bucket) {
+	if current := c.state.Load(); current.buckets[bucket.Name] == bucket {
+		next := current.clone()
+		delete(next.buckets, bucket.Name)
+		c.amendState(current, next)
+	}
+}
+
 // ApplyConfiguration implements mirror.Replica.
 func (c *Client) ApplyConfiguration(source *catalog.Bucket) {
 	current := c.state.Load()
@@ -34,9 +43,10 @@ func (c *Client) ApplyConfiguration(source *catalog.Bucket) {
 	c.amendState(current, next)
 }
 
-// amendState yields to a concurrent change from the control plane.
+// amendState yields to a concurrent change from the control plane, and lasts until that answers again.
 func (c *Client) amendState(current, next *state) {
 	if c.state.CompareAndSwap(current, next) {
 		c.notifySubscribers()
+		c.RequestRefresh()
 	}
 }

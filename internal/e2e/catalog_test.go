@@ -60,6 +60,10 @@ func TestProxyWithoutTheControlPlaneHonorsDeletionsAndRevocations(t *testing.T) 
 	_, err = h.clients[1].PutObject(ctx, &s3.PutObjectInput{Bucket: aws.String("deleted"), Key: aws.String("a"), Body: strings.NewReader("data")})
 	require.Equal(t, http.StatusServiceUnavailable, getStatusCode(err))
 	require.Eventually(t, func() bool { return !isReadableAnonymously() && !isKeyAccepted() }, waitTimeout, 100*time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, err := h.clients[1].HeadBucket(ctx, &s3.HeadBucketInput{Bucket: aws.String("deleted")})
+		return getStatusCode(err) == http.StatusServiceUnavailable
+	}, waitTimeout, 100*time.Millisecond)
 
 	require.NoError(t, h.tryPut(1, "a", []byte("new data")))
 	h.requireObject("a", []byte("new data"), "")

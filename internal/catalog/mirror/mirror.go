@@ -23,8 +23,10 @@ type Replica interface {
 	HasLease() bool
 	// ListEntries returns the copy, without contacting the control plane.
 	ListEntries() (buckets []*catalog.Bucket, accessKeyIDs []string)
-	// RemoveAccessKey and ApplyConfiguration change only the copy.
+	// RemoveAccessKey, RemoveBucket and ApplyConfiguration change only the copy.
 	RemoveAccessKey(id string)
+	// RemoveBucket does nothing if the bucket has changed since ListEntries.
+	RemoveBucket(bucket *catalog.Bucket)
 	// ApplyConfiguration adopts the policy, CORS rules and ACL of source, if they are newer.
 	ApplyConfiguration(source *catalog.Bucket)
 }
@@ -92,6 +94,11 @@ func applyRecords(store object.Store, replica Replica) (err error) {
 		}))
 	}
 	for _, bucket := range buckets {
+		// The name may belong to a new bucket by now, which the old policy must not open.
+		err = errors.Join(err, visitRecord(store, object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1), func([]byte) error {
+			replica.RemoveBucket(bucket)
+			return nil
+		}))
 		err = errors.Join(err, visitRecord(store, object.FormatConfigurationKey(bucket.Name, bucket.Created), func(content []byte) error {
 			var recorded catalog.Bucket
 			if err := json.Unmarshal(content, &recorded); err != nil {
