@@ -58,7 +58,9 @@ the in-memory server, five alternating runs of 1.5 s on a busy machine, so only 
 The first row of changes is for many connections. With 8,192 in flight its three parts took the cost from 118 µs to 90,
 95 and 73 (one run each). What remains is mostly the kernel: the loopback TCP path, waking the server, and the loop's sleep.
 
-The guess that the generator caused the lateness was wrong. The new `mean_in_flight` figure showed the connections
+At 30,000/s on one core, three alternating runs gave 29, 35 and 40 µs before and 24, 27 and 32 µs after.
+
+The generator was not the main cause of the lateness. The new `mean_in_flight` figure showed the connections
 waiting in the cluster: 6,600 of 8,192 on a 3-core cluster at 18,000/s, which shed 189 of 108,000 requests.
 
 ## Other systems
@@ -73,7 +75,7 @@ waiting in the cluster: 6,600 of 8,192 on a 3-core cluster at 18,000/s, which sh
 
 ## Bytes moved by a range
 
-`wchar` in `/proc/PID/io` gave 0, because it omits `sendmsg`. The loopback interface's counters include other tenants'
+`wchar` in `/proc/PID/io` gave 0, because it omits `sendmsg`. The loopback interface's counters include every other process's
 traffic. `tcpi_bytes_acked` of the storage servers' connections has neither problem. A 256 KiB range moved 1.26 times
 its bytes with 2 clients (five chunks of 64 KiB), 1.35 times with 64 clients on 32 cores, and 1.98 times with 64 clients
 on 3 cores. The excess is presumably stripes decoded from ten chunks because a server was late; that was not confirmed.
