@@ -46,14 +46,16 @@ func (c Call) Reply(encoder Encoder) {
 	if !c.enqueueReplyAndLock(encoder) {
 		return
 	}
-	// The reader clears handledCallID before it reads queuedSize, and this
-	// goroutine has the opposite order, so at least one of them flushes.
-	if c.connection.handledCallID.Load() == c.id {
+	if c.isFlushedByReader() {
 		c.connection.mutex.Unlock()
 	} else {
 		c.connection.scheduleFlushAndUnlock()
 	}
 }
+
+// isFlushedByReader must follow the queueing of the reply. The reader clears handledCallID before it
+// reads queuedSize, and the caller has the opposite order, so at least one of them flushes.
+func (c Call) isFlushedByReader() bool { return c.connection.handledCallID.Load() == c.id }
 
 // enqueueReplyAndLock reports whether it queued the reply. If so, it returns
 // with the connection's mutex held and the caller must arrange a flush.
@@ -85,7 +87,7 @@ func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 		return
 	}
 	call.connection.mutex.Unlock()
-	if !slices.Contains(b.connections, call.connection) {
+	if !slices.Contains(b.connections, call.connection) && !call.isFlushedByReader() {
 		b.connections = append(b.connections, call.connection)
 	}
 }
