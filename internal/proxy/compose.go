@@ -55,7 +55,7 @@ func (p *Proxy) Compose(request object.ComposeRequest) (object.Info, error) {
 // readSource is readObject for one exact version.
 func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *object.Object) (*protocol.Marker, error) {
 	isExpected := func(info object.Info) bool { return info.Version == source.Version }
-	marker, err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: isExpected}, result)
+	marker, err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: isExpected}, nil, result)
 	if errors.Is(err, object.ErrNotFound) || err == nil && !isExpected(result.Info) {
 		return nil, fmt.Errorf("%w: key=%q", object.ErrSourceChanged, source.Key)
 	}

@@ -48,12 +48,12 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 		return object.Object{}, err
 	}
 	defer p.readAdmission.release()
-	read := func() (result object.Object, err error) {
-		_, err = p.readObject(&request, &result)
+	read := func(streak *overwriteStreak) (result object.Object, err error) {
+		_, err = p.readObject(&request, streak, &result)
 		return result, err
 	}
 	if request.MetadataOnly || request.NeedsBody != nil {
-		result, err = read()
+		result, err = read(nil)
 	} else {
 		result, err = p.sharer.shareRead(request.Key, read)
 	}
@@ -65,7 +65,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 }
 
 // readObject fills in result, and returns the marker of its version.
-func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*protocol.Marker, error) {
+func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, result *object.Object) (*protocol.Marker, error) {
 	call := readCalls.Get().(*readCall)
 	defer call.release()
 	call.Reset()
@@ -79,7 +79,7 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 		options.Sink, options.KnownBytes = call, call.cachedBytes != nil
 	}
 	if options.KnownBytes {
-		options.SpareVotes = p.spareVotes.chooseSpareVotes()
+		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
 	}
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
@@ -87,6 +87,7 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object) (*
 
 	state := call.read.Result()
 	if err == nil {
+		streak.observeRead(state.ID.Version != call.cachedVersion || call.read.GetVersionCount() > 1)
 		p.cache.validate(request.Key, call.entry, state)
 		if !state.IsLive() {
 			err = protocol.ErrNotFound

@@ -31,6 +31,7 @@ type shareSlot struct {
 	// running counts the rounds of key in progress, and next is the one that waits for them.
 	running int
 	next    *sharedRound
+	streak  overwriteStreak
 }
 
 type sharedRound struct {
@@ -43,24 +44,27 @@ type sharedRound struct {
 
 // shareRead returns the result of a call of read, by this or another goroutine, that began after
 // shareRead did.
-func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (object.Object, error) {
+func (s *readSharer) shareRead(key string, read func(*overwriteStreak) (object.Object, error)) (object.Object, error) {
 	slot := &s.slots[maphash.String(s.seed, key)%shareSlotCount]
 	slot.mutex.Lock()
 	switch round := slot.next; {
 	case slot.running > 0 && slot.key != key:
 		slot.mutex.Unlock()
-		return read()
+		return read(nil)
 	case slot.running < maxRoundsPerKey:
-		slot.key = key
+		if slot.key != key {
+			slot.key = key
+			slot.streak.length.Store(0)
+		}
 		slot.running++
 		slot.mutex.Unlock()
 		defer slot.finishRound()
-		return read()
+		return read(&slot.streak)
 	case round != nil:
 		round.joinCount++
 		slot.mutex.Unlock()
 		if <-round.done; round.result.Body != nil {
-			return read() // A stream has one reader.
+			return read(nil) // A stream has one reader.
 		}
 		return round.result, round.err
 	}
@@ -70,7 +74,7 @@ func (s *readSharer) shareRead(key string, read func() (object.Object, error)) (
 	slot.awaitStart(round)
 	defer slot.finishRound()
 	defer close(round.done)
-	round.result, round.err = read()
+	round.result, round.err = read(&slot.streak)
 	round.result.Bytes.Retain(round.joinCount)
 	return round.result, round.err
 }

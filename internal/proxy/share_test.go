@@ -23,7 +23,7 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 			key := fmt.Sprint(reader % 2)
 			for range readCount {
 				began := clock.Add(1)
-				result, err := sharer.shareRead(key, func() (object.Object, error) {
+				result, err := sharer.shareRead(key, func(*overwriteStreak) (object.Object, error) {
 					roundCount.Add(1)
 					defer time.Sleep(time.Millisecond)
 					return object.Object{Info: object.Info{Size: clock.Add(1), Tags: key}}, nil
@@ -44,7 +44,7 @@ func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
 	var group sync.WaitGroup
 	for range maxRoundsPerKey + 2 {
 		group.Go(func() {
-			_, err := sharer.shareRead("key", func() (object.Object, error) {
+			_, err := sharer.shareRead("key", func(*overwriteStreak) (object.Object, error) {
 				started <- struct{}{}
 				<-release
 				return object.Object{}, nil

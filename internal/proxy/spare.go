@@ -3,6 +3,8 @@ package proxy
 import (
 	"math/rand/v2"
 	"sync/atomic"
+
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -22,11 +24,29 @@ type spareVotePolicy struct {
 }
 
 // chooseSpareVotes returns protocol.ReadOptions.SpareVotes.
-func (p *spareVotePolicy) chooseSpareVotes() int {
+func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
+	if streak != nil && streak.length.Load() >= contendedStreakLength {
+		return protocol.SlotCount - protocol.VoteQuorum
+	}
 	if p.meanRequests.Load() < meanRequestLimit {
 		return 1
 	}
 	return 0
+}
+
+// contendedStreakLength makes a read ask all slots at once, as it would after its first replies.
+const contendedStreakLength = 2
+
+// overwriteStreak counts the latest consecutive reads of a key that met a version other than the cached one.
+type overwriteStreak struct{ length atomic.Int32 }
+
+// observeRead does nothing on a nil streak.
+func (s *overwriteStreak) observeRead(isOverwritten bool) {
+	if s != nil && isOverwritten {
+		s.length.Store(min(s.length.Load()+1, contendedStreakLength))
+	} else if s != nil {
+		s.length.Store(0)
+	}
 }
 
 func (p *spareVotePolicy) observeRequests(requestCount int) {

@@ -12,7 +12,7 @@ func TestSpareVotesKeepTheMeanBelowSeven(t *testing.T) {
 		var policy spareVotePolicy
 		total := 0
 		for index := range readCount {
-			requestCount := 5 + policy.chooseSpareVotes() + (index%10+extraPerTen)/10
+			requestCount := 5 + policy.chooseSpareVotes(nil) + (index%10+extraPerTen)/10
 			policy.observeRequests(requestCount)
 			total += requestCount
 		}
