@@ -13,7 +13,7 @@ const (
 	// allocation if any of its pages was used before.
 	blockSize = 16 << 20
 	// growthPercent makes collections rare, because each one delays the requests in progress.
-	growthPercent = 200
+	growthPercent = 400
 )
 
 // Configure keeps the memory of the Go runtime within limit bytes. Call it once, at start-up.

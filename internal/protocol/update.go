@@ -103,7 +103,7 @@ func (u *Update) buildState() (State, error) {
 	value := u.options.Value
 	if u.options.ComputeValue != nil {
 		var err error
-		if value, err = u.options.ComputeValue(&state); err != nil {
+		if value, err = u.options.ComputeValue(new(state)); err != nil {
 			return state, err
 		}
 	}

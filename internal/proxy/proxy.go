@@ -87,13 +87,13 @@ func buildInfo(state *protocol.State) object.Info {
 // classifyError converts the failures of package protocol to those of package object. Any other
 // error comes from the caller, and passes through.
 func classifyError(err error) error {
-	var refusal protocol.Refusal
+	_, isRefusal := errors.AsType[protocol.Refusal](err)
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, protocol.ErrNotFound):
 		return object.ErrNotFound
-	case errors.As(err, &refusal):
+	case isRefusal:
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return err

@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxRoundsPerKey reads of one key run at a time. More than one keeps a slow read from delaying
-	// those behind it, and leaves keys that are merely warm without any wait.
+	// those behind it, and leaves keys that are merely warm without any wait. A contended key gets one,
+	// since each of its rounds fetches a new version.
 	maxRoundsPerKey = 2
 	// maxShareDelay bounds the wait for a running round, which in an outage lasts a whole deadline.
 	maxShareDelay  = 100 * time.Millisecond
@@ -51,7 +52,7 @@ func (s *readSharer) shareRead(key string, read func(*overwriteStreak) (object.O
 	case slot.running > 0 && slot.key != key:
 		slot.mutex.Unlock()
 		return read(nil)
-	case slot.running < maxRoundsPerKey:
+	case slot.running == 0 || slot.running < maxRoundsPerKey && !slot.streak.isContended():
 		if slot.key != key {
 			slot.key = key
 			slot.streak.length.Store(0)

@@ -25,7 +25,7 @@ type spareVotePolicy struct {
 
 // chooseSpareVotes returns protocol.ReadOptions.SpareVotes.
 func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
-	if streak != nil && streak.length.Load() >= contendedStreakLength {
+	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum
 	}
 	if p.meanRequests.Load() < meanRequestLimit {
@@ -39,6 +39,10 @@ const contendedStreakLength = 2
 
 // overwriteStreak counts the latest consecutive reads of a key that met a version other than the cached one.
 type overwriteStreak struct{ length atomic.Int32 }
+
+func (s *overwriteStreak) isContended() bool {
+	return s != nil && s.length.Load() >= contendedStreakLength
+}
 
 // observeRead does nothing on a nil streak.
 func (s *overwriteStreak) observeRead(isOverwritten bool) {

@@ -19,3 +19,15 @@ func TestSpareVotesKeepTheMeanBelowSeven(t *testing.T) {
 		require.InDelta(t, expectedMean, float64(total)/readCount, 0.1, "extra_per_ten=%d", extraPerTen)
 	}
 }
+
+func TestOnlyConsecutiveOverwritesMakeAReadAskAllSlots(t *testing.T) {
+	var policy spareVotePolicy
+	var streak overwriteStreak
+	for _, step := range []struct {
+		isOverwritten bool
+		expected      int
+	}{{true, 1}, {false, 1}, {true, 1}, {true, 9}, {true, 9}, {false, 1}} {
+		streak.observeRead(step.isOverwritten)
+		require.Equal(t, step.expected, policy.chooseSpareVotes(&streak))
+	}
+}

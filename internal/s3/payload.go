@@ -12,6 +12,7 @@ import (
 
 	"github.com/minio/crc64nvme"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/s3/awschunked"
 	"ecstore/internal/s3/checksum"
 	"ecstore/internal/s3/metadata"
@@ -45,7 +46,8 @@ type digester interface {
 
 // openPayload validates the headers that describe the body, and reads nothing.
 func (r *request) openPayload() (*payload, error) {
-	p := &payload{source: r.Body, size: r.ContentLength}
+	p := &r.payload
+	*p = payload{source: r.Body, size: r.ContentLength}
 	if encoded, found := r.Headers.Lookup("content-md5"); found {
 		var err error
 		if p.expectedMD5, err = checksum.Parse(checksum.MD5, encoded); err != nil {
@@ -135,12 +137,12 @@ func (p *payload) setAlgorithm(algorithm checksum.Algorithm) {
 }
 
 // Read returns io.EOF only after the declared size, and otherwise only *s3err.Error.
-func (p *payload) Read(buffer []byte) (int, error) {
-	count, err := p.source.Read(buffer)
+func (p *payload) Read(destination []byte) (int, error) {
+	count, err := p.source.Read(destination)
 	p.readSize += int64(count)
 	for _, digest := range [...]digester{p.md5Hash, p.sha256Hash, p.checksumHash} {
 		if digest != nil {
-			digest.Write(buffer[:count])
+			digest.Write(destination[:count])
 		}
 	}
 	if err == nil || err == io.EOF && p.readSize >= p.size {
@@ -200,7 +202,7 @@ func (p *payload) verifyChecksum(crc uint64) (actual checksum.Value, err error) 
 	return actual, actual.Verify(p.expectedChecksum)
 }
 
-// readBody returns the verified body of a request whose body is a document.
+// readBody returns the verified body of a request whose body is a document. The handler must not retain it.
 func (r *request) readBody(maxSize int64) ([]byte, error) {
 	p, err := r.openPayload()
 	if err != nil {
@@ -210,7 +212,8 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	if p.size < 0 {
 		body, err = io.ReadAll(io.LimitReader(p, maxSize+1))
 	} else if p.size <= maxSize {
-		body = make([]byte, p.size)
+		r.document = buffer.Get(int(p.size))
+		body = r.document
 		_, err = io.ReadFull(p, body)
 	}
 	if err != nil {

@@ -41,6 +41,10 @@ type request struct {
 	bucket *catalog.Bucket
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
+
+	// payload and document back the results of openPayload and readBody. document is pooled.
+	payload  payload
+	document []byte
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

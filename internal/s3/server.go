@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/s3/httpserver"
@@ -107,6 +108,7 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
+	buffer.Put(r.document)
 	s.requests.Put(r)
 }
 

@@ -3,6 +3,7 @@ package metadata
 import (
 	"encoding/xml"
 	"strings"
+	"unsafe"
 
 	"ecstore/internal/s3/s3err"
 	"ecstore/internal/s3/uri"
@@ -24,7 +25,8 @@ type Tag struct{ Key, Value string }
 
 // ParseTaggingDocument returns the tags register for the body of PutObjectTagging.
 func ParseTaggingDocument(body []byte) (string, error) {
-	if tags, isPlain := scanPlainTagging(make(uri.Query, 0, maxTagCount), string(body)); isPlain {
+	// encodeTags copies, so the scanned strings may alias body.
+	if tags, isPlain := scanPlainTagging(make(uri.Query, 0, maxTagCount), unsafe.String(unsafe.SliceData(body), len(body))); isPlain {
 		return encodeTags(tags)
 	}
 	return unmarshalTagging(body)
