@@ -52,3 +52,7 @@ latest, plus one read for each key and bucket. A proxy that reaches neither etcd
 The poll also reads the fences, and drops such a bucket from the proxy's copy: its old policy would otherwise open a new bucket of
 the same name. A restored backup can bring back a deleted bucket whose fence exists; that bucket then gets 503 whenever the control
 plane is down, until it is deleted again.
+
+The audit's `ControlPlaneDown` ran twice with these changes. Beside a second cluster on 4 cores of an overloaded machine, where the
+median request took 3 s, one large PUT of 4,591 requests passed its deadline; the log does not say whether in its own rounds or in a
+read of the fence. Alone on those cores, the scenario had no violation.
