@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -160,6 +161,18 @@ func TestCorruptFragmentIsOmittedAndDropped(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, state.Fragments)
 	require.True(t, state.NeedsRepair())
+}
+
+func TestUnconfirmedMarkerIsRecentAfterItsLand(t *testing.T) {
+	f := newFixture(t)
+	f.writeVersion(1, newFragment(1, 100))
+	state, err := f.GetStore().GetState(testKey)
+	require.NoError(t, err)
+	reply := f.requireOK(newRead(fetchDurable))
+	landed := state.Fragments[0].Landed
+	require.Equal(t, f.Now().Boot, landed.Boot)
+	require.Positive(t, landed.Uptime)
+	require.Equal(t, reply.Clock.Uptime-landed.Uptime < time.Second, reply.IsRecent)
 }
 
 func TestUnfinishedVersionsAreVerifiedForProbesAndByNonVoters(t *testing.T) {
