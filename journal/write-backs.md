@@ -27,6 +27,23 @@ Reads avoid non-voters anyway, and only keys with an old unconfirmed fragment co
 
 Repair has no deadline to respect, so it reads the whole version through the code of a rebuild, and surveys again.
 
+## Cost to the hot key
+
+- **Simulated**, one key at 1,000 operations/s with 0, 3 or 4 lagging servers and fsyncs of 1 or 30 ms: the 13,382 GETs of
+  each case had the same latency percentiles, to the nanosecond, and the same mean request count as at 65959e1.
+- **Real processes**, `contended` with 300 keys at 800 operations/s and 3 servers lagging by 200 ms, with a counter patched in:
+  907 write-backs and no probe in 25 s.
+- **Alternating runs** on 4 shared cores did not resolve a difference. GET p99 in ms, before and at 99e6a4f:
+
+  | Load | Before | After |
+  |---|---|---|
+  | `tiles`, 1,500/s | 78, 166, 73 | 95, 46, 226 |
+  | `contended` with lag, 1,500/s, near saturation | 171, 340, 202 | 473, 676, 430 |
+  | The same with 300 keys, 600/s | 10, 18, 85, 34 | 549, 18, 17, 40 |
+
+  The second row and the 549 look like a regression, which is why the first two measurements were made. They were not
+  explained, and not repeated on a quiet machine. CPU per operation in that row was 2,044 to 2,153 µs before and 2,019 to 2,129 after.
+
 ## What remains, and why
 
 **Losses in the first second.** Take two runs in which V2 lands on 12 servers, and in one of them 3 fragments are
