@@ -52,11 +52,32 @@ operation of a cluster.
 replayed), 1.76 disk reads per random read at first and 1.46 later, 408 MiB at the peak, 71 index bytes per key instead of
 97, and 0.67 s for the change feed of a minute.
 
+## In a cluster
+
+`scripts/run-benchmarks out cold@50000` on a 32-vCPU VM that ran nothing else, but whose host did. The last column is the
+time for which the host kept the vCPUs waiting during the whole run, preload included. These commits also have changes
+to the proxy.
+
+| Commit | Load | Servers' GOMAXPROCS | Completed per second | GET p50, p99 (ms) | CPU-µs: proxies, servers | Server MiB | vCPU wait |
+|---|---|---|---|---|---|---|---|
+| e056ec7 | 60 s | 4 | 49,984 | 7.5, 42 | 165, 277 | 499 | 106 s |
+| e056ec7 | 25 s, profiled | 4 | 49,971 | 3.8, 56 | 175, 248 | 479 | 28 s |
+| a1cdc16 | 40 s | 4 | 48,597 | 64, 1,081 | 160, 266 | 499 | 223 s |
+| a1cdc16 | 40 s | 2 | 49,983 | 4.0, 15.4 | 185, 228 | 500 | 9 s |
+
+In the third run the host took 2 to 15 cores during the worst intervals. The fourth meets the latency target, but differs
+in two respects. By itself GOMAXPROCS 2 saves 3% (14.1 and 14.0 against 14.7 and 14.3 µs per message), so the host is the
+likelier cause. Its worst second, with a p99 of 68 ms, was one in which several servers seem to have compacted their indexes.
+
+On 8 cores, where the start completed 6,400 operations a second, e992de9 completed the offered 12,500, at 350 CPU-µs per
+operation in the servers.
+
 ## Tried and dropped
 
 | Idea | Result |
 |---|---|
 | No compression in the index | 17.4 against 16.6 µs per message |
+| Uncompressed blocks of 16 KiB in level 0 | Flushes and compactions stayed at 9% of the profile |
 | Group commits as one `io_uring` write with `RWF_DSYNC`, awaited in the network poller so that `sysmon` stays asleep (6292c4a) | `tiles` at 11,000/s on 8 cores, alternating: 344, 355, 357 against 349, 368, 376 CPU-µs per operation in the servers, and no better latency. At the peak, `fdatasync` and `sysmon` are 3% of the profile. |
 | One flag for "a fragment of a durable version was retired" | Under load it was set, probably by handoffs, and reads searched again. It is now 256 expiry times. |
 
