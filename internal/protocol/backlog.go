@@ -37,6 +37,10 @@ type repairPass struct {
 	// agedSequence and sharedSequence are the newest changes that are due for work that only this
 	// server can do, and for work that any server can.
 	agedSequence, sharedSequence uint64
+	// probeSequence is the newest change that is by its age alone a reason to probe the peers, and
+	// skippedAged says that the pass has left out a page with newer aged ones.
+	probeSequence uint64
+	skippedAged   bool
 
 	deferredRebuilds, failedRebuilds bool
 	young                            map[VersionID]time.Duration
@@ -103,6 +107,9 @@ func (r *Recovery) continueRepair(p *Partition) error {
 func (r *Recovery) beginPass(p *Partition) error {
 	s := &r.repair
 	s.pass = repairPass{agedSequence: r.host.FindSequence(r.timing.GetDeadlineWait())}
+	// Every server lists the keys that one has missed. All probing at once would connect all to all.
+	turn := time.Duration((p.Slot+SlotCount-r.getFirstSlot())%SlotCount) * r.timing.GetRecoveryInterval()
+	s.pass.probeSequence = r.host.FindSequence(r.timing.GetDeadlineWait() + turn)
 	if s.isWaiting {
 		oldest, _, err := r.host.ListBacklog(0, 1)
 		if err != nil {
@@ -152,6 +159,9 @@ func (r *Recovery) endPass() {
 	if !pass.isRetry {
 		pass.summary.AbstainingKeys = max(pass.summary.AbstainingKeys, s.summary.AbstainingKeys)
 		pass.summary.OldestNonDurable = max(pass.summary.OldestNonDurable, s.summary.OldestNonDurable)
+	}
+	if pass.skippedAged {
+		pass.sharedSequence = 0
 	}
 	s.examinedAged, s.examinedShared = pass.agedSequence, max(s.examinedShared, pass.sharedSequence)
 	s.young, s.summary, s.isSupplied = pass.young, pass.summary, !pass.deferredRebuilds
@@ -222,17 +232,19 @@ type recordNeeds struct {
 }
 
 func (r *Recovery) repairPage(p *Partition, records []Record) error {
-	now := r.host.Now()
+	now, pass := r.host.Now(), &r.repair.pass
 	needs := make([]recordNeeds, len(records))
 	var abstaining []string
 	isOverdue := false
 	for i := range records {
 		needs[i] = r.assessRecord(p, &records[i], now)
-		isOverdue = isOverdue || needs[i] != recordNeeds{}
+		isOverdue = isOverdue || needs[i].needsRebuild || needs[i].hasExpiredFragments ||
+			needs[i].isAged && (pass.hasProbed || records[i].Sequence <= pass.probeSequence)
 		if records[i].Abstention != StandingVoter && now.Uptime >= r.abstentionEnd {
 			abstaining = append(abstaining, records[i].Key)
 		}
 	}
+	pass.skippedAged = pass.skippedAged || !isOverdue && needs[0].isAged
 	if err := r.resolveKeys(p, abstaining); err != nil || !isOverdue {
 		return err
 	}

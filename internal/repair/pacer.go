@@ -14,7 +14,7 @@ const (
 	halvingRequestRate = 5000
 	minShare           = 1.0 / 8
 	// minClientRate is the requests per second from which a server has clients whose latency counts.
-	minClientRate = 50
+	minClientRate = 10
 	// burstDuration is the time's worth of bytes that may go at once.
 	burstDuration = 20 * time.Millisecond
 )
