@@ -73,6 +73,8 @@ our plan, and is no proof about every plan.
   asked for only where the others could be.
 - **Counting every fetched fragment as verified.** Seed 50890 of 7b057a0: a resent land had retired an intact copy, the
   new copy was corrupted and scrubbed, and the server sent the retired one. Only listed fragments count now.
+- **Probing every slot with a fragment.** Seed 247798 of f9bc806 then lacked one request for its write-back. When the budget
+  is short, a read now probes only as many slots as give 10 fragments.
 - **Treating a failed verification as a failed rebuild.** That would have kept a joining server from ever reporting.
 
 Four mutants went. "Repair counts the slot list" and "spent slots counted" patched code that no longer exists. "Fetch from

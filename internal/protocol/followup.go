@@ -43,7 +43,7 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 	default:
 		f.probe = ^target.probed
 		if probes := r.findProbes(target); probes != 0 {
-			f.slots = probes
+			f.slots = r.limitProbes(target, probes&^r.followUpPending)
 		} else {
 			// Asking again still finds a commit or a fragment that has arrived since.
 			f.slots |= (behind | ^target.counted) & f.probe
@@ -73,6 +73,25 @@ func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 		return slots | late
 	}
 	return 0
+}
+
+// limitProbes returns slots if the budget covers them and the write-back that follows. Otherwise it
+// returns as few as can verify target.
+func (r *Read) limitProbes(target *assessment, slots SlotSet) (chosen SlotSet) {
+	if slots.Count()+CommitQuorum-r.findHolders(&target.state.ID).Count() <= r.getBudget() {
+		return slots
+	}
+	expected := target.intact | r.countIndexes(target.probing&r.followUpPending&^r.stalled, &target.state)&target.verifiable
+	for minGain := 2; minGain >= 0; minGain-- {
+		for slot := range (slots &^ chosen).All() {
+			gain := r.findIndexes(slot, &target.state) & target.verifiable &^ expected
+			if expected.Count() < DataFragmentCount && gain.Count() >= minGain {
+				chosen.Add(slot)
+				expected |= gain
+			}
+		}
+	}
+	return chosen
 }
 
 // chooseMostUseful returns budget of f.slots: those that both deliver and commit, then as many as

@@ -57,6 +57,8 @@ var mutants = []mutant{
 		{"read.go", "if len(fragment.Data) > 0", "OLD || BROKEN"}}},
 	{name: "retired copy counts as verified", script: "TestRetiredCopyDoesNotCountForWriteBack", edits: []edit{
 		{"read.go", "c.checksummed |= r.findListed(slot, c.version.ID) & (1 << fragment.Index)", "OLD; if BROKEN { c.checksummed.Add(fragment.Index) }"}}},
+	{name: "probes use the budget of the write-back", script: "TestProbesLeaveBudgetForWriteBack", edits: []edit{
+		{"followup.go", "slots SlotSet) (chosen SlotSet) {", "OLD if BROKEN { return slots };"}}},
 	{name: "repair writes back without verification", script: "TestRepairDoesNotCommitCorruptVersion", edits: []edit{
 		{"survey.go", "needsVerification() bool {", "OLD if BROKEN { return false };"}}},
 	{name: "non-voters verify only when asked", script: "TestNonVotersVerifyWithoutProbe", edits: []edit{

@@ -143,6 +143,19 @@ func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T)
 	})
 }
 
+func TestProbesLeaveBudgetForWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 has nine reachable fragments. Twelve probes would leave two requests for four write-backs.
+		s.config.streamsFragments = true
+		s.loseFragments(span(9, 11))
+		s.wait(2 * timing.GetGracePeriod())
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
 func TestRepairDoesNotCommitCorruptVersion(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.loseFragments(only(13))
