@@ -23,7 +23,7 @@ operation of a cluster.
 | Start, which reached 74% of the rate | dc3159d | 34.7 | |
 | All keys in the cache, and read in place | 7272040 | 22.9 | Index lookups vanish |
 | A minute of writes may stay as garbage | a7ee27c | 20.2 | Segment compaction from 9% to 4% in the steady state |
-| Index compactions wait for 16 checkpoints; base level of 256 MiB | 0ccfbd7 | 16.6 | Index compaction from 27% to 6% |
+| Index compactions wait for 16 checkpoints; base level of 256 MiB | 0ccfbd7 | 16.6 | Index compaction from 27% to 6%, together with the previous row |
 | Checkpoints sorted before Pebble sees them | 841b663 | | Sorting from 3.6% to 1.6% |
 | No search for retired fragments, cached descriptor, `O_NOATIME` | d086923 | 14.6 | 2.2%, 0.9% and about 0.9% |
 | Reads count in the load that spaces commits | d0d3971 | 14.3 | Writing and syncing from 10% to 7.3% |
