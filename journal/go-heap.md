@@ -21,6 +21,10 @@ most of its 130 MB/s at 56,000 operations/s. The cache now counts references (`b
 returns the bytes to the pool. A forgotten release only leaves them to the collector. Collections went
 from every 6 s to every 22 s at about the same load.
 
+**Fewer still.** At 112,000 operations/s each collection still lifted one second's p99 from 15 ms to 40 or 70, and there
+were three or four a minute. Garbage is now about a quarter of what it was ([proxy-hot-path.md](proxy-hot-path.md)), and the
+heap may grow by 400% instead of 200%, within the same memory limit. The latter was not timed by itself.
+
 ## All servers checkpointed at once
 
 The next timeline had spikes of 40 to 160 ms every 5.2 s: the checkpoint interval, in phase on all 14

@@ -43,6 +43,18 @@ Commit 9a3df77 has both. `tiles` at 50,000 operations/s on a quiet machine, one 
 The prediction was expected to gain 10 to 15% at p99 and gained nothing measurable, so it was removed: the tail is slow
 servers, not second rounds.
 
+## Contended keys
+
+A key with 1,000 overwrites a second makes nearly every read extend from 5 slots to 14. If its last two reads each met a
+new version, a read now starts with 14. `contended` at 100,000/s offered, near saturation, one design in each proxy:
+
+| Proxy 0 against proxy 1 | Requests sent per read | Proxy CPU-µs | Mean GET, ms |
+|---|---|---|---|
+| Always 5 or 6 against 14 for such keys | 6.00, 6.50 | 133, 134 | 12.1, 10.7 |
+| The latter with two concurrent rounds per key against one | 6.47, 5.50 | 129, 120 | 9.2, 9.7 |
+
+Both are kept, the single round only for such keys, since it would make every warm key wait.
+
 ## Sharing rounds
 
 A read may only join a round that has not been sent. Waiting for the previous round of the key would add

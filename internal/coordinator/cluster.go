@@ -32,6 +32,8 @@ type Cluster struct {
 	learned []atomic.Pointer[protocol.Assignment]
 
 	latencies [trafficClassCount]latencyEstimate
+	// overloadEnd is the uptime at which the last ReportOverload expires.
+	overloadEnd atomic.Int64
 }
 
 // view pairs a map with its nodes, which are created on first use and indexed by ID.

@@ -63,11 +63,22 @@ func (e *latencyEstimate) observe(latency time.Duration) {
 	e.median.Store(median + step)
 }
 
-func (c *Cluster) observeLatency(class trafficClass, latency time.Duration) {
+func (c *Cluster) observeLatency(class trafficClass, latency, now time.Duration) {
 	c.latencies[class].observe(latency)
-	if class == classRead && len(c.view.Load().nodes) > maxBatchedNodes {
-		c.config.Client.SetReplyLatency(time.Duration(c.latencies[class].median.Load()))
+	if class != classRead {
+		return
 	}
+	var pacedLatency time.Duration
+	if len(c.view.Load().nodes) > maxBatchedNodes || int64(now) < c.overloadEnd.Load() {
+		pacedLatency = time.Duration(c.latencies[class].median.Load())
+	}
+	c.config.Client.SetReplyLatency(pacedLatency)
+}
+
+// ReportOverload makes requests wait for larger batches during the next duration, since throughput then
+// matters more than latency.
+func (c *Cluster) ReportOverload(duration time.Duration) {
+	c.overloadEnd.Store(int64(getUptime() + duration))
 }
 
 func (c *Cluster) getHedgeDelay(class trafficClass) time.Duration {

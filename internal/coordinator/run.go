@@ -230,7 +230,7 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time
 	r.answered[class].Add(slot)
 	latency := arrived - r.sentAt[slot]
 	if rand.Uint32()%latencySampling == 0 {
-		r.cluster.observeLatency(class, latency)
+		r.cluster.observeLatency(class, latency, arrived)
 	}
 	// Late replies count too: an operation with spare slots ends before its hedge can fire.
 	switch isLate := latency > r.cluster.getHedgeDelay(class); {

@@ -18,9 +18,10 @@ const (
 	// burstDuration is how long the sustained limit may be exceeded, so that a pause of a disk or of
 	// this process causes no refusal.
 	burstDuration = time.Second
-	// Even during a backlog, the sustained limit is admitted once per minRatePeriod. A backlog that
+	// Even during a backlog, the sustained limit is admitted once per period. A backlog that
 	// persists at so low a rate waits for lagging servers, and new operations may not need those.
-	minRatePeriod = 100 * time.Millisecond
+	// A write costs about four reads.
+	readRatePeriod, writeRatePeriod = 100 * time.Millisecond, 400 * time.Millisecond
 	// Shedding lowers the limit to 1/sheddingDivisor, because a refusal waits in the same run queue as
 	// the admitted operations. It ends sheddingDuration after its last refusal.
 	sheddingDivisor  = 3
@@ -37,7 +38,8 @@ type admission struct {
 	sustainedLimit int64
 	minRate        *rate.Limiter
 	// getUptime returns a positive monotonic time.
-	getUptime func() time.Duration
+	getUptime      func() time.Duration
+	reportOverload func(time.Duration)
 
 	active atomic.Int64
 	// backlogStart is when active exceeded sustainedLimit, or 0 once it has fallen to a quarter.
@@ -45,15 +47,15 @@ type admission struct {
 	sheddingEnd  atomic.Int64
 }
 
-func newAdmission() *admission {
+func newAdmission(minRatePeriod time.Duration, reportOverload func(time.Duration)) *admission {
 	started := time.Now()
 	sustainedLimit := min(max(runtime.GOMAXPROCS(0), 8)*sustainedActivePerProcessor, maxActive)
-	return newAdmissionWithLimit(sustainedLimit, func() time.Duration { return time.Since(started) + 1 })
+	return newAdmissionWithLimit(sustainedLimit, minRatePeriod, func() time.Duration { return time.Since(started) + 1 }, reportOverload)
 }
 
-func newAdmissionWithLimit(sustainedLimit int, getUptime func() time.Duration) *admission {
+func newAdmissionWithLimit(sustainedLimit int, minRatePeriod time.Duration, getUptime func() time.Duration, reportOverload func(time.Duration)) *admission {
 	minRate := rate.NewLimiter(rate.Limit(float64(sustainedLimit)/minRatePeriod.Seconds()), sustainedLimit/4)
-	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime}
+	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime, reportOverload: reportOverload}
 }
 
 // acquire must be followed by release if it succeeds.
@@ -68,6 +70,7 @@ func (a *admission) acquire() error {
 	}
 	if a.shouldShed(active, now) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
 		a.sheddingEnd.Store(int64(now + sheddingDuration))
+		a.reportOverload(sheddingDuration)
 	} else if active <= maxActive {
 		return nil
 	}

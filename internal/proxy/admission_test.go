@@ -9,7 +9,7 @@ import (
 
 func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	now := time.Second
-	a := newAdmissionWithLimit(100, func() time.Duration { return now })
+	a := newAdmissionWithLimit(100, readRatePeriod, func() time.Duration { return now }, func(time.Duration) {})
 	fill := func() int64 {
 		for a.acquire() == nil {
 		}
@@ -36,7 +36,7 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 
 func TestOperationsThatAwaitLaggingServersDoNotShutOutALightLoad(t *testing.T) {
 	now := time.Second
-	a := newAdmissionWithLimit(100, func() time.Duration { return now })
+	a := newAdmissionWithLimit(100, readRatePeriod, func() time.Duration { return now }, func(time.Duration) {})
 	for range 500 {
 		require.NoError(t, a.acquire())
 	}

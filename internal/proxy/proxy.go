@@ -65,7 +65,9 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
-	p.readAdmission, p.writeAdmission, p.sharer.seed = newAdmission(), newAdmission(), maphash.MakeSeed()
+	p.readAdmission = newAdmission(readRatePeriod, p.cluster.ReportOverload)
+	p.writeAdmission = newAdmission(writeRatePeriod, p.cluster.ReportOverload)
+	p.sharer.seed = maphash.MakeSeed()
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

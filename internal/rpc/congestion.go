@@ -18,7 +18,9 @@ const (
 // SetReplyLatency reports the typical latency of calls that need no disk write. While it is several
 // milliseconds and the peers are busy, interactive requests wait up to half of it to share a write.
 func (c *Client) SetReplyLatency(latency time.Duration) {
-	c.flushers.replyLatency.Store(int64(latency))
+	if c.flushers.replyLatency.Load() != int64(latency) {
+		c.flushers.replyLatency.Store(int64(latency))
+	}
 }
 
 // computeCongestionInterval returns the sweep interval for frameCount frames to peerCount peers
