@@ -75,6 +75,8 @@ our plan, and is no proof about every plan.
   new copy was corrupted and scrubbed, and the server sent the retired one. Only listed fragments count now.
 - **Probing every slot with a fragment.** Seed 247798 of f9bc806 then lacked one request for its write-back. When the budget
   is short, a read now probes only as many slots as give 10 fragments.
+- **Choosing sources by their number.** With a short budget, seed 324171 of fcd83ed chose two slots with the same index, and
+  left out the tenth. They are now chosen by the indexes that they add. This fix has no script of its own.
 - **Treating a failed verification as a failed rebuild.** That would have kept a joining server from ever reporting.
 
 Four mutants went. "Repair counts the slot list" and "spent slots counted" patched code that no longer exists. "Fetch from

@@ -105,7 +105,15 @@ func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget int) Sl
 	}
 	chosen := r.chooseSlots(sources&f.writeBack, budget)
 	expected := target.received | r.countIndexes(chosen|target.fetched&r.followUpPending, &target.state)
-	chosen |= r.chooseSlots(sources&^chosen, min(budget-chosen.Count(), DataFragmentCount-expected.Count()))
+	for sources &^= chosen; sources != 0 && chosen.Count() < budget && expected.Count() < DataFragmentCount; {
+		slot := r.chooseSlots(sources, 1).GetLowest()
+		sources.Remove(slot)
+		// A handoff fragment can duplicate one that is already expected.
+		if gain := r.findIndexes(slot, &target.state) &^ expected; gain != 0 {
+			chosen.Add(slot)
+			expected |= gain
+		}
+	}
 	chosen |= r.chooseSlots(f.slots&f.writeBack&^chosen, budget-chosen.Count())
 	return chosen | r.chooseSlots(f.slots&^chosen, budget-chosen.Count())
 }
