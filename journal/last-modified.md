@@ -31,9 +31,18 @@ same or an earlier second. It therefore commits its headers with the old second 
 unfinished write, every later write sees its timestamp, and a second update publishes the new second. That update takes the
 timestamp directly after the first, so it cannot undo a concurrent self-copy. It runs at most once per key and second.
 
-A delete lands nothing either. If both updates of a self-copy and a GET fit between a delete's query and its commit, and the
-key is then written by a proxy whose clock is behind that self-copy, the new version can have an earlier date. That takes a
-stalled proxy and a wrong clock together; closing it would add a synced round to every delete.
+A delete lands nothing either. Both updates of a self-copy and a GET can fit between a delete's query and its commit, and the
+tombstone then hid the self-copy's second from the next write. This was first left open, as needing a stalled proxy and a wrong clock
+together. It needs neither: the next write only has to fall into the self-copy's second, and a failed delete can spread at any later time.
+
+| Option | Verdict |
+|---|---|
+| Announce a delete in a synced round | Not built. Doubles the fsyncs of every delete |
+| Remember a delete's query in memory for one deadline | Not built. Misses a tombstone that repair spreads later |
+| A second tombstone above the self-copy | Not built. Could delete a PUT that followed the first |
+| **A tombstone inherits a later header timestamp from the state that it replaces** | Chosen. No new field or request, and nothing changes without the race |
+
+After the race the servers differ in the tombstone's header register, and repair or a read completes it as it does an unfinished update.
 
 ## Wrong guess
 

@@ -18,7 +18,7 @@ func (r *Recovery) reclaimTombstones() error {
 	changes := make([]Change, len(records))
 	for i := range records {
 		record := &records[i]
-		timestamp, sequence = timestamp.Max(record.State.ID.Version.Timestamp), max(sequence, record.Sequence)
+		timestamp, sequence = timestamp.Max(record.State.ID.getLatestTime()), max(sequence, record.Sequence)
 		changes[i] = Change{record.Key, Mutation{Kind: MutationForget, State: record.State}}
 	}
 	if err := r.raiseReclaimed(timestamp, sequence); err != nil {

@@ -122,8 +122,9 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		k.recordTimestamp(k.State.ID.Version)
 		changed = true
 	case MutationCommit:
-		isApplicable := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version
+		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
 		if changed = isApplicable && k.State.Merge(&m.State); changed {
+			k.State.inheritHeaderTime(&replaced)
 			k.Complete = false
 		}
 		changed = k.recordTimestamp(m.State.ID.Version) || changed

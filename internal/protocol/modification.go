@@ -35,7 +35,21 @@ func (r *Request) needsUnfinished() bool {
 // recordHeaderTime keeps the next version from reporting an earlier time than a header update of
 // reply's version. It only raises the next data timestamp, as a wall clock that is ahead does.
 func (v *votes) recordHeaderTime(reply *Reply) {
-	v.highest = v.highest.Max(DataTimestamp{reply.State.ID.Metadata[RegisterHeaders].metadataNanos})
+	v.highest = v.highest.Max(reply.State.ID.getLatestTime())
+}
+
+// getLatestTime returns the latest time that clients may have been told for the key.
+func (id *StateID) getLatestTime() DataTimestamp {
+	return id.Version.Timestamp.Max(DataTimestamp{id.Metadata[RegisterHeaders].metadataNanos})
+}
+
+// inheritHeaderTime makes a tombstone keep a later time of the state that it has replaced. A delete lands
+// nothing, so neither it nor a concurrent header update need have seen the other. The inherited
+// timestamp spreads like that of an unfinished update.
+func (s *State) inheritHeaderTime(replaced *StateID) {
+	if !s.IsLive() && replaced.getLatestTime().Compare(s.ID.getLatestTime()) > 0 {
+		s.ID.Metadata[RegisterHeaders] = replaced.Metadata[RegisterHeaders]
+	}
 }
 
 // unfinishedVersions summarizes the inventories in the replies to the lands of one Write.

@@ -111,3 +111,29 @@ func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
 }
 
 func (q *requestQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }
+
+// The delete chooses its timestamp before the header update, and commits after it.
+func TestWriteFollowsTheTimeOfAHeaderUpdateThatADeleteOvertook(t *testing.T) {
+	for _, wallTime := range []time.Duration{3 * time.Second, 5_900 * time.Millisecond} {
+		var servers [SlotCount]KeyState
+		startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
+		var deletes []*requestQueue
+		for id := range byte(2) {
+			operation := new(Delete)
+			queue := &requestQueue{servers: &servers, operation: operation}
+			operation.Init(Route{Sender: queue}, VersionID{2 + id}, 2e9)
+			operation.Start()
+			queue.runRound()
+			deletes = append(deletes, queue)
+		}
+		date, isReportable := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 5.5e9}).GetReportableTime()
+		require.True(t, isReportable)
+		for _, queue := range deletes {
+			queue.runToEnd()
+			require.NoError(t, queue.operation.(*Delete).Err())
+		}
+		var modification Modification
+		startWrite(&servers, 4, wallTime, &modification).runToEnd()
+		require.Greater(t, modification.Time.Unix()+int64(modification.AmbiguousSeconds), date.Unix())
+	}
+}

@@ -77,11 +77,21 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 			commits = append(commits, Mutation{Kind: MutationCommit, State: state, Confirmed: state.ID})
 		}
 		var k KeyState
+		// Only the header time that a tombstone inherits depends on the order.
+		var inherited MetadataTimestamp
 		for _, mutation := range append(lands, rapid.Permutation(append(commits, commits...)).Draw(t, "order")...) {
-			k.Apply(&mutation, nil)
+			replaced := k.State
+			if k.Apply(&mutation, nil); k.State.Marker == tombstone && replaced.IsLive() {
+				if timestamp := replaced.ID.Metadata[RegisterHeaders]; timestamp.metadataNanos > newest.ID.Version.Timestamp.dataNanos {
+					inherited = timestamp
+				}
+			}
+		}
+		require.Equal(t, newest.ID, k.Confirmed)
+		if !newest.IsLive() {
+			newest.ID.Metadata[RegisterHeaders] = inherited
 		}
 		require.Equal(t, newest, k.State)
-		require.Equal(t, newest.ID, k.Confirmed)
 		if newest.IsLive() {
 			require.Len(t, k.Fragments, 1)
 			require.Equal(t, newest.ID.Version.ID, k.Fragments[0].Version)
