@@ -24,7 +24,8 @@ counts follow from the data, and the times come from a loaded machine.
 | 4,000 | 22,000 | 0.28 s | 2,000 | 0.23 s |
 | 40,000 | 202,000 | 1.17 s | 2,000 | 0.03 s |
 
-Each missed key costs 10 entries, because 5 sources list it in their backlog and again in their feed.
+Each missed key costs 10 entries, because 5 sources list it in their backlog and again in their feed
+(5 since b3cd223, see [a large server](large-server.md)).
 On a cluster of processes under load, the time to vote was 5.6 to 6.9 s with 14 servers (up to 108,000
 entries), and 6.5 to 7.4 s for 11 of 150 restarted at once. 5.1 s of that is the deadline wait.
 

@@ -1,0 +1,86 @@
+# GET latency through restarts
+
+## Problem
+
+With 4 of 14 servers killed and restarted at 44,000 operations/s, GET p99 was 67 to 71 ms against 5. Most of it was one
+spike, 5 s after the restart. With 50 of 600 servers it was 2.2 to 2.7 times the healthy value, at the same moment.
+
+## What the profile showed
+
+`perf record -a -g` of a whole cluster on 8 cores, with a quarter of the keys at 5,000 operations/s. For a second, code of
+`internal/repair` went from 0.1 to 2.2 cores, 3.3 CPU-seconds in all for 101,000 scan entries and 2,000 surveys.
+
+- All 128 partitions of all four servers began catch-up at the same instant, 16 steps at a time, and each source ran 16
+  scans on 4 processors. Repair followed at once.
+- A third of that CPU was allocation, half of which was the first touch of huge pages (6 ms each here, see
+  [the heap](go-heap.md)). A storage server allocates little otherwise, so the garbage also started collections on sources and
+  restarted servers alike, with marks of 50 to 70 ms on 32 cores.
+- Every probe took a barrier, which stops the admission of changes and syncs the waiting confirms. With a server down,
+  14 servers send up to 23,000 probes every 2 s, and all partitions did so on the same tick.
+
+The guesses about the proxies were wrong: requests per read rose only during the spike, as its effect, and nothing
+happens when the servers become voters with fragments still missing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Limit the entries per second | Not built. The feeds grow while catch-up runs, by up to 160,000 entries/s here, so a fixed rate that is gentle after a restart never ends after a long outage. |
+| Sources skip complete states that the present boot has acknowledged | Not built: a new consistency rule, and a gain only if keys are overwritten every few seconds |
+| Spread the partitions over one deadline, and their passes over one interval (f1bd40d) | Chosen. The rate follows the amount of work, and a large catch-up loses at most 5 s. Voting takes 10.3 s instead of 6.4, so a server without clients does not do it. |
+| No barrier for probes, pages allocated once (a670b9f) | Chosen |
+| No goroutine per call, and probes answered inline (1ed330a) | Chosen; its gain was within the noise of the 8-core machines |
+| One entry for a key in both the backlog and the feed (b3cd223) | Chosen: half the entries after an outage, see [a large server](large-server.md) |
+| Slots probe in turn (a6d54d5) | Chosen, see below |
+
+On 8 cores, of which 14 servers use 5 at 4,000 operations/s, with a healthy p99 of 25 to 45 ms at the time, GET p99 over the run was
+114 and 173 ms with the spreading, and 88 and 79 ms with a670b9f too (two machines, one run each). Those machines show where
+CPU goes, and little about latency.
+
+## Results on 32 cores
+
+`tiles` at 44,000 operations/s. GET p99 in ms over a run of 20 or 30 s, and in its worst 250 ms; the healthy intervals of the new
+versions have 4 to 6 ms. One run per value. The old version's run with the long outage had five times the steal time of the new one's.
+
+| Fault | Commit | GET p99 | Worst 250 ms | Write p99 | Voters, redundancy |
+|---|---|---|---|---|---|
+| 4 down for 1 s, later 3 paused for 4 s | d0d3971 | 51 | 136 | 74 | 6.4 s, 14 s |
+| The same, two runs | 1ed330a | 6.3, 6.6 | 14, 22 | 17, 18 | 10.3 s, 13 s |
+| The same under `perf record` | 1ed330a | 12 | 52 | 28 | 10.3 s, 14 s |
+| 4 down for 10 s | d0d3971 | 153 | 241 | 179 | 6.8 s, 18 s |
+| The same | 2d4f1fb | 5.2 | 9 | 16 | 10.2 s, 16 s |
+| 4 wiped | 2d4f1fb | 6.2 | 51, while the directories are deleted | 62 | 10.5 s, 22 s |
+| 3 lag for 5 s, later 3 paused for 6 s | 2d4f1fb | 5.5 | 22, when the paused ones resume | 19 | 16 s to redundancy |
+
+Three alternating runs of d0d3971, a6d54d5, and a6d54d5 without the spreading were meant to confirm this and to give the spreading's own
+gain. They show neither. After the first run (d0d3971: 9 ms healthy, 203 ms with the restart), the host took a quarter to a third of the
+machine's CPU time, and healthy runs of every version reached 17 to 565 ms. With the restart, d0d3971 then had 737 and 463 ms, a6d54d5 had
+3,195, 148 and 766, and the version without spreading 3,047, 106 and 541. The 3,195 ms began 0.6 s into catch-up, and the next healthy
+run was saturated too, so the steal time probably began there; that is not proven.
+
+## Large clusters: everybody probes
+
+140 servers on 8 cores at 1,000 operations/s, with three racks (10 to 12 servers) down for 1 s, still had the spike. The first guess
+was that the restarted servers were below the 50 requests/s that turned the spreading on. The threshold is now 10, which changed
+nothing. The spike began 5 s after the *kill*: the keys that the servers had missed came of age on all their peers at once, and each
+probed all 13 slots to learn its rank, over connections that did not exist yet.
+
+Slot *k* of a partition now waits *k* more seconds before age alone makes it probe. Work that only that server can do is not delayed.
+
+| Alternating runs: GET p99 in ms | Before | After |
+|---|---|---|
+| Spreading and cheaper scans (7272040 against 2d4f1fb) | 1,131, 1,352, 680 | 367, 893, 346 |
+| Probing in turn alone | 827, 672, 832 | 136, 373, 194 |
+| All changes, on another machine | 1,131, 1,032, 2,032 | 371, 197, 1,311 |
+| Probing in turn alone, 14 servers on 8 cores, 4 restart | 16, 11, 10 | 15, 9, 14 |
+| The same, 3 paused | 64, 66, 84 | 156, 51, 61 |
+
+The old version took up to 23 s to vote with 140 servers, and the new one 10.4 to 10.7 s.
+
+## Open
+
+- The 140 servers remain far above twice their healthy p99 of 4 to 20 ms. They use 5 of the 8 cores when healthy, so any
+  extra work queues. The 600 servers on separate machines have not been measured again.
+- A probe is per partition. One per peer would be a hundredth of the messages in a cluster of 14.
+- After 3 paused servers resume on 8 cores, repair keeps p99 at three times the healthy value for 12 s (38 to 50 ms over the run, and
+  50 to 74 before). It surveys a few keys per partition and second, so its cost is round trips.
