@@ -11,9 +11,9 @@ import (
 // memory to its processor. So short replies wait in the Run until enough have come for the Operation
 // to make progress. To the Operation that is a network delay. journal/proxy-hot-path.md has the gain.
 
-// inbox says which of Run.heldReplies are in use.
-type inbox struct {
-	held protocol.SlotSet
+// replyHold says which of Run.heldReplies are in use.
+type replyHold struct {
+	slots protocol.SlotSet
 	// quota is the number of further replies that may be held.
 	quota int
 }
@@ -31,9 +31,9 @@ func (r *Run) setReplyQuota(kind protocol.RequestKind, callCount int) {
 	switch {
 	case callCount == 0:
 	case kind == protocol.RequestRead && callCount >= protocol.VoteQuorum && r.contacted.Count() == callCount:
-		r.inbox.quota = protocol.VoteQuorum - 1
+		r.hold.quota = protocol.VoteQuorum - 1
 	case kind != protocol.RequestRead && callCount >= protocol.SlotCount:
-		r.inbox.quota = protocol.CommitQuorum - 1
+		r.hold.quota = protocol.CommitQuorum - 1
 	}
 }
 
@@ -41,19 +41,19 @@ func (r *Run) setReplyQuota(kind protocol.RequestKind, callCount int) {
 func (r *Run) holdReply(token callToken, payload []byte) bool {
 	slot := token.getSlot()
 	reply := &r.heldReplies[slot]
-	if r.inbox.quota == 0 || r.inbox.held.Contains(slot) || len(payload) > len(reply.payload) {
+	if r.hold.quota == 0 || r.hold.slots.Contains(slot) || len(payload) > len(reply.payload) {
 		return false
 	}
-	r.inbox.quota--
-	r.inbox.held.Add(slot)
+	r.hold.quota--
+	r.hold.slots.Add(slot)
 	reply.arrived, reply.token, reply.length = getUptime(), token, uint8(copy(reply.payload[:], payload))
 	return true
 }
 
 // releaseHeldReplies delivers the held replies, and holds no more until the next fan-out.
 func (r *Run) releaseHeldReplies() {
-	held := r.inbox.held
-	r.inbox = inbox{}
+	held := r.hold.slots
+	r.hold = replyHold{}
 	for slot := range held.All() {
 		prefetch.LoadValue(&r.heldReplies[slot])
 	}
@@ -65,6 +65,6 @@ func (r *Run) releaseHeldReplies() {
 
 // PrefetchReceive implements rpc.ReceiverPrefetcher.
 func (r *Run) PrefetchReceive(token uint32) {
-	prefetch.OwnValue(&r.inbox)
+	prefetch.OwnValue(&r.hold)
 	prefetch.OwnValue(&r.heldReplies[callToken(token).getSlot()])
 }

@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/wire"
+)
+
+// callToken identifies a call of a Run.
+type callToken uint32
+
+func packCallToken(slot protocol.Slot, tag protocol.Tag, class trafficClass, reroutes uint8) uint32 {
+	return uint32(slot) | uint32(tag)<<8 | uint32(class)<<16 | uint32(reroutes)<<24
+}
+
+func (t callToken) getSlot() protocol.Slot { return protocol.Slot(t) }
+func (t callToken) getTag() protocol.Tag   { return protocol.Tag(t >> 8) }
+func (t callToken) getClass() trafficClass { return trafficClass(t >> 16) }
+func (t callToken) getReroutes() uint8     { return uint8(t >> 24) }
+
+// Send implements protocol.Sender.
+func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
+	node := r.Nodes[slot]
+	if node == nil {
+		return false
+	}
+	if request.NeedsDeadline() {
+		request.Deadline = node.clock.Load().Translate(r.schedule.deadline)
+	}
+	if r.Attacher != nil {
+		r.Attacher.Attach(request)
+	}
+	e := r.event
+	if e.request = request; request.Kind == protocol.RequestConfirm {
+		return e.fanOut.Add(node.Peer, r.lane, e, nil, 0) == nil
+	}
+	class := classifyRequest(r.lane, request.Kind)
+	if err := e.fanOut.Add(node.Peer, r.lane, e, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+		r.recordError(node, err)
+		return false
+	}
+	e.callCount, e.lastKind = e.callCount+1, request.Kind
+	r.references++
+	r.sentAt[slot] = r.now
+	r.contacted.Add(slot)
+	r.outstanding[class].Add(slot)
+	r.postponeHedge(r.cluster.getHedgeDelay(class))
+	return true
+}
+
+// Receive implements rpc.Receiver.
+func (r *Run) Receive(token uint32, payload []byte, err error) {
+	r.mutex.Lock()
+	if err == nil && r.holdReply(callToken(token), payload) {
+		r.mutex.Unlock()
+		return
+	}
+	r.references++
+	defer r.dropReference()
+	r.beginEvent()
+	r.releaseHeldReplies()
+	r.handleOutcome(callToken(token), payload, err, r.now)
+	r.endEvent()
+}
+
+// handleOutcome ends a call, whose reply or error came at the time arrived.
+func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
+	slot := token.getSlot()
+	if r.references--; token.getReroutes() != r.reroutes[slot] {
+		return
+	}
+	r.outstanding[token.getClass()].Remove(slot)
+	if err == nil {
+		r.recordLatency(slot, token.getClass(), arrived)
+	}
+	if r.operation == nil {
+		return
+	}
+	reply := &r.event.reply
+	if err == nil {
+		err = wire.DecodeSimilarReply(payload, reply, &r.described)
+	}
+	switch {
+	case r.now >= r.schedule.deadline:
+		r.operation.HandleTimer(protocol.TimerDeadline)
+	case err != nil:
+		r.recordError(r.Nodes[slot], err)
+		r.operation.HandleError(slot, token.getTag())
+	default:
+		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
+			r.described = reply.State
+		}
+		r.recordReply(slot, reply, arrived)
+		r.operation.HandleReply(slot, token.getTag(), reply)
+	}
+	r.checkFinished()
+}

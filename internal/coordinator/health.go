@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// A Run records in its Nodes and its Cluster what the outcomes of its calls show about the servers.
+
+// latencySampling is the share of replies that update the shared latency estimates.
+const latencySampling = 8
+
+func (r *Run) recordError(node *Node, err error) {
+	if !errors.Is(err, rpc.ErrQueueFull) {
+		node.setConditions(conditionDown, true)
+	} else if r.lane == rpc.LaneInteractive {
+		node.setConditions(conditionSlowReads|conditionSlowWrites, true)
+	}
+}
+
+func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time.Duration) {
+	r.answered[class].Add(slot)
+	latency := arrived - r.sentAt[slot]
+	if rand.Uint32()%latencySampling == 0 {
+		r.cluster.observeLatency(class, latency, arrived)
+	}
+	// Late replies count too: an operation with spare slots ends before its hedge can fire.
+	switch isLate := latency > r.cluster.getHedgeDelay(class); {
+	case class == classWrite:
+		r.Nodes[slot].setConditions(conditionSlowWrites, isLate)
+	case class == classRead && isLate && r.answered[class].Count() > protocol.VoteQuorum:
+		r.Nodes[slot].setConditions(conditionSlowReads, true)
+	}
+}
+
+func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply, arrived time.Duration) {
+	node := r.Nodes[slot]
+	node.observeClock(reply.Clock, r.sentAt[slot], arrived, reply.Status == protocol.StatusExpired)
+	if reply.Assignment != nil {
+		r.cluster.LearnAssignment(r.partition, reply.Assignment)
+	}
+	if reply.Status == protocol.StatusOK && reply.Standing != protocol.StandingVoter && !r.joining.Contains(slot) {
+		node.setConditions(conditionNonVoter, true)
+	}
+	if reply.Status == protocol.StatusFailed && r.lane == rpc.LaneInteractive {
+		node.setConditions(conditionSlowWrites, true)
+	}
+}
+
+// markStragglers marks the servers that owe a reply as slow only if others have answered, since otherwise
+// this process may be the slow one.
+func (r *Run) markStragglers(class trafficClass, slowness condition) {
+	if r.answered[class] == 0 {
+		return
+	}
+	for slot := range r.outstanding[class].All() {
+		if r.now-r.sentAt[slot] >= r.cluster.getHedgeDelay(class)/2 {
+			r.Nodes[slot].setConditions(slowness, true)
+		}
+	}
+}

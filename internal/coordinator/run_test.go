@@ -1,0 +1,231 @@
+package coordinator
+
+import (
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/security"
+	"ecstore/internal/wire"
+)
+
+// outcome is one call of a Run into its Operation.
+type outcome struct {
+	kind string
+	slot protocol.Slot
+}
+
+// recordingOperation sends one request to each of its slots, and ends after as many replies and errors.
+type recordingOperation struct {
+	sender              protocol.Sender
+	kind                protocol.RequestKind
+	slotCount           int
+	outcomes            []outcome
+	endedCount, doneAt  int
+	finishedAt          int
+	hasExceededDeadline bool
+}
+
+func (o *recordingOperation) Start() {
+	for slot := range protocol.Slot(o.slotCount) {
+		o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key"})
+	}
+}
+
+func (o *recordingOperation) HandleReply(slot protocol.Slot, _ protocol.Tag, _ *protocol.Reply) {
+	o.outcomes, o.endedCount = append(o.outcomes, outcome{"reply", slot}), o.endedCount+1
+}
+
+func (o *recordingOperation) HandleError(slot protocol.Slot, _ protocol.Tag) {
+	o.outcomes, o.endedCount = append(o.outcomes, outcome{"error", slot}), o.endedCount+1
+}
+
+func (o *recordingOperation) HandleTimer(timer protocol.Timer) {
+	o.outcomes, o.hasExceededDeadline = append(o.outcomes, outcome{kind: "timer"}), timer == protocol.TimerDeadline
+}
+
+func (o *recordingOperation) IsDone() bool { return o.endedCount >= o.doneAt || o.hasExceededDeadline }
+func (o *recordingOperation) Err() error   { return nil }
+
+func (o *recordingOperation) IsFinished() bool {
+	return o.endedCount >= o.finishedAt || o.hasExceededDeadline
+}
+
+// fixture has a Run whose servers never answer. A test delivers replies and timer events in their place.
+type fixture struct {
+	t            *testing.T
+	cluster      *Cluster
+	run          Run
+	operation    recordingOperation
+	executed     chan struct{}
+	recycleCount atomic.Int32
+}
+
+func (f *fixture) Recycle() { f.recycleCount.Add(1) }
+
+func newFixture(t *testing.T, maxOutstandingCalls int) *fixture {
+	credentials := security.GenerateCredentials()
+	nodes := make([]placement.Node, protocol.SlotCount)
+	for index := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(index + 1), Credentials: credentials}, rpc.HandlerFunc(func(rpc.Call, []byte) {}))
+		go server.Serve(listener)
+		t.Cleanup(func() { server.Close() })
+		address := listener.Addr().String()
+		nodes[index] = placement.Node{Name: address, Address: address, AdminAddress: strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)}
+	}
+	clusterMap, err := placement.BuildMap(nodes, 1)
+	require.NoError(t, err)
+	client := rpc.NewClient(rpc.ClientConfig{Credentials: credentials, MaxOutstandingCalls: maxOutstandingCalls, StallTimeout: time.Hour, CallTimeout: time.Hour})
+	timing := protocol.DefaultTiming
+	timing.Deadline = time.Hour
+	f := &fixture{t: t, cluster: NewCluster(Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: timing})}
+	t.Cleanup(func() {
+		// The calls that the test has answered must not reach the Run again.
+		f.run.mutex.Lock()
+		f.run.operation, f.run.Recycler = nil, nil
+		f.run.mutex.Unlock()
+		client.Close()
+	})
+	f.run.Prepare(f.cluster, "key", rpc.LaneInteractive, PurposeRead)
+	f.run.Recycler = f
+	return f
+}
+
+// postponingOperation keeps the hedge timer from firing by itself.
+type postponingOperation struct {
+	*recordingOperation
+	run     *Run
+	started chan struct{}
+}
+
+func (o postponingOperation) Start() {
+	o.recordingOperation.Start()
+	o.run.postponeHedge(time.Hour)
+	close(o.started)
+}
+
+// startOperation returns once the requests are sent. The result comes after doneAt outcomes.
+func (f *fixture) startOperation(kind protocol.RequestKind, slotCount, doneAt, finishedAt int) {
+	f.operation = recordingOperation{sender: &f.run, kind: kind, slotCount: slotCount, doneAt: doneAt, finishedAt: finishedAt}
+	f.executed = make(chan struct{})
+	started := make(chan struct{})
+	go func() {
+		defer close(f.executed)
+		_ = f.run.Execute(postponingOperation{&f.operation, &f.run, started})
+	}()
+	<-started
+}
+
+func (f *fixture) deliverOutcome(slot protocol.Slot, reply *protocol.Reply, err error) {
+	token := packCallToken(slot, 0, classifyRequest(rpc.LaneInteractive, f.operation.kind), 0)
+	f.run.Receive(token, wire.AppendReply(nil, reply), err)
+}
+
+// deliverReplies delivers a short reply from each slot in [first, end).
+func (f *fixture) deliverReplies(first, end protocol.Slot) {
+	for slot := first; slot < end; slot++ {
+		f.deliverOutcome(slot, &protocol.Reply{}, nil)
+	}
+}
+
+func (f *fixture) requireOutcomes(expected ...outcome) {
+	f.t.Helper()
+	f.run.mutex.Lock()
+	defer f.run.mutex.Unlock()
+	require.Equal(f.t, expected, f.operation.outcomes)
+}
+
+func listReplies(count protocol.Slot) (replies []outcome) {
+	for slot := range count {
+		replies = append(replies, outcome{"reply", slot})
+	}
+	return replies
+}
+
+func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
+	for kind, quorum := range map[protocol.RequestKind]protocol.Slot{
+		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestLand: protocol.CommitQuorum,
+	} {
+		f := newFixture(t, 0)
+		f.startOperation(kind, protocol.SlotCount, int(quorum), protocol.SlotCount)
+		f.deliverReplies(0, quorum-1)
+		f.requireOutcomes()
+		f.deliverReplies(quorum-1, quorum)
+		f.requireOutcomes(listReplies(quorum)...)
+		<-f.executed
+		f.deliverReplies(quorum, quorum+1)
+		f.requireOutcomes(listReplies(quorum + 1)...)
+	}
+}
+
+func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
+	longReply := &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{strings.Repeat("x", len(heldReply{}.payload))}}}
+	for name, test := range map[string]struct {
+		trigger  func(*fixture)
+		expected outcome
+	}{
+		"error":      {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{}, rpc.ErrConnectionLost) }, outcome{"error", 2}},
+		"long reply": {func(f *fixture) { f.deliverOutcome(2, longReply, nil) }, outcome{"reply", 2}},
+		"hedge timer": {func(f *fixture) {
+			f.run.mutex.Lock()
+			f.run.schedule.hedge = 0
+			f.run.mutex.Unlock()
+			f.run.handleTimer()
+		}, outcome{kind: "timer"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, protocol.VoteQuorum)
+			f.deliverReplies(0, 2)
+			f.run.handleTimer() // Nothing is due.
+			f.requireOutcomes()
+			test.trigger(f)
+			f.requireOutcomes(append(listReplies(2), test.expected)...)
+			<-f.executed
+		})
+	}
+}
+
+func TestFullQueueReachesTheOperation(t *testing.T) {
+	f := newFixture(t, 1)
+	ignoreReply := rpc.ReceiverFunc(func(uint32, []byte, error) {})
+	require.NoError(t, f.run.Nodes[3].Peer.Call(rpc.LaneInteractive, &pingMessage, ignoreReply, 0))
+	f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, protocol.VoteQuorum)
+	f.requireOutcomes(outcome{"error", 3})
+	require.Equal(t, conditionSlowReads|conditionSlowWrites, condition(f.run.Nodes[3].conditions.Load()))
+
+	// The four other calls cannot fill a quota, so none of their replies is held.
+	f.deliverReplies(0, 1)
+	f.requireOutcomes(outcome{"error", 3}, outcome{"reply", 0})
+	<-f.executed
+}
+
+func TestRunIsRecycledOnceAfterItsLastReference(t *testing.T) {
+	for name, isReleasedFirst := range map[string]bool{"a late reply is last": true, "the caller is last": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			f.startOperation(protocol.RequestRead, protocol.VoteQuorum+1, protocol.VoteQuorum, protocol.VoteQuorum)
+			f.deliverReplies(0, protocol.VoteQuorum)
+			<-f.executed
+			first, last := func() { f.deliverReplies(protocol.VoteQuorum, protocol.VoteQuorum+1) }, f.run.Release
+			if isReleasedFirst {
+				first, last = last, first
+			}
+			first()
+			require.Zero(t, f.recycleCount.Load())
+			last()
+			f.run.handleTimer() // A timer that fired before it was stopped.
+			require.EqualValues(t, 1, f.recycleCount.Load())
+			f.requireOutcomes(listReplies(protocol.VoteQuorum)...)
+		})
+	}
+}
