@@ -55,7 +55,7 @@ func (s *readSharer) shareRead(key string, read func(*overwriteStreak) (object.O
 	case slot.running == 0 || slot.running < maxRoundsPerKey && !slot.streak.isContended():
 		if slot.key != key {
 			slot.key = key
-			slot.streak.length.Store(0)
+			slot.streak.reset()
 		}
 		slot.running++
 		slot.mutex.Unlock()

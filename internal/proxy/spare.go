@@ -34,25 +34,6 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	return 0
 }
 
-// contendedStreakLength makes a read ask all slots at once, as it would after its first replies.
-const contendedStreakLength = 2
-
-// overwriteStreak counts the latest consecutive reads of a key that met a version other than the cached one.
-type overwriteStreak struct{ length atomic.Int32 }
-
-func (s *overwriteStreak) isContended() bool {
-	return s != nil && s.length.Load() >= contendedStreakLength
-}
-
-// observeRead does nothing on a nil streak.
-func (s *overwriteStreak) observeRead(isOverwritten bool) {
-	if s != nil && isOverwritten {
-		s.length.Store(min(s.length.Load()+1, contendedStreakLength))
-	} else if s != nil {
-		s.length.Store(0)
-	}
-}
-
 func (p *spareVotePolicy) observeRequests(requestCount int) {
 	if rand.Uint32()%requestSampling == 0 {
 		mean := p.meanRequests.Load()

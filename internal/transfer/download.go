@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// pinDelay is when a Download opens the spare slots, before an overwrite can make them drop the
+	// spareOpenDelay is when a Download opens the spare slots, before an overwrite can make them drop the
 	// version. Shorter downloads do not need them.
-	pinDelay          = time.Second
+	spareOpenDelay    = time.Second
 	keepAliveInterval = wire.StreamIdleTimeout / 4
 )
 
@@ -96,7 +96,7 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, stream
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.keepAlive = time.AfterFunc(pinDelay, d.keepStreamsOpen)
+	d.keepAlive = time.AfterFunc(spareOpenDelay, d.keepStreamsOpen)
 	return d, nil
 }
 

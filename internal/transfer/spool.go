@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -11,9 +10,6 @@ import (
 	"ecstore/internal/buffer"
 	"ecstore/internal/object"
 )
-
-// MaxUnbudgetedResponse is the size up to which a response normally fits in its socket's buffer.
-const MaxUnbudgetedResponse = 64 << 10
 
 // spool is an unlinked file that holds the bytes of a transfer that cannot pin memory: one piece of
 // an upload, or an inline object that is being read. It implements object.Body.
@@ -109,26 +105,4 @@ func (s *spool) WriteRange(destination io.Writer, offset, length int64) error {
 // wrapSpoolError makes err retryable: another attempt may pin memory, or reach another proxy.
 func wrapSpoolError(err error) error {
 	return fmt.Errorf("%w: spool file: %w", object.ErrUnavailable, err)
-}
-
-// AdmitResponse pins result.Bytes until result.Close, or else replaces them by a Body in a spool. After
-// an error, result needs no Close.
-func (b *Budget) AdmitResponse(result *object.Object) error {
-	data := result.Bytes.GetBytes()
-	if b.pin(len(data)) {
-		result.Pinner = b
-		return nil
-	}
-	defer result.Bytes.Release()
-	result.Bytes = nil
-	s, err := openSpool(b)
-	if err != nil {
-		return err
-	}
-	if err := s.replaceContent(bytes.NewReader(data), 0, int64(len(data))); err != nil {
-		s.Close()
-		return err
-	}
-	result.Body = s
-	return nil
 }
