@@ -26,7 +26,10 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return false
 	}
 	if request.NeedsDeadline() {
-		request.Deadline = node.clock.Load().Translate(r.schedule.deadline)
+		var isValid bool
+		if request.Deadline, isValid = node.translateDeadline(r.schedule.deadline); !isValid {
+			return false
+		}
 	}
 	if r.Attacher != nil {
 		r.Attacher.Attach(request)

@@ -30,6 +30,8 @@ type Cluster struct {
 	// learned holds, by partition, the newest assignment from a reply. It keeps routes correct
 	// while the control plane is down or late.
 	learned []atomic.Pointer[protocol.Assignment]
+	// lastExpiredDeadline is set by expireDeadlines.
+	lastExpiredDeadline atomic.Int64
 
 	latencies [trafficClassCount]latencyEstimate
 	// overloadEnd is the uptime at which the last ReportOverload expires.
@@ -53,6 +55,11 @@ func NewCluster(config Config) *Cluster {
 	cluster.view.Store(&view{})
 	cluster.learned = make([]atomic.Pointer[protocol.Assignment], len(config.GetMap().Partitions))
 	return cluster
+}
+
+// expireDeadlines keeps the operations in progress from sending further changes.
+func (c *Cluster) expireDeadlines() {
+	c.lastExpiredDeadline.Store(int64(getUptime() + c.config.Timing.Deadline))
 }
 
 // GetTiming returns the cluster's Timing.

@@ -39,7 +39,9 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time
 
 func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply, arrived time.Duration) {
 	node := r.Nodes[slot]
-	node.observeClock(reply.Clock, r.sentAt[slot], arrived, reply.Status == protocol.StatusExpired)
+	// sentAt may be that of a later request to the slot, so only the start certainly precedes the reply.
+	started := r.schedule.deadline - r.cluster.config.Timing.Deadline
+	node.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: started, Latest: arrived}, r.sentAt[slot], reply.Status == protocol.StatusExpired)
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}

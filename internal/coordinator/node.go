@@ -47,11 +47,10 @@ type Node struct {
 	probeInterval time.Duration
 }
 
-// clockSample is an immutable PeerClock.
+// clockSample is an immutable PeerClock, with its last reading.
 type clockSample struct {
 	protocol.PeerClock
-	boot     protocol.BootID
-	observed time.Duration
+	reading protocol.ClockReading
 }
 
 var pingMessage = rpc.Bytes(wire.AppendPing(nil))
@@ -106,12 +105,26 @@ func (n *Node) setConditions(conditions condition, present bool) {
 }
 
 // observeClock takes a sample if the last one is old, is of another boot, or led to a refusal.
-func (n *Node) observeClock(remote protocol.Instant, sentAt, now time.Duration, wasRefused bool) {
-	if last := n.clock.Load(); wasRefused || last.boot != remote.Boot || now-last.observed > clockSampleInterval {
-		next := &clockSample{last.PeerClock, remote.Boot, now}
-		next.Observe(remote, sentAt, now)
-		n.clock.Store(next)
+func (n *Node) observeClock(reading protocol.ClockReading, sentAt time.Duration, wasRefused bool) {
+	last := n.clock.Load()
+	if !wasRefused && last.reading.Remote.Boot == reading.Remote.Boot && reading.Latest-last.reading.Latest <= clockSampleInterval {
+		return
 	}
+	next := &clockSample{last.PeerClock, reading}
+	if isLocal, isRemote := last.reading.DetectSuspension(reading); isLocal {
+		n.cluster.expireDeadlines()
+	} else if isRemote {
+		next.PeerClock = protocol.PeerClock{}
+	}
+	next.Observe(reading.Remote, sentAt, reading.Latest)
+	n.clock.Store(next)
+}
+
+// translateDeadline returns the local time deadline on the server's clock, unless a suspension has expired it.
+func (n *Node) translateDeadline(deadline time.Duration) (_ protocol.Instant, isValid bool) {
+	// The order of the loads is the reverse of the stores in observeClock.
+	translated := n.clock.Load().Translate(deadline)
+	return translated, int64(deadline) > n.cluster.lastExpiredDeadline.Load()
 }
 
 // probeReceiver is a Node as the receiver of its pings.
@@ -126,7 +139,7 @@ func (p *probeReceiver) Receive(_ uint32, payload []byte, err error) {
 	}
 	n.setConditions(conditionDown, err != nil)
 	if err == nil {
-		n.observeClock(reply.Clock, now, now, false)
+		n.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: n.probeSent, Latest: now}, now, false)
 		n.setConditions(conditionNonVoter, !reply.IsVoter)
 		n.setConditions(conditionSlowReads, now-n.probeSent > n.cluster.getHedgeDelay(classRead))
 	}

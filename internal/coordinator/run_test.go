@@ -195,6 +195,42 @@ func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
 	}
 }
 
+func TestOperationSendsNoChangeAfterASuspension(t *testing.T) {
+	f := newFixture(t, 0)
+	sendConfirm := func() bool {
+		f.run.mutex.Lock()
+		defer f.run.mutex.Unlock()
+		f.run.beginEvent()
+		defer f.run.endEvent()
+		return f.run.Send(1, 0, &protocol.Request{Kind: protocol.RequestConfirm})
+	}
+	deliverExpiry := func(uptime time.Duration) {
+		f.deliverOutcome(0, &protocol.Reply{Status: protocol.StatusExpired, Clock: protocol.Instant{Boot: 1, Uptime: uptime}}, nil)
+	}
+	f.startOperation(protocol.RequestRead, 3, 3, 3)
+	deliverExpiry(time.Hour)
+	require.True(t, sendConfirm())
+	deliverExpiry(2 * time.Hour)
+	require.False(t, sendConfirm())
+	deliverExpiry(2 * time.Hour)
+	<-f.executed
+	f.run.Release()
+
+	f.startOperation(protocol.RequestRead, 1, 1, 1)
+	require.True(t, sendConfirm())
+	deliverExpiry(2 * time.Hour)
+	<-f.executed
+}
+
+func TestDeadlinesFollowTheClockOfASuspendedServer(t *testing.T) {
+	node := newFixture(t, 0).run.Nodes[0]
+	for _, now := range []time.Duration{time.Second, time.Hour} {
+		node.observeClock(protocol.ClockReading{Remote: protocol.Instant{Boot: 1, Uptime: time.Minute}, Earliest: now, Latest: now}, now, false)
+		translated, _ := node.translateDeadline(now)
+		require.Equal(t, time.Minute, translated.Uptime)
+	}
+}
+
 func TestFullQueueReachesTheOperation(t *testing.T) {
 	f := newFixture(t, 1)
 	ignoreReply := rpc.ReceiverFunc(func(uint32, []byte, error) {})
