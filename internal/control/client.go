@@ -40,9 +40,8 @@ type Client struct {
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
-	// leaseEnd is the time since started at which HasLease becomes false.
-	started  time.Time
-	leaseEnd atomic.Int64
+	// leaseEnd, if not nil, is when HasLease becomes false.
+	leaseEnd atomic.Pointer[time.Time]
 
 	subscriberMutex sync.Mutex
 	subscribers     map[chan struct{}]struct{}
@@ -60,7 +59,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{database: db, options: options, started: time.Now(), refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
+	c := &Client{database: db, options: options, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	var fallback <-chan time.Time
 	cached, err := readSnapshot(c.getCachePath())

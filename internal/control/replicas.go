@@ -38,7 +38,7 @@ func (c *Client) reportCatalogRevisions() {
 			}
 		}
 	}
-	c.leaseEnd.Store(0)
+	c.leaseEnd.Store(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), deregistrationTimeout)
 	defer cancel()
 	_, _ = c.commit(ctx, nil, clientv3.OpDelete(key)) // WaitForReplicas removes a key that stays.
@@ -48,7 +48,7 @@ func (c *Client) reportCatalogRevisions() {
 // key with needsReport. WaitForReplicas then awaits this replica for every later change, for longer
 // than the lease. It returns the revision in key, or -1.
 func (c *Client) renewLease(key string, revision int64, needsReport bool) (reported int64, _ error) {
-	started := time.Since(c.started)
+	started := time.Now()
 	var operations []clientv3.Op
 	if needsReport {
 		operations = append(operations, clientv3.OpPut(key, strconv.FormatInt(revision, 10)))
@@ -63,13 +63,17 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 	}
 	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
 	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision {
-		c.leaseEnd.Store(int64(started + leaseDuration))
+		c.leaseEnd.Store(new(started.Add(leaseDuration)))
 	}
 	return reported, nil
 }
 
-// HasLease implements catalog.Catalog.
-func (c *Client) HasLease() bool { return int64(time.Since(c.started)) < c.leaseEnd.Load() }
+// HasLease implements catalog.Catalog. The wall clock ends the lease too, because the monotonic one
+// stops while the machine is suspended.
+func (c *Client) HasLease() bool {
+	end, now := c.leaseEnd.Load(), time.Now()
+	return end != nil && now.Before(*end) && now.UnixNano() < end.UnixNano()
+}
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited
 // again until it reports a revision.

@@ -67,6 +67,6 @@ func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 	for _, reportedRevision := range []int64{revision - 1, revision} {
 		_, err := replica.renewLease(replicaPrefix+"test", reportedRevision, true)
 		require.NoError(t, err)
-		require.Equal(t, reportedRevision == revision, replica.leaseEnd.Load() != 0)
+		require.Equal(t, reportedRevision == revision, replica.leaseEnd.Load() != nil)
 	}
 }
