@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 
 	"ecstore/internal/catalog"
@@ -41,11 +40,8 @@ func (s *Server) deleteBucket(r *request) error {
 
 func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
 	name := bucket.Name
-	// A proxy may have missed earlier deletions too, which may have failed before their fences.
-	for count := 1; count <= bucket.DeletionCount; count++ {
-		if err := mirror.StoreFence(s.config.Store, bucket, count); err != nil {
-			return err
-		}
+	if err := mirror.StoreFences(s.config.Store, bucket); err != nil {
+		return err
 	}
 	if err := s.config.Catalog.WaitForReplicas(context.Background()); err != nil {
 		return convertCatalogError(err)
@@ -83,12 +79,8 @@ func (s *Server) retainBucket(name string) error {
 
 // checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.
 func (s *Server) checkFence(bucket *catalog.Bucket) error {
-	fence, err := s.config.Store.Get(object.GetRequest{Key: object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1)})
-	if errors.Is(err, object.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	if isFenced, err := mirror.IsFenced(s.config.Store, bucket); !isFenced {
 		return err
 	}
-	fence.Close()
 	return s3err.ServiceUnavailable.Errorf("bucket %q may have been deleted, and this proxy cannot reach the control plane", bucket.Name)
 }

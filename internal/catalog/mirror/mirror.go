@@ -1,5 +1,5 @@
-// Package mirror copies revocations and bucket configurations to the storage servers, so that a proxy
-// that is cut off from the control plane stops granting access that was withdrawn.
+// Package mirror copies revocations, bucket configurations and bucket deletions to the storage servers,
+// so that a proxy that is cut off from the control plane stops granting access that was withdrawn.
 package mirror
 
 import (
@@ -34,11 +34,6 @@ type Replica interface {
 // StoreRevocation records that the access key id is revoked.
 func StoreRevocation(store object.Store, id string) error {
 	return storeRecord(store, object.FormatRevocationKey(id), nil)
-}
-
-// StoreFence records that deletion number deletionCount of bucket has begun.
-func StoreFence(store object.Store, bucket *catalog.Bucket, deletionCount int) error {
-	return storeRecord(store, object.FormatFenceKey(bucket.Name, bucket.Created, deletionCount), nil)
 }
 
 // StoreConfiguration records the current configuration of the named bucket. It repeats that if the
@@ -88,44 +83,48 @@ func RunFollower(ctx context.Context, store object.Store, replica Replica, logge
 func applyRecords(store object.Store, replica Replica) (err error) {
 	buckets, accessKeyIDs := replica.ListEntries()
 	for _, id := range accessKeyIDs {
-		err = errors.Join(err, visitRecord(store, object.FormatRevocationKey(id), func([]byte) error {
+		_, isRevoked, readError := readRecord(store, object.FormatRevocationKey(id))
+		if err = errors.Join(err, readError); isRevoked {
 			replica.RemoveAccessKey(id)
-			return nil
-		}))
+		}
 	}
 	for _, bucket := range buckets {
 		// The name may belong to a new bucket by now, which the old policy must not open.
-		err = errors.Join(err, visitRecord(store, object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1), func([]byte) error {
+		isFenced, readError := IsFenced(store, bucket)
+		if isFenced {
 			replica.RemoveBucket(bucket)
-			return nil
-		}))
-		err = errors.Join(err, visitRecord(store, object.FormatConfigurationKey(bucket.Name, bucket.Created), func(content []byte) error {
-			var recorded catalog.Bucket
-			if err := json.Unmarshal(content, &recorded); err != nil {
-				return err
-			}
-			replica.ApplyConfiguration(&recorded)
-			return nil
-		}))
+		}
+		err = errors.Join(err, readError, applyConfiguration(store, replica, bucket))
 	}
 	return err
 }
 
-// visitRecord calls visit with the content of key, if that exists.
-func visitRecord(store object.Store, key string, visit func(content []byte) error) error {
+func applyConfiguration(store object.Store, replica Replica, bucket *catalog.Bucket) error {
+	content, exists, err := readRecord(store, object.FormatConfigurationKey(bucket.Name, bucket.Created))
+	if !exists {
+		return err
+	}
+	var recorded catalog.Bucket
+	if err := json.Unmarshal(content, &recorded); err != nil {
+		return err
+	}
+	replica.ApplyConfiguration(&recorded)
+	return nil
+}
+
+// readRecord returns exists=false with every error.
+func readRecord(store object.Store, key string) (content []byte, exists bool, _ error) {
 	record, err := store.Get(object.GetRequest{Key: key})
 	if errors.Is(err, object.ErrNotFound) {
-		return nil
+		return nil, false, nil
 	} else if err != nil {
-		return err
+		return nil, false, err
 	}
 	defer record.Close()
 	if record.Body == nil {
-		return visit(record.Bytes.GetBytes())
+		return bytes.Clone(record.Bytes.GetBytes()), true, nil
 	}
-	var content bytes.Buffer
-	if err := record.Body.WriteRange(&content, 0, record.Size); err != nil {
-		return err
-	}
-	return visit(content.Bytes())
+	var streamed bytes.Buffer
+	err = record.Body.WriteRange(&streamed, 0, record.Size)
+	return streamed.Bytes(), err == nil, err
 }
