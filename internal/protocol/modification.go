@@ -15,6 +15,30 @@ type Modification struct {
 	AmbiguousSeconds uint8
 }
 
+func (m Modification) getUnambiguousSecond() int64 { return m.Time.Unix() + int64(m.AmbiguousSeconds) }
+
+// MayBeModifiedSince reports whether a client that was sent date can have another version. By RFC 9110
+// section 8.8.2.2, a date identifies a version only if no other has that second.
+func (m Modification) MayBeModifiedSince(date time.Time) bool {
+	return date.Unix() < m.getUnambiguousSecond()
+}
+
+// AdvanceWithinSecond returns m after a header update whose own time is not known to be reportable.
+func (m Modification) AdvanceWithinSecond() Modification {
+	if next := m.Time.Add(time.Millisecond); next.Unix() == m.Time.Unix() {
+		m.Time = next
+	}
+	return m
+}
+
+// AdvanceTo returns m after a header update with the given reportable time. Ambiguous seconds stay so.
+func (m Modification) AdvanceTo(date time.Time) Modification {
+	if date.Unix() <= m.Time.Unix() {
+		return m
+	}
+	return Modification{date, uint8(max(m.getUnambiguousSecond()-date.Unix(), 0))}
+}
+
 // reportUnfinished lists the fragments, other than those of the request, whose version can still
 // replace the marker.
 func (k *KeyState) reportUnfinished(request *Request, reply *Reply) {

@@ -87,7 +87,7 @@ func checkModification(v *version, httpDate string) (isModified, isValid bool) {
 		return false, false
 	}
 	date, err := http.ParseTime(httpDate)
-	return v.headers.MayBeModifiedSince(date), err == nil
+	return v.headers.GetModification().MayBeModifiedSince(date), err == nil
 }
 
 // byteRange is the part of an object that a response or a copy contains.

@@ -6,14 +6,14 @@ import (
 	"ecstore/internal/object"
 )
 
-// MayBeModifiedSince reports whether a client that was sent date as Last-Modified can have another
-// version. By RFC 9110 section 8.8.2.2, a date identifies a version only if no other has that second.
-func (h Headers) MayBeModifiedSince(date time.Time) bool {
-	return date.Unix() < h.getUnambiguousSecond()
+// GetModification returns the date of the headers as a validator.
+func (h Headers) GetModification() object.Modification {
+	return object.Modification{Time: h.LastModified, AmbiguousSeconds: h.AmbiguousSeconds}
 }
 
-func (h Headers) getUnambiguousSecond() int64 {
-	return h.LastModified.Unix() + int64(h.AmbiguousSeconds)
+func (h Headers) replaceModification(modification object.Modification) Headers {
+	h.LastModified, h.AmbiguousSeconds = modification.Time, modification.AmbiguousSeconds
+	return h
 }
 
 // DateHeaders is the value of object.PutRequest.DateHeaders. It allocates only if the second changes,
@@ -23,25 +23,20 @@ func DateHeaders(encoded string, modification object.Modification) string {
 	if err != nil || modification.AmbiguousSeconds == 0 && modification.Time.Unix() == h.LastModified.Unix() {
 		return encoded
 	}
-	h.LastModified, h.AmbiguousSeconds = modification.Time, modification.AmbiguousSeconds
-	return h.Encode()
+	return h.replaceModification(modification).Encode()
 }
 
 // ReplaceLines returns the headers after an update. Their date advances only within its second.
 func (h Headers) ReplaceLines(lines string) Headers {
-	if next := h.LastModified.Add(time.Millisecond); next.Unix() == h.LastModified.Unix() {
-		h.LastModified = next
-	}
 	h.Lines = lines
-	return h
+	return h.replaceModification(h.GetModification().AdvanceWithinSecond())
 }
 
 // AdvanceDate is the advanceDate parameter of object.Store.UpdateHeaders.
 func AdvanceDate(encoded string, date time.Time) string {
 	h, err := DecodeHeaders(encoded)
-	if err != nil || date.Unix() <= h.LastModified.Unix() {
+	if err != nil {
 		return encoded
 	}
-	h.LastModified, h.AmbiguousSeconds = date, uint8(max(h.getUnambiguousSecond()-date.Unix(), 0))
-	return h.Encode()
+	return h.replaceModification(h.GetModification().AdvanceTo(date)).Encode()
 }
