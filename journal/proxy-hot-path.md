@@ -55,4 +55,12 @@ host took 7% of the first row's CPU time and 3% of the second's.
 | After, sweeps up to 1.5 ms apart instead of 0.8 | 124,900/s | 171 | 10.9 ms | 8.9 ms | 4.6 ms |
 
 The guess was that a longer sweep would trade latency for CPU. Near saturation it lowers both, because the latency there
-is queueing for processors. The limit is now 1.5 ms, and `ecstore dev` gives each of two proxies 10 of 32 processors.
+is queueing for processors. The limit is now 1.5 ms.
+
+The processor counts of `ecstore dev` were then compared at 779f124, two interleaved 8 s runs each at 112,000/s:
+
+| Per proxy, per storage server | `tiles` GET p99, ms | CPU-µs | `contended` completed, thousand/s |
+|---|---|---|---|
+| 10, 4 | 18.4, 18.3 | 188, 189 | 102, 108 |
+| 10, 2 | 13.1, 12.3 | 184, 181 | 106, 111 |
+| 8, 2 (kept) | 16.8, 10.9 | 181, 176 | 105, 112 |

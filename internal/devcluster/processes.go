@@ -125,7 +125,7 @@ func (c *Config) describeProxies() []clusterfile.Process {
 	processes := make([]clusterfile.Process, c.ProxyCount)
 	for index := range processes {
 		process := c.describeProcess(clusterfile.RoleProxy, fmt.Sprintf("proxy-%d", index),
-			c.formatAddress(index), c.formatAddress(proxyAdminOffset+index), 5*runtime.GOMAXPROCS(0)/8/c.ProxyCount)
+			c.formatAddress(index), c.formatAddress(proxyAdminOffset+index), runtime.GOMAXPROCS(0)/2/c.ProxyCount)
 		process.Argv = append(process.Argv, c.ProxyFlags...)
 		maps.Copy(process.Env, c.ProxyEnvironment)
 		processes[index] = process
@@ -141,7 +141,7 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 		if node.State == placement.StateRemoved || node.ID != 0 && node.Address != c.describeNodes(int(node.ID)-1, 1)[0].Address {
 			continue
 		}
-		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, 2*runtime.GOMAXPROCS(0)/c.NodeCount)
+		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, runtime.GOMAXPROCS(0)/c.NodeCount)
 		if c.NodeCount > largeNodeCount {
 			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
 			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,
