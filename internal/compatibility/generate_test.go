@@ -42,6 +42,7 @@ func TestGenerateArchive(t *testing.T) {
 		g.putObject(key, 2000)
 	}
 	g.openUpload("open upload")
+	g.withdrawAccess(cluster)
 	cluster.RunCommand("repair", "status", "--wait")
 
 	// A stop writes a checkpoint. The kill comes before the next one, and leaves a log tail.
@@ -87,11 +88,12 @@ func (g *generator) writeObjects(prefix string) {
 	g.deleteObject(prefix + "deleted")
 }
 
-// recordObject takes the two values that the store chooses from a HeadObject.
+// recordObject takes the values that the store chooses from HeadObject.
 func (g *generator) recordObject(key string, expected *expectedObject) {
 	output, err := g.client.HeadObject(g.t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: &key})
 	require.NoError(g.t, err)
 	expected.ETag, expected.LastModifiedUnixSeconds = *output.ETag, output.LastModified.Unix()
+	expected.IsDateAmbiguous = isDateAmbiguous(g.t, g.client, key, output.LastModified)
 	g.Objects[key] = expected
 }
 

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"time"
 )
 
 const (
@@ -17,6 +18,9 @@ type manifest struct {
 	Objects     map[string]*expectedObject
 	DeletedKeys []string
 	Policy      string
+	// The storage servers have a fence of deletedBucket, and a revocation of RevokedKeyID.
+	DeletedBucketCreated time.Time
+	RevokedKeyID         string
 	// OpenUpload has one part, with the body of generateBody(Key, Size).
 	OpenUpload struct {
 		Key, ID, PartETag string
@@ -30,6 +34,8 @@ type expectedObject struct {
 	Size                    int
 	ETag, ContentType, Tags string
 	LastModifiedUnixSeconds int64
+	// IsDateAmbiguous says that If-Modified-Since with that date does not get 304.
+	IsDateAmbiguous bool
 }
 
 // generateBody returns bytes whose parity compresses well too. They have a short period, except

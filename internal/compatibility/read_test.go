@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -79,6 +80,7 @@ func TestClusterServesEveryObject(t *testing.T) {
 		expected, client := readJSON[manifest](t, filepath.Join(cluster.Directory, manifestFileName)), cluster.NewS3Client(0)
 		cluster.RunCommand("repair", "status", "--wait")
 		requireObjects(t, client, &expected)
+		requireMirror(t, cluster, &expected)
 		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
 			response, err := http.Head(cluster.Endpoints[0] + "/" + bucket + "/" + key)
 			require.NoError(t, err)
@@ -119,6 +121,7 @@ func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {
 		require.Equal(t, object, &expectedObject{
 			Seed: object.Seed, Size: object.Size, ETag: *output.ETag, ContentType: *output.ContentType,
 			Tags: header.Get("X-Ecstore-Tagging"), LastModifiedUnixSeconds: output.LastModified.Unix(),
+			IsDateAmbiguous: isDateAmbiguous(t, client, key, output.LastModified),
 		}, "key=%q", key)
 	}
 	for _, key := range expected.DeletedKeys {
@@ -132,6 +135,14 @@ func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {
 		listedKeys = append(listedKeys, *entry.Key)
 	}
 	require.Equal(t, slices.Sorted(maps.Keys(expected.Objects)), listedKeys)
+}
+
+func isDateAmbiguous(t *testing.T, client *s3.Client, key string, lastModified *time.Time) bool {
+	_, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: &key, IfModifiedSince: lastModified})
+	if err != nil {
+		require.ErrorContains(t, err, "NotModified", "key=%q", key)
+	}
+	return err == nil
 }
 
 // requireBody also makes the client verify the stored checksum.
