@@ -16,8 +16,8 @@ const (
 // maxObjectSize keeps every offset computation far from overflow.
 const maxObjectSize = 1 << 56
 
-// AppendMarker appends marker, which may be nil.
-func AppendMarker(buffer []byte, marker *protocol.Marker) []byte {
+// appendMarker appends marker, which may be nil.
+func appendMarker(buffer []byte, marker *protocol.Marker) []byte {
 	if marker == nil {
 		return append(buffer, markerAbsent)
 	}
@@ -35,10 +35,8 @@ func AppendMarker(buffer []byte, marker *protocol.Marker) []byte {
 	return appendHolders(AppendString(buffer, marker.Attributes), &marker.Holders)
 }
 
-// ReadMarker reverses AppendMarker. The sizes of the parts of the result add up to its size.
-func (r *Reader) ReadMarker() *protocol.Marker { return r.readMarker(nil) }
-
-// readMarker returns previous, which may be nil, instead of allocating an equal marker.
+// readMarker reverses appendMarker. The sizes of the parts of the result add up to its size. It
+// returns previous, which may be nil, instead of allocating an equal marker.
 func (r *Reader) readMarker(previous *protocol.Marker) *protocol.Marker {
 	switch r.readEnum("marker_form", markerLive) {
 	case markerAbsent:

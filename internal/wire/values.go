@@ -119,7 +119,7 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 
 // AppendState appends state, whose marker and values may be absent.
 func AppendState(buffer []byte, state *protocol.State) []byte {
-	buffer = AppendMarker(AppendStateID(buffer, &state.ID), state.Marker)
+	buffer = appendMarker(AppendStateID(buffer, &state.ID), state.Marker)
 	for _, value := range state.Values {
 		buffer = AppendString(buffer, value)
 	}

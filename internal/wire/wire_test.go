@@ -175,7 +175,7 @@ func TestSimilarReplyDecodesLikeAnyOther(t *testing.T) {
 func TestEveryMarkerFieldPreventsReuse(t *testing.T) {
 	marker := protocol.Marker{Size: 2, Checksum: 3, Seed: 4, Parts: []protocol.PartRun{{Count: 1, Size: 2}}, Attributes: "a", Holders: [14]protocol.Holder{{Boot: 5}}}
 	readAfter := func(previous *protocol.Marker) *protocol.Marker {
-		return new(NewReader(AppendMarker(nil, &marker))).readMarker(previous)
+		return new(NewReader(appendMarker(nil, &marker))).readMarker(previous)
 	}
 	require.Same(t, &marker, readAfter(&marker))
 	for index := range reflect.TypeOf(marker).NumField() {
