@@ -60,3 +60,48 @@ every 32 KiB keeps chunks distinct. The map holds ports, so the archive has port
 - Slow clients and `If-Modified-Since` were left too, and fixed later: see [slow-clients.md](slow-clients.md) and
   [last-modified.md](last-modified.md).
 - The admin port serves profiles without authentication. They hold stacks and counts, and no object data or secret.
+
+# Second review
+
+It covers the changes since 65959e1.
+
+## Defects
+
+| Assumption | What is true | Fix | Evidence |
+|---|---|---|---|
+| A coordinator notices its deadline | Go's monotonic clock stops while the machine is suspended. A write that was suspended between its lands and its commit got `StatusExpired`, took a new clock sample and resent the commit with a fresh deadline. By then the servers may have collected its fragments, so the key would have become unreadable | A sample that shows a stopped local clock expires the deadlines of all operations in progress (`protocol/suspension.go`) | Read in the code. The test feeds clock readings to a `Run`; no machine was suspended |
+| The best lower bound on a server's clock stays one | Not after that server was suspended: deadlines translated for it were late by the length of the suspension | The same comparison starts the `PeerClock` again | The same |
+| The catalog lease ends after 4 s | Not during a suspension. The proxy could acknowledge a write to a deleted bucket | The wall clock ends it too | Read in the documentation of package `time`. No test |
+| The compatibility archive has every stored form | It had no fence, revocation or configuration copy, and the test ignored the ambiguity of a date | Added | |
+
+Options for the first defect:
+
+| Option | Verdict |
+|---|---|
+| `CLOCK_BOOTTIME` | Go reads it only by a system call, several times per request, and it stops too while a hypervisor pauses the machine |
+| Limit each deadline by the server's first reply to the operation | A read writes back to servers that first replied after the suspension |
+| **Compare consecutive clock samples of a server** | Chosen. It costs one atomic load per commit or confirm. It misses a suspension shorter than 1 s plus the age of the operation that took the previous sample |
+
+## Suspicions that were wrong
+
+| Suspicion | Why it is safe |
+|---|---|
+| A string of a recycled request head is retained | The three operations that release their strings copy the key, headers and tags. The cache of signing keys holds the date in an array |
+| Held replies wait for calls that were never queued | A failure in a fan-out clears the quota, and the quota is below the number of calls |
+| The cache warm-up installs a stale state | A changed entry is pinned until its checkpoint is durable, and the warm-up stops at a new generation |
+| Postponed compactions stall a checkpoint forever | Each checkpoint evaluates the postponement before it waits, and its limit of 22 sublevels is below the 28 that stall |
+| `WaitForReplicas` drops a proxy that still has its lease | A lease is renewed only at the current revision, and is shorter than the wait |
+| A spool file outlives a crash | It is unlinked before its first write |
+
+## Design
+
+- `coordinator/run.go` had four jobs. It is now `run.go` (life cycle and events), `call.go`, `schedule.go` and `health.go`, beside `hold.go`.
+- `s3` and `catalog/mirror` each derived which fence to read. That is now `mirror/fence.go`. It stays outside `protocol`, which knows no buckets.
+- The comparison and the advance of a date moved from `s3/metadata` to `protocol.Modification`.
+- The 30 largest of 71 pairs of repeated lines were imports, declarations and short idioms. None was merged.
+
+## Left as it is
+
+- If a proxy crashes after it has overwritten a newer copy of a bucket's configuration and before it has checked for that, the copy
+  stays old until the next change. Only a proxy without a lease reads it.
+- `store.BulkLoad` serves only the loader for measurements, but needs the store's internals.
