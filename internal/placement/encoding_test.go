@@ -57,3 +57,9 @@ func FuzzDecode(f *testing.F) {
 		require.Equal(t, m, decoded)
 	})
 }
+
+func TestMapOfAnUnknownFormatIsRefused(t *testing.T) {
+	body := []byte{formatVersion + 1}
+	_, err := Decode(binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
+	require.ErrorContains(t, err, "map format 2 is not supported: expected 1")
+}
