@@ -53,7 +53,7 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 			if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 				c.complete.Add(slot)
 			}
-		} else if usable && c.abridged.Contains(slot) || c.mayResend(slot, reply) {
+		} else if usable && c.abridged.Contains(slot) || c.claimResend(slot, reply) {
 			c.abridged.Remove(slot)
 			c.sendCommits(1 << slot)
 		}
@@ -69,7 +69,7 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 
 func (c *committer) handleCommitError(slot Slot, tag Tag) {
 	if tag == tagCommit {
-		if c.commitPending.Remove(slot); !c.done && c.mayReconnect(slot) {
+		if c.commitPending.Remove(slot); !c.done && c.claimReconnect(slot) {
 			c.sendCommits(1 << slot)
 		}
 		c.advanceCommit()

@@ -59,7 +59,7 @@ func (d *Delete) HandleError(slot Slot, tag Tag) {
 		d.handleCommitError(slot, tag)
 		return
 	}
-	if d.pending.Remove(slot); d.mayReconnect(slot) {
+	if d.pending.Remove(slot); d.claimReconnect(slot) {
 		d.sendQueries(1 << slot)
 	}
 	d.advanceQuery()

@@ -173,9 +173,9 @@ func (e *exchange) chooseSlots(candidates SlotSet, count int) (chosen SlotSet) {
 // maxExpiryResends allows for a first clock sample, and for one that a restart has made useless.
 const maxExpiryResends = 2
 
-// mayResend reports whether a refused change can succeed when it is sent again, now that the refusal
-// has told the driver the server's clock and the Operation the server's epoch.
-func (e *exchange) mayResend(slot Slot, reply *Reply) bool {
+// claimResend reports whether a refused change can succeed when it is sent again, now that the refusal
+// has told the driver the server's clock and the Operation the server's epoch. It counts that resend.
+func (e *exchange) claimResend(slot Slot, reply *Reply) bool {
 	if reply.Status == StatusExpired && e.expiries[slot] < maxExpiryResends {
 		e.expiries[slot]++
 		return true
@@ -184,9 +184,9 @@ func (e *exchange) mayResend(slot Slot, reply *Reply) bool {
 	return reply.Status == StatusStaleEpoch && reply.Assignment != nil
 }
 
-// mayReconnect uses up the one resend that slot gets after an error. A connection that has timed out
+// claimReconnect uses up the one resend that slot gets after an error. A connection that has timed out
 // in an outage fails all its calls, those from after the outage too.
-func (e *exchange) mayReconnect(slot Slot) bool {
+func (e *exchange) claimReconnect(slot Slot) bool {
 	isFirst := !e.reconnected.Contains(slot)
 	e.reconnected.Add(slot)
 	return isFirst

@@ -112,9 +112,9 @@ func (r *Read) GetSpareSlots() SlotSet {
 		}
 	}
 	// Each excess request has used the share of another slot, if possible one that is of no use.
-	lenders := r.chooseSlots(spare&^r.replied, excessCount)
-	lenders |= r.chooseSlots(spare&^lenders, excessCount-lenders.Count())
-	return spare &^ lenders
+	withheld := r.chooseSlots(spare&^r.replied, excessCount)
+	withheld |= r.chooseSlots(spare&^withheld, excessCount-withheld.Count())
+	return spare &^ withheld
 }
 
 // IsFinished implements Operation.
@@ -145,7 +145,7 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		usable = usable && (reply.State.Marker != nil) != reply.State.ID.Version.IsZero()
 	}
 	if !usable || standing == StandingJoining {
-		if r.cancelRequest(slot); !r.mayResend(slot, reply) {
+		if r.cancelRequest(slot); !r.claimResend(slot, reply) {
 			r.failed.Add(slot)
 		}
 		r.advance()
@@ -166,7 +166,7 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 // HandleError implements Operation.
 func (r *Read) HandleError(slot Slot, _ Tag) {
 	r.cancelRequest(slot)
-	if r.failed.Add(slot); r.mayReconnect(slot) {
+	if r.failed.Add(slot); r.claimReconnect(slot) {
 		r.disconnected.Add(slot)
 	}
 	r.advance()

@@ -96,7 +96,7 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		}
 		w.landed[slot].Add(index)
 		w.Slow.Remove(slot)
-	case w.mayResend(slot, reply):
+	case w.claimResend(slot, reply):
 		w.sendFragment(slot, index)
 	default:
 		w.failed.Add(slot)
@@ -120,7 +120,7 @@ func (w *Write) HandleError(slot Slot, tag Tag) {
 		w.handleCommitError(slot, tag)
 		return
 	}
-	// As mayReconnect does for a slot, each fragment gets one resend, since they fail together.
+	// As claimReconnect does for a slot, each fragment gets one resend, since they fail together.
 	index := Slot(tag - tagLand)
 	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) {
 		w.failed.Add(slot)

@@ -96,7 +96,7 @@ var mutants = []mutant{
 	{name: "new holder not asked", script: "TestRequestsFollowEpochsThatProxyHasMissed", edits: []edit{
 		{"operation.go", "e.replaced &^= e.Sender.Reroute(&e.Assignment, changed)", "OLD; if BROKEN { e.replaced |= changed }"}}},
 	{name: "refused write-back not repeated", script: "TestWriteBackIsRepeatedInNewEpoch", edits: []edit{
-		{"read.go", "!r.mayResend(slot, reply)", "OLD || BROKEN"}}},
+		{"read.go", "!r.claimResend(slot, reply)", "OLD || BROKEN"}}},
 	{name: "no resend after a lost connection", script: "TestRequestsOutliveConnectionsThatTimedOut", edits: []edit{
 		{"operation.go", "return isFirst", "OLD && !BROKEN"}}},
 	{name: "no resend of a fragment after a lost connection", script: "TestRequestsOutliveConnectionsThatTimedOut", edits: []edit{
