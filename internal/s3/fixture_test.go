@@ -93,13 +93,23 @@ func getCredentials(accessKey catalog.AccessKey) aws.Credentials {
 
 func (f *fixture) newClient(accessKey catalog.AccessKey, options ...func(*awss3.Options)) *awss3.Client {
 	return awss3.New(awss3.Options{
-		Region: s3.DefaultRegion, BaseEndpoint: aws.String(f.endpoint), UsePathStyle: true, HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
+		Region: s3.DefaultRegion, BaseEndpoint: aws.String(f.endpoint), UsePathStyle: true, HTTPClient: f, Retryer: aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return getCredentials(accessKey), nil
 		}),
 	}, options...)
+}
+
+// Do implements awss3.HTTPClient. The SDK closes the request's body when the response's headers arrive,
+// and its WriteTo then fails with io.EOF. If net/http has not yet checked for the body's end, it takes
+// that for a write error and closes the connection during the response. Do therefore hides WriteTo.
+func (f *fixture) Do(request *http.Request) (*http.Response, error) {
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = struct{ io.ReadCloser }{request.Body}
+	}
+	return f.httpClient.Do(request)
 }
 
 // newRequest returns an unsigned request. Each header has the form "Name: value".
