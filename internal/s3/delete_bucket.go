@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 
 	"ecstore/internal/catalog"
@@ -79,8 +80,11 @@ func (s *Server) retainBucket(name string) error {
 
 // checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.
 func (s *Server) checkFence(bucket *catalog.Bucket) error {
-	if isFenced, err := mirror.IsFenced(s.config.Store, bucket); !isFenced {
-		return err
+	if isFenced, err := mirror.IsFenced(s.config.Store, bucket); err != nil {
+		// SlowDown would tell the client that nothing was done, but the write may be committed.
+		return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("cannot read the deletion fence of bucket %q; retry with backoff", bucket.Name), err)
+	} else if !isFenced {
+		return nil
 	}
 	return s3err.ServiceUnavailable.Errorf("bucket %q may have been deleted, and this proxy cannot reach the control plane", bucket.Name)
 }

@@ -70,6 +70,18 @@ func TestDisconnectedProxyAcknowledgesNoWriteToADeletedBucket(t *testing.T) {
 	f.newDisconnectedFixture().putObject("key", []byte("data"))
 }
 
+func TestShedFenceReadAfterACommitIsNotSlowDown(t *testing.T) {
+	f := newFixture(t)
+	disconnected := f.newDisconnectedFixture()
+	f.interceptCalls("Get", func() error {
+		if f.store.CountKeys() > 0 {
+			return object.ErrOverloaded
+		}
+		return nil
+	})
+	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", disconnected.sendSigned("PUT", "/tiles/key", "data"))
+}
+
 func TestCanceledDeletionStopsNoWriteWithoutTheControlPlane(t *testing.T) {
 	f := newFixture(t)
 	listCount := 0
