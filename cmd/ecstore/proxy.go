@@ -81,7 +81,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	})
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
-	go mirror.RunFollower(ctx, config.Store, p.control, slog.Default())
+	mirror.StartFollower(ctx, config.Store, p.control, slog.Default())
 	go multipart.RunCollector(ctx, config.Store, f.uploadExpiry, slog.Default())
 
 	served := make(chan error, 1)

@@ -53,18 +53,17 @@ func (g *generator) withdrawAccess(cluster *devclustertest.Cluster) {
 	g.RevokedKeyID = key.ID
 }
 
-// staleReplica records the changes of one poll of mirror.RunFollower.
+// staleReplica records the changes of the first poll of mirror.StartFollower.
 type staleReplica struct {
 	buckets      []*catalog.Bucket
 	accessKeyIDs []string
-	stop         func()
 	changes      []string
 }
 
-func (r *staleReplica) HasLease() bool { return false }
+func (r *staleReplica) HasLease() bool            { return false }
+func (r *staleReplica) HasStartedFromCache() bool { return true }
 
 func (r *staleReplica) ListEntries() ([]*catalog.Bucket, []string) {
-	r.stop()
 	return r.buckets, r.accessKeyIDs
 }
 
@@ -89,11 +88,11 @@ func requireMirror(t *testing.T, cluster *devclustertest.Cluster, expected *mani
 	})
 
 	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	replica := &staleReplica{
 		buckets:      []*catalog.Bucket{{Name: bucket, Created: current.Created}, {Name: deletedBucket, Created: expected.DeletedBucketCreated}},
-		accessKeyIDs: []string{"other", expected.RevokedKeyID}, stop: stop,
+		accessKeyIDs: []string{"other", expected.RevokedKeyID},
 	}
-	mirror.RunFollower(ctx, store, replica, slog.Default())
+	mirror.StartFollower(ctx, store, replica, slog.Default())
+	stop()
 	require.Equal(t, []string{"revoke " + expected.RevokedKeyID, "configure " + expected.Policy, "remove " + deletedBucket}, replica.changes)
 }

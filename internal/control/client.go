@@ -41,7 +41,8 @@ type Client struct {
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
 	// leaseEnd, if not nil, is when HasLease becomes false.
-	leaseEnd atomic.Pointer[time.Time]
+	leaseEnd            atomic.Pointer[time.Time]
+	hasStartedFromCache bool
 
 	subscriberMutex sync.Mutex
 	subscribers     map[chan struct{}]struct{}
@@ -76,6 +77,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	case <-changes:
 		c.writeCache()
 	case <-fallback:
+		c.hasStartedFromCache = true
 		slog.Warn("starting from the control cache", "map_version", cached.clusterMap.Version)
 	case err := <-mismatches:
 		return nil, errors.Join(err, c.Close())
@@ -91,6 +93,9 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	}
 	return c, nil
 }
+
+// HasStartedFromCache reports whether Connect returned without an answer from etcd.
+func (c *Client) HasStartedFromCache() bool { return c.hasStartedFromCache }
 
 // Close saves the cache file and disconnects.
 func (c *Client) Close() error {

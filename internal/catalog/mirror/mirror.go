@@ -15,12 +15,18 @@ import (
 	"ecstore/internal/object"
 )
 
-const pollInterval = time.Second
+const (
+	pollInterval = time.Second
+	// startTimeout bounds the wait for the first poll, whose reads can each last a deadline.
+	startTimeout = 10 * time.Second
+)
 
 // Replica is a proxy's copy of the catalog.
 type Replica interface {
 	// HasLease has the meaning that it has in catalog.Catalog.
 	HasLease() bool
+	// HasStartedFromCache reports whether the first copy came from a file, which can have any age.
+	HasStartedFromCache() bool
 	// ListEntries returns the copy, without contacting the control plane.
 	ListEntries() (buckets []*catalog.Bucket, accessKeyIDs []string)
 	// RemoveAccessKey, RemoveBucket and ApplyConfiguration change only the copy.
@@ -63,21 +69,31 @@ func storeRecord(store object.Store, key string, content []byte) error {
 	return err
 }
 
-// RunFollower applies the records to replica once per pollInterval while that has no lease, until ctx ends.
-func RunFollower(ctx context.Context, store object.Store, replica Replica, logger *slog.Logger) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pollInterval):
-		}
+// StartFollower applies the records to replica once per pollInterval while that has no lease, until ctx
+// ends. For a replica that has started from its cache, it returns after the first poll.
+func StartFollower(ctx context.Context, store object.Store, replica Replica, logger *slog.Logger) {
+	pollRecords := func() {
 		if replica.HasLease() {
-			continue
+			return
 		}
 		if err := applyRecords(store, replica); err != nil {
 			logger.Debug("cannot read the catalog's mirror", "error", err)
 		}
 	}
+	startCtx, reportStart := context.WithTimeout(ctx, startTimeout)
+	go func() {
+		if replica.HasStartedFromCache() {
+			pollRecords()
+		}
+		for reportStart(); ; pollRecords() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(pollInterval):
+			}
+		}
+	}()
+	<-startCtx.Done()
 }
 
 func applyRecords(store object.Store, replica Replica) (err error) {
