@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -150,6 +151,45 @@ func TestBudgetOfHotKeyWithLaggingServers(t *testing.T) {
 		histogram[m.measureRead([]string{"read"}, func() { m.pickClient().GetObject(key, GetOptions{}) })["budgeted"]]++
 	}
 	t.Logf("RESULT reads by request count: %v", histogram)
+}
+
+// Concurrent GETs of one key share rounds and ask for spare votes. The servers must not count more
+// requests than the responses report, each of which checkHistory bounds.
+func TestConcurrentReadsReportAllTheirRequests(t *testing.T) {
+	requireLongRun(t)
+	m := &requestMeter{cluster: startCluster(t, 14)}
+	defer m.checkHistory()
+	const key = "hot"
+	m.clients[0].PutObject(key, 1000)
+	m.setFaults(fault.Settings{ReplyDelayMilliseconds: 20}, m.findServers(key)[:3]...)
+	for _, readerCount := range []int{1, 8} {
+		countReads := func() (total int) {
+			for _, counts := range m.scrapeAll() {
+				total += counts["read"]
+			}
+			return total
+		}
+		var reportedCount, getCount atomic.Int64
+		var clients sync.WaitGroup
+		countBefore, deadline := countReads(), time.Now().Add(2*time.Second)
+		for index := range 2 + readerCount {
+			clients.Go(func() {
+				for time.Now().Before(deadline) {
+					if index < 2 {
+						m.pickClient().PutObject(key, pickSmallSize())
+					} else {
+						reportedCount.Add(int64(m.clients[0].GetObject(key, GetOptions{}).BackendRequests))
+						getCount.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		actualCount := int64(countReads() - countBefore)
+		t.Logf("RESULT readers=%d gets=%d reported_requests=%d requests_at_the_servers=%d", readerCount, getCount.Load(), reportedCount.Load(), actualCount)
+		require.Positive(t, actualCount)
+		require.LessOrEqual(t, actualCount, reportedCount.Load())
+	}
 }
 
 // A proxy dies when its commit has reached a chosen number of servers. Three of them then lag.

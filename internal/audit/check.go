@@ -5,12 +5,20 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// MaxBackendRequests is the promised limit of one read.
-const MaxBackendRequests = 28
+// The numbers of docs/guarantees.md.
+const (
+	// MaxBackendRequests is the promised limit of one read.
+	MaxBackendRequests = 28
+	dataFragmentCount  = 10
+	replyTimeout       = 2 * time.Second
+	// maxHandoffSize is the largest upload whose fragments can all be handed off.
+	maxHandoffSize = 2560 << 10
+)
 
 // Rule names what a Violation breaks.
 type Rule string
@@ -27,6 +35,8 @@ const (
 	RuleAvailability Rule = "availability"
 	// RuleStatus requires a status that fits the request, and 503 for every refusal.
 	RuleStatus Rule = "status"
+	// RuleDate permits a Last-Modified to validate only the version that it was sent with.
+	RuleDate Rule = "date"
 	// RuleListing requires a page to be sorted and within its range.
 	RuleListing Rule = "listing"
 )
@@ -45,6 +55,8 @@ type Result struct {
 	// Refusals has the permitted refusals by Window.Reason.
 	Refusals           map[string][]*Request
 	MaxBackendRequests int
+	// ValidatedDateCount counts the responses that took a date as proof of an unchanged object.
+	ValidatedDateCount int
 }
 
 type checker struct {
@@ -79,6 +91,7 @@ func Check(history *History) Result {
 		c.checkStatus(r)
 		c.checkAvailability(r)
 		c.checkContent(r)
+		c.checkDates(r)
 		c.checkPage(r)
 		if c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests); r.BackendRequests > MaxBackendRequests {
 			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
@@ -101,9 +114,9 @@ func (c *checker) checkStatus(r *Request) {
 		isValid = (r.Status == http.StatusPartialContent) == (r.Range != Range{}) &&
 			(r.IfMatch == "" || r.IfMatch == r.ETag) && (r.IfNoneMatch == "" || r.IfNoneMatch != r.ETag)
 	case http.StatusNotModified:
-		isValid = r.IfNoneMatch != "" && r.IfNoneMatch == r.ETag
+		isValid = r.IfNoneMatch != "" && r.IfNoneMatch == r.ETag || r.IfModifiedSince != Validator{}
 	case http.StatusPreconditionFailed:
-		isValid = r.IfMatch != ""
+		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{}
 	case http.StatusNotFound:
 		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep}, r.Kind)
 	}
@@ -120,12 +133,40 @@ func (c *checker) checkAvailability(r *Request) {
 	for _, window := range c.history.Windows {
 		// Only a proxy that fails itself may leave a request without a status or a first byte.
 		isCovered := window.ProxyIndex == r.ProxyIndex || window.ProxyIndex == AllProxies && (r.Status != StatusIncomplete || r.ETag != "")
-		if isCovered && r.Start <= window.End && window.Start <= r.End {
+		if isCovered && (!window.IsTolerated || r.mayFailWithOneServer()) && r.Start <= window.End && window.Start <= r.End {
 			c.Refusals[window.Reason] = append(c.Refusals[window.Reason], r)
 			return
 		}
 	}
 	c.report(RuleAvailability, r, "refusal outside every window")
+}
+
+// mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.
+func (r *Request) mayFailWithOneServer() bool {
+	switch r.Kind {
+	case KindWrite:
+		return r.Content.Size > maxHandoffSize
+	case KindGet, KindHead, KindGetTags:
+		return r.Status == http.StatusServiceUnavailable &&
+			(r.BackendRequests > MaxBackendRequests-dataFragmentCount || r.End-r.Start >= replyTimeout)
+	}
+	// The other calls but a delete contain reads whose requests are not reported.
+	return r.Kind != KindDelete
+}
+
+func (c *checker) checkDates(r *Request) {
+	var validated Validator
+	if r.Status == http.StatusNotModified {
+		validated = r.IfModifiedSince
+	} else if r.isSuccess() {
+		validated = r.IfUnmodifiedSince
+	}
+	if validated == (Validator{}) {
+		return
+	}
+	if c.ValidatedDateCount++; validated.ETag != r.ETag {
+		c.report(RuleDate, r, "the date %v belongs to ETag %s", validated.Date, validated.ETag)
+	}
 }
 
 // checkContent also covers the bytes that arrived before a download was aborted.

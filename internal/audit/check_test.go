@@ -144,6 +144,19 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			s.answerNext(old)
 			s.GetObject("k", options)
 		}},
+		{"304 for the date of an old version", RuleDate, func(s script) {
+			options := GetOptions{IfModifiedSince: s.getKey().GetValidator()}
+			s.putKey()
+			s.changeNext(func(r *savedResponse) { r.status = http.StatusNotModified })
+			s.GetObject("k", options)
+		}},
+		{"200 for the date of an old version", RuleDate, func(s script) {
+			options := GetOptions{IfUnmodifiedSince: s.getKey().GetValidator()}
+			s.putKey()
+			s.getKey()
+			s.answerNext(s.last)
+			s.GetObject("k", options)
+		}},
 		{"copy of an old version", RuleOrder, func(s script) {
 			s.CopyObject("k", "first")
 			old := s.last
@@ -191,6 +204,14 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		{"503 without a fault", RuleAvailability, func(s script) { s.answerNext(newStatus(503)); s.getKey() }},
 		{"503 during a fault of another proxy", RuleAvailability, func(s script) {
 			s.Recorder.PermitRefusals("test", 2, func() { s.answerNext(newStatus(503)); s.getKey() })
+		}},
+		{"early 503 of a read during a tolerated fault", RuleAvailability, func(s script) {
+			s.answerNext(newStatus(503))
+			s.Recorder.RecordToleratedFault("test", func() { s.getKey() })
+		}},
+		{"503 of a small write during a tolerated fault", RuleAvailability, func(s script) {
+			s.answerNext(newStatus(503))
+			s.Recorder.RecordToleratedFault("test", s.putKey)
 		}},
 		{"500 during a fault", RuleStatus, func(s script) {
 			s.Recorder.PermitRefusals("test", AllProxies, func() { s.answerNext(newStatus(500)); s.getKey() })

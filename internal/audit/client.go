@@ -68,6 +68,7 @@ func (c *Client) record(request *Request, call func(context.Context) error) *Req
 func (r *Request) parseReadHeaders(header http.Header) {
 	r.ETag, r.Header = header.Get("ETag"), header.Get("X-Amz-Meta-"+valueName)
 	r.Tag = strings.TrimPrefix(header.Get("X-Ecstore-Tagging"), valueName+"=")
+	r.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
 	r.BackendRequests, _ = strconv.Atoi(header.Get("X-Ecstore-Backend-Requests"))
 }
 
@@ -147,6 +148,7 @@ func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
 		output, err := c.S3.CopyObject(ctx, input)
 		if err == nil {
 			r.ETag = aws.ToString(output.CopyObjectResult.ETag)
+			r.LastModified = aws.ToTime(output.CopyObjectResult.LastModified).Truncate(time.Second)
 		}
 		return err
 	})
@@ -197,8 +199,9 @@ func (c *Client) DeleteObjects(keys ...string) {
 
 // GetOptions modifies GetObject.
 type GetOptions struct {
-	Range                Range
-	IfMatch, IfNoneMatch string
+	Range                              Range
+	IfMatch, IfNoneMatch               string
+	IfModifiedSince, IfUnmodifiedSince Validator
 	// BeforeBody runs between the response's headers and its body.
 	BeforeBody func()
 }
@@ -210,10 +213,19 @@ func formatOptional(value string) *string {
 	return &value
 }
 
+func (v Validator) getDate() *time.Time {
+	if v == (Validator{}) {
+		return nil
+	}
+	return &v.Date
+}
+
 // GetObject reads key.
 func (c *Client) GetObject(key string, options GetOptions) *Request {
 	r := &Request{Kind: KindGet, Key: key, Range: options.Range, IfMatch: options.IfMatch, IfNoneMatch: options.IfNoneMatch}
 	input := &s3.GetObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch)}
+	r.IfModifiedSince, r.IfUnmodifiedSince = options.IfModifiedSince, options.IfUnmodifiedSince
+	input.IfModifiedSince, input.IfUnmodifiedSince = r.IfModifiedSince.getDate(), r.IfUnmodifiedSince.getDate()
 	if r.Range != (Range{}) {
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", r.Range.Offset, r.Range.Offset+r.Range.Length-1))
 	}

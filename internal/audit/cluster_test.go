@@ -41,7 +41,9 @@ const (
 	waitTimeout   = 3 * time.Minute
 	// signalDelay lets a process apply a signal, which it does not acknowledge.
 	signalDelay = 100 * time.Millisecond
-	// healDelay is the documented time for which requests may fail after a network fault has ended.
+	// dialBackoff is the documented time for which a server that refused a connection counts as unreachable.
+	dialBackoff = 50 * time.Millisecond
+	// healDelay lets the connections that a network fault has stalled time out.
 	healDelay = time.Second
 )
 
@@ -210,11 +212,11 @@ func (c *cluster) checkHistory() Result {
 	for reason, refusals := range result.Refusals {
 		refusalCounts[reason] = len(refusals)
 	}
-	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch]) {
+	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch], result.Refusals[reasonHealed]) {
 		c.t.Logf("RESULT permitted refusal: %v", r)
 	}
-	c.t.Logf("RESULT requests=%d violations=%d max_reported_backend_requests=%d permitted_refusals=%v",
-		len(history.Requests), len(result.Violations), result.MaxBackendRequests, refusalCounts)
+	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d max_reported_backend_requests=%d permitted_refusals=%v",
+		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.MaxBackendRequests, refusalCounts)
 	for _, violation := range result.Violations[:min(len(result.Violations), 20)] {
 		c.t.Errorf("%s: %s", violation.Rule, violation.Message)
 	}

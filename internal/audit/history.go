@@ -41,15 +41,17 @@ type Request struct {
 
 	// Content is the body of a KindWrite, SourceKey the source of a KindCopy, and Value the tag or
 	// header that a change sets. Both of those kinds set the tag and the header to Value.
-	Content              Content `json:",omitzero"`
-	SourceKey, Value     string  `json:",omitempty"`
-	IfMatch, IfNoneMatch string  `json:",omitempty"`
-	Range                Range   `json:",omitzero"`
-	StartAfter           string  `json:",omitempty"`
+	Content                            Content   `json:",omitzero"`
+	SourceKey, Value                   string    `json:",omitempty"`
+	IfMatch, IfNoneMatch               string    `json:",omitempty"`
+	Range                              Range     `json:",omitzero"`
+	StartAfter                         string    `json:",omitempty"`
+	IfModifiedSince, IfUnmodifiedSince Validator `json:",omitzero"`
 
 	Status            int
-	Error             string `json:",omitempty"`
-	ETag, Tag, Header string `json:",omitempty"`
+	Error             string    `json:",omitempty"`
+	ETag, Tag, Header string    `json:",omitempty"`
+	LastModified      time.Time `json:",omitzero"`
 	// Size is the size of the object according to the response.
 	Size int64 `json:",omitempty"`
 	// Received is the part of the object that arrived, and Digest its xxHash.
@@ -59,6 +61,15 @@ type Request struct {
 	Entries         []Entry `json:",omitempty"`
 	IsTruncated     bool    `json:",omitempty"`
 }
+
+// Validator is the Last-Modified of an earlier response, with the ETag that it belonged to.
+type Validator struct {
+	Date time.Time
+	ETag string
+}
+
+// GetValidator returns the zero Validator for a response without an object.
+func (r *Request) GetValidator() Validator { return Validator{r.LastModified, r.ETag} }
 
 // Range is a range of bytes. The zero value in a request selects the whole object.
 type Range struct{ Offset, Length int64 }
@@ -88,6 +99,8 @@ type Window struct {
 	Reason     string
 	ProxyIndex int
 	Start, End time.Duration
+	// IsTolerated says that at most four servers failed, so only a few kinds of requests are covered.
+	IsTolerated bool
 }
 
 // History is the record of one run. Its times are readings of the recording process's monotonic clock.
@@ -117,11 +130,21 @@ func (r *Recorder) addRequest(request Request) {
 
 // PermitRefusals records the duration of action as a Window.
 func (r *Recorder) PermitRefusals(reason string, proxyIndex int, action func()) {
-	start := r.ReadClock()
+	r.recordWindow(Window{Reason: reason, ProxyIndex: proxyIndex}, action)
+}
+
+// RecordToleratedFault records the duration of action as a Window with IsTolerated.
+func (r *Recorder) RecordToleratedFault(reason string, action func()) {
+	r.recordWindow(Window{Reason: reason, ProxyIndex: AllProxies, IsTolerated: true}, action)
+}
+
+func (r *Recorder) recordWindow(window Window, action func()) {
+	window.Start = r.ReadClock()
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.history.Windows = append(r.history.Windows, Window{reason, proxyIndex, start, r.ReadClock()})
+		window.End = r.ReadClock()
+		r.history.Windows = append(r.history.Windows, window)
 	}()
 	action()
 }

@@ -9,11 +9,12 @@ import (
 )
 
 // Hot and large keys are never deleted, and churn keys are deleted often. A cold key is written once,
-// so that no overwrite hides its loss.
+// so that no overwrite hides its loss. A dated key changes a few times a second.
 const (
 	hotKeyCount     = 4
 	churnKeyCount   = 8
 	largeKeyCount   = 2
+	datedKeyCount   = 8
 	coldPrefixCount = 32
 	minSmallSize    = 8
 	// minLargeSize exceeds one stripe, so a large object is read through streams.
@@ -24,6 +25,8 @@ const (
 type load struct {
 	clients      []*Client
 	coldKeyCount atomic.Int64
+	// validators has recent responses for each dated key.
+	validators [datedKeyCount][4]atomic.Pointer[Request]
 }
 
 func (l *load) pickClient() *Client { return l.clients[rand.N(len(l.clients))] }
@@ -57,6 +60,8 @@ func (l *load) start(interval time.Duration) (stop func()) {
 	startWorkers(12, interval, func() { l.useSmallKey(pickKey("hot/", 1+rand.N(hotKeyCount))) })
 	startWorkers(6, interval, l.useChurnKey)
 	startWorkers(4, 2*interval, l.useColdKey)
+	startWorkers(3, 80*time.Millisecond, l.changeDatedKey)
+	startWorkers(2, interval, l.readDatedKey)
 	startWorkers(2, 100*interval, l.writeLargeKey)
 	startWorkers(2, 10*interval, l.readLargeKey)
 	return sync.OnceFunc(func() {
@@ -135,6 +140,44 @@ func (l *load) useColdKey() {
 		l.updateMetadata(key)
 	default:
 		l.readKey(key, minSmallSize)
+	}
+}
+
+// changeDatedKey sends one change, or two at once.
+func (l *load) changeDatedKey() {
+	index := rand.N(datedKeyCount)
+	key := fmt.Sprint("dated/", index)
+	var changes sync.WaitGroup
+	for range 1 + rand.N(2) {
+		changes.Go(func() {
+			switch client := l.pickClient(); rand.N(5) {
+			case 0:
+				client.DeleteObject(key)
+			case 1, 2:
+				l.saveValidator(index, client.UpdateHeader(key))
+			default:
+				client.PutObject(key, pickSmallSize())
+			}
+		})
+	}
+	changes.Wait()
+}
+
+func (l *load) readDatedKey() {
+	index := rand.N(datedKeyCount)
+	key, saved := fmt.Sprint("dated/", index), &l.validators[index]
+	var options GetOptions
+	if earlier := saved[rand.N(len(saved))].Load(); earlier != nil && rand.N(3) == 0 {
+		options.IfUnmodifiedSince = earlier.GetValidator()
+	} else if earlier != nil {
+		options.IfModifiedSince = earlier.GetValidator()
+	}
+	l.saveValidator(index, l.pickClient().GetObject(key, options))
+}
+
+func (l *load) saveValidator(keyIndex int, r *Request) {
+	if saved := &l.validators[keyIndex]; r.isSuccess() {
+		saved[rand.N(len(saved))].Store(r)
 	}
 }
 

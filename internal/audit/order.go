@@ -83,6 +83,7 @@ func (p *projection) addRequest(r *Request) {
 	case r.Status == http.StatusNotFound:
 		p.addStep(cmp.Or(r.SourceKey, r.Key), r, r.End, step{action: actionReadAbsent})
 	case r.Status == http.StatusPreconditionFailed:
+		// A date may fail for its own version too, so it only shows that the key exists.
 		p.addStep(r.Key, r, r.End, step{action: actionReadOther, etag: r.IfMatch})
 	case r.Kind == KindWrite:
 		p.addChange(r, step{action: actionWrite, etag: p.etags[r.Content], value: r.Value})

@@ -20,6 +20,7 @@ const faultDuration = 7 * time.Second
 const (
 	reasonInFlight   = "in flight when the fault began"
 	reasonTooMany    = "faults beyond the tolerated four"
+	reasonHealed     = "just after a fault"
 	reasonEpoch      = "membership change"
 	reasonProxyFault = "own proxy killed or paused"
 )
@@ -66,9 +67,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			stopLoad := c.start(interval)
 			defer func() {
 				stopLoad()
-				answerCounts := c.checkHistory().AnswerCounts
+				result := c.checkHistory()
+				require.Positive(t, result.ValidatedDateCount, "no date validated its version")
 				for _, kind := range []Kind{KindWrite, KindDelete, KindTag, KindHeader, KindGet, KindHead, KindList} {
-					require.Positive(t, answerCounts[kind], "no %s was answered", kind)
+					require.Positive(t, result.AnswerCounts[kind], "no %s was answered", kind)
 				}
 			}()
 			time.Sleep(time.Second)
@@ -84,8 +86,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-// beginFault permits the refusal of the requests that are in flight during action.
-func (c *cluster) beginFault(action func()) { c.PermitRefusals(reasonInFlight, AllProxies, action) }
+// beginFault permits the documented refusals of the requests that are in flight during action.
+func (c *cluster) beginFault(action func()) { c.RecordToleratedFault(reasonInFlight, action) }
 
 func (c *cluster) killServers(names ...string) {
 	c.logEvent("kill %v", names)
@@ -94,12 +96,13 @@ func (c *cluster) killServers(names ...string) {
 
 func (c *cluster) clearFaults(names ...string) { c.setFaults(fault.Settings{}, names...) }
 
-// exceedTolerance permits refusals during action and for healDelay, but not until repair has ended.
+// exceedTolerance permits refusals during action and for dialBackoff, but not until repair has ended.
 func (c *cluster) exceedTolerance(action func()) {
 	c.PermitRefusals(reasonTooMany, AllProxies, func() {
 		action()
-		time.Sleep(healDelay)
+		time.Sleep(dialBackoff)
 	})
+	c.RecordToleratedFault(reasonHealed, func() { time.Sleep(healDelay) })
 }
 
 func lagThenLoseDisks(c *cluster) {
@@ -288,7 +291,7 @@ func restartAllServers(c *cluster) {
 func changeMembership(c *cluster) {
 	change := func(arguments ...string) {
 		c.logEvent("%v", arguments)
-		c.PermitRefusals(reasonEpoch, AllProxies, func() {
+		c.RecordToleratedFault(reasonEpoch, func() {
 			c.RunCommand(arguments...)
 			c.RunCommand("node", "wait")
 		})
