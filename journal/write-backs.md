@@ -76,8 +76,25 @@ our plan, and is no proof about every plan.
 - **Probing every slot with a fragment.** Seed 247798 of f9bc806 then lacked one request for its write-back. When the budget
   is short, a read now probes only as many slots as give 10 fragments.
 - **Choosing sources by their number.** With a short budget, seed 324171 of fcd83ed chose two slots with the same index, and
-  left out the tenth. They are now chosen by the indexes that they add. This fix has no script of its own.
+  left out the tenth. They are now chosen by the indexes that they add.
 - **Treating a failed verification as a failed rebuild.** That would have kept a joining server from ever reporting.
 
 Four mutants went. "Repair counts the slot list" and "spent slots counted" patched code that no longer exists. "Fetch from
 slots without fragments" and "slot list counts dropped handoff fragments" now only waste requests in their scripts, which stay.
+
+## Two million seeds
+
+Seeds 1 to 2,000,016 at b8643f8 had 10 failures, all of them refusals. Each fix has a script in `budget_test.go` and a mutant.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 894870, 868641 | Spare probes left requests only for the fewest write-backs, and those went to stalled disks | Spare probes only if a write-back to every lagging slot still fits. A first reply shows that a server answers probes, but not that it can sync. |
+| 1312518 | Spare fetches used the requests of slots that still owed a probe, and so never got their write-back | Those requests are reserved |
+| 1153691, 1827496 | A proxy paused for 3 s sent nine first requests and took the reply timeout in the same instant. It then spent its budget on what five replies suggested. | A timer that fires 500 ms late postpones the reply timeout by a quarter of the remaining time, in both drivers |
+| 1252110 | The slot list named a lost fragment of a committed version, so the read fetched nine and could not afford the newer version | The slot list does not count for a version that is neither recent nor confirmed, since nothing of it is landing or retired |
+| 969832 | The tenth fragment was on a joining slot, which is a last resort. The read preferred a version that needed 16 of its 15 requests. | Joining slots are asked before probes that the budget cannot finish |
+| 1345639 | A slot replied as joining, joined 20 ms later, and was the only possible tenth holder | It is asked once more when all else has failed |
+| 778691, 741674 | **The check was wrong.** A probe found the target corrupt with fewer than 10 requests left. The guarantees permit that, but the check knew corruption only from fetched bytes, and a probe withdraws the fragment instead. | A probe that withdraws a fragment of its own target counts as finding corruption |
+
+Asking every joining slot again was wrong: its first reply can carry fragments, which then came twice, in 4% of the seeds.
+A slot that sent fragments is therefore not asked again.

@@ -31,6 +31,7 @@ type recordingOperation struct {
 	endedCount, doneAt  int
 	finishedAt          int
 	hasExceededDeadline bool
+	timers              []protocol.Timer
 }
 
 func (o *recordingOperation) Start() {
@@ -49,6 +50,7 @@ func (o *recordingOperation) HandleError(slot protocol.Slot, _ protocol.Tag) {
 
 func (o *recordingOperation) HandleTimer(timer protocol.Timer) {
 	o.outcomes, o.hasExceededDeadline = append(o.outcomes, outcome{kind: "timer"}), timer == protocol.TimerDeadline
+	o.timers = append(o.timers, timer)
 }
 
 func (o *recordingOperation) IsDone() bool { return o.endedCount >= o.doneAt || o.hasExceededDeadline }
@@ -192,6 +194,20 @@ func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
 			f.requireOutcomes(append(listReplies(2), test.expected)...)
 			<-f.executed
 		})
+	}
+}
+
+func TestPausePostponesReplyTimeout(t *testing.T) {
+	for lateness, expected := range map[time.Duration]protocol.Timer{time.Second: protocol.TimerReplyTimeout, 30 * time.Minute: protocol.TimerHedge} {
+		f := newFixture(t, 0)
+		f.startOperation(protocol.RequestRead, 1, 1, 1)
+		f.run.mutex.Lock()
+		f.run.schedule.hedge, f.run.schedule.replyTimeout = f.run.now-lateness, f.run.now
+		f.run.mutex.Unlock()
+		f.run.handleTimer()
+		f.deliverReplies(0, 1)
+		<-f.executed
+		require.Equal(t, []protocol.Timer{expected}, f.operation.timers, "lateness=%v", lateness)
 	}
 }
 

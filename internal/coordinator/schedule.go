@@ -52,7 +52,8 @@ func (r *Run) handleTimer() {
 	s := &r.schedule
 	r.beginEvent()
 	s.armed = 0
-	if r.now >= min(s.hedge, s.replyTimeout, s.deadline) {
+	if due := min(s.hedge, s.replyTimeout, s.deadline); r.now >= due {
+		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
 		r.releaseHeldReplies()
 	}
 	switch {

@@ -31,6 +31,16 @@ const driftDivisor = 100
 // GetReplyTimeout returns how long an operation waits for first replies.
 func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
 
+// PostponeReplyTimeout returns the time of the reply timeout after a timer that was set for due has fired
+// at now. A coordinator that was paused has yet to send some first requests, and to read some replies. If they
+// counted as lost, a read would spend its budget on a version that only the earliest replies suggest.
+func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Duration) time.Duration {
+	if now-due < t.Deadline/10 {
+		return replyTimeout
+	}
+	return max(replyTimeout, now+(deadline-now)/4)
+}
+
 // GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of
 // every operation that has already begun.
 func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/driftDivisor }

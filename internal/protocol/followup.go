@@ -50,8 +50,10 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 		}
 	}
 	f.slots &= r.getUsable() &^ r.followUpPending
-	if budget := max(r.getBudget(), 0); f.slots.Count() > budget {
-		f.slots = r.chooseMostUseful(target, &f, budget)
+	// A slot that owes another reply gets its write-back later.
+	deferredCount := (f.writeBack & r.getUsable() & r.followUpPending &^ target.writtenBack).Count()
+	if budget := max(r.getBudget(), 0); f.slots.Count()+deferredCount > budget {
+		f.slots = r.chooseMostUseful(target, &f, budget, deferredCount)
 	}
 	return f
 }
@@ -75,12 +77,26 @@ func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 	return 0
 }
 
-// limitProbes returns slots if the budget covers them and the write-back that follows. Otherwise it
-// returns as few as can verify target.
-func (r *Read) limitProbes(target *assessment, slots SlotSet) (chosen SlotSet) {
-	if slots.Count()+CommitQuorum-r.findHolders(&target.state.ID).Count() <= r.getBudget() {
+// limitProbes returns slots if the budget covers them and a write-back to every slot that lacks target.
+// A spare write-back is worth more than a spare probe, because a reply does not show that the disk can sync.
+func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
+	if slots.Count()+(r.getUsable()&^r.findHolders(&target.state.ID)).Count() <= r.getBudget() {
 		return slots
 	}
+	return r.chooseFewestProbes(target, slots)
+}
+
+// canAffordProbes reports whether the budget covers the probes that target needs, if any, and its write-back.
+func (r *Read) canAffordProbes(target *assessment) bool {
+	if target.committed || target.mayWriteBack {
+		return true
+	}
+	probes := r.chooseFewestProbes(target, r.findProbes(target)&^r.followUpPending)
+	return probes.Count()+CommitQuorum-r.findHolders(&target.state.ID).Count() <= r.getBudget()
+}
+
+// chooseFewestProbes returns as few of slots as can verify target.
+func (r *Read) chooseFewestProbes(target *assessment, slots SlotSet) (chosen SlotSet) {
 	expected := target.intact | r.countIndexes(target.probing&r.followUpPending&^r.stalled, &target.state)&target.verifiable
 	for minGain := 2; minGain >= 0; minGain-- {
 		for slot := range (slots &^ chosen).All() {
@@ -94,9 +110,9 @@ func (r *Read) limitProbes(target *assessment, slots SlotSet) (chosen SlotSet) {
 	return chosen
 }
 
-// chooseMostUseful returns budget of f.slots: those that both deliver and commit, then as many as
-// complete the fragments, then those that commit.
-func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget int) SlotSet {
+// chooseMostUseful returns up to budget of f.slots: those that both deliver and commit, then as many as
+// complete the fragments, then those that commit. The others leave deferredCount requests unused.
+func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget, deferredCount int) SlotSet {
 	var sources SlotSet
 	for slot := range (f.slots & f.fetch).All() {
 		if r.findIndexes(slot, &target.state)&^target.received != 0 {
@@ -115,7 +131,7 @@ func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget int) Sl
 		}
 	}
 	chosen |= r.chooseSlots(f.slots&f.writeBack&^chosen, budget-chosen.Count())
-	return chosen | r.chooseSlots(f.slots&^chosen, budget-chosen.Count())
+	return chosen | r.chooseSlots(f.slots&^chosen, budget-deferredCount-chosen.Count())
 }
 
 // findDispensable returns the slots that are not known to hold a fragment of target, provided that
@@ -148,6 +164,7 @@ func (r *Read) sendFollowUps(target *assessment) bool {
 	r.target, r.hasTarget = target.version, true
 	target.fetched |= f.slots & f.fetch
 	target.probing |= f.slots & f.probe
+	target.writtenBack |= f.slots & f.writeBack
 	for slot := range f.slots.All() {
 		request := r.prepareRequest(RequestRead)
 		if f.writeBack.Contains(slot) {

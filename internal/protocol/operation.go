@@ -44,7 +44,7 @@ const (
 	// TimerHedge fires repeatedly, whenever replies have taken longer than a healthy server needs.
 	TimerHedge Timer = iota
 	// TimerReplyTimeout fires once, after Timing.GetReplyTimeout, or earlier if only servers that
-	// are known to be silent owe a reply.
+	// are known to be silent owe a reply. Timing.PostponeReplyTimeout applies to it.
 	TimerReplyTimeout
 	// TimerDeadline fires once, after Timing.Deadline. The driver reads its clock after it
 	// receives a reply and, if the deadline has passed, delivers this event instead.

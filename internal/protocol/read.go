@@ -53,6 +53,8 @@ type candidate struct {
 	fetched, delivered SlotSet
 	// probing holds the slots that were sent a probe for this version, and probed those that answered.
 	probing, probed SlotSet
+	// writtenBack holds the slots that were sent a write-back of this version.
+	writtenBack SlotSet
 }
 
 // Read finds a state that is current, committed and, for a GET, rebuildable. A slot's reply to its
@@ -69,6 +71,8 @@ type Read struct {
 	// A slot in failed gave an error, and is not asked again. Those in disconnected are, as a last resort.
 	firstSent, firstPending, followUpPending, failed, disconnected SlotSet
 	requestCount                                                   int
+	// unjoined holds the slots that replied as joining. They are asked again only when all else has failed.
+	unjoined SlotSet
 	// stalled holds the slots whose follow-up has outlasted the reply timeout. No plan relies on them.
 	stalled SlotSet
 	// slotRequestCounts adds up to requestCount.
@@ -148,6 +152,11 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		if r.cancelRequest(slot); !r.claimResend(slot, reply) {
 			r.failed.Add(slot)
 		}
+		// A second reply would repeat the fragments of the first.
+		if usable && len(reply.Fragments) == 0 && r.claimReconnect(slot) {
+			r.disconnected.Add(slot)
+			r.unjoined.Add(slot)
+		}
 		r.advance()
 		return
 	}
@@ -212,7 +221,7 @@ func (r *Read) forgetSlots(slots SlotSet) {
 		r.cancelRequest(slot)
 	}
 	r.discardVotes(slots)
-	r.firstSent &^= slots
+	r.firstSent, r.unjoined = r.firstSent&^slots, r.unjoined&^slots
 	// A joining server probably counts for nothing yet, so it is a last resort too.
 	joining := slots & r.Assignment.Joining
 	r.disconnected = r.disconnected&^slots | joining&^r.replaced

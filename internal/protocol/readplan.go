@@ -48,14 +48,14 @@ func (r *Read) advance() {
 			return
 		}
 		firstSent := r.firstSent
-		if !plan.hasTarget && r.reconnectSlots() {
+		if r.reconnectSlots(r.findLastResorts(&plan)) {
 			continue
 		}
 		if !r.extendFirstRound(&plan) || !r.startFollowUps(&plan) {
 			continue // A send failed at once, which changes the plan.
 		}
 		switch {
-		case r.followUpPending == r.stalled && r.reconnectSlots():
+		case r.followUpPending == r.stalled && r.reconnectSlots(r.disconnected):
 		case r.firstPending|r.followUpPending != 0:
 			return
 		case firstSent != r.firstSent:
@@ -69,13 +69,27 @@ func (r *Read) advance() {
 	}
 }
 
-// reconnectSlots lets the disconnected slots be asked again once no other can answer, and reports
+// findLastResorts returns the disconnected slots without which plan cannot succeed. Beside a target that
+// is merely over budget, only joining slots are worth a request: the others may be down for every retry,
+// and each retry has to commit a part of that target.
+func (r *Read) findLastResorts(plan *readPlan) SlotSet {
+	slots := r.disconnected &^ r.unjoined
+	if !plan.hasTarget {
+		return slots
+	}
+	if joining := slots & r.Assignment.Joining; joining != 0 && !r.canAffordProbes(&plan.target) {
+		return joining
+	}
+	return 0
+}
+
+// reconnectSlots lets slots, which are disconnected, be asked again once no other can answer, and reports
 // whether there were any. Doing so earlier would spend the budget on servers that are really down.
-func (r *Read) reconnectSlots() bool {
-	if r.disconnected == 0 || !r.isExhausted() {
+func (r *Read) reconnectSlots(slots SlotSet) bool {
+	if slots == 0 || !r.isExhausted() {
 		return false
 	}
-	r.failed, r.disconnected = r.failed&^r.disconnected, 0
+	r.failed, r.disconnected = r.failed&^slots, r.disconnected&^slots
 	// The budget may not allow for a later fetch.
 	r.options.Conditional = false
 	return true
@@ -181,6 +195,10 @@ func (r *Read) lacksBytes(c *candidate, state *State) bool {
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
 func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
 	askable := r.getUsable() &^ c.delivered
+	if !c.isRecent && r.confirmed.Version.Compare(c.version) < 0 {
+		// No fragment is landing and none is retired, so one that only the slot list names has been lost.
+		return c.received | r.countListed(askable, c.version.ID)
+	}
 	return c.received | r.countIndexes(askable&^c.probed, state) | r.countListed(askable&c.probed, c.version.ID)
 }
 

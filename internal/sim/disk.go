@@ -187,17 +187,19 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	}
 }
 
-// verifyFragments withdraws the corrupt ones among fragments from reply.
-func (s *server) verifyFragments(fragments []protocol.Fragment, reply *protocol.Reply) {
+// verifyFragments withdraws the corrupt ones among fragments from reply, and returns their versions.
+func (s *server) verifyFragments(fragments []protocol.Fragment, reply *protocol.Reply) (withdrawn []protocol.VersionID) {
 	for i := range fragments {
 		if f := &fragments[i]; isCorrupt(s.cluster.payloads[f.Location.Offset]) {
 			s.cluster.counters.add("server: withdrew a corrupt fragment from a report")
+			withdrawn = append(withdrawn, f.Version)
 			reply.OmitFragment(f)
 			reply.Fragments = slices.DeleteFunc(reply.Fragments, func(data protocol.FragmentData) bool {
 				return f.Version == reply.FragmentVersion && f.Index == data.Index
 			})
 		}
 	}
+	return withdrawn
 }
 
 // readFragments adds to reply every readable fragment of version, each index once.

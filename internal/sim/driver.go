@@ -26,8 +26,10 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
-	// isDisconnected says that it was an error, and isCorrupt that the reply had a corrupt fragment.
+	// isDisconnected says that it was an error, and isCorrupt that the reply showed a fragment to be corrupt.
 	isDisconnected, isCorrupt bool
+	// hasFailedProbe says that the server found a fragment of the probed version corrupt.
+	hasFailedProbe bool
 }
 
 // driver runs one protocol.Operation in a process: it is the Operation's Sender and its timers.
@@ -40,10 +42,10 @@ type driver struct {
 	assignment  protocol.Assignment
 	// joining holds the slots that are joining in any assignment that the Operation has seen.
 	joining protocol.SlotSet
-	// deadline is in the owner's clock.
-	deadline time.Duration
-	started  time.Duration
-	calls    []*call
+	// replyTimeout and deadline are in the owner's clock. replyTimeout becomes deadline when it has fired.
+	replyTimeout, deadline time.Duration
+	started                time.Duration
+	calls                  []*call
 
 	// opensStreams says that the Operation reads for a client, so config.streamsFragments applies.
 	opensStreams bool
@@ -70,30 +72,32 @@ func newDriver(owner *process, name string, k *key, assignment protocol.Assignme
 
 func (d *driver) start(operation protocol.Operation) {
 	d.operation, d.deadline = operation, d.owner.getUptime()+timing.Deadline
-	d.started = d.owner.cluster.now
+	d.started, d.replyTimeout = d.owner.cluster.now, d.owner.getUptime()+timing.GetReplyTimeout()
 	operation.Start()
 	d.reportResult()
-	d.startTimers(d.owner.cluster.config.hedgeDelay, false)
+	d.startTimers(d.owner.cluster.config.hedgeDelay)
 }
 
 // startTimers chains the hedges, at growing intervals, the reply timeout and the deadline, so that
 // an Operation has one pending event and leaves none behind for long.
-func (d *driver) startTimers(hedgeDelay time.Duration, hasTimedOut bool) {
+func (d *driver) startTimers(hedgeDelay time.Duration) {
 	if d.operation.IsFinished() {
 		return
 	}
-	timer, delay := protocol.TimerHedge, hedgeDelay
-	remaining := d.deadline - d.owner.getUptime()
-	if untilTimeout := remaining - timing.Deadline + timing.GetReplyTimeout(); !hasTimedOut && untilTimeout <= delay {
-		timer, delay = protocol.TimerReplyTimeout, untilTimeout
-	}
-	d.owner.startTimer(max(min(delay, remaining), 0), func() {
-		if d.admitEvent() {
-			d.markSlow()
-			d.operation.HandleTimer(timer)
-			d.reportResult()
-			d.startTimers(min(hedgeDelay*4, timing.Deadline/10), hasTimedOut || timer == protocol.TimerReplyTimeout)
+	delay := min(hedgeDelay, d.replyTimeout-d.owner.getUptime())
+	due := d.owner.getUptime() + delay
+	d.owner.startTimer(max(delay, 0), func() {
+		if !d.admitEvent() {
+			return
 		}
+		timer, now := protocol.TimerHedge, max(d.owner.getUptime(), due)
+		if d.replyTimeout = timing.PostponeReplyTimeout(d.replyTimeout, due, now, d.deadline); now >= d.replyTimeout && d.replyTimeout < d.deadline {
+			timer, d.replyTimeout = protocol.TimerReplyTimeout, d.deadline
+		}
+		d.markSlow()
+		d.operation.HandleTimer(timer)
+		d.reportResult()
+		d.startTimers(min(hedgeDelay*4, timing.Deadline/10))
 	})
 }
 
@@ -204,7 +208,8 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
 	if call.isDisconnected = reply == nil; reply != nil {
 		call.status = reply.Status
-		call.isCorrupt = slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
+		call.isCorrupt = call.hasFailedProbe ||
+			slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
 		owner.peerClocks[call.server.index].Observe(reply.Clock, call.sentUptime, owner.getUptime())
 		owner.nonVoters.put(&call.server.process, reply.Standing != protocol.StandingVoter)
 		if reply.Assignment != nil {

@@ -59,6 +59,21 @@ var mutants = []mutant{
 		{"read.go", "c.checksummed |= r.findListed(slot, c.version.ID) & (1 << fragment.Index)", "OLD; if BROKEN { c.checksummed.Add(fragment.Index) }"}}},
 	{name: "probes use the budget of the write-back", script: "TestProbesLeaveBudgetForWriteBack", edits: []edit{
 		{"followup.go", "slots SlotSet) (chosen SlotSet) {", "OLD if BROKEN { return slots };"}}},
+	{name: "probes leave the budget of one write-back", script: "TestProbesLeaveBudgetForEveryWriteBack", edits: []edit{
+		{"followup.go", "return r.chooseFewestProbes(target, slots)",
+			"if BROKEN && slots.Count()+CommitQuorum-r.findHolders(&target.state.ID).Count() <= r.getBudget() { return slots }; OLD"}}},
+	{name: "source chosen for a duplicate index", script: "TestShortBudgetSkipsSourceOfDuplicateIndex", edits: []edit{
+		{"followup.go", "&^ expected; gain != 0 {", "&^ expected; gain != 0 || BROKEN { if gain == 0 { gain = 1 << (AllSlots &^ expected).GetLowest() };"}}},
+	{name: "fetches use the budget of a deferred write-back", script: "TestSpareFetchesLeaveBudgetForDeferredWriteBack", edits: []edit{
+		{"followup.go", "&^ target.writtenBack).Count()", "OLD; if BROKEN { deferredCount = 0 }"}}},
+	{name: "reply timeout ignores a pause", script: "TestPausedProxyWaitsForFirstReplies", edits: []edit{
+		{"clock.go", "if now-due < t.Deadline/10", "OLD || BROKEN"}}},
+	{name: "slot list counts lost fragments", script: "TestSlotListOfOldUnconfirmedVersionDoesNotCount", edits: []edit{
+		{"readplan.go", "if !c.isRecent", "OLD && !BROKEN"}}},
+	{name: "joining slot not asked again", script: "TestReadAsksAgainWhenSlotHasJoined", edits: []edit{
+		{"read.go", "if usable &&", "OLD !BROKEN &&"}}},
+	{name: "unaffordable probes before a joining slot", script: "TestReadAsksJoiningSlotBeforeUnaffordableProbes", edits: []edit{
+		{"readplan.go", "!r.canAffordProbes(&plan.target)", "OLD && !BROKEN"}}},
 	{name: "repair writes back without verification", script: "TestRepairDoesNotCommitCorruptVersion", edits: []edit{
 		{"survey.go", "needsVerification() bool {", "OLD if BROKEN { return false };"}}},
 	{name: "non-voters verify only when asked", script: "TestNonVotersVerifyWithoutProbe", edits: []edit{

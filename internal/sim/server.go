@@ -177,7 +177,8 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, version, reply)
 		}
-		s.verifyFragments(state.SelectUnverified(nil, request, reply), reply)
+		withdrawn := s.verifyFragments(state.SelectUnverified(nil, request, reply), reply)
+		call.hasFailedProbe = request.Verify && slices.Contains(withdrawn, request.Known.Version.ID)
 		if s.cluster.config.streamsFragments && call.driver.opensStreams {
 			for i := range reply.Fragments {
 				reply.Fragments[i].Data = nil

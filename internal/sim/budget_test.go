@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts show that a read spends its 28 requests where they lead to an answer.
+
+// addFragment stores fragment index of put on slot.
+func (s *script) addFragment(slot protocol.Slot, put *clientRequest, index protocol.Slot) {
+	holder := s.getHolder(slot)
+	fragment := protocol.Fragment{Version: put.version.ID, Index: index, Landed: holder.getInstant()}
+	holder.storePayload(s.key, &fragment, encodeFragment(fragment.Version, index))
+	holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment})
+}
+
+func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Slots 4-13 have ten indexes. After the probe of slot 12, 13 requests remain for 14 slots.
+		v2 := s.interrupt(requestPut, allSlots, span(4, 11))
+		s.corrupt(v2, span(0, 3))
+		s.waitUntil("the fragments are dropped", func() bool {
+			return s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.GetHeld(v2.version.ID) != 0 }) == span(4, 13)
+		})
+		s.addFragment(13, v2, 4)
+		s.wait(2 * time.Second)
+		s.restart(allSlots &^ only(12))
+		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+	})
+}
+
+func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// One write-back suffices, but only the last of five slots answers it.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.wait(2 * time.Second)
+		s.restart(only(13))
+		s.hold(s.via(1, commitsTo(span(9, 12))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
+func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		s.restart(span(0, 1) | only(10))
+		s.hold(s.via(1, repliesFrom(span(11, 13))), s.via(1, commitsTo(only(6))))
+		lateProbe := s.hold(s.via(1, func(m *message) bool { return repliesFrom(only(9))(m) && m.call.request.Verify }))
+		get := s.begin(1, requestConditionalGet)
+		s.waitUntil("nine slots have V2", func() bool { return s.findMarkers(v2).Count() == 9 })
+		lateProbe.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
+func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Any five consecutive slots suggest V2, and all of them together make V1 current.
+		s.interrupt(requestPut, allSlots, 0b01010101010101)
+		s.wait(2 * time.Second)
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.proxies[1].pause(3 * time.Second)
+		s.requireState(get, s.v1, s.v1)
+		for _, call := range get.driver.calls {
+			require.False(s.t, call.request.Verify)
+		}
+	})
+}
+
+func TestSlotListOfOldUnconfirmedVersionDoesNotCount(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V2 is committed, and its slot list names a fragment that slot 0 has lost.
+		s.interrupt(requestPut, span(0, 11), allSlots)
+		s.loseFragments(only(0))
+		s.wait(2 * timing.GetGracePeriod())
+		v3 := s.interrupt(requestPut, allSlots, span(0, 4))
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestConditionalGet), v3, v3)
+	})
+}
+
+func TestReadAsksAgainWhenSlotHasJoined(t *testing.T) {
+	runScript(t, func(s *script) {
+		update := s.interrupt(requestUpdateTags, 0, span(0, 5))
+		scans := s.hold(func(m *message) bool { return m.scan != nil })
+		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
+		s.settle()
+		s.hold(s.via(1, repliesFrom(span(9, 12))))
+		head := s.begin(1, requestHead)
+		require.Equal(s.t, protocol.StandingJoining, s.servers[14].disk.partition.Standing)
+		scans.release()
+		s.requireState(head, s.v1, update)
+	})
+}
+
+func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.
+		s.loseFragments(only(10))
+		s.interrupt(requestPut, allSlots, only(0))
+		outdated := s.assignment
+		require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+		s.waitForVoters(only(9))
+		s.addFragment(9, s.v1, 9)
+		require.Equal(s.t, only(9), s.assignment.Joining)
+		s.proxies[1].assignment = outdated
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		s.requireState(s.begin(1, requestGet), s.v1, s.v1)
+	})
+}
+
+// Until the probes return, this run equals one in which V2 is intact and probing it is right.
+func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.interrupt(requestPut, allSlots, only(0))
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(0, 3))
+		s.hold(s.via(1, repliesFrom(only(13))))
+		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonFaultInRead])
+	})
+}
