@@ -81,6 +81,7 @@ our plan, and is no proof about every plan.
 
 Four mutants went. "Repair counts the slot list" and "spent slots counted" patched code that no longer exists. "Fetch from
 slots without fragments" and "slot list counts dropped handoff fragments" now only waste requests in their scripts, which stay.
+The second audit restored these two, with scripts that check the requests.
 
 ## Two million seeds
 

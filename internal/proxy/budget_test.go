@@ -118,6 +118,21 @@ func TestStalledDownloadsBlockNoTransfer(t *testing.T) {
 	})
 }
 
+func TestOpenDownloadsAreBoundedAndDoNotBlockInlineWrites(t *testing.T) {
+	const maxDownloadCount = 4096
+	p, _ := newSmallProxy(t, t.TempDir())
+	layer, tile := generateBody(2*erasure.MaxStripeLength), generateBody(erasure.MaxStripeLength)
+	require.NoError(t, putBody(p, "b/layer", bytes.NewReader(layer), len(layer)))
+	for range maxDownloadCount {
+		result, err := p.Get(object.GetRequest{Key: "b/layer"})
+		require.NoError(t, err)
+		defer result.Close()
+	}
+	_, err := p.Get(object.GetRequest{Key: "b/layer"})
+	require.ErrorIs(t, err, object.ErrOverloaded)
+	require.NoError(t, putBody(p, "b/tile", bytes.NewReader(tile), len(tile)))
+}
+
 func TestStalledUploadsBlockNoTransfer(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 4*erasure.MaxStripeLength + 12345} {
 		spoolDirectory := t.TempDir()

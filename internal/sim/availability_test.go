@@ -195,7 +195,27 @@ func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 		s.interrupt(requestUpdateTags, 0, span(0, 5)|host)
 		v2 := s.interrupt(requestPut, allSlots, host)
 		s.stop(span(10, 13))
-		s.requireState(s.begin(1, requestGet), v2, v2)
+		get := s.begin(1, requestGet)
+		s.requireState(get, v2, v2)
+		require.Len(t, get.driver.calls, protocol.SlotCount+commitQuorum-1, "first requests and write-backs of V2")
+	})
+}
+
+func TestNoFollowUpToSlotsWithoutFragments(t *testing.T) {
+	runScript(t, func(s *script) {
+		lost := span(0, 3)
+		s.loseFragments(lost)
+		get := s.begin(1, requestConditionalGet)
+		s.requireOutcome(get, outcomeSuccess)
+		var asked, fetched protocol.SlotSet
+		for _, call := range get.driver.calls {
+			if asked.Contains(call.slot) {
+				fetched.Add(call.slot)
+			}
+			asked.Add(call.slot)
+		}
+		require.NotZero(t, fetched)
+		require.Zero(t, fetched&lost)
 	})
 }
 

@@ -104,6 +104,10 @@ var mutants = []mutant{
 		{"readplan.go", "if r.mayBeReclaimed(c.version)", "OLD && (!BROKEN || r.first[c.reporter].IsLive())"}}},
 	{name: "partly reclaimed tombstone never resolves", script: "TestEverybodyRestartsDuringReclaim", edits: []edit{
 		{"readplan.go", "r.provesAbsence(c.version)", "OLD && !BROKEN"}}},
+	{name: "fetch from slots without fragments", script: "TestNoFollowUpToSlotsWithoutFragments", edits: []edit{
+		{"followup.go", "if !target.needsBytes", "OLD || BROKEN"}}},
+	{name: "slot list counts dropped handoff fragments", script: "TestSlotListNamesDroppedHandoffFragment", edits: []edit{
+		{"evidence.go", "report.confirmed == version", "OLD && !BROKEN"}}},
 	{name: "fallback to the oldest version", script: "TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded", edits: []edit{
 		{"readplan.go", "&& r.mayHaveUnlisted(&a)", "OLD && !BROKEN"}}},
 	{name: "replaced slot still counted", script: "TestFormerHolderCannotCompleteQuorum", edits: []edit{
