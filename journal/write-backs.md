@@ -98,4 +98,5 @@ Seeds 1 to 2,000,016 at b8643f8 had 10 failures, all of them refusals. Each fix 
 | 778691, 741674 | **The check was wrong.** A probe found the target corrupt with fewer than 10 requests left. The guarantees permit that, but the check knew corruption only from fetched bytes, and a probe withdraws the fragment instead. | A probe that withdraws a fragment of its own target counts as finding corruption |
 
 Asking every joining slot again was wrong: its first reply can carry fragments, which then came twice, in 4% of the seeds.
-A slot that sent fragments is therefore not asked again.
+A slot that sent fragments is therefore not asked again. Nor is any while a probe is outstanding: in seed 711382 of 0cd3460
+three such requests used the budget of a write-back whose probes had only just been sent when the reply timeout fired.

@@ -55,7 +55,7 @@ func (r *Read) advance() {
 			continue // A send failed at once, which changes the plan.
 		}
 		switch {
-		case r.followUpPending == r.stalled && r.reconnectSlots(r.disconnected):
+		case r.followUpPending == r.stalled && r.reconnectSlots(r.disconnected&^r.findPostponed()):
 		case r.firstPending|r.followUpPending != 0:
 			return
 		case firstSent != r.firstSent:
@@ -79,6 +79,17 @@ func (r *Read) findLastResorts(plan *readPlan) SlotSet {
 	}
 	if joining := slots & r.Assignment.Joining; joining != 0 && !r.canAffordProbes(&plan.target) {
 		return joining
+	}
+	return 0
+}
+
+// findPostponed returns the unjoined slots while a probe is outstanding. Even a stalled probe is more
+// likely to be answered than they are to have joined, and its write-back needs the requests.
+func (r *Read) findPostponed() SlotSet {
+	for i := range r.candidates {
+		if c := &r.candidates[i]; c.probing&^c.probed != 0 {
+			return r.unjoined
+		}
 	}
 	return 0
 }

@@ -100,6 +100,23 @@ func TestReadAsksAgainWhenSlotHasJoined(t *testing.T) {
 	})
 }
 
+func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten probes stall. With the two that replace them, they leave just the two write-backs that V2 needs.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.wait(2 * time.Second)
+		s.hold(func(m *message) bool { return m.scan != nil })
+		require.True(s.t, s.tryChangeHolder(12, s.servers[14]))
+		require.True(s.t, s.tryChangeHolder(13, s.servers[15]))
+		s.settle()
+		probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
+		head := s.begin(1, requestHead)
+		s.wait(timing.GetReplyTimeout())
+		probes.release()
+		s.requireState(head, v2, v2)
+	})
+}
+
 func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.

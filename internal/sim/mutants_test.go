@@ -72,6 +72,8 @@ var mutants = []mutant{
 		{"readplan.go", "if !c.isRecent", "OLD && !BROKEN"}}},
 	{name: "joining slot not asked again", script: "TestReadAsksAgainWhenSlotHasJoined", edits: []edit{
 		{"read.go", "if usable &&", "OLD !BROKEN &&"}}},
+	{name: "joining slots use the budget of a write-back", script: "TestJoiningSlotsLeaveBudgetForStalledProbes", edits: []edit{
+		{"readplan.go", "findPostponed() SlotSet {", "OLD if BROKEN { return 0 };"}}},
 	{name: "unaffordable probes before a joining slot", script: "TestReadAsksJoiningSlotBeforeUnaffordableProbes", edits: []edit{
 		{"readplan.go", "!r.canAffordProbes(&plan.target)", "OLD && !BROKEN"}}},
 	{name: "repair writes back without verification", script: "TestRepairDoesNotCommitCorruptVersion", edits: []edit{
