@@ -59,3 +59,33 @@ so a 2 MB layer costs about 10 requests and 40 windows. The documents have to sa
 
 The first and the last of those five are cases in which an unfinished write can fail a read, which the promises exclude.
 The first needs 3 unreachable servers and a race, and a retry ends it. The last needs 3 corrupt fragments of one unfinished write.
+
+## Second audit
+
+It covered the changes after 65959e1. The unchanged long run passed at 779f124, so every finding came from a new rule or from reading.
+
+| Finding | Fix |
+|---|---|
+| A stale 304 after a self-copy inside a delete. Reproduced on a real cluster; see [Last-Modified](last-modified.md) | cf64f23 |
+| A proxy that was down during a revocation, and restarted without the control plane, accepted the key for a second | It polls the mirror before it serves |
+| A write whose read of the fence was shed after its commit got `SlowDown`, which promised that nothing was done | `ServiceUnavailable`, and the error names the fence |
+| `TestDeleteObjects` failed 25 of 2,100 times on two busy cores, with "use of closed network connection" | The client's defect: the SDK's request body fails `WriteTo` with `io.EOF` once the response has begun, and `net/http` closes the connection. The test hides that method, and passed 2,100 of 2,100 beside the old one |
+
+The fence cannot make a PUT pass its own deadline: the first read ends before the write is prepared, and the second begins after its
+commit. Each can pass a deadline of its own, so on starved cores a write without the control plane has three chances to fail.
+
+For use after release, one build overwrote request strings after their handler and buffers in `buffer.Put`. With the race detector, it
+passed `internal/proxy` and `LagThenLoseDisks`. `TestStalledUploadsBlockNoTransfer` exceeded a timeout for buffer memory once, under the
+race detector at a load average of 100.
+
+**Wrong guess.** 32 concurrent readers of one key made Porcupine time out after 8 minutes. The test has 8.
+
+| Edited test | Verdict |
+|---|---|
+| `TestOpenDownloadsDoNotBlockInlineWrites` | Its successors no longer reached the limit of open downloads. Restored |
+| Four removed mutants | Two patched rules that still exist, and were restored. The old script of one no longer reached its rule |
+| `TestDownloadAfterTwoRounds...`, `TestTagUpdateArrivesAfterReclaim`, catch-up, control plane | Stricter |
+| `TestBucketLifecycle`, `TestDeleteBucketDuringPutFailsThePut`, admission, `httpserver`, `store`, `wire` | As strict for the new design |
+| Refusal rules of `sim` | Stricter in four cases. One is new, and documented: the verification of an unfinished version uses up the budget while the oldest current one cannot be rebuilt |
+| The simulator's two requests per slot | Now 28 in all, with those that a download may still send. The audit keeps two per server, which its cases meet |
+| `TestKeyStateConvergesInAnyOrderOfCommits` | Edited by this audit. It still compares the whole state, with the header time that a tombstone inherits |

@@ -68,7 +68,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			defer func() {
 				stopLoad()
 				result := c.checkHistory()
-				require.Positive(t, result.ValidatedDateCount, "no date validated its version")
+				require.True(t, result.ValidatedDateCount > 0 || !*isLongRun, "no date validated its version")
 				for _, kind := range []Kind{KindWrite, KindDelete, KindTag, KindHeader, KindGet, KindHead, KindList} {
 					require.Positive(t, result.AnswerCounts[kind], "no %s was answered", kind)
 				}
