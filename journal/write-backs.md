@@ -100,3 +100,5 @@ Seeds 1 to 2,000,016 at b8643f8 had 10 failures, all of them refusals. Each fix 
 Asking every joining slot again was wrong: its first reply can carry fragments, which then came twice, in 4% of the seeds.
 A slot that sent fragments is therefore not asked again. Nor is any while a probe is outstanding: in seed 711382 of 0cd3460
 three such requests used the budget of a write-back whose probes had only just been sent when the reply timeout fired.
+
+The postponement first had no limit. In seed 2779234 of 42e196d it left a delete 376 ms for its commit, so it now ends 500 ms before the deadline.

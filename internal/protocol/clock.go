@@ -38,7 +38,8 @@ func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Durat
 	if now-due < t.Deadline/10 {
 		return replyTimeout
 	}
-	return max(replyTimeout, now+(deadline-now)/4)
+	// What follows the timeout still needs a round trip.
+	return max(replyTimeout, min(now+(deadline-now)/4, deadline-t.Deadline/10))
 }
 
 // GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of

@@ -74,6 +74,20 @@ func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
 	})
 }
 
+func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Without voters, the delete commits only after the reply timeout.
+		s.restart(allSlots)
+		s.requireData(s.v1)
+		s.hold(s.via(1, repliesFrom(only(13))))
+		s.setLag(allSlots, 205*time.Millisecond)
+		deletion := s.newRequest(requestDelete, s.key)
+		s.proxies[1].startRequest(deletion)
+		s.proxies[1].pause(4500 * time.Millisecond)
+		s.requireOutcome(deletion, outcomeSuccess)
+	})
+}
+
 func TestSlotListOfOldUnconfirmedVersionDoesNotCount(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V2 is committed, and its slot list names a fragment that slot 0 has lost.

@@ -68,6 +68,8 @@ var mutants = []mutant{
 		{"followup.go", "&^ target.writtenBack).Count()", "OLD; if BROKEN { deferredCount = 0 }"}}},
 	{name: "reply timeout ignores a pause", script: "TestPausedProxyWaitsForFirstReplies", edits: []edit{
 		{"clock.go", "if now-due < t.Deadline/10", "OLD || BROKEN"}}},
+	{name: "reply timeout postponed without limit", script: "TestPostponedReplyTimeoutLeavesTimeForCommit", edits: []edit{
+		{"clock.go", "// What follows the timeout", "if BROKEN { return max(replyTimeout, now+(deadline-now)/4) } OLD"}}},
 	{name: "slot list counts lost fragments", script: "TestSlotListOfOldUnconfirmedVersionDoesNotCount", edits: []edit{
 		{"readplan.go", "if !c.isRecent", "OLD && !BROKEN"}}},
 	{name: "joining slot not asked again", script: "TestReadAsksAgainWhenSlotHasJoined", edits: []edit{
