@@ -72,7 +72,8 @@ It covered the changes after 65959e1. The unchanged long run passed at 779f124, 
 | `TestDeleteObjects` failed 25 of 2,100 times on two busy cores, with "use of closed network connection" | The client's defect: the SDK's request body fails `WriteTo` with `io.EOF` once the response has begun, and `net/http` closes the connection. The test hides that method, and passed 2,100 of 2,100 beside the old one |
 
 The fence cannot make a PUT pass its own deadline: the first read ends before the write is prepared, and the second begins after its
-commit. Each can pass a deadline of its own, so on starved cores a write without the control plane has three chances to fail.
+commit. Each can pass a deadline of its own, so on starved cores a write without the control plane has three chances to fail. The failure did
+not recur in 16 runs of `ControlPlaneDown`, with two clusters on each pair of cores.
 
 For use after release, one build overwrote request strings after their handler and buffers in `buffer.Put`. With the race detector, it
 passed `internal/proxy` and `LagThenLoseDisks`. `TestStalledUploadsBlockNoTransfer` exceeded a timeout for buffer memory once, under the
