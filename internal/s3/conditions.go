@@ -33,19 +33,22 @@ func decodeVersion(info *object.Info) (decoded version, err error) {
 // conditions holds the values of the precondition headers of a read or of a copy source.
 type conditions struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
 
-// addHeader records a header if name is that of a precondition.
+// addHeader records a header if name is that of a precondition. Repeated headers form a list, and a
+// list of dates is invalid and so ignored (RFC 9110 sections 13.1.3 and 13.1.4).
 func (c *conditions) addHeader(name, value string) {
 	switch name {
 	case "if-match":
-		c.match = strings.TrimPrefix(c.match+","+value, ",")
+		c.match = appendMember(c.match, value)
 	case "if-none-match":
-		c.noneMatch = strings.TrimPrefix(c.noneMatch+","+value, ",")
+		c.noneMatch = appendMember(c.noneMatch, value)
 	case "if-modified-since":
-		c.modifiedSince = value
+		c.modifiedSince = appendMember(c.modifiedSince, value)
 	case "if-unmodified-since":
-		c.unmodifiedSince = value
+		c.unmodifiedSince = appendMember(c.unmodifiedSince, value)
 	}
 }
+
+func appendMember(list, member string) string { return strings.TrimPrefix(list+","+member, ",") }
 
 // evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a date.
 func (c conditions) evaluateVersion(v *version) int {

@@ -74,7 +74,8 @@ func TestConditionalGet(t *testing.T) {
 	require.Equal(t, "k=v", notModified.Header.Get("X-Ecstore-Tagging"))
 	for status, cases := range map[int][][]string{
 		200: {{`If-None-Match: "x"`, "If-Modified-Since: " + future}, {"If-Match: " + etag, "If-Unmodified-Since: " + past},
-			{"If-Modified-Since: " + past}, {"If-Modified-Since: invalid"}, {"If-Match: *"}},
+			{"If-Modified-Since: " + past}, {"If-Modified-Since: invalid"}, {"If-Match: *"},
+			{"If-Modified-Since: " + past, "If-Modified-Since: " + future}, {"If-Unmodified-Since: " + future, "If-Unmodified-Since: " + past}},
 		304: {{"If-Modified-Since: " + notModified.Header.Get("Last-Modified")}, {"If-None-Match: *"}},
 		412: {{`If-Match: "x"`}, {"If-Match: W/" + etag}, {"If-Unmodified-Since: " + past}},
 	} {
