@@ -102,3 +102,7 @@ A slot that sent fragments is therefore not asked again. Nor is any while a prob
 three such requests used the budget of a write-back whose probes had only just been sent when the reply timeout fired.
 
 The postponement first had no limit. In seed 2779234 of 42e196d it left a delete 376 ms for its commit, so it now ends 500 ms before the deadline.
+
+Fresh seeds found two more at 42e196d. In 2292517 one of the fewest probes was late, although the budget had room for two
+spare ones: a read now sends as many as leave every write-back. In 2394282 a joining slot was the tenth server, and was asked
+only after the probes, with no request left for its write-back. It is now asked first when the quorum needs it.

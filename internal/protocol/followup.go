@@ -77,13 +77,15 @@ func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 	return 0
 }
 
-// limitProbes returns slots if the budget covers them and a write-back to every slot that lacks target.
-// A spare write-back is worth more than a spare probe, because a reply does not show that the disk can sync.
+// limitProbes returns the necessary ones of slots, and as many others as leave a write-back for every slot that
+// lacks target. A spare write-back is worth more than a spare probe: a reply does not show that the disk can sync.
 func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
-	if slots.Count()+(r.getUsable()&^r.findHolders(&target.state.ID)).Count() <= r.getBudget() {
-		return slots
-	}
-	return r.chooseFewestProbes(target, slots)
+	necessary := r.chooseFewestProbes(target, slots)
+	writeBackCount := (r.getUsable() &^ r.findHolders(&target.state.ID)).Count()
+	limit := r.getBudget() - writeBackCount
+	// A slot whose home index is verified elsewhere replaces no other, so it comes last.
+	chosen := necessary | r.chooseSlots(slots&^necessary&^r.countIndexes(necessary, &target.state), limit-necessary.Count())
+	return chosen | r.chooseSlots(slots&^chosen, limit-chosen.Count())
 }
 
 // canAffordProbes reports whether the budget covers the probes that target needs, if any, and its write-back.

@@ -70,14 +70,14 @@ func (r *Read) advance() {
 }
 
 // findLastResorts returns the disconnected slots without which plan cannot succeed. Beside a target that
-// is merely over budget, only joining slots are worth a request: the others may be down for every retry,
+// merely lacks budget or holders, only joining slots are worth a request: the others may be down for every retry,
 // and each retry has to commit a part of that target.
 func (r *Read) findLastResorts(plan *readPlan) SlotSet {
 	slots := r.disconnected &^ r.unjoined
 	if !plan.hasTarget {
 		return slots
 	}
-	if joining := slots & r.Assignment.Joining; joining != 0 && !r.canAffordProbes(&plan.target) {
+	if joining := slots & r.Assignment.Joining; joining != 0 && !(r.canReachQuorum(&plan.target) && r.canAffordProbes(&plan.target)) {
 		return joining
 	}
 	return 0
@@ -246,8 +246,11 @@ func (r *Read) extendFirstRound(plan *readPlan) bool {
 
 // canAdvance reports whether the slots that have replied suffice to commit target.
 func (r *Read) canAdvance(target *assessment) bool {
-	reachable := r.getUsable() | r.findHolders(&target.state.ID)
-	return r.planFollowUps(target).slots != 0 && (target.committed || reachable.Count() >= CommitQuorum)
+	return r.planFollowUps(target).slots != 0 && r.canReachQuorum(target)
+}
+
+func (r *Read) canReachQuorum(target *assessment) bool {
+	return target.committed || (r.getUsable()|r.findHolders(&target.state.ID)).Count() >= CommitQuorum
 }
 
 // findShortfall returns the least number of further first replies that the read needs.

@@ -45,6 +45,20 @@ func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
 	})
 }
 
+func TestSpareProbeReplacesLostOne(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Handoff fragments make seven of 13 probes suffice. They leave after the only reply timeout.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		for slot := range protocol.Slot(3) {
+			s.addFragment(slot, v2, 7+slot)
+		}
+		s.wait(2 * time.Second)
+		lostProbe := func(m *message) bool { return repliesFrom(only(3))(m) && m.call.request.Verify }
+		s.hold(s.via(1, repliesFrom(only(13))), s.via(1, lostProbe))
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
 func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
@@ -144,6 +158,27 @@ func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
 		s.proxies[1].assignment = outdated
 		s.hold(s.via(1, repliesFrom(span(11, 13))))
 		s.requireState(s.begin(1, requestGet), s.v1, s.v1)
+	})
+}
+
+func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The new holder of slot 9 is the tenth server. It verifies its fragment unasked, which saves a probe.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 4))
+		s.addFragment(0, v2, 10)
+		s.addFragment(1, v2, 3)
+		s.wait(2 * time.Second)
+		outdated := s.assignment
+		require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+		s.waitUntil("the new holder counts", func() bool {
+			p := s.servers[14].disk.partition
+			return p != nil && p.Standing == protocol.StandingEmpty
+		})
+		s.addFragment(9, v2, 9)
+		s.wait(2 * time.Second)
+		s.proxies[1].assignment = outdated
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
 	})
 }
 

@@ -60,8 +60,11 @@ var mutants = []mutant{
 	{name: "probes use the budget of the write-back", script: "TestProbesLeaveBudgetForWriteBack", edits: []edit{
 		{"followup.go", "slots SlotSet) (chosen SlotSet) {", "OLD if BROKEN { return slots };"}}},
 	{name: "probes leave the budget of one write-back", script: "TestProbesLeaveBudgetForEveryWriteBack", edits: []edit{
-		{"followup.go", "return r.chooseFewestProbes(target, slots)",
-			"if BROKEN && slots.Count()+CommitQuorum-r.findHolders(&target.state.ID).Count() <= r.getBudget() { return slots }; OLD"}}},
+		{"followup.go", "limit := r.getBudget()", "if BROKEN { writeBackCount = CommitQuorum - r.findHolders(&target.state.ID).Count() }; OLD"}}},
+	{name: "no spare probes", script: "TestSpareProbeReplacesLostOne", edits: []edit{
+		{"followup.go", "necessary := r.chooseFewestProbes(target, slots)", "OLD; if BROKEN { return necessary }"}}},
+	{name: "probes before a joining slot that the quorum needs", script: "TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes", edits: []edit{
+		{"readplan.go", "r.canReachQuorum(&plan.target)", "(OLD || BROKEN)"}}},
 	{name: "source chosen for a duplicate index", script: "TestShortBudgetSkipsSourceOfDuplicateIndex", edits: []edit{
 		{"followup.go", "&^ expected; gain != 0 {", "&^ expected; gain != 0 || BROKEN { if gain == 0 { gain = 1 << (AllSlots &^ expected).GetLowest() };"}}},
 	{name: "fetches use the budget of a deferred write-back", script: "TestSpareFetchesLeaveBudgetForDeferredWriteBack", edits: []edit{
@@ -77,7 +80,7 @@ var mutants = []mutant{
 	{name: "joining slots use the budget of a write-back", script: "TestJoiningSlotsLeaveBudgetForStalledProbes", edits: []edit{
 		{"readplan.go", "findPostponed() SlotSet {", "OLD if BROKEN { return 0 };"}}},
 	{name: "unaffordable probes before a joining slot", script: "TestReadAsksJoiningSlotBeforeUnaffordableProbes", edits: []edit{
-		{"readplan.go", "!r.canAffordProbes(&plan.target)", "OLD && !BROKEN"}}},
+		{"readplan.go", "r.canAffordProbes(&plan.target)", "(OLD || BROKEN)"}}},
 	{name: "repair writes back without verification", script: "TestRepairDoesNotCommitCorruptVersion", edits: []edit{
 		{"survey.go", "needsVerification() bool {", "OLD if BROKEN { return false };"}}},
 	{name: "non-voters verify only when asked", script: "TestNonVotersVerifyWithoutProbe", edits: []edit{
