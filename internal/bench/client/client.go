@@ -61,7 +61,7 @@ func (c *Client) connect(task *eventloop.Task, preferredIndex uint64, now time.D
 			if !includeAvoided && now < endpoint.avoidUntil {
 				continue
 			}
-			if result, err = endpoint.acquireConnection(task); err == nil {
+			if result, err = endpoint.acquireConnection(task, now); err == nil {
 				return endpointIndex, result, nil
 			}
 			endpoint.avoidUntil = max(endpoint.avoidUntil, c.log.Now()+redialDelay)

@@ -111,3 +111,18 @@ func TestSwiftTagUpdateSurvivesClosedIdleConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionIsNotReusedAfterMaxIdleTime(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusAccepted) }))
+	runSession(t, clusterfile.APISwift, server, func(session *Session) {
+		executeRequest := func() *connection {
+			_, err := session.Execute(workload.Request{Kind: history.UpdateTags}, 0, new(history.Operation))
+			require.NoError(t, err)
+			return session.connection
+		}
+		first := executeRequest()
+		require.Same(t, first, executeRequest())
+		first.idleSince -= maxIdleTime
+		require.NotSame(t, first, executeRequest())
+	})
+}

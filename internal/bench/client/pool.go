@@ -16,12 +16,17 @@ const (
 	dialTimeout = 2 * time.Second
 	// redialDelay is how long an endpoint is avoided after a failed dial.
 	redialDelay = 200 * time.Millisecond
+	// maxIdleTime is the default of net/http. It is below the proxy's idle timeout, because a request
+	// that is sent just as the server closes the connection is lost.
+	maxIdleTime = 90 * time.Second
 )
 
 type connection struct {
 	socket *eventloop.Connection
 	// stream is the socket, or a TLS connection over it.
 	stream net.Conn
+	// idleSince is on the log's clock.
+	idleSince time.Duration
 }
 
 // writeSegments consumes the list segments.
@@ -62,13 +67,13 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	return result, nil
 }
 
-// acquireConnection skips idle connections that the server has closed, because
-// a write that fails after it was sent cannot be retried.
-func (e *endpoint) acquireConnection(task *eventloop.Task) (*connection, error) {
+// acquireConnection skips idle connections that the server has closed or may be
+// about to, because a write that fails after it was sent cannot be retried.
+func (e *endpoint) acquireConnection(task *eventloop.Task, now time.Duration) (*connection, error) {
 	for len(e.idle) > 0 {
 		last := e.idle[len(e.idle)-1]
 		e.idle = e.idle[:len(e.idle)-1]
-		if !last.socket.IsHungUp() {
+		if !last.socket.IsHungUp() && now-last.idleSince < maxIdleTime {
 			last.socket.SetTask(task)
 			return last, nil
 		}
@@ -79,7 +84,7 @@ func (e *endpoint) acquireConnection(task *eventloop.Task) (*connection, error) 
 		return nil, err
 	}
 	if e.tlsConfig != nil {
-		return &connection{socket, tls.Client(socket, e.tlsConfig)}, nil
+		return &connection{socket: socket, stream: tls.Client(socket, e.tlsConfig)}, nil
 	}
-	return &connection{socket, socket}, nil
+	return &connection{socket: socket, stream: socket}, nil
 }

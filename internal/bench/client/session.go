@@ -79,7 +79,7 @@ func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, op
 		operation.Outcome = classifyError(err)
 	}
 	if s.reusable && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
-		endpoint.idle = append(endpoint.idle, connection)
+		connection.idleSince, endpoint.idle = operation.End, append(endpoint.idle, connection)
 	} else {
 		connection.socket.Close()
 	}
