@@ -106,3 +106,11 @@ The postponement first had no limit. In seed 2779234 of 42e196d it left a delete
 Fresh seeds found two more at 42e196d. In 2292517 one of the fewest probes was late, although the budget had room for two
 spare ones: a read now sends as many as leave every write-back. In 2394282 a joining slot was the tenth server, and was asked
 only after the probes, with no request left for its write-back. It is now asked first when the quorum needs it.
+
+Seeds 2,000,017 to 3,300,024 at 681c045 found three more:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 2347291 | A first request after the reply timeout counts as timed out at once. The read therefore used the fallback of a plan that had been built to wait for it, and probed every slot. | The fallback needs a plan that expected no more replies. Spare probes also leave a write-back for a slot that has yet to reply, which alone did not fix the seed. |
+| 2774862 | **Repair spread a version with 9 intact fragments.** Six servers had corrupt ones. One dropped its fragment between the survey and the verification, and sent a retired, intact copy. This is seed 50890 again, in repair. | A verification counts only if the next survey still lists all its sources |
+| 2955301 | A former holder got another slot before it had dropped its keys, and brought back the marker of an unfinished version whose fragments had been collected | **Not fixed.** Reads are right, and the current version has 14 fragments, but that server keeps the key in its backlog until an overwrite. A joining server would have to forget its unconfirmed markers without retiring fragments that a committed version needs. |

@@ -81,7 +81,9 @@ func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 // lacks target. A spare write-back is worth more than a spare probe: a reply does not show that the disk can sync.
 func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
 	necessary := r.chooseFewestProbes(target, slots)
-	writeBackCount := (r.getUsable() &^ r.findHolders(&target.state.ID)).Count()
+	holders := r.findHolders(&target.state.ID)
+	// The quorum may need a slot that has yet to reply.
+	writeBackCount := max((r.getUsable() &^ holders).Count(), CommitQuorum-holders.Count())
 	limit := r.getBudget() - writeBackCount
 	// A slot whose home index is verified elsewhere replaces no other, so it comes last.
 	chosen := necessary | r.chooseSlots(slots&^necessary&^r.countIndexes(necessary, &target.state), limit-necessary.Count())

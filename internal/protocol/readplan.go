@@ -37,6 +37,8 @@ type readPlan struct {
 	// fallback is the oldest current state that unlisted fragments could make attainable, or oldest.
 	fallback    assessment
 	hasFallback bool
+	// wasExhausted is isExhausted at the time of the plan. Without it, the plan has counted on no probe.
+	wasExhausted bool
 }
 
 // advance returns the result if the evidence allows one, and otherwise sends what can bring it
@@ -117,6 +119,7 @@ func (r *Read) isExhausted() bool {
 // that meets all conditions.
 func (r *Read) buildPlan(plan *readPlan) {
 	exhausted := r.isExhausted()
+	plan.wasExhausted = exhausted
 	if !r.hasQuorum(exhausted) {
 		return
 	}
@@ -303,7 +306,7 @@ func (r *Read) startFollowUps(plan *readPlan) bool {
 		return r.sendFollowUps(&plan.target)
 	case plan.hasTarget && expected == 0:
 		return r.sendFollowUps(&plan.target)
-	case !plan.hasTarget && plan.hasCurrent && r.isExhausted():
+	case !plan.hasTarget && plan.hasCurrent && plan.wasExhausted:
 		// Inventories are bounded and fragments land late, so asking can still find enough.
 		return r.sendFollowUps(&plan.fallback)
 	}

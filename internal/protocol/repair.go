@@ -71,8 +71,9 @@ func (r *Recovery) dropAbandoned(findings []*finding, expired [][]Fragment) erro
 // verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to
 // an older target if too few are intact.
 func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
-	// Both are indexed like findings.
+	// All three are indexed like findings.
 	intact, rejected := make([]VersionID, len(findings)), make([][]VersionID, len(findings))
+	sources := make([]Placements, len(findings))
 	var examined []int
 	for {
 		var rebuilds []Rebuild
@@ -91,7 +92,7 @@ func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
 		r.host.RebuildFragments(&p.Assignment, rebuilds)
 		for j, i := range indexes {
 			if version := rebuilds[j].State.ID.Version.ID; rebuilds[j].Err == nil {
-				intact[i] = version
+				intact[i], sources[i] = version, rebuilds[j].Sources
 			} else {
 				rejected[i] = append(rejected[i], version)
 				findings[i].selectTarget(rejected[i])
@@ -103,6 +104,10 @@ func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
 		return err
 	}
 	for _, i := range examined {
+		// A source that has dropped its fragment may have sent a retired copy, which will not last.
+		if !findings[i].listsAll(intact[i], &sources[i]) {
+			intact[i] = VersionID{}
+		}
 		for f := findings[i]; f.needsVerification() && f.target.ID.Version.ID != intact[i]; f.selectTarget(rejected[i]) {
 			rejected[i] = append(rejected[i], f.target.ID.Version.ID)
 		}

@@ -142,6 +142,16 @@ func (f *finding) needsVerification() bool {
 	return f.replied.Count() >= CommitQuorum && !f.mayWriteBack(&f.target, 0)
 }
 
+// listsAll reports whether the slots still list each of the placements of version.
+func (f *finding) listsAll(version VersionID, placements *Placements) bool {
+	for slot, indexes := range placements {
+		if indexes&^f.countListed(1<<slot, version) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // isTargetCommitted reports whether there is a target, and it is committed.
 func (f *finding) isTargetCommitted() bool {
 	return f.target.Marker != nil && f.isCommitted(&f.target.ID)

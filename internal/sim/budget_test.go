@@ -182,6 +182,28 @@ func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
 	})
 }
 
+func TestProbesLeaveBudgetForSlotThatHasYetToReply(t *testing.T) {
+	for _, lag := range []time.Duration{0, 400 * time.Millisecond} {
+		runScript(t, func(s *script) {
+			// Eight of nine probes suffice. The former holder of slot 9 costs a request, and the new one is the tenth server.
+			v2 := s.interrupt(requestPut, allSlots, span(0, 4))
+			s.addFragment(0, v2, 10)
+			s.addFragment(1, v2, 11)
+			s.wait(2 * time.Second)
+			outdated := s.assignment
+			require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+			s.wait(time.Second)
+			s.setLag(only(9), lag)
+			s.proxies[1].assignment = outdated
+			s.hold(s.via(1, repliesFrom(span(10, 13))))
+			others := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(0, 8))))
+			get := s.begin(1, requestConditionalGet)
+			others.release()
+			s.requireState(get, v2, v2)
+		})
+	}
+}
+
 // Until the probes return, this run equals one in which V2 is intact and probing it is right.
 func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
 	runScript(t, func(s *script) {

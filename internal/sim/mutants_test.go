@@ -61,6 +61,12 @@ var mutants = []mutant{
 		{"followup.go", "slots SlotSet) (chosen SlotSet) {", "OLD if BROKEN { return slots };"}}},
 	{name: "probes leave the budget of one write-back", script: "TestProbesLeaveBudgetForEveryWriteBack", edits: []edit{
 		{"followup.go", "limit := r.getBudget()", "if BROKEN { writeBackCount = CommitQuorum - r.findHolders(&target.state.ID).Count() }; OLD"}}},
+	{name: "no write-back reserved for a slot that has yet to reply", script: "TestProbesLeaveBudgetForSlotThatHasYetToReply", edits: []edit{
+		{"followup.go", "CommitQuorum-holders.Count())", "OLD; if BROKEN { writeBackCount = (r.getUsable() &^ holders).Count() }"}}},
+	{name: "fallback from a plan without probes", script: "TestProbesLeaveBudgetForSlotThatHasYetToReply", edits: []edit{
+		{"readplan.go", "&& plan.wasExhausted", "&& (plan.wasExhausted || BROKEN && r.isExhausted())"}}},
+	{name: "repair counts a retired copy", script: "TestRepairDoesNotCountRetiredCopy", edits: []edit{
+		{"repair.go", "if !findings[i].listsAll(intact[i], &sources[i])", "OLD && !BROKEN"}}},
 	{name: "no spare probes", script: "TestSpareProbeReplacesLostOne", edits: []edit{
 		{"followup.go", "necessary := r.chooseFewestProbes(target, slots)", "OLD; if BROKEN { return necessary }"}}},
 	{name: "probes before a joining slot that the quorum needs", script: "TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes", edits: []edit{

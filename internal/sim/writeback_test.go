@@ -168,3 +168,20 @@ func TestRepairDoesNotCommitCorruptVersion(t *testing.T) {
 		require.Equal(s.t, allSlots, s.findFragments(s.v1), "repair must fall back to V1")
 	})
 }
+
+func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(10, 11))
+		reads := s.hold(requestsTo(protocol.RequestRead, allSlots))
+		s.enableRepair()
+		s.waitUntil("repair verifies V2", func() bool { return len(reads.held) > 0 })
+		s.getHolder(9).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: v2.version.ID, Index: 9}})
+		reads.release()
+		s.wait(time.Minute)
+		require.Equal(s.t, only(0), s.findMarkers(v2))
+		s.requireData(s.v1)
+	})
+}
