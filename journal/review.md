@@ -100,6 +100,26 @@ Options for the first defect:
 - The comparison and the advance of a date moved from `s3/metadata` to `protocol.Modification`.
 - The 30 largest of 71 pairs of repeated lines were imports, declarations and short idioms. None was merged.
 
+## Checked against sources
+
+A later pass opened what these changes rely on.
+
+| Source | Assumption | Result |
+|---|---|---|
+| RFC 9110 13.1.3, 13.1.4 | The last of several `If-Modified-Since` or `If-Unmodified-Since` headers decides | **Wrong**: a list of dates must be ignored. Two headers could give 304. Fixed in 0b8c963, with a case in `TestConditionalGet` |
+| RFC 9110 8.8.2.1, 8.8.2.2, 13.1.5 | Last-Modified is never after Date. A date is strong only if the representation did not change twice in its second. `If-Range` with a weak date is false | Holds. Sections 13.1.3 and 13.1.4 compare dates plainly, so the 200 and 412 for an ambiguous second are a deliberate deviation |
+| Pebble 2.1.7, `batch.go` (`flushableBatch.Less`) | Of equal keys in a batch the last one wins, so the presort must be stable | Holds. `sortRecords` breaks ties by offset |
+| `db.go` (`AsyncFlush`) | Its channel covers a large batch that bypassed the memtable | It is that of the last queue entry, which follows the batch |
+| `compaction_scheduler.go`, `compaction_grant_handle.go`, `DB.Close` | `Done` may call `Metrics` and `Schedule`, and `TrySchedule` may not | Holds: `Done` and `Unregister` are called without Pebble's locks |
+| `options.go`, `metrics.go` | `LBaseMaxBytes` sizes the level that receives level 0; `Score` is 0 unless a level needs compaction | Holds. Pebble's comment marks `DisableWAL` as untested, so the store's crash tests are the evidence for it |
+| fasthttp 1.80.0, `header.go` | A pooled `RequestHeader` carries nothing from another connection, even after an error | Holds: `Read` resets every parsed field, and `copyHead` copies before the parser returns to the pool |
+| Go 1.26.8, `syscall/net.go`, `syscall_linux.go`, `internal/poll/fd_unix.go` | The descriptor is valid inside the callback; deadlines apply; a pointer converted in the argument list of `RawSyscall` stays alive | Holds. Nothing uses the descriptor outside the callback |
+| etcd 3.6.17, `etcdserver/v3_server.go`, `txn/txn.go` | The read-only transaction that renews the lease is linearizable | Holds, because none of its reads is `Serializable` |
+| `etcdserver/server.go`, `rpctypes/error.go`, `client/v3/cluster.go` | Member changes are refused for 5 s after a connection, with `Unavailable`; a repeated removal gives `ErrMemberNotFound`; `MemberList` is linearizable | Holds. An addition that timed out and commits between a retry's list and its request gives "Peer URLs already exists"; repeating the command succeeds |
+
+The RFC was read in copies of those sections. Following the pages on a fresh clone found one failing example: Debian 12's aws CLI
+ignores `AWS_ENDPOINT_URL`, and addressed AWS. The client tests use a newer one.
+
 ## Left as it is
 
 - If a proxy crashes after it has overwritten a newer copy of a bucket's configuration and before it has checked for that, the copy
