@@ -114,3 +114,13 @@ Seeds 2,000,017 to 3,300,024 at 681c045 found three more:
 | 2347291 | A first request after the reply timeout counts as timed out at once. The read therefore used the fallback of a plan that had been built to wait for it, and probed every slot. | The fallback needs a plan that expected no more replies. Spare probes also leave a write-back for a slot that has yet to reply, which alone did not fix the seed. |
 | 2774862 | **Repair spread a version with 9 intact fragments.** Six servers had corrupt ones. One dropped its fragment between the survey and the verification, and sent a retired, intact copy. This is seed 50890 again, in repair. | A verification counts only if the next survey still lists all its sources |
 | 2955301 | A former holder got another slot before it had dropped its keys, and brought back the marker of an unfinished version whose fragments had been collected | **Not fixed.** Reads are right, and the current version has 14 fragments, but that server keeps the key in its backlog until an overwrite. A joining server would have to forget its unconfirmed markers without retiring fragments that a committed version needs. |
+
+Seeds 1 to 1,000,000 pass at d0bbb62 and 0598c7d, but that proves less than it seems. A fresh million, from 4,000,001, had five
+failures at 0598c7d, against five per million at b8643f8. The refusals among them fell from five to two, and the rest were of kinds that the
+first two million had not shown. [Simulator](../docs/simulator.md#result) lists the four open ones. Fixes that were not tried:
+
+- 4422828: take a marker in a follow-up reply as a candidate. Those replies lack the marker, so it costs a probe.
+- 4928704: prefer a target whose listed fragments suffice. On a hot key that would move reads from a committed version to a write-back.
+- 4575545: make the confirm of a copy conditional on the epoch, as `setStanding` is. 4298949 is 2955301 again.
+
+**The fifth, 4130808, was an error of the check.** It sent the final reads while five idle servers were still paused. They now wait for the pauses to end.

@@ -22,6 +22,12 @@ func (c *cluster) checkFinalState() {
 		c.overwriteUnreadableKeys()
 		c.checkConvergence()
 	}
+	// A paused server without work has no event, so the cluster can be idle before its pause ends.
+	for _, s := range c.servers {
+		if s.pausedUntil > c.now {
+			c.runUntil(s.pausedUntil-c.now, nil)
+		}
+	}
 	for _, k := range c.keys {
 		if r := c.runRequest(c.proxies[0], c.newRequest(requestGet, k)); r.outcome == outcomeRefused && !c.mayLackQuorum {
 			c.fail(CheckDurability, "%v was refused after all repairs: %v", r, r.err)

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -63,4 +64,12 @@ func BenchmarkRunSeed(b *testing.B) {
 	for seed := uint64(0); b.Loop(); seed++ {
 		RunSeed(seed, nil)
 	}
+}
+
+func TestFinalReadsWaitForPausedServers(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.requireConvergence()
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.pause(time.Minute) })
+		s.checkFinalState()
+	})
 }
