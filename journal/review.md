@@ -120,6 +120,10 @@ A later pass opened what these changes rely on.
 The RFC was read in copies of those sections. Following the pages on a fresh clone found one failing example: Debian 12's aws CLI
 ignores `AWS_ENDPOINT_URL`, and addressed AWS. The client tests use a newer one.
 
+The full test run failed once, in boto3 over TLS, with an EOF while it sent the body of a refused upload. The server half-closes and
+keeps reading; the test's tunnel turned that into a full close. With 50 ms before each of boto3's writes it failed 3 runs of 3, and
+none once the tunnel relayed half-closes.
+
 ## Left as it is
 
 - If a proxy crashes after it has overwritten a newer copy of a bucket's configuration and before it has checked for that, the copy

@@ -104,14 +104,21 @@ func (c *testCluster) startTunnel(t *testing.T, tlsAddress string) {
 		}
 		defer connection.Close()
 		io.WriteString(connection, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			io.Copy(upstream, reader)
-			upstream.Close()
-		}()
-		io.Copy(connection, upstream)
+		// Each direction ends separately: the server half-closes after it has refused an upload, and
+		// still accepts the rest of the body.
+		var directions sync.WaitGroup
+		directions.Go(func() { relayStream(upstream, reader) })
+		relayStream(connection, upstream)
+		directions.Wait()
 	}))
 	t.Cleanup(server.Close)
 	c.tunnelURL = server.URL
+}
+
+// relayStream copies source to the TCP connection destination, and then half-closes that.
+func relayStream(destination net.Conn, source io.Reader) {
+	io.Copy(destination, source)
+	destination.(*net.TCPConn).CloseWrite()
 }
 
 // createKey runs `ecstore key create` with flags.
