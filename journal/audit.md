@@ -79,6 +79,9 @@ For use after release, one build overwrote request strings after their handler a
 passed `internal/proxy` and `LagThenLoseDisks`. `TestStalledUploadsBlockNoTransfer` exceeded a timeout for buffer memory once, under the
 race detector at a load average of 100.
 
+One long run, at 0598c7d, failed on a PUT whose error was "idle connection timeout": the audit's own transport closed the connection, by
+its timeout of 1 s. The clients now close their idle connections when their proxy is killed. No rule or window changed.
+
 **Wrong guess.** 32 concurrent readers of one key made Porcupine time out after 8 minutes. The test has 8.
 
 | Edited test | Verdict |

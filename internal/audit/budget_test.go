@@ -236,7 +236,7 @@ func (c *cluster) interruptWrites(keys []string, markerCount int) {
 		time.Sleep(replyDelay / 2)
 		c.setFaults(fault.Settings{BlockOutbound: c.servers[markerCount:]}, "proxy-0")
 		time.Sleep(replyDelay * 3 / 4)
-		c.Kill("proxy-0")
+		c.killProxy(0)
 		writers.Wait()
 		c.Restart("proxy-0")
 		c.setFaults(fault.Settings{}, append(slices.Clone(c.servers), "proxy-0")...)

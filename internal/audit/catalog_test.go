@@ -167,7 +167,7 @@ func TestWithdrawnAccessEndsWithoutTheControlPlane(t *testing.T) {
 	requireAccess(true, 0, 1, cutProxy)
 
 	cut()
-	c.Kill("proxy-1")
+	c.killProxy(1)
 	c.RunCommand("key", "revoke", key.ID)
 	_, err = admin.S3.DeleteBucketPolicy(t.Context(), &s3.DeleteBucketPolicyInput{Bucket: &admin.Bucket})
 	require.NoError(t, err)

@@ -69,10 +69,9 @@ func startCluster(t *testing.T, nodeCount int) *cluster {
 	process.Argv = append(process.Argv, "--cache-size", "0")
 	c.Kill(process.ID)
 	c.Restart(process.ID)
-	// A reused connection would report the crash of a proxy after the crash's Window has ended.
-	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Second}
-	t.Cleanup(transport.CloseIdleConnections)
 	for index := range proxyCount {
+		transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
+		t.Cleanup(transport.CloseIdleConnections)
 		c.clients = append(c.clients, c.newClient(index, bucketName, transport, c.Recorder))
 		_, err := c.clients[index].S3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
 		require.NoError(t, err)
@@ -85,6 +84,12 @@ func (c *cluster) newClient(proxyIndex int, bucket string, transport http.RoundT
 	// The SDK's own validation would turn wrong bytes into a refusal.
 	options.HTTPClient, options.ResponseChecksumValidation = &http.Client{Transport: transport}, aws.ResponseChecksumValidationWhenRequired
 	return &Client{S3: s3.New(options), Bucket: bucket, ProxyIndex: proxyIndex, Recorder: recorder}
+}
+
+// killProxy also closes the idle connections, which would report the crash after its Window has ended.
+func (c *cluster) killProxy(index int) {
+	c.Kill(formatProxyName(index))
+	c.clients[index].S3.Options().HTTPClient.(*http.Client).CloseIdleConnections()
 }
 
 func formatProxyName(index int) string { return fmt.Sprint("proxy-", index) }

@@ -339,7 +339,7 @@ func changeMembershipUnderFaults(c *cluster) {
 
 func (c *cluster) crashProxy(index int) {
 	c.PermitRefusals(reasonProxyFault, index, func() {
-		c.Kill(formatProxyName(index))
+		c.killProxy(index)
 		c.Restart(formatProxyName(index))
 	})
 }
