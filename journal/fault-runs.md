@@ -82,6 +82,11 @@ bound, not the lowest.
 | 6c13f6b | Hot | 6 | 33 | 124 | | Defect 7 |
 | e8a3d14 | The same, on two machines | 6 | 33 | 248 | | Passed |
 | e8a3d14 | `tiles`, 10,000/s | 5 | 70, 74 | 62, 55 | 1.193, 1.208 | Passed |
+| b8643f8 | `tiles`, 10,000/s, 3 control members | 5 | 7, 8, 9 | | 1.179, 1.191, 1.223 | Passed |
+| Just before 0cd3460 | The same | 15 | 17, 18, 19 | 161, 186, 119 | 1.186, 1.174, 1.214 | **Failed**: 24, 24 and 5 lost connections |
+| d0bbb62 | The same | 30 | 7, 8 | 307, 309 | 1.186, 1.188 | Passed |
+| d0bbb62 | The same | 30 | 9 | 326 | 1.222 | **Failed**: overloaded its machine |
+| 0598c7d | The same | 30 | 7 | 310 | 1.176 | Passed |
 
 Adding three servers, draining three and replacing one at 3,000 operations/s, while one and then all three control
 members were down, caused no refusal either.
@@ -91,6 +96,24 @@ At 6d83a32, four servers were wiped under load, and after the repair four others
 
 At 10,000 operations/s these machines are at about 90% of their CPU. The backlog of an outage therefore drains slowly,
 and the p90 of such a run is seconds. The runs say nothing about latency.
+
+### The lost connections of seeds 17 to 19
+
+Each run lost its connections within 20 ms, to a proxy without a fault that could close them. The proxy closes a connection after
+112 to 120 s without a request, and the generator kept idle ones for ever. In two runs the write p90 had a peak of 385 and 565 ms
+116 s earlier, which opens connections, and in the third a weak one. The next peak then took those connections just as they were being
+closed. That is inferred from the times, and was not reproduced. No server can avoid this race, so since d0bbb62 the generator reuses no
+connection after 90 s, as `net/http` does. The verdict's rules did not change, and the four later runs had no such loss among the refusals that they printed.
+
+### The overload of seed 9
+
+Two disks were restored at 524 s, and the cluster then served as few as 6,100 operations/s. Before the queue had drained, two disks were corrupted and a
+third server killed, and more faults followed. From 540 to 780 s the 30-second means were 6,900 to 9,500 operations/s. The generator dropped 256,755
+requests after 10 s in its queue, of which 78,586 followed no outage that permits it. By 810 s the median was back at 28 ms.
+
+The run needed 612 CPU-µs per operation and the generator 51, against 587 to 599 in the passing ones, which were near the limit too: seeds 7 and 8 had a median above
+1 s for 223 and 63 s. No profile was taken, so the cost of repair was not separated from a slow period of the virtual machine, whose steal time was 0.8% over the hour.
+The run was not repeated. Seed 9 passed at 909d2cb, on another machine.
 
 ## Runs on separate machines
 
@@ -122,4 +145,5 @@ lie in the 4.4 s of a power loss of all 14.
 - Catch-up and repair cost round trips and CPU per partition. On 14 servers with 4,096 partitions, full redundancy
   returns 40 to 60 s after an outage of 15 to 25 s.
 - A listing still waits the whole reply timeout for silent servers while a partition has fewer than 5 voters.
+- With about a sixth of the CPU to spare, a cluster can stay below its offered load for minutes of faults and repair (seed 9 above).
 - No run lasted the real reclaim age of one hour.
