@@ -15,10 +15,11 @@ proxy threads or rarer commits help? `tiles` at `6c13f6b`, three interleaved 5 s
 Saturation does not separate them. 14 threads had the steadiest p99 but cost 7% more CPU, and the host's other tenants
 disturbed several runs. A 3 ms interval saves 7% of CPU but would delay writes at low load. No default changed.
 
+The counts were compared again later, and changed: [proxy-hot-path.md](proxy-hot-path.md).
+
 ## Open questions
 
-- All three restarts of 4 servers show a GET p99 of 89 to 107 ms just before the servers become voters. A burst of
-  catch-up work is a guess; it has not been profiled.
-- `cold` saturates at 50,000/s for 5 s, yet 36,000/s for 60 s has a GET p99 of 75 ms. A 1 GiB storage cache cuts storage
-  CPU from 287 to 196 µs per operation.
-- `layers` throughput is 2 to 6% below `baseline` at the median, with overlapping ranges.
+- Overload has two outcomes at the same settings: 95% of the capacity with 2,000 requests in flight, or 60% with 4,000.
+  In the second the proxies take 215 CPU-µs per answer instead of 152. Neither was profiled. With 4,096 connections a
+  collection took 224 ms once, and the proxies are then at their memory limit, so that is the first guess.
+- One of two 60 s runs of `cold` had a GET p99 of 27 ms on a quiet host. Compactions that coincide on several servers are a guess.

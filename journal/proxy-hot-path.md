@@ -64,3 +64,10 @@ The processor counts of `ecstore dev` were then compared at 779f124, two interle
 | 10, 4 | 18.4, 18.3 | 188, 189 | 102, 108 |
 | 10, 2 | 13.1, 12.3 | 184, 181 | 106, 111 |
 | 8, 2 (kept) | 16.8, 10.9 | 181, 176 | 105, 112 |
+
+## What remains on `contended`
+
+Near saturation a proxy spends 28% in receiving replies (5% in the read's state machine, 3% decoding), 14% writing responses,
+8% in sweeps, 6% in the scheduler and 6% reading requests. The storage servers spend 16% on changes, 11% on reads, 18% in
+writing and syncing the log, and 15% in the runtime's monitor and scheduler. A system call for each redundant commit, 3.6% of
+their profile, was the only item that stood out, and is gone.
