@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/erasure"
@@ -44,6 +45,17 @@ func TestRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
 	})
 }
 
+// countConfirmed returns the number of servers that know their state of key as confirmed.
+func countConfirmed(t *testing.T, cluster *storagetest.Cluster, key string) (count int) {
+	for _, node := range cluster.Nodes {
+		state, err := node.Server.GetStore().GetState(key)
+		if assert.NoError(t, err) && state.State.Marker != nil && state.Confirmed.Covers(&state.State.ID) {
+			count++
+		}
+	}
+	return count
+}
+
 func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	setFaults := func(settings fault.Settings) {
@@ -67,5 +79,8 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 		})
 		request()
 		<-healed
+		// The next block would otherwise drop this request's confirm. A read that loses all 14 first
+		// requests may then lack the budget to prove the state committed, which is a permitted refusal.
+		require.Eventually(t, func() bool { return countConfirmed(t, cluster, "b/tile") >= protocol.CommitQuorum }, 10*time.Second, time.Millisecond)
 	}
 }
