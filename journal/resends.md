@@ -42,3 +42,10 @@ waits out its deadline. The resend and the dial back-off were not measured apart
 proxy. The 9.95 s above show a mechanism that fits: a GET of a hot key waited for a running round, up to a deadline, and
 then ran its own. That wait now ends after 100 ms. No timeout occurred in these 24 outages, and the old histories were
 not examined again, so this is a likely cause and not a proven one.
+
+## Open: all connections fail on an unconfirmed state
+
+`TestRequestsSurviveTheLossOfAllConnections` refused a GET or a tag update in 3 of 576 runs on an overloaded machine, while each
+block could drop the previous request's confirm. It now waits for that confirm, and 2,653 runs passed. The refusal is permitted, since
+the fault was during the request, but no failure was traced. Fourteen answered resends would prove the state committed, so a resend was
+lost or never sent. It may be avoidable: `getBudget` reserves nothing for disconnected slots, so follow-ups can use their requests.

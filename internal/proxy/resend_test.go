@@ -79,8 +79,8 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 		})
 		request()
 		<-healed
-		// The next block would otherwise drop this request's confirm. A read that loses all 14 first
-		// requests may then lack the budget to prove the state committed, which is a permitted refusal.
+		// The next block would otherwise drop this request's confirm and late commits. A read that loses
+		// all 14 first requests, and then one holder's resend, cannot prove the state committed.
 		require.Eventually(t, func() bool { return countConfirmed(t, cluster, "b/tile") >= protocol.CommitQuorum }, 10*time.Second, time.Millisecond)
 	}
 }
