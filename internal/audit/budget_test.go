@@ -128,14 +128,20 @@ func requireLongRun(t *testing.T) {
 	}
 }
 
-// The writers' commits cannot be told from write-backs, so this test bounds requests of kind read only.
-func TestBudgetOfHotKeyWithLaggingServers(t *testing.T) {
+// startLaggingCluster writes key, and then makes 3 of its servers lag. It requires -long.
+func startLaggingCluster(t *testing.T, key string) *requestMeter {
 	requireLongRun(t)
 	m := &requestMeter{cluster: startCluster(t, 14)}
-	defer m.checkHistory()
-	const key = "hot"
 	m.clients[0].PutObject(key, 1000)
 	m.setFaults(fault.Settings{ReplyDelayMilliseconds: 20}, m.findServers(key)[:3]...)
+	return m
+}
+
+// The writers' commits cannot be told from write-backs, so this test bounds requests of kind read only.
+func TestBudgetOfHotKeyWithLaggingServers(t *testing.T) {
+	const key = "hot"
+	m := startLaggingCluster(t, key)
+	defer m.checkHistory()
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	deadline := time.Now().Add(20 * time.Second)
@@ -156,12 +162,9 @@ func TestBudgetOfHotKeyWithLaggingServers(t *testing.T) {
 // Concurrent GETs of one key share rounds and ask for spare votes. The servers must not count more
 // requests than the responses report, each of which checkHistory bounds.
 func TestConcurrentReadsReportAllTheirRequests(t *testing.T) {
-	requireLongRun(t)
-	m := &requestMeter{cluster: startCluster(t, 14)}
-	defer m.checkHistory()
 	const key = "hot"
-	m.clients[0].PutObject(key, 1000)
-	m.setFaults(fault.Settings{ReplyDelayMilliseconds: 20}, m.findServers(key)[:3]...)
+	m := startLaggingCluster(t, key)
+	defer m.checkHistory()
 	for _, readerCount := range []int{1, 8} {
 		countReads := func() (total int) {
 			for _, counts := range m.scrapeAll() {

@@ -29,7 +29,6 @@ type heldReply struct {
 // setReplyQuota follows an event that made callCount calls, the last of them of the given kind.
 func (r *Run) setReplyQuota(kind protocol.RequestKind, callCount int) {
 	switch {
-	case callCount == 0:
 	case kind == protocol.RequestRead && callCount >= protocol.VoteQuorum && r.contacted.Count() == callCount:
 		r.hold.quota = protocol.VoteQuorum - 1
 	case kind != protocol.RequestRead && callCount >= protocol.SlotCount:

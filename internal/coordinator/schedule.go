@@ -15,6 +15,8 @@ type schedule struct {
 	armed time.Duration
 }
 
+func (s *schedule) getNextEvent() time.Duration { return min(s.hedge, s.replyTimeout, s.deadline) }
+
 // adjustTimer ends every event.
 func (r *Run) adjustTimer() {
 	s := &r.schedule
@@ -26,7 +28,7 @@ func (r *Run) adjustTimer() {
 		return
 	}
 	// A timer that is armed too early stays, because most operations end before it fires.
-	if next := min(s.hedge, s.replyTimeout, s.deadline); s.armed == 0 || next < s.armed {
+	if next := s.getNextEvent(); s.armed == 0 || next < s.armed {
 		s.armed = next
 		if r.timer == nil {
 			r.timer = time.AfterFunc(next-r.now, r.handleTimer)
@@ -52,7 +54,7 @@ func (r *Run) handleTimer() {
 	s := &r.schedule
 	r.beginEvent()
 	s.armed = 0
-	if due := min(s.hedge, s.replyTimeout, s.deadline); r.now >= due {
+	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
 		r.releaseHeldReplies()
 	}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 )
 
 // maxChunksPerWrite bounds the vector of one sendmsg call.
@@ -29,10 +28,10 @@ type Socket struct {
 	readError      error
 
 	writeCallback func(uintptr) bool
-	writeVector   []syscall.Iovec
+	writeVector   Vector
 	writeTimeout  time.Duration
 	writeCount    int
-	writeError    syscall.Errno
+	writeError    error
 	hasDeadline   bool
 	firstVector   [2]syscall.Iovec
 }
@@ -67,28 +66,18 @@ func (s *Socket) tryRead(descriptor uintptr) (isDone bool) {
 // ReadAvailable returns syscall.EAGAIN instead of waiting. destination must not be empty. Only
 // attemptRead may call it, because the descriptor stays open while that runs.
 func (s *Socket) ReadAvailable(destination []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, s.readDescriptor,
-		uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)), 0, 0, 0)
-	switch {
-	case errno != 0:
-		return 0, errno
-	case count == 0:
+	count, err := ReceiveBytes(s.readDescriptor, destination)
+	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return int(count), nil
+	return count, err
 }
 
 // WriteChunks writes a prefix of chunks, skipping offset bytes of the first, and returns its length.
 // Some byte must remain to be written. If the socket is full, it waits up to timeout; with a zero
 // timeout it returns 0 without an error.
 func (s *Socket) WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
-	s.writeVector = s.writeVector[:0]
-	for _, chunk := range chunks[:min(len(chunks), maxChunksPerWrite)] {
-		element := syscall.Iovec{Base: unsafe.SliceData(chunk[offset:])}
-		element.SetLen(len(chunk) - offset)
-		s.writeVector = append(s.writeVector, element)
-		offset = 0
-	}
+	s.writeVector.SetChunks(chunks[:min(len(chunks), maxChunksPerWrite)], offset)
 	s.writeTimeout = timeout
 	err := s.raw.Write(s.writeCallback)
 	clear(s.writeVector)
@@ -99,17 +88,15 @@ func (s *Socket) WriteChunks(chunks [][]byte, offset int, timeout time.Duration)
 	switch {
 	case err != nil || s.writeError == syscall.EAGAIN:
 		return 0, err
-	case s.writeError != 0:
+	case s.writeError != nil:
 		return 0, os.NewSyscallError("sendmsg", s.writeError)
 	}
 	return s.writeCount, nil
 }
 
 func (s *Socket) tryWrite(descriptor uintptr) (isDone bool) {
-	message := syscall.Msghdr{Iov: &s.writeVector[0], Iovlen: uint64(len(s.writeVector))}
-	count, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), syscall.MSG_NOSIGNAL)
-	s.writeCount, s.writeError = int(count), errno
-	if errno != syscall.EAGAIN || s.writeTimeout == 0 {
+	s.writeCount, s.writeError = s.writeVector.SendBytes(descriptor)
+	if s.writeError != syscall.EAGAIN || s.writeTimeout == 0 {
 		return true
 	}
 	if !s.hasDeadline {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"sync"
-	"unsafe"
 
 	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
@@ -72,9 +71,10 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
 	return nil
 }
 
+// setKey may reuse keyBytes, because the store retains no key.
 func (e *exchange) setKey(key []byte) {
 	e.keyBytes = append(e.keyBytes[:0], key...)
-	e.request.Key = aliasString(e.keyBytes)
+	e.request.Key = buffer.AliasString(e.keyBytes)
 }
 
 var prefetchHints = sync.Pool{New: func() any { return new([store.MaxPrefetchCount]store.PrefetchHint) }}
@@ -87,7 +87,7 @@ func (s *Server) Prefetch(payloads [][]byte) {
 	for _, payload := range payloads {
 		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
 			hints = append(hints, store.PrefetchHint{
-				Key: aliasString(key), NeedsValues: needsMarker,
+				Key: buffer.AliasString(key), NeedsValues: needsMarker,
 				IsChange: kind != protocol.RequestRead, IsConfirm: kind == protocol.RequestConfirm,
 			})
 		}
@@ -95,9 +95,6 @@ func (s *Server) Prefetch(payloads [][]byte) {
 	s.store.Prefetch(hints)
 	clear(hints)
 }
-
-// aliasString returns a string that is valid while data does not change. The store retains no key.
-func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // run implements task.
 func (e *exchange) run() {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
 )
 
@@ -199,7 +200,7 @@ func (c *keyCache) newEntry(shard *cacheShard, hash uint64, key string, state *p
 	}
 	c.evict(shard)
 	e := &entry{hash: hash, shard: shard, state: *state, summary: summary, indexed: summary}
-	e.key = aliasString(append(e.inlineKey[:0], key...))
+	e.key = buffer.AliasString(append(e.inlineKey[:0], key...))
 	e.compactFragments()
 	e.updateCost()
 	e.addresses.update(&e.state.State)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/wire"
 )
@@ -111,7 +112,7 @@ func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) 
 	if err := finishDecoding(&reader, "key state"); err != nil {
 		return keySummary{}, err
 	}
-	text := aliasString(b.text)
+	text := buffer.AliasString(b.text)
 	state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags] = text[:headersEnd], text[headersEnd:tagsEnd]
 	if state.State.IsLive() {
 		b.marker.Attributes = text[tagsEnd:]

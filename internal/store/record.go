@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"unsafe"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/wire"
 )
@@ -68,23 +68,23 @@ func (r *record) hasKeyState() bool {
 
 // encode overwrites buffer with the encoding of r, and makes r.key and r.data alias it. The
 // checksum is not yet bound to a location.
-func (r *record) encode(buffer []byte) []byte {
-	buffer = append(buffer[:0], make([]byte, recordHeaderBytes)...)
-	buffer = wire.AppendString(append(buffer, byte(r.kind)), r.key)
-	keyEnd := len(buffer)
-	buffer = wire.AppendUvarint(buffer, uint64(r.partition))
+func (r *record) encode(destination []byte) []byte {
+	destination = append(destination[:0], make([]byte, recordHeaderBytes)...)
+	destination = wire.AppendString(append(destination, byte(r.kind)), r.key)
+	keyEnd := len(destination)
+	destination = wire.AppendUvarint(destination, uint64(r.partition))
 	switch r.kind {
 	case recordMutation:
-		buffer = appendMutation(buffer, &r.mutation)
+		destination = appendMutation(destination, &r.mutation)
 	case recordFragment, recordPiece, recordComposition:
-		buffer = r.appendLand(buffer)
+		destination = r.appendLand(destination)
 	}
-	buffer = append(buffer, r.data...)
-	r.key = aliasString(buffer[keyEnd-len(r.key) : keyEnd])
-	r.data = buffer[len(buffer)-len(r.data):]
-	binary.LittleEndian.PutUint32(buffer[4:], uint32(len(buffer)))
-	binary.LittleEndian.PutUint32(buffer, crc32.Checksum(buffer[4:], castagnoli))
-	return buffer
+	destination = append(destination, r.data...)
+	r.key = buffer.AliasString(destination[keyEnd-len(r.key) : keyEnd])
+	r.data = destination[len(destination)-len(r.data):]
+	binary.LittleEndian.PutUint32(destination[4:], uint32(len(destination)))
+	binary.LittleEndian.PutUint32(destination, crc32.Checksum(destination[4:], castagnoli))
+	return destination
 }
 
 func (r *record) appendLand(buffer []byte) []byte {
@@ -110,7 +110,7 @@ func (r *record) decode(encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	reader.ReadRaw(recordHeaderBytes)
 	*r = record{kind: recordKind(reader.ReadUint8())}
-	r.key = aliasString(reader.ReadBytes(wire.MaxKeyLength))
+	r.key = buffer.AliasString(reader.ReadBytes(wire.MaxKeyLength))
 	r.partition = protocol.PartitionID(reader.ReadUvarint32())
 	switch r.kind {
 	case recordMutation:
@@ -228,6 +228,3 @@ func verifyChecksum(encoded []byte, location protocol.Location) error {
 	}
 	return nil
 }
-
-// aliasString returns data as a string that is valid only while data is unchanged.
-func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

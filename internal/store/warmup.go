@@ -1,6 +1,10 @@
 package store
 
-import "runtime"
+import (
+	"runtime"
+
+	"ecstore/internal/buffer"
+)
 
 // minWarmupKeyCount keys take long enough to load one request at a time that reading ahead pays.
 const minWarmupKeyCount = 10_000
@@ -32,7 +36,7 @@ func (s *Store) warmPage(start []byte) (next []byte, _ error) {
 	}
 	iterator.First()
 	for count := 0; count < pageLength && iterator.Valid(); count++ {
-		key := aliasString(iterator.Key()[1:])
+		key := buffer.AliasString(iterator.Key()[1:])
 		shard, hash := s.cache.findShard(key)
 		shard.mutex.Lock()
 		// The value is current by the argument of loadEntry.

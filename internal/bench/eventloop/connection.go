@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ecstore/internal/rawsocket"
 )
 
 // yieldQuantum is the number of bytes that a task may move without letting the others run.
@@ -108,7 +110,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if err := c.awaitEvent(unix.EPOLLIN); err != nil {
 			return 0, err
 		}
-		count, err := receiveBytes(c.descriptor, buffer)
+		count, err := rawsocket.ReceiveBytes(uintptr(c.descriptor), buffer)
 		if count < len(buffer) {
 			c.readyEvents &^= unix.EPOLLIN // the socket is drained
 		}
@@ -140,7 +142,9 @@ func (c *Connection) WriteSegments(segments [][]byte) error {
 		if err := c.awaitEvent(unix.EPOLLOUT); err != nil {
 			return err
 		}
-		count, err := c.task.loop.sendSegments(c.descriptor, segments)
+		vectors := &c.task.loop.vectors
+		vectors.SetChunks(segments, 0)
+		count, err := vectors.SendBytes(uintptr(c.descriptor))
 		if err == unix.EAGAIN {
 			c.readyEvents &^= unix.EPOLLOUT
 			continue

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ecstore/internal/rawsocket"
 )
 
 // deadlineResolution is the period at which the deadlines of tasks are checked.
@@ -19,7 +21,7 @@ const deadlineResolution = 5 * time.Millisecond
 type Loop struct {
 	epoll       int
 	events      [256]unix.EpollEvent
-	vectors     []unix.Iovec
+	vectors     rawsocket.Vector
 	connections map[int32]*Connection
 	tasks       map[*Task]struct{}
 	// runnable holds the tasks that yielded or whose event has arrived.

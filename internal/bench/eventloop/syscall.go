@@ -29,27 +29,3 @@ func (l *Loop) collectEvents(timeout time.Duration) []unix.EpollEvent {
 	}
 	return l.events[:count]
 }
-
-func receiveBytes(descriptor int, buffer []byte) (int, error) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}
-
-func (l *Loop) sendSegments(descriptor int, segments [][]byte) (int, error) {
-	l.vectors = l.vectors[:0]
-	for _, segment := range segments {
-		vector := unix.Iovec{Base: unsafe.SliceData(segment)}
-		vector.SetLen(len(segment))
-		l.vectors = append(l.vectors, vector)
-	}
-	header := unix.Msghdr{Iov: &l.vectors[0]}
-	header.SetIovlen(len(l.vectors))
-	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&header)), unix.MSG_NOSIGNAL)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}

@@ -7,9 +7,10 @@ import (
 	"net/http/httputil"
 	"strings"
 	"sync"
-	"unsafe"
 
 	"github.com/valyala/fasthttp"
+
+	"ecstore/internal/buffer"
 )
 
 // maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
@@ -88,22 +89,22 @@ func hasAmbiguousLine(headerBlock []byte) bool {
 
 // copyHead copies the method, target and headers into c.text, and returns the target.
 func (c *connection) copyHead(parser *headParser) string {
-	buffer := append(append(parser.text[:0], parser.Method()...), parser.RequestURI()...)
-	offsets := append(parser.offsets[:0], len(parser.Method()), len(buffer))
+	head := append(append(parser.text[:0], parser.Method()...), parser.RequestURI()...)
+	offsets := append(parser.offsets[:0], len(parser.Method()), len(head))
 	for name, value := range parser.AllInOrder() {
-		buffer = append(buffer, name...)
-		copied := buffer[len(buffer)-len(name):]
+		head = append(head, name...)
+		copied := head[len(head)-len(name):]
 		for index, character := range copied {
 			if 'A' <= character && character <= 'Z' {
 				copied[index] += 'a' - 'A'
 			}
 		}
-		offsets = append(offsets, len(buffer), len(buffer)+len(value))
-		buffer = append(buffer, value...)
+		offsets = append(offsets, len(head), len(head)+len(value))
+		head = append(head, value...)
 	}
-	parser.text, parser.offsets = buffer, offsets
-	c.text = append(c.text[:0], buffer...)
-	text, e := unsafe.String(unsafe.SliceData(c.text), len(c.text)), &c.exchange
+	parser.text, parser.offsets = head, offsets
+	c.text = append(c.text[:0], head...)
+	text, e := buffer.AliasString(c.text), &c.exchange
 	for field := offsets[1:]; len(field) > 1; field = field[2:] {
 		e.Headers = append(e.Headers, Header{text[field[0]:field[1]], text[field[1]:field[2]]})
 	}

@@ -3,8 +3,8 @@ package metadata
 import (
 	"encoding/xml"
 	"strings"
-	"unsafe"
 
+	"ecstore/internal/buffer"
 	"ecstore/internal/s3/s3err"
 	"ecstore/internal/s3/uri"
 )
@@ -26,7 +26,7 @@ type Tag struct{ Key, Value string }
 // ParseTaggingDocument returns the tags register for the body of PutObjectTagging.
 func ParseTaggingDocument(body []byte) (string, error) {
 	// encodeTags copies, so the scanned strings may alias body.
-	if tags, isPlain := scanPlainTagging(make(uri.Query, 0, maxTagCount), unsafe.String(unsafe.SliceData(body), len(body))); isPlain {
+	if tags, isPlain := scanPlainTagging(make(uri.Query, 0, maxTagCount), buffer.AliasString(body)); isPlain {
 		return encodeTags(tags)
 	}
 	return unmarshalTagging(body)

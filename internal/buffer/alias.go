@@ -1,0 +1,6 @@
+package buffer
+
+import "unsafe"
+
+// AliasString returns data as a string, without a copy. The string is valid only while data is unchanged.
+func AliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
