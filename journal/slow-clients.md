@@ -52,3 +52,9 @@ Under the race detector an old test failed in half of its runs. A download kept 
 handoff holder and it failed, the index was lost although its home slot had it open, and a download aborted with 10 servers up.
 It now asks the home slot. The test's other half had assumed that handoff fragments are gone once a version is complete; they
 stay readable for 6 s, so it now restarts the servers first.
+
+## A home slot that opens late
+
+`TestDownloadUsesTheHomeSlotOfAFailedHandoffHolder` failed in 11 of 640 loaded runs. The two that were traced had reads of 26 and 27
+requests instead of 28, so a home slot had no stream yet. The download opened it, but each stripe asked for an index only once.
+Such an index now gets the one retry that a lost stream gets.

@@ -22,7 +22,8 @@ type stripeFetch struct {
 	needed protocol.SlotSet
 	// Each index is requested once. pending and verified are disjoint subsets of requested.
 	requested, pending, verified protocol.SlotSet
-	// retried holds the indexes that left requested, once, because their source had lost the stream.
+	// retried holds the indexes that left requested, once, because their source had lost the stream
+	// or another one has opened it.
 	retried protocol.SlotSet
 	// copying counts the replies that are writing to the buffer without the mutex. Once sealed, no
 	// further reply does, so a late one cannot touch a buffer that is being read or was reused.
@@ -48,6 +49,9 @@ func (f *stripeFetch) isSufficient(indexes protocol.SlotSet) bool {
 // requestChunks asks for chunks until those from prompt sources suffice, or none is left.
 func (f *stripeFetch) requestChunks() {
 	d := f.download
+	// A failure makes its index slow, so one that no longer is has a source that works again.
+	recovered := f.requested &^ (f.pending | f.verified | f.retried | d.slow)
+	f.requested, f.retried = f.requested&^recovered, f.retried|recovered
 	for {
 		expected := f.verified | f.pending&^d.slow
 		if f.isSufficient(expected) {
