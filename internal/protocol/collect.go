@@ -4,7 +4,7 @@ import "time"
 
 // reclaimTombstones removes one page of the tombstones that have been complete for the reclaim age.
 // The partition's high-water marks are durable first, so no reply shows an absent key without them.
-func (r *Recovery) reclaimTombstones() error {
+func (r *Recovery) reclaimTombstones(p *Partition) error {
 	highest := r.host.FindSequence(r.timing.ReclaimAge)
 	if highest == 0 {
 		return nil
@@ -28,7 +28,7 @@ func (r *Recovery) reclaimTombstones() error {
 		r.progress.Wait, r.progress.Idle = 0, false
 	}
 	r.progress.ReclaimedTombstones += len(changes)
-	return r.host.Apply(changes)
+	return r.host.Apply(p.Assignment.Epoch, changes)
 }
 
 func (r *Recovery) raiseReclaimed(timestamp DataTimestamp, sequence uint64) error {

@@ -64,14 +64,16 @@ type LocalHost interface {
 type Host interface {
 	LocalHost
 
-	// Apply makes changes durable, those of one key in order, without admission.
-	Apply(changes []Change) error
+	// Apply makes changes durable, those of one key in order. Each must pass Partition.CheckEpoch for
+	// epoch, in which it was decided, and is then ordered before the adoption of a later one.
+	Apply(epoch Epoch, changes []Change) error
 	// ListReclaimable returns up to limit IsReclaimable records with a sequence of at most highest.
 	ListReclaimable(highest uint64, limit int) (records []Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
 	FindSequence(age time.Duration) uint64
-	// DropPartition removes every key of the partition, and keeps its Partition.
-	DropPartition() error
+	// DropPartition removes every key of the partition, and keeps its Partition. Each removal has the
+	// same condition on epoch as a change of Apply.
+	DropPartition(epoch Epoch) error
 
 	// GetCursor returns the durable Position of peer (see MayAdvanceCursors), or the zero Position.
 	GetCursor(peer NodeID) Position

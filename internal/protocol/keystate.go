@@ -97,16 +97,17 @@ type Mutation struct {
 	Abstention Standing
 }
 
-// GetMutation returns the change that an admitted request asks of the server in slot home. For a
+// GetMutation returns the change that an admitted request asks of a server with the view p. For a
 // Land, the store still has to set the size and the location of the fragment.
-func (r *Request) GetMutation(home Slot, now Instant) Mutation {
+func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 	switch r.Kind {
 	case RequestLand:
 		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}}
 	case RequestCommit:
 		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed}
 	case RequestConfirm:
-		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete, Home: home}
+		// In a newer epoch, p.Slot need not be the slot whose home fragment the sender has seen.
+		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete && r.Epoch == p.Assignment.Epoch, Home: p.Slot}
 	}
 	return Mutation{}
 }

@@ -97,7 +97,7 @@ func (r *Recovery) join(p *Partition) error {
 // setStanding changes the standing, unless the epoch has changed since p was loaded.
 func (r *Recovery) setStanding(p *Partition, standing Standing) error {
 	return r.host.UpdatePartition(func(current *Partition) *Partition {
-		if current.Assignment.Epoch != p.Assignment.Epoch {
+		if current.CheckEpoch(p.Assignment.Epoch) != nil {
 			return current
 		}
 		updated := *current
@@ -113,11 +113,11 @@ func (r *Recovery) releaseSlot(p *Partition) error {
 	if r.droppedEpoch == p.Assignment.Epoch || p.Assignment.Joining.Contains(p.Slot) {
 		return nil
 	}
-	err := r.host.DropPartition()
+	err := r.host.DropPartition(p.Assignment.Epoch)
 	if r.move = (moveState{}); err == nil {
 		r.droppedEpoch = p.Assignment.Epoch
 	}
-	// The server may have become a holder during the drop, and lost what it acknowledged since.
+	// If the server gets a slot again, an operation in flight may still count a state that it has dropped.
 	r.delayCatchUp()
 	return err
 }

@@ -17,7 +17,7 @@ type requestQueue struct {
 func (q *requestQueue) Send(slot Slot, tag Tag, request *Request) bool {
 	sent := *request
 	q.pending = append(q.pending, func() {
-		mutation, reply := sent.GetMutation(slot, Instant{Boot: 1}), Reply{Clock: Instant{Boot: 1}}
+		mutation, reply := sent.GetMutation(&Partition{Assignment: Assignment{Epoch: sent.Epoch}, Slot: slot}, Instant{Boot: 1}), Reply{Clock: Instant{Boot: 1}}
 		q.servers[slot].Apply(&mutation, nil)
 		q.servers[slot].Report(&sent, &reply)
 		if sent.Kind != RequestConfirm && !q.operation.IsFinished() {

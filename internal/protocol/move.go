@@ -54,14 +54,18 @@ func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) err
 		if err != nil {
 			return err
 		}
-		if entry.State.IsLive() && entry.Held.Contains(slot) && !local.GetHeld(entry.State.ID.Version.ID).Contains(slot) {
+		held := local.GetHeld(entry.State.ID.Version.ID)
+		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
 			rebuild := Rebuild{Key: entry.Key, State: entry.State, Index: slot}
 			rebuild.Sources[slot].Add(slot)
 			rebuilds = append(rebuilds, rebuild)
 		}
+		// Complete retires the other indexes. One from an earlier tenure may be the server's home fragment
+		// again, in an epoch that it has yet to learn.
+		isComplete := entry.Complete && held&^(1<<slot) == 0
 		changes = append(changes,
 			Change{entry.Key, Mutation{Kind: MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
-			Change{entry.Key, Mutation{Kind: MutationConfirm, Confirmed: entry.State.ID, Complete: entry.Complete, Home: slot}})
+			Change{entry.Key, Mutation{Kind: MutationConfirm, Confirmed: entry.State.ID, Complete: isComplete, Home: slot}})
 	}
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
 	for i := range rebuilds {
@@ -70,5 +74,5 @@ func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) err
 		}
 	}
 	r.progress.ExaminedKeys += len(entries)
-	return r.host.Apply(changes)
+	return r.host.Apply(p.Assignment.Epoch, changes)
 }

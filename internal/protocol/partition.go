@@ -33,6 +33,15 @@ func (p *Partition) Admit(request *Request, now Instant) Status {
 	return StatusOK
 }
 
+// CheckEpoch fails if the server has left epoch. A recovery step can be suspended for any time, and what
+// it decided may meanwhile have become the data of another slot.
+func (p *Partition) CheckEpoch(epoch Epoch) error {
+	if p.Assignment.Epoch != epoch {
+		return errEpochChanged
+	}
+	return nil
+}
+
 // BeginReply resets reply, keeping the capacity of its slices, and fills in the fields that do not
 // depend on the key. p must have been loaded before the KeyState that completes the reply, and
 // must still be the server's view after it: otherwise the reply could pair a vote with a state from

@@ -109,7 +109,7 @@ func (r *Recovery) Step() Progress {
 		err = r.continueCatchUp(p)
 	default:
 		if err = r.continueRepair(p); err == nil {
-			err = r.reclaimTombstones()
+			err = r.reclaimTombstones(p)
 		}
 		r.progress.Joined = r.repair.hasFragments && p.Assignment.Joining.Contains(p.Slot)
 	}

@@ -28,7 +28,7 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 		findings[i] = s.getFinding(i)
 	}
 	if s.isSettled(p, r.timing) {
-		if err := r.dropAbandoned(findings, expired); err != nil {
+		if err := r.dropAbandoned(p, findings, expired); err != nil {
 			return err
 		}
 	}
@@ -55,7 +55,7 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 }
 
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
-func (r *Recovery) dropAbandoned(findings []*finding, expired [][]Fragment) error {
+func (r *Recovery) dropAbandoned(p *Partition, findings []*finding, expired [][]Fragment) error {
 	var changes []Change
 	for i, f := range findings {
 		for _, fragment := range expired[i] {
@@ -65,7 +65,7 @@ func (r *Recovery) dropAbandoned(findings []*finding, expired [][]Fragment) erro
 		}
 	}
 	r.progress.AbandonedFragments += len(changes)
-	return r.host.Apply(changes)
+	return r.host.Apply(p.Assignment.Epoch, changes)
 }
 
 // verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to

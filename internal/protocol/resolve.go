@@ -62,7 +62,7 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 	if err := r.host.Execute(requests); err != nil {
 		return err
 	}
-	err = r.host.Apply(changes)
+	err = r.host.Apply(p.Assignment.Epoch, changes)
 	if dropsMarker {
 		r.abstentionEnd = r.host.Now().Uptime + r.timing.getSettleTime()
 	}

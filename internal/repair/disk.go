@@ -17,7 +17,6 @@ func (w *worker) GetNodeID() protocol.NodeID        { return w.service.Node }
 func (w *worker) Now() protocol.Instant             { return w.service.Server.Now() }
 func (w *worker) GetPartition() *protocol.Partition { return w.service.Server.GetPartition(w.id) }
 func (w *worker) Barrier() error                    { return w.service.Server.Barrier() }
-func (w *worker) DropPartition() error              { return w.service.store.DropPartition(w.service.ctx, w.id) }
 
 func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.service.store.GetState(key) }
 
@@ -101,9 +100,24 @@ func (w *worker) Execute(requests []protocol.Request) error {
 	return group.wait()
 }
 
+// submitInEpoch calls submit, which must not wait for the disk, unless the server has left epoch. It
+// excludes UpdatePartition, so the submitted changes precede a later epoch in the log.
+func (w *worker) submitInEpoch(epoch protocol.Epoch, submit func() error) error {
+	w.updateMutex.Lock()
+	defer w.updateMutex.Unlock()
+	if err := w.GetPartition().CheckEpoch(epoch); err != nil {
+		return err
+	}
+	return submit()
+}
+
+func (w *worker) DropPartition(epoch protocol.Epoch) error {
+	return w.service.store.DropPartition(w.service.ctx, w.id, func(submit func() error) error { return w.submitInEpoch(epoch, submit) })
+}
+
 // Apply submits a second change of a key only once the first is durable, because a failed change
 // does not fail those behind it.
-func (w *worker) Apply(changes []protocol.Change) error {
+func (w *worker) Apply(epoch protocol.Epoch, changes []protocol.Change) error {
 	for len(changes) > 0 {
 		var group changeGroup
 		var postponed []protocol.Change
@@ -116,7 +130,8 @@ func (w *worker) Apply(changes []protocol.Change) error {
 			}
 			submitted[change.Key] = true
 			group.pending.Add(1)
-			if err := w.service.store.Submit(change.Key, w.id, &change.Mutation, nil, &group); err != nil {
+			submit := func() error { return w.service.store.Submit(change.Key, w.id, &change.Mutation, nil, &group) }
+			if err := w.submitInEpoch(epoch, submit); err != nil {
 				group.Complete(nil, err)
 			}
 		}

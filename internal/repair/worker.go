@@ -23,7 +23,7 @@ type worker struct {
 	id       protocol.PartitionID
 	recovery *protocol.Recovery
 	changed  chan struct{}
-	// updateMutex serializes UpdatePartition.
+	// updateMutex serializes UpdatePartition and submitInEpoch.
 	updateMutex sync.Mutex
 	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
 	defectExpiry atomic.Int64

@@ -86,21 +86,37 @@ func (h host) Execute(requests []protocol.Request) (err error) {
 }
 
 // Apply makes one log entry of each change, so that a crash can separate them.
-func (h host) Apply(changes []protocol.Change) error {
+func (h host) Apply(epoch protocol.Epoch, changes []protocol.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
 	if h.isDiskFull {
 		return errDiskFull
 	}
+	var epochErr error
 	for _, change := range changes {
-		h.appendToLog(logEntry{apply: func() { h.applyMutation(h.cluster.getKey(change.Key), &change.Mutation) }})
+		h.appendToLog(logEntry{apply: func() {
+			if epochErr = h.checkEpoch(epoch); epochErr == nil {
+				h.applyMutation(h.cluster.getKey(change.Key), &change.Mutation)
+			}
+		}})
 	}
-	return h.Barrier()
+	err := h.Barrier()
+	return errors.Join(err, epochErr)
 }
 
-func (h host) DropPartition() error {
-	return h.write(func() {
+func (s *server) checkEpoch(epoch protocol.Epoch) error {
+	err := s.disk.partition.CheckEpoch(epoch)
+	s.cluster.counters.addIf(err != nil, "membership: a new epoch cancelled a change of recovery")
+	return err
+}
+
+func (h host) DropPartition(epoch protocol.Epoch) error {
+	var epochErr error
+	err := h.write(func() {
+		if epochErr = h.checkEpoch(epoch); epochErr != nil {
+			return
+		}
 		for _, k := range h.cluster.keys {
 			if !h.records[k.index].IsEmpty() {
 				h.cluster.log("%v drops %s with its former slot", h.server, k.name)
@@ -109,6 +125,7 @@ func (h host) DropPartition() error {
 			}
 		}
 	})
+	return errors.Join(err, epochErr)
 }
 
 func (h host) GetKey(name string) (protocol.KeyState, error) {
@@ -213,7 +230,7 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []proto
 		version := rebuild.State.ID.Version.ID
 		fragment := protocol.Fragment{Version: version, Index: rebuild.Index, Landed: h.Now()}
 		h.storePayload(k, &fragment, encodeFragment(version, rebuild.Index))
-		rebuild.Err = h.Apply([]protocol.Change{{Key: k.name, Mutation: protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment}}})
+		rebuild.Err = h.write(func() { h.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment}) })
 		h.cluster.counters.add("repair: rebuilt a fragment")
 		h.cluster.counters.addIf(h.disk.partition.IsHolder && rebuild.Index != h.disk.partition.Slot, "repair: rebuilt a handoff fragment")
 	}

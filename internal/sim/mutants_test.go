@@ -145,6 +145,12 @@ var mutants = []mutant{
 		{"report.go", "len(reply.Inventory) < MaxInventory", "OLD && !(BROKEN && len(reply.Inventory) == 8)"}}},
 	{name: "no follow-up without a write-back", script: "TestCommitCompletesAfterFirstReplies", edits: []edit{
 		{"followup.go", "f.probe = ^target.probed", "OLD; if BROKEN { return f }"}}},
+	{name: "copy retires fragments of an earlier tenure", script: "TestCopyKeepsFragmentOfEarlierTenure", edits: []edit{
+		{"move.go", "held&^(1<<slot) == 0", "(OLD || BROKEN)"}}},
+	{name: "recovery changes records in a later epoch", script: "TestDropEndsWhenServerGetsSlotAgain", edits: []edit{
+		{"partition.go", "if p.Assignment.Epoch != epoch", "OLD && !BROKEN"}}},
+	{name: "confirm of a newer epoch completes", script: "TestConfirmOfNewerEpochKeepsHomeFragment", edits: []edit{
+		{"keystate.go", "r.Epoch == p.Assignment.Epoch", "(OLD || BROKEN)"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"

@@ -141,9 +141,9 @@ func (s *server) handleRequest(call *call) {
 
 // enqueueChange executes an admitted change. acknowledge may be nil.
 func (s *server) enqueueChange(k *key, request *protocol.Request, acknowledge func()) {
-	home, now := s.disk.partition.Slot, s.getInstant()
+	view, now := s.disk.partition, s.getInstant()
 	apply := func() {
-		mutation := request.GetMutation(home, now)
+		mutation := request.GetMutation(view, now)
 		if request.Kind == protocol.RequestLand {
 			s.storePayload(k, &mutation.Fragment, request.Fragment.Data)
 		}

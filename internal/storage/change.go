@@ -53,7 +53,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
 		c.key, completion = append(c.key[:0], request.Key...), c
 	}
-	mutation := request.GetMutation(view.Slot, now)
+	mutation := request.GetMutation(view, now)
 	err := s.store.Submit(request.Key, request.Partition, &mutation, &request.Fragment, completion)
 	return s.classifyError(request.Key, err), err == nil && completion != nil
 }

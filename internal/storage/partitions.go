@@ -71,6 +71,6 @@ func (s *Server) SubmitChange(request *protocol.Request, completion store.Comple
 	if status := view.Admit(request, now); status != protocol.StatusOK {
 		return status
 	}
-	mutation := request.GetMutation(view.Slot, now)
+	mutation := request.GetMutation(view, now)
 	return s.classifyError(request.Key, s.store.Submit(request.Key, request.Partition, &mutation, nil, completion))
 }

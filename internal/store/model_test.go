@@ -217,7 +217,7 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 func requireNoLeak(t testing.TB, s *Store) {
 	t.Helper()
 	for _, partition := range s.ListPartitions(FilterAll) {
-		require.NoError(t, s.DropPartition(context.Background(), partition))
+		require.NoError(t, s.DropPartition(context.Background(), partition, func(submit func() error) error { return submit() }))
 	}
 	require.Zero(t, s.GetStats().KeyCount)
 	waitUntil(t, "release of all segments and blobs", func() bool {

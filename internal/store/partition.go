@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"unsafe"
@@ -116,8 +117,9 @@ func (s *Store) ListPartitions(filter Filter) (ids []protocol.PartitionID) {
 }
 
 // DropPartition removes every key of partition, and blocks until that is durable. It is not atomic,
-// and the caller must have stopped submitting changes to the partition.
-func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionID) error {
+// and the caller must have stopped submitting changes to the partition. For each page of keys, guard either
+// returns the result of submit, which does not wait for the disk, or ends the drop with an error.
+func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionID, guard func(submit func() error) error) error {
 	const pageLength = 512
 	waiter := NewWaiter()
 	if err := waiter.Wait(s.Barrier(waiter)); err != nil {
@@ -132,12 +134,15 @@ func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionI
 			return err
 		}
 		var batch operationBatch
-		for _, item := range page.Items {
-			o := newOperation(len(item.Key))
-			o.kind, o.key, o.partition = recordPurge, item.Key, partition
-			batch.submit(s, o)
-		}
-		if err := batch.wait(); err != nil {
+		err = guard(func() error {
+			for _, item := range page.Items {
+				o := newOperation(len(item.Key))
+				o.kind, o.key, o.partition = recordPurge, item.Key, partition
+				batch.submit(s, o)
+			}
+			return batch.err
+		})
+		if err := cmp.Or(batch.wait(), err); err != nil {
 			return err
 		}
 	}
