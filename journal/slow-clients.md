@@ -58,3 +58,33 @@ stay readable for 6 s, so it now restarts the servers first.
 `TestDownloadUsesTheHomeSlotOfAFailedHandoffHolder` failed in 11 of 640 loaded runs. The two that were traced had reads of 26 and 27
 requests instead of 28, so a home slot had no stream yet. The download opened it, but each stripe asked for an index only once.
 Such an index now gets the one retry that a lost stream gets.
+
+## Sources by slot instead of by index
+
+The two fixes above treated symptoms: a download kept one source for each index and allowed each stripe one retry. A test of
+`transfer` against mock servers in virtual time then found six more ways to abort with 10 reachable indexes:
+
+| Ordering | Cause |
+|---|---|
+| A handoff holder replies after the home slot, which then fails | The read passes on only the first copy of an index |
+| A handoff holder answers its second request after the read has ended | Only its home index was guessed |
+| The read's second request to a slot is still queued | The window and its retry both overtook the open |
+| A home slot is not the source of its index for 60 s | Only sources got keep-alives |
+| A spare slot is restarting when the download opens it | Its second request was never used |
+| One connection is reset while four servers are down | Only `expired` was retried |
+
+A download now keeps a set of open indexes and a request count for each slot, and a stripe keeps its windows by slot. Before it
+aborts, a stripe asks every slot for every missing index. That needs no knowledge of what the read saw, and a slot without a copy
+sends only a status. Passing duplicates on from the read, or using the marker's slot list, would each have fixed part of the first two rows.
+
+The seeded schedules stop servers until only 10 indexes are certain, so these rates say nothing about production.
+
+| Version | Aborted downloads |
+|---|---|
+| Before 24cfdfd | 1,722 of 3,000 |
+| 24cfdfd | 1,640 of 3,000 |
+| By slot, three broadcasts 0.5 s apart | 7 of 50,000. In the three examined, a server that lagged for over 2 s failed a window, which spanned all three. |
+| By slot, each broadcast waits for the replies to the last | 0 of 3,000 |
+
+No version exceeded two requests for a slot. The price is a later abort: 1 s with five stopped servers, and four transport
+timeouts instead of one with five frozen ones. A healthy download sends the same 10 windows for each stripe.
