@@ -41,7 +41,8 @@ type Client struct {
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
 	// leaseEnd, if not nil, is when HasLease becomes false.
-	leaseEnd            atomic.Pointer[time.Time]
+	leaseEnd            atomic.Pointer[clockPair]
+	readClocks          func() clockPair
 	hasStartedFromCache bool
 
 	subscriberMutex sync.Mutex
@@ -60,7 +61,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{database: db, options: options, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
+	c := &Client{database: db, options: options, readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	var fallback <-chan time.Time
 	cached, err := readSnapshot(c.getCachePath())

@@ -21,6 +21,17 @@ const (
 	deregistrationTimeout = 200 * time.Millisecond
 )
 
+// clockPair is one instant on two clocks. The monotonic one stops while the machine is suspended, and
+// the wall clock can be set back, so a lease ends when either says so.
+type clockPair struct{ monotonic, wall time.Duration }
+
+var processStart = time.Now()
+
+func readSystemClocks() clockPair {
+	now := time.Now()
+	return clockPair{now.Sub(processStart), time.Duration(now.UnixNano())}
+}
+
 // reportCatalogRevisions keeps this replica's catalog revision under replicaPrefix, and its lease
 // renewed, until Close.
 func (c *Client) reportCatalogRevisions() {
@@ -48,7 +59,7 @@ func (c *Client) reportCatalogRevisions() {
 // key with needsReport. WaitForReplicas then awaits this replica for every later change, for longer
 // than the lease. It returns the revision in key, or -1.
 func (c *Client) renewLease(key string, revision int64, needsReport bool) (reported int64, _ error) {
-	started := time.Now()
+	started := c.readClocks()
 	var operations []clientv3.Op
 	if needsReport {
 		operations = append(operations, clientv3.OpPut(key, strconv.FormatInt(revision, 10)))
@@ -63,16 +74,15 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 	}
 	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
 	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision {
-		c.leaseEnd.Store(new(started.Add(leaseDuration)))
+		c.leaseEnd.Store(&clockPair{started.monotonic + leaseDuration, started.wall + leaseDuration})
 	}
 	return reported, nil
 }
 
-// HasLease implements catalog.Catalog. The wall clock ends the lease too, because the monotonic one
-// stops while the machine is suspended.
+// HasLease implements catalog.Catalog.
 func (c *Client) HasLease() bool {
-	end, now := c.leaseEnd.Load(), time.Now()
-	return end != nil && now.Before(*end) && now.UnixNano() < end.UnixNano()
+	end, now := c.leaseEnd.Load(), c.readClocks()
+	return end != nil && now.monotonic < end.monotonic && now.wall < end.wall
 }
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited

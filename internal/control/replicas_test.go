@@ -70,3 +70,34 @@ func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 		require.Equal(t, reportedRevision == revision, replica.leaseEnd.Load() != nil)
 	}
 }
+
+func TestLeaseEndsByEitherClock(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 14)
+	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
+	replica := c.connect(t.TempDir(), false)
+	require.WithinDuration(t, time.Now(), time.Unix(0, int64(replica.readClocks().wall)), time.Hour)
+	for name, test := range map[string]struct {
+		elapsed  clockPair
+		hasLease bool
+	}{
+		"a brief suspension":         {clockPair{0, leaseDuration - 1}, true},
+		"a long suspension":          {clockPair{0, leaseDuration}, false},
+		"the last instant":           {clockPair{leaseDuration - 1, leaseDuration - 1}, true},
+		"the wall clock is set back": {clockPair{leaseDuration, -time.Hour}, false},
+	} {
+		// The clocks advance as soon as the renewal is stored, before the replica has the reply.
+		key, started := replicaPrefix+name, readSystemClocks()
+		replica.readClocks = func() clockPair {
+			response, err := replica.readKeys(t.Context(), key)
+			require.NoError(t, err)
+			if response.Count == 0 {
+				return started
+			}
+			return clockPair{started.monotonic + test.elapsed.monotonic, started.wall + test.elapsed.wall}
+		}
+		_, err := replica.renewLease(key, revision, true)
+		require.NoError(t, err)
+		require.Equal(t, test.hasLease, replica.HasLease(), name)
+	}
+}
