@@ -198,16 +198,21 @@ func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
 }
 
 func TestPausePostponesReplyTimeout(t *testing.T) {
-	for lateness, expected := range map[time.Duration]protocol.Timer{time.Second: protocol.TimerReplyTimeout, 30 * time.Minute: protocol.TimerHedge} {
+	for lateness, expected := range map[time.Duration][]protocol.Timer{
+		time.Second:      {protocol.TimerReplyTimeout, protocol.TimerHedge},
+		30 * time.Minute: {protocol.TimerHedge},
+	} {
 		f := newFixture(t, 0)
 		f.startOperation(protocol.RequestRead, 1, 1, 1)
 		f.run.mutex.Lock()
 		f.run.schedule.hedge, f.run.schedule.replyTimeout = f.run.now-lateness, f.run.now
 		f.run.mutex.Unlock()
+		// Each call handles one event, and the Run's own timer may take the second.
+		f.run.handleTimer()
 		f.run.handleTimer()
 		f.deliverReplies(0, 1)
 		<-f.executed
-		require.Equal(t, []protocol.Timer{expected}, f.operation.timers, "lateness=%v", lateness)
+		require.Equal(t, expected, f.operation.timers, "lateness=%v", lateness)
 	}
 }
 

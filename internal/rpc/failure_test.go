@@ -226,7 +226,7 @@ func TestCorruptFrameClosesTheConnection(t *testing.T) {
 		io.ReadFull(tcp, make([]byte, headerSize))
 		tcp.Write(corrupt)
 	})
-	require.ErrorIs(t, awaitValue(t, startCall(t, newTestPeer(t, ClientConfig{}, address), "")).err, ErrProtocol)
+	require.ErrorIs(t, awaitCall(t, newTestPeer(t, ClientConfig{}, address), ""), ErrProtocol)
 }
 
 func TestInjectedReplyDelayDoesNotSerializeCalls(t *testing.T) {

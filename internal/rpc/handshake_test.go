@@ -58,14 +58,14 @@ func TestWrongSecretIsRefused(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config ServerConfig) {
 		address := startServer(t, config, newForbiddenHandler(t))
 		peer := newTestPeer(t, ClientConfig{Credentials: security.GenerateCredentials()}, address)
-		require.ErrorIs(t, awaitValue(t, startCall(t, peer, "request")).err, ErrAuthentication)
+		require.ErrorIs(t, awaitCall(t, peer, "request"), ErrAuthentication)
 	})
 }
 
 func TestWrongNodeIDIsRefused(t *testing.T) {
 	address := startServer(t, ServerConfig{}, newForbiddenHandler(t))
 	peer := newTestPeer(t, ClientConfig{}, address).client.GetPeer(testNodeID+1, address)
-	err := awaitValue(t, startCall(t, peer, "request")).err
+	err := awaitCall(t, peer, "request")
 	require.ErrorIs(t, err, ErrWrongNode)
 	require.ErrorContains(t, err, "node_id=7, expected 8")
 }
@@ -111,7 +111,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 		tcp.Write(appendValue(nil, greeting{Magic: wireMagic, MinVersion: WireVersion, MaxVersion: WireVersion}))
 		io.Copy(tcp, tcp)
 	})
-	require.ErrorIs(t, awaitValue(t, startCall(t, newTestPeer(t, ClientConfig{}, address), "")).err, ErrAuthentication)
+	require.ErrorIs(t, awaitCall(t, newTestPeer(t, ClientConfig{}, address), ""), ErrAuthentication)
 }
 
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
@@ -120,7 +120,7 @@ func TestIncompatibleGreetingIsRefused(t *testing.T) {
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {
 		address := startMockServer(t, func(tcp net.Conn) { tcp.Write(encoded) })
-		err := awaitValue(t, startCall(t, newTestPeer(t, ClientConfig{}, address), "")).err
+		err := awaitCall(t, newTestPeer(t, ClientConfig{}, address), "")
 		require.ErrorIs(t, err, ErrProtocol)
 		require.ErrorContains(t, err, expected)
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -97,6 +98,14 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 type callOutcome struct {
 	payload string
 	err     error
+}
+
+// awaitCall also returns an error of Call itself, since a connection can fail before its first call is queued.
+func awaitCall(t *testing.T, peer *Peer, payload string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := peer.Exchange(ctx, LaneInteractive, Bytes(payload))
+	return err
 }
 
 func startCall(t *testing.T, peer *Peer, payload string) <-chan callOutcome {
