@@ -73,6 +73,39 @@ scanned the partition again. An abstention on the dropped key alone has the same
 and also covers a drop by a later retry, when the server is already a voter. It lasts two deadlines, as the
 uptime rule of collection does, since both protect a survey against a write-back of the lost marker.
 
+## Records of an earlier tenure
+
+A former holder keeps its records until its successor has joined, and can get a slot again before that.
+
+**Removals (seed 4575545 of 0598c7d).** A server with fragment 1 from an earlier tenure was copying slot 3 when it got slot 1 back. The
+copy marked the key complete, which retires every index but 3. The obvious fix, a condition on the epoch, covers that seed but not its
+kind: had the map arrived 4 ms later, the server would have been the holder without knowing it. Every removal was therefore examined.
+
+| Removal | Rule now |
+|---|---|
+| Other indexes, by a copy | None. The key stays incomplete until repair has seen all 14 home fragments. |
+| Other indexes, by a confirm | Only if the confirm has the server's own epoch. A restored disk admits newer epochs, and may name a former slot. |
+| A former holder's keys | Only in the epoch that the step saw. A real drop takes many pages, and used to continue into the new tenure. |
+| Abandoned fragments, markers, tombstones | The same condition, in `Host.Apply` |
+| Superseded and corrupt fragments | Unchanged, since neither depends on a slot |
+
+A former holder that has yet to learn of its new slot still drops its keys. A joining slot is not promised to have any.
+
+**Returning markers (seeds 2955301, 4298949 and 10356335).** The only marker of an unfinished write left with its server, the fragments
+were collected, and the server came back. The key stayed in its backlog, and that slot without a fragment of the current version.
+
+| Option | Outcome |
+|---|---|
+| Drop all keys before joining | Not built. It discards the copy of a move, and fragments that may be needed. |
+| A joining server forgets its unconfirmed markers | Not built. It needs a new kind of log record that keeps the fragments, and misses restored disks. |
+| Repair collects a marker that a settled survey proves uncommitted and unrebuildable (chosen) | It also removes the markers of writes that lost their fragments, which were a documented limit. It did so 744 times in 300,000 seeds. |
+
+The server abstains as empty and not as stale, because an operator cannot count this loss among the five. The holders go one at a
+time: nine that abstain together would leave the key without any quorum after one restart.
+
+One window remains, by reasoning and in no seed. A read can verify and write back a returned marker while up to three servers that lack
+the new epoch are still dropping its fragments. That also needs the older version to be unreadable at that moment.
+
 ## Sequential code in place of state machines
 
 Reads and writes are event-driven state machines. Recovery has a dozen dependent steps, so it is sequential

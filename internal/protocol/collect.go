@@ -90,3 +90,19 @@ func (e *evidence) isAbandoned(version VersionID) bool {
 	}
 	return e.findReporters(newest) == AllSlots || !newest.IsZero() && e.confirmed.Version == newest
 }
+
+// mayForget reports whether slot may remove its marker, that of state, given a settled survey that began
+// after its writer's deadline. VoteQuorum voters prove the version uncommitted, and it lacks the fragments
+// for a write-back. Its holders take turns, so that only one abstains at a time.
+func (f *finding) mayForget(slot Slot, state *State) bool {
+	if f.voters != AllSlots || f.latest[slot] != state.ID || f.mayWriteBack(state, f.countListed(AllSlots, state.ID.Version.ID)) {
+		return false
+	}
+	for other := range AllSlots.All() {
+		if len(f.getEntry(other).Inventory) == MaxInventory || other < slot && !f.target.ID.Covers(&f.latest[other]) {
+			return false
+		}
+	}
+	// An unconfirmed older state may be committed only together with this marker.
+	return f.confirmed.Covers(&f.target.ID)
+}

@@ -32,8 +32,8 @@ type Progress struct {
 	// ScannedEntries counts the entries that catch-up compared, and ExaminedKeys the keys that were
 	// surveyed or copied.
 	ScannedEntries, ExaminedKeys int
-	// AbandonedFragments and ReclaimedTombstones count what was collected.
-	AbandonedFragments, ReclaimedTombstones int
+	// AbandonedFragments, AbandonedMarkers and ReclaimedTombstones count what was collected.
+	AbandonedFragments, AbandonedMarkers, ReclaimedTombstones int
 	// Backlog describes the keys that need repair, as of the latest pass.
 	Backlog BacklogSummary
 }

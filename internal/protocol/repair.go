@@ -31,6 +31,9 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 		if err := r.dropAbandoned(p, findings, expired); err != nil {
 			return err
 		}
+		if err := r.forgetAbandoned(p, findings, records); err != nil {
+			return err
+		}
 	}
 	if err := r.verifyTargets(p, findings); err != nil {
 		return err
@@ -66,6 +69,20 @@ func (r *Recovery) dropAbandoned(p *Partition, findings []*finding, expired [][]
 	}
 	r.progress.AbandonedFragments += len(changes)
 	return r.host.Apply(p.Assignment.Epoch, changes)
+}
+
+// forgetAbandoned removes this server's markers of versions that can no longer be committed. The server
+// then counts as empty on those keys, and not among the MaxStaleServers.
+func (r *Recovery) forgetAbandoned(p *Partition, findings []*finding, records []*Record) error {
+	var changes []Change
+	for i, f := range findings {
+		// The writer of an aged marker was past its deadline when the survey began.
+		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.mayForget(p.Slot, &record.State) {
+			changes = appendForget(changes, f.key, &record.State, StandingEmpty)
+			r.progress.AbandonedMarkers++
+		}
+	}
+	return r.applyAbstentions(p, changes)
 }
 
 // verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to

@@ -33,7 +33,6 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 	var requests []Request
 	var changes []Change
 	var reclaimed DataTimestamp
-	dropsMarker := false
 	for i, key := range keys {
 		read, local := &reads[i], &locals[i]
 		abstention := max(p.Standing, local.Abstention)
@@ -46,9 +45,7 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 		default:
 			reclaimed = reclaimed.Max(read.absentReclaimed)
 			if local.State.Marker != nil && local.State.ID.Version.Timestamp.Compare(read.absentReclaimed) <= 0 {
-				// To an operation in flight, dropping a marker is a loss of data like any other.
-				changes = append(changes, newAbstention(key, abstention), Change{key, Mutation{Kind: MutationForget, State: local.State}})
-				dropsMarker = true
+				changes = appendForget(changes, key, &local.State, abstention)
 				continue
 			}
 		}
@@ -62,8 +59,19 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 	if err := r.host.Execute(requests); err != nil {
 		return err
 	}
-	err = r.host.Apply(p.Assignment.Epoch, changes)
-	if dropsMarker {
+	return r.applyAbstentions(p, changes)
+}
+
+// appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
+// of data like any other, so the server abstains first.
+func appendForget(changes []Change, key string, state *State, abstention Standing) []Change {
+	return append(changes, newAbstention(key, abstention), Change{key, Mutation{Kind: MutationForget, State: *state}})
+}
+
+// applyAbstentions applies changes. If one removes a marker, no abstention ends before the settle time.
+func (r *Recovery) applyAbstentions(p *Partition, changes []Change) error {
+	err := r.host.Apply(p.Assignment.Epoch, changes)
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Mutation.Kind == MutationForget }) {
 		r.abstentionEnd = r.host.Now().Uptime + r.timing.getSettleTime()
 	}
 	return err

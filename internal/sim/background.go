@@ -75,6 +75,7 @@ func (s *server) recordProgress(progress *protocol.Progress) {
 	s.isRebuilding = progress.Rebuilding
 	s.hasLostData = s.hasLostData && !s.isCaughtUp()
 	c.counters.addIf(progress.AbandonedFragments > 0, "collection: dropped abandoned fragments")
+	c.counters.addIf(progress.AbandonedMarkers > 0, "collection: dropped abandoned markers")
 	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
 	if progress.Joined || progress.Copied {
 		report := *progress

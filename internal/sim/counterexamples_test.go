@@ -29,8 +29,13 @@ func (s *script) requireRepairDoesNotSpread(put *clientRequest) {
 	s.t.Helper()
 	markers := s.findMarkers(put)
 	s.enableRepair()
-	s.wait(2 * time.Minute)
-	require.Equal(s.t, markers, s.findMarkers(put))
+	hasSpread := s.runUntil(2*time.Minute, func() bool {
+		previous := markers
+		markers = s.findMarkers(put)
+		return markers&^previous != 0
+	})
+	s.requireNoViolation()
+	require.False(s.t, hasSpread, "markers=%s", formatSlots(markers))
 }
 
 func TestRepairDoesNotCountScrubbedFragments(t *testing.T) {

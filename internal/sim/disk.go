@@ -170,7 +170,7 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 		if version := mutation.State.ID.Version; !mutation.State.IsLive() && version.Compare(k.reclaimed) > 0 {
 			k.reclaimed = version
 		}
-		c.counters.addIf(mutation.State.IsLive(), "catch-up: dropped a marker whose tombstone is gone")
+		c.counters.addIf(mutation.State.IsLive() && mutation.State.ID.Version.Compare(k.reclaimed) < 0, "catch-up: dropped a marker whose tombstone is gone")
 	}
 	s.changeRecord(k, state, mutation.Kind != protocol.MutationConfirm)
 	if c.trace != nil {

@@ -30,7 +30,8 @@ func TestSeedsPass(t *testing.T) {
 	// A simulation that no longer reaches the rare branches would pass for the wrong reason.
 	expected := []string{
 		"catch-up: abstained from a key", "catch-up: dropped a marker whose tombstone is gone", "catch-up: resolved a key by a read",
-		"collection: dropped abandoned fragments", "collection: reclaimed tombstones", "fault: confirm lost in a crash",
+		"collection: dropped abandoned fragments", "collection: dropped abandoned markers",
+		"collection: reclaimed tombstones", "fault: confirm lost in a crash",
 		"membership: former holder dropped a key", "membership: move completed", "membership: server joined",
 		"read: received fragments of several versions", "read: rejected a corrupt fragment", "read: returned cached bytes",
 		"read: used all 28 requests", "read: wrote a state back", "repair: rebuilt a fragment", "repair: rebuilt a handoff fragment",

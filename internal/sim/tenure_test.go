@@ -80,3 +80,22 @@ func TestConfirmOfNewerEpochKeepsHomeFragment(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+func TestMarkerOfCollectedWriteReturnsWithFormerHolder(t *testing.T) {
+	for name, run := range map[string]func(*testing.T, func(*script)){"overwrite": runScript, "first write": runEmptyScript} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(s *script) {
+				unfinished := s.interrupt(requestPut, allSlots, only(10))
+				former := s.removeHolder(10)
+				former.crash(false)
+				s.enableRepair()
+				s.waitUntil("the fragments are collected", func() bool { return s.findFragments(unfinished) == 0 })
+				require.True(s.t, s.tryChangeHolder(3, former))
+				former.restart()
+				require.Equal(s.t, only(3), s.findMarkers(unfinished))
+				s.requireConvergence()
+				require.Zero(s.t, s.findMarkers(unfinished))
+			})
+		})
+	}
+}

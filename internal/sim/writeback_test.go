@@ -19,6 +19,13 @@ func (s *script) corrupt(put *clientRequest, slots protocol.SlotSet) {
 	})
 }
 
+// waitForScrub returns when slots have dropped their corrupt fragments of put.
+func (s *script) waitForScrub(put *clientRequest, slots protocol.SlotSet) {
+	s.waitUntil("the fragments are dropped", func() bool {
+		return slots&s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.getHeld(put) != 0 }) == 0
+	})
+}
+
 // forEachRead runs body for each kind of request that can write back, with small and large objects.
 func forEachRead(t *testing.T, body func(s *script, kind requestKind)) {
 	for _, kind := range []requestKind{requestGet, requestConditionalGet, requestHead, requestUpdateTags} {
@@ -183,5 +190,36 @@ func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
 		s.wait(time.Minute)
 		require.Equal(s.t, only(0), s.findMarkers(v2))
 		s.requireData(s.v1)
+	})
+}
+
+func TestMarkersOfUnrebuildableVersionAreCollectedInTurn(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 4))
+		s.corrupt(v2, span(9, 11))
+		s.waitForScrub(v2, span(9, 11))
+		s.wait(3 * timing.Deadline)
+		s.setLag(allSlots, 400*time.Millisecond) // The surveys overlap.
+		s.enableRepair()
+		s.waitUntil("no slot has V2", func() bool {
+			abstaining := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.Abstention != protocol.StandingVoter })
+			require.LessOrEqual(s.t, abstaining.Count(), 1)
+			return s.findMarkers(v2) == 0
+		})
+		s.requireConvergence()
+		s.requireData(s.v1)
+	})
+}
+
+func TestMarkersOfUnrebuildableCommittedVersionStay(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 9))
+		s.corrupt(v2, span(9, 11))
+		s.waitForScrub(v2, span(9, 11))
+		s.hold(repairChanges(protocol.RequestCommit), repairChanges(protocol.RequestConfirm))
+		s.enableRepair()
+		s.wait(5 * time.Minute)
+		require.Equal(s.t, span(0, 9), s.findMarkers(v2))
+		require.Zero(s.t, s.counters["collection: dropped abandoned markers"])
 	})
 }
