@@ -43,9 +43,24 @@ proxy. The 9.95 s above show a mechanism that fits: a GET of a hot key waited fo
 then ran its own. That wait now ends after 100 ms. No timeout occurred in these 24 outages, and the old histories were
 not examined again, so this is a likely cause and not a proven one.
 
-## Open: all connections fail on an unconfirmed state
+## All connections fail on an unconfirmed state
 
 `TestRequestsSurviveTheLossOfAllConnections` refused a GET or a tag update in 3 of 576 runs on an overloaded machine, while each
-block could drop the previous request's confirm. It now waits for that confirm, and 2,653 runs passed. The refusal is permitted, since
-the fault was during the request, but no failure was traced. Fourteen answered resends would prove the state committed, so a resend was
-lost or never sent. It may be avoidable: `getBudget` reserves nothing for disconnected slots, so follow-ups can use their requests.
+block could drop the previous request's confirm. Commit bbc1aed made it wait for that confirm, which hid a defect.
+
+With a log patched into `Read`, and 24 copies of the test on 4 cores beside a simulator batch, 156 requests were refused in fewer than
+1,800 runs. Five traces were read. In four, the proxy knew all servers as silent from the previous block, so the reply timeout fired with
+the first hedge. Each resend then counted as timed out at once. After the fifth reply the read sent probes and write-backs, and had no request
+left for the connections that failed a millisecond later. The guess had been that `getBudget` lacked a reserve for disconnected slots. That
+would not have sufficed, because those slots had not failed yet.
+
+| Option | Outcome |
+|---|---|
+| No follow-up while a resend is outstanding | Not built. A connection can fail after all other resends are answered. |
+| Always reserve a resend for every slot without a reply | Not built. With 3 or 4 servers down, that takes the requests of the write-back. |
+| Reserve after five lost connections, unless the follow-ups suffice (chosen) | No refusal in 839 runs under the same load. Another 601 did not start, because the loop had used up the ephemeral ports. |
+
+The fifth trace was the only one with too few fragments. All 14 resends were answered, but four of the eleven slots with the marker had no
+fragment, and the three without it had six. A first request fetches no non-durable fragment, and no request remained. Naming the version in
+the later resends does not help if those three fail first. This is the permitted refusal for a connection that fails with fewer than 10
+requests left. The test therefore starts its GET once 10 fragments are durable, as it did in the 839 runs, and waits for no confirm.

@@ -117,10 +117,17 @@ Seeds 2,000,017 to 3,300,024 at 681c045 found three more:
 
 Seeds 1 to 1,000,000 pass at d0bbb62 and 0598c7d, but that proves less than it seems. A fresh million, from 4,000,001, had five
 failures at 0598c7d, against five per million at b8643f8. The refusals among them fell from five to two, and the rest were of kinds that the
-first two million had not shown. [Simulator](../docs/simulator.md#result) lists the four open ones. Fixes that were not tried:
+first two million had not shown. Two concern [earlier tenures](catch-up.md#records-of-an-earlier-tenure), and two the read plan:
 
-- 4422828: take a marker in a follow-up reply as a candidate. Those replies lack the marker, so it costs a probe.
-- 4928704: prefer a target whose listed fragments suffice. On a hot key that would move reads from a committed version to a write-back.
-- 4575545: make the confirm of a copy conditional on the epoch, as `setStanding` is. 4298949 is 2955301 again.
+| Seed | Cause | Fix |
+|---|---|---|
+| 4928704 | Two versions were committed. The read chose the older, which had 10 fragments only by its slot list. | Among committed versions, prefer one whose listed fragments suffice. It never trades a committed version for a write-back. |
+| 4422828 | The only current version in the first replies proved corrupt. The replies to its write-back showed a newer one, without its marker. | When no candidate has enough fragments, one probe fetches that marker and a fragment. The marker in the reply to any probe makes a candidate. |
+
+The first fix for 4422828 repeated the slot's first request, and let the reply replace its vote. That is safe, but four seeds failed before the batch
+was stopped. In one, the newer vote made a version lose its fifth vote just before its tenth fragment arrived. In the others a server sent a fragment
+twice, in both traces that were read because its disk had been rolled back in between.
+
+`BenchmarkHealthyRead` took 4.9 to 6.1 µs before these changes and 5.2 to 5.8 µs after, in five alternating runs on shared cores.
 
 **The fifth, 4130808, was an error of the check.** It sent the final reads while five idle servers were still paused. They now wait for the pauses to end.

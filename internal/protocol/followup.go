@@ -52,10 +52,25 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 	f.slots &= r.getUsable() &^ r.followUpPending
 	// A slot that owes another reply gets its write-back later.
 	deferredCount := (f.writeBack & r.getUsable() & r.followUpPending &^ target.writtenBack).Count()
-	if budget := max(r.getBudget(), 0); f.slots.Count()+deferredCount > budget {
+	if budget := max(r.getBudget()-r.countReservedResends(target), 0); f.slots.Count()+deferredCount > budget {
 		f.slots = r.chooseMostUseful(target, &f, budget, deferredCount)
 	}
 	return f
+}
+
+// countReservedResends returns the requests that follow-ups for target must leave to the slots without a
+// first reply. Once a quorum takes resends, the other connections are likely to fail too, and the replies of all
+// slots settle a read without a write-back. Only follow-ups that suffice for target may use those requests.
+func (r *Read) countReservedResends(target *assessment) int {
+	if r.reconnected.Count() <= MaxUnavailableSlots {
+		return 0
+	}
+	expectedHolders := r.findHolders(&target.state.ID) | target.writtenBack&r.followUpPending
+	canCommit := r.canReachQuorum(target) && r.canAffordProbes(target) && expectedHolders.Count()+r.getBudget() >= CommitQuorum
+	if target.isAttainable() && r.canAfford(target) && (target.committed || canCommit) {
+		return 0
+	}
+	return (r.disconnected&^r.replied | r.firstPending&^r.reconnected).Count()
 }
 
 // findProbes returns the slots whose probes can allow a write-back of target. Asking no others leaves
@@ -162,10 +177,14 @@ func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
 // sendFollowUps reports whether every request that it planned for target was sent.
 func (r *Read) sendFollowUps(target *assessment) bool {
 	f := r.planFollowUps(target)
-	if f.slots == 0 {
-		return true
+	if f.slots != 0 {
+		r.target, r.hasTarget = target.version, true
+		r.sendPlanned(target, f)
 	}
-	r.target, r.hasTarget = target.version, true
+	return r.failed&f.slots == 0
+}
+
+func (r *Read) sendPlanned(target *assessment, f followUps) {
 	target.fetched |= f.slots & f.fetch
 	target.probing |= f.slots & f.probe
 	target.writtenBack |= f.slots & f.writeBack
@@ -177,9 +196,48 @@ func (r *Read) sendFollowUps(target *assessment) bool {
 			request.Describe, request.Verify, request.Known = true, true, target.state.ID
 		}
 		if f.fetch.Contains(slot) {
-			request.Fetch = Fetch{Mode: FetchTarget, Version: r.target.ID}
+			request.Fetch = Fetch{Mode: FetchTarget, Version: target.version.ID}
 		}
 		r.sendCounted(slot, tagFollowUp, &r.followUpPending)
 	}
-	return r.failed&f.slots == 0
+}
+
+// probeNewerVersion asks for the marker of a version that only follow-ups have reported, if it is newer than
+// every known state. It reports whether it chose a slot, which invalidates the plan.
+func (r *Read) probeNewerVersion() bool {
+	if r.getBudget() <= 0 {
+		return false
+	}
+	var newest Version
+	for i := range r.candidates {
+		if c := &r.candidates[i]; r.hasState(c) {
+			newest = c.version
+		}
+	}
+	var chosen SlotSet
+	for slot := range (r.getUsable() &^ r.followUpPending).All() {
+		if version := r.latest[slot].Version; version.Compare(newest) > 0 {
+			newest, chosen = version, 1<<slot
+		}
+	}
+	if chosen == 0 {
+		return false
+	}
+	// Without a state, the probe names nothing as known.
+	target, f := assessment{candidate: r.addCandidate(newest)}, followUps{slots: chosen, probe: chosen}
+	if r.options.Sink != nil {
+		f.fetch = chosen &^ target.delivered
+	}
+	r.sendPlanned(&target, f)
+	return true
+}
+
+// awaitsMarker reports whether the reply to probeNewerVersion can be expected.
+func (r *Read) awaitsMarker() bool {
+	for i := range r.candidates {
+		if c := &r.candidates[i]; c.probing&^c.probed&^r.stalled != 0 && !r.hasState(c) {
+			return true
+		}
+	}
+	return false
 }

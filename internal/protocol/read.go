@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The tags of all Operations in this file and its neighbours. A land has tagLand plus its index.
 const (
@@ -37,13 +40,15 @@ type ReadOptions struct {
 	versionOnly bool
 }
 
-// candidate is a version that some first reply reported.
+// candidate is a version that some reply reported.
 type candidate struct {
 	version Version
 	// reporter is a slot whose first reply has the marker of the version, unless all such slots have
 	// changed their server.
 	reporter Slot
-	// isRecent says that a first reply with the marker had Reply.IsRecent.
+	// probedState is set if the reply to a probe had the marker before any first reply.
+	probedState *State
+	// isRecent says that a reply with the marker had Reply.IsRecent.
 	isRecent bool
 	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
 	// streams, and retired ones, which will not last.
@@ -100,7 +105,7 @@ func (r *Read) Result() *State { return &r.result }
 // GetRequestCount returns the number of requests sent so far.
 func (r *Read) GetRequestCount() int { return r.requestCount }
 
-// GetVersionCount returns the number of data versions that first replies reported.
+// GetVersionCount returns the number of data versions that the read considered.
 func (r *Read) GetVersionCount() int { return len(r.candidates) }
 
 // getUsable returns the slots that have replied, and can be expected to reply again.
@@ -164,7 +169,8 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	r.Slow.Remove(slot)
 	r.recordReply(slot, standing, reply)
 	if tag == tagFirst {
-		r.addCandidate(slot, reply.IsRecent)
+		c := r.addCandidate(r.first[slot].ID.Version)
+		c.reporter, c.isRecent = slot, c.isRecent || reply.IsRecent
 	} else {
 		r.recordProbe(slot, reply)
 	}
@@ -235,25 +241,35 @@ func (r *Read) forgetSlots(slots SlotSet) {
 	}
 }
 
-func (r *Read) addCandidate(slot Slot, isRecent bool) {
-	version := r.first[slot].ID.Version
+// addCandidate returns the candidate of version. If that is new, it invalidates every assessment.
+func (r *Read) addCandidate(version Version) *candidate {
 	position, found := slices.BinarySearchFunc(r.candidates, version, func(c candidate, version Version) int {
 		return c.version.Compare(version)
 	})
 	if !found {
 		r.candidates = slices.Insert(r.candidates, position, candidate{version: version})
 	}
-	c := &r.candidates[position]
-	c.reporter, c.isRecent = slot, c.isRecent || isRecent
+	return &r.candidates[position]
 }
 
-// recordProbe takes the inventory of reply if it answers a probe.
+// hasState reports whether a state of c is known, with its marker.
+func (r *Read) hasState(c *candidate) bool {
+	return c.probedState != nil || r.findReporters(c.version) != 0
+}
+
+// recordProbe takes the inventory of reply, and the marker of a new version, if it answers a probe.
 func (r *Read) recordProbe(slot Slot, reply *Reply) {
+	isProbe := false
 	for i := range r.candidates {
 		if c := &r.candidates[i]; (c.probing &^ c.probed).Contains(slot) {
+			isProbe = true
 			c.probed.Add(slot)
 			r.recordReport(slot, reply)
 		}
+	}
+	if version := reply.State.ID.Version; isProbe && reply.State.Marker != nil && r.findReporters(version) == 0 {
+		c := r.addCandidate(version)
+		c.probedState, c.isRecent = cmp.Or(c.probedState, new(reply.State)), c.isRecent || reply.IsRecent
 	}
 }
 
@@ -263,7 +279,7 @@ func (r *Read) receiveFragments(slot Slot, reply *Reply) {
 		if c.fetched.Contains(slot) {
 			c.delivered.Add(slot)
 		}
-		state := &r.first[c.reporter]
+		state := cmp.Or(c.probedState, &r.first[c.reporter])
 		if len(reply.Fragments) == 0 || c.version.ID != reply.FragmentVersion || !state.IsLive() || r.options.Sink == nil ||
 			state.ID.Version != c.version {
 			continue

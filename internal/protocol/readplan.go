@@ -10,6 +10,9 @@ type assessment struct {
 	mayWriteBack bool
 	// counted holds the indexes that are received, or known to be on slots that can still be asked.
 	counted SlotSet
+	// isListed says that counted suffices without the slot list, which also names lost fragments. It is
+	// computed only if there is a choice of candidates.
+	isListed bool
 	// intact holds the indexes that count for a write-back, and verifiable adds those that a probe can
 	// make count. Both are empty for a committed state.
 	intact, verifiable SlotSet
@@ -23,6 +26,9 @@ func (a *assessment) isAttainable() bool {
 
 // isBetterTarget compares a with an older attainable state. A committed state needs no fsync.
 func (a *assessment) isBetterTarget(older *assessment) bool {
+	if a.committed && older.committed && a.isListed != older.isListed {
+		return a.isListed
+	}
 	return a.committed && (!older.committed || a.received.Count() > older.received.Count())
 }
 
@@ -54,7 +60,7 @@ func (r *Read) advance() {
 			continue
 		}
 		if !r.extendFirstRound(&plan) || !r.startFollowUps(&plan) {
-			continue // A send failed at once, which changes the plan.
+			continue // A send failed at once or added a candidate, which changes the plan.
 		}
 		switch {
 		case r.followUpPending == r.stalled && r.reconnectSlots(r.disconnected&^r.findPostponed()):
@@ -127,7 +133,7 @@ func (r *Read) buildPlan(plan *readPlan) {
 	keepsTarget := false
 	for i := range r.candidates {
 		c := &r.candidates[i]
-		if c.version.Compare(floors[0].ID.Version) < 0 || r.findReporters(c.version) == 0 {
+		if c.version.Compare(floors[0].ID.Version) < 0 || !r.hasState(c) {
 			continue
 		}
 		if r.mayBeReclaimed(c.version) {
@@ -137,7 +143,7 @@ func (r *Read) buildPlan(plan *readPlan) {
 			}
 			continue
 		}
-		a := assessment{candidate: c, state: r.assembleState(c.version, &floors)}
+		a := assessment{candidate: c, state: r.assembleState(c.version, &floors, c.probedState)}
 		if r.assess(&a); a.committed && !a.needsBytes {
 			r.result = a.state
 			r.finish(nil)
@@ -172,6 +178,7 @@ func (r *Read) assess(a *assessment) {
 	}
 	if a.state.IsLive() {
 		a.counted = r.countObtainable(a.candidate, &a.state)
+		a.isListed = len(r.candidates) > 1 && (a.received|r.countListed(r.getUsable()&^a.delivered, a.version.ID)).Count() >= DataFragmentCount
 	}
 	if a.committed {
 		return
@@ -295,7 +302,7 @@ func (r *Read) isUnanimous() bool {
 }
 
 // startFollowUps sends follow-ups unless prompt first replies can make them unnecessary, and
-// reports whether every request was sent.
+// reports whether plan is still valid.
 func (r *Read) startFollowUps(plan *readPlan) bool {
 	expected := (r.firstPending &^ r.Slow).Count()
 	switch {
@@ -307,6 +314,15 @@ func (r *Read) startFollowUps(plan *readPlan) bool {
 	case plan.hasTarget && expected == 0:
 		return r.sendFollowUps(&plan.target)
 	case !plan.hasTarget && plan.hasCurrent && plan.wasExhausted:
+		if !plan.hasFallback && plan.oldest.needsBytes {
+			// No candidate has enough fragments, so a newer version has the first claim on the budget.
+			if r.awaitsMarker() {
+				return true
+			}
+			if r.probeNewerVersion() {
+				return false
+			}
+		}
 		// Inventories are bounded and fragments land late, so asking can still find enough.
 		return r.sendFollowUps(&plan.fallback)
 	}

@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // votes holds the first reply of each slot and decides which states are current: not older than
 // any write that was acknowledged before the operation began.
 type votes struct {
@@ -113,7 +115,8 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 // way: it is a tombstone, and no slot can bring back a marker that it covers. Servers that restart
 // while they reclaim a tombstone one by one are in that state.
 func (v *votes) provesAbsence(version Version) bool {
-	if v.replied != AllSlots || v.first[v.findReporters(version).GetLowest()].IsLive() {
+	reporters := v.findReporters(version)
+	if v.replied != AllSlots || reporters == 0 || v.first[reporters.GetLowest()].IsLive() {
 		return false
 	}
 	for slot := range v.voters.All() {
@@ -124,14 +127,14 @@ func (v *votes) provesAbsence(version Version) bool {
 	return true
 }
 
-// assembleState returns the oldest current state of version, which must be reported and at or above
-// the floors. The oldest is the one most likely to be committed.
-func (v *votes) assembleState(version Version, floors *[RegisterCount]*State) State {
+// assembleState returns the oldest current state of version, which must be at or above the floors. The
+// oldest is the one most likely to be committed. If no first reply has version, the result is probed.
+func (v *votes) assembleState(version Version, floors *[RegisterCount]*State, probed *State) State {
 	state := State{ID: StateID{Version: version}}
 	for register := range RegisterCount {
 		source := floors[register]
 		if source.ID.Version != version {
-			source = v.selectOldest(v.findReporters(version), 1, register)
+			source = cmp.Or(v.selectOldest(v.findReporters(version), 1, register), probed)
 		}
 		state.Marker = source.Marker
 		state.ID.Metadata[register], state.Values[register] = source.ID.Metadata[register], source.Values[register]

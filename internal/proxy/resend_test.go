@@ -45,15 +45,15 @@ func TestRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
 	})
 }
 
-// countConfirmed returns the number of servers that know their state of key as confirmed.
-func countConfirmed(t *testing.T, cluster *storagetest.Cluster, key string) (count int) {
+// countDurableFragments returns the number of indexes of key that are stored beside their marker.
+func countDurableFragments(t *testing.T, cluster *storagetest.Cluster, key string) int {
+	var indexes protocol.SlotSet
 	for _, node := range cluster.Nodes {
-		state, err := node.Server.GetStore().GetState(key)
-		if assert.NoError(t, err) && state.State.Marker != nil && state.Confirmed.Covers(&state.State.ID) {
-			count++
+		if state, err := node.Server.GetStore().GetState(key); assert.NoError(t, err) {
+			indexes |= state.GetHeld(state.State.ID.Version.ID)
 		}
 	}
-	return count
+	return indexes.Count()
 }
 
 func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
@@ -65,7 +65,13 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 	}
 	body := generateBody(100)
 	for _, request := range []func(){
-		func() { require.NoError(t, putBody(p, "b/tile", bytes.NewReader(body), len(body))) },
+		func() {
+			require.NoError(t, putBody(p, "b/tile", bytes.NewReader(body), len(body)))
+			// The GET has only its 14 resends, which fetch no non-durable fragment. The state may stay unconfirmed.
+			for start := time.Now(); countDurableFragments(t, cluster, "b/tile") < protocol.DataFragmentCount; time.Sleep(time.Millisecond) {
+				require.Less(t, time.Since(start), 10*time.Second)
+			}
+		},
 		func() { checkContent(t, p, "b/tile", body, func(int) {}) },
 		func() { require.NoError(t, p.UpdateTags("b/tile", "tags")) },
 		func() { require.NoError(t, p.Delete("b/tile")) },
@@ -79,8 +85,5 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 		})
 		request()
 		<-healed
-		// The next block would otherwise drop this request's confirm and late commits. A read that loses
-		// all 14 first requests, and then one holder's resend, cannot prove the state committed.
-		require.Eventually(t, func() bool { return countConfirmed(t, cluster, "b/tile") >= protocol.CommitQuorum }, 10*time.Second, time.Millisecond)
 	}
 }

@@ -24,9 +24,7 @@ func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
 		// Slots 4-13 have ten indexes. After the probe of slot 12, 13 requests remain for 14 slots.
 		v2 := s.interrupt(requestPut, allSlots, span(4, 11))
 		s.corrupt(v2, span(0, 3))
-		s.waitUntil("the fragments are dropped", func() bool {
-			return s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.GetHeld(v2.version.ID) != 0 }) == span(4, 13)
-		})
+		s.waitForScrub(v2, span(0, 3))
 		s.addFragment(13, v2, 4)
 		s.wait(2 * time.Second)
 		s.restart(allSlots &^ only(12))
@@ -215,5 +213,56 @@ func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
 		s.hold(s.via(1, repliesFrom(only(13))))
 		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
 		require.Equal(s.t, 1, s.counters[reasonFaultInRead])
+	})
+}
+
+func TestReadTurnsToVersionThatOnlyFollowUpsReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The four write-backs of V2 deliver too few fragments, and find V3.
+		s.isScrubDisabled = true
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.corrupt(v2, span(7, 8))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		writeBacks := s.hold(s.via(1, commitsTo(allSlots)))
+		get := s.begin(1, requestGet)
+		require.Len(s.t, writeBacks.held, 4)
+		v3 := s.put()
+		writeBacks.release()
+		s.requireState(get, v3, v3)
+	})
+}
+
+func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V2 has lost too many fragments for a write-back, and V3 reaches only one slot that lacks V2.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.corrupt(v2, span(0, 1))
+		s.waitForScrub(v2, span(0, 1))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		probes := s.hold(s.via(1, func(m *message) bool { return requestsTo(protocol.RequestRead, allSlots)(m) && m.call.request.Verify }))
+		head := s.begin(1, requestHead)
+		s.waitUntil("the read probes", func() bool { return len(probes.held) > 0 })
+		v3 := s.interrupt(requestPut, allSlots, span(0, 7))
+		probes.release()
+		// The write-back of V3 commits V2 too, and in some orders first.
+		require.Contains(s.t, []int{v2.id, v3.id}, s.requireOutcome(head, outcomeSuccess).observedData)
+	})
+}
+
+func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The confirm of V4 on slot 0 commits V2 and V3, and makes their slot lists count.
+		s.loseFragments(span(5, 9))
+		v2 := s.interrupt(requestPut, allSlots, only(1))
+		s.corrupt(v2, span(5, 9))
+		s.waitForScrub(v2, span(5, 9))
+		v3 := s.interrupt(requestPut, allSlots, only(2))
+		s.wait(2 * timing.GetGracePeriod())
+		late := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(0))))
+		get := s.begin(1, requestConditionalGet)
+		s.hold(s.via(0, commitsTo(only(0))))
+		s.put()
+		late.release()
+		s.requireState(get, v3, v3)
 	})
 }

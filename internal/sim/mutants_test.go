@@ -151,6 +151,22 @@ var mutants = []mutant{
 		{"partition.go", "if p.Assignment.Epoch != epoch", "OLD && !BROKEN"}}},
 	{name: "confirm of a newer epoch completes", script: "TestConfirmOfNewerEpochKeepsHomeFragment", edits: []edit{
 		{"keystate.go", "r.Epoch == p.Assignment.Epoch", "(OLD || BROKEN)"}}},
+	{name: "abandoned marker kept", script: "TestMarkerOfCollectedWriteReturnsWithFormerHolder", edits: []edit{
+		{"collect.go", "mayForget(slot Slot, state *State) bool {", "OLD if BROKEN { return false };"}}},
+	{name: "abandoned markers dropped together", script: "TestMarkersOfUnrebuildableVersionAreCollectedInTurn", edits: []edit{
+		{"collect.go", "other < slot", "OLD && !BROKEN"}}},
+	{name: "marker of a committed version dropped", script: "TestMarkersOfUnrebuildableCommittedVersionStay", edits: []edit{
+		{"collect.go", "if f.voters != AllSlots", "if BROKEN { return f.countFragments() < DataFragmentCount }; OLD"}}},
+	{name: "version in a follow-up ignored", script: "TestReadTurnsToVersionThatOnlyFollowUpsReport", edits: []edit{
+		{"followup.go", "probeNewerVersion() bool {", "OLD if BROKEN { return false };"}}},
+	{name: "version in a probe ignored", script: "TestHeadTurnsToVersionThatOnlyProbesReport", edits: []edit{
+		{"read.go", "isProbe = true", "OLD && !BROKEN"}}},
+	{name: "slot list trusted like an inventory", script: "TestReadPrefersListedFragmentsToSlotList", edits: []edit{
+		{"readplan.go", "a.isListed != older.isListed", "OLD && !BROKEN"}}},
+	{name: "follow-ups use the budget of resends", script: "TestConnectionsFailOneByOneAfterReplyTimeout", edits: []edit{
+		{"followup.go", "r.reconnected.Count() <= MaxUnavailableSlots", "OLD || BROKEN"}}},
+	{name: "resends keep the budget of a sufficient write-back", script: "TestSufficientWriteBackUsesRequestsOfResends", edits: []edit{
+		{"followup.go", "if target.isAttainable()", "OLD && !BROKEN"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"

@@ -130,3 +130,34 @@ func TestPartSurvivesFourLossesAtItsAcknowledgement(t *testing.T) {
 		s.requireData(part)
 	})
 }
+
+func TestConnectionsFailOneByOneAfterReplyTimeout(t *testing.T) {
+	forEachRead(t, func(s *script, kind requestKind) {
+		// V2 is acknowledged but unconfirmed, and the slots that lack it are among the first to answer.
+		v2 := s.interrupt(requestPut, allSlots, span(4, 13))
+		var connections []*rule
+		for slot := range allSlots.All() {
+			connections = append(connections, s.hold(s.via(1, requestsTo(protocol.RequestRead, only(slot)))))
+		}
+		r := s.begin(1, kind)
+		s.wait(timing.GetReplyTimeout())
+		for _, connection := range connections {
+			connection.reset()
+		}
+		s.requireOutcome(r, outcomeSuccess)
+		require.True(s.t, kind.isUpdate() || r.observedData == v2.id)
+	})
+}
+
+func TestSufficientWriteBackUsesRequestsOfResends(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Eleven resends leave three requests, and slots 11-13 stay silent.
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		lost := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(0, 10))))
+		s.interrupt(requestDelete, 0, span(0, 6))
+		head := s.begin(1, requestHead)
+		s.wait(timing.GetReplyTimeout())
+		lost.reset()
+		s.requireOutcome(head, outcomeNotFound)
+	})
+}
