@@ -17,6 +17,11 @@ const (
 	batchInterval = 150 * time.Microsecond
 	// maxBatchSize bounds the requests that a thread sends before it reads responses.
 	maxBatchSize = 32
+	// An open loop has at least minOpenLoopThreads. Those that its rate does not need send only requests
+	// that are standbyDelay late: beside a busy cluster, the kernel gives one thread a third of a CPU,
+	// which would limit the load (journal/fault-runs.md).
+	minOpenLoopThreads = 4
+	standbyDelay       = 5 * time.Millisecond
 )
 
 // generateLoad sends the workload for duration and waits for every response.
@@ -32,8 +37,8 @@ func (r *runner) generateLoad(ctx context.Context, name string, rate float64, du
 		return
 	}
 	loop := &openLoop{runner: r, ctx: ctx, start: start, interval: float64(time.Second) / rate,
-		requestCount: uint64(rate * duration.Seconds())}
-	r.runThreads(r.chooseThreadCount(rate), r.config.MaxConnections, loop.runThread)
+		requestCount: uint64(rate * duration.Seconds()), activeThreadCount: r.chooseThreadCount(rate)}
+	r.runThreads(max(loop.activeThreadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
 	r.sequenceBase += loop.requestCount
 }
 
@@ -60,6 +65,8 @@ type openLoop struct {
 	interval     float64
 	requestCount uint64
 	nextIndex    atomic.Uint64
+	// Threads from the index activeThreadCount on are on standby.
+	activeThreadCount int
 }
 
 func (l *openLoop) getScheduledTime(index uint64) time.Duration {
@@ -94,19 +101,23 @@ type workerPool struct {
 	idle []*worker
 }
 
-func (l *openLoop) runThread(thread thread, maxWorkerCount int) {
+func (l *openLoop) runThread(thread thread, threadIndex, maxWorkerCount int) {
 	pool := &workerPool{thread: thread}
+	var delay time.Duration
+	if threadIndex >= l.activeThreadCount {
+		delay = standbyDelay
+	}
 	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
 		sentCount := 0
 		for now := l.log.Now(); sentCount < maxBatchSize && len(pool.all)-len(pool.idle) < maxWorkerCount; sentCount++ {
-			index, isDue := l.claimDueRequest(now)
+			index, isDue := l.claimDueRequest(now - delay)
 			if !isDue {
 				break
 			}
 			l.dispatchRequest(pool, index)
 		}
 		if !thread.loop.Poll() && sentCount < maxBatchSize {
-			l.waitForWork(thread.loop)
+			l.waitForWork(thread.loop, delay)
 		}
 	}
 	for _, worker := range pool.all {
@@ -118,8 +129,10 @@ func (l *openLoop) runThread(thread thread, maxWorkerCount int) {
 	thread.loop.Run()
 }
 
-func (l *openLoop) waitForWork(loop *eventloop.Loop) {
-	if untilNext := l.getScheduledTime(l.nextIndex.Load()) - l.log.Now(); untilNext > 0 && l.interval > float64(batchInterval) {
+// waitForWork returns at the latest about when the next request is delay late.
+func (l *openLoop) waitForWork(loop *eventloop.Loop, delay time.Duration) {
+	untilNext := l.getScheduledTime(l.nextIndex.Load()) + delay - l.log.Now()
+	if untilNext > batchInterval || untilNext > 0 && l.interval > float64(batchInterval) {
 		loop.WaitForEvent(untilNext)
 	} else {
 		eventloop.SleepThread(batchInterval)

@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"net"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/bench/client"
+	"ecstore/internal/bench/eventloop"
 	"ecstore/internal/bench/history"
 	"ecstore/internal/bench/mockstore"
 	"ecstore/internal/bench/report"
@@ -172,6 +175,20 @@ func TestStalledServerCountsFromScheduledTime(t *testing.T) {
 	require.Positive(t, r.errors.CountErrors())
 	require.Equal(t, "timeout", r.errors.ListSamples()[0].Outcome)
 	require.EqualValues(t, 50, r.readAllKeys(t.Context()).UnansweredKeyCount)
+}
+
+func TestStandbyThreadsSendForABlockedThread(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minOpenLoopThreads))
+	config := newTestConfig(t, mockstore.New(""))
+	r, err := newRunner(config)
+	require.NoError(t, err)
+	defer r.closeThreads()
+	require.Equal(t, 1, r.chooseThreadCount(config.Rate))
+	r.threads[0].loop.StartTask(func(task *eventloop.Task) {
+		task.Yield() // The load resumes the task, which then blocks the only active thread.
+		assert.Eventually(t, func() bool { return r.log.Len() == 2000 }, time.Minute, time.Millisecond)
+	})
+	require.EqualValues(t, 2000, r.measureLoad(t.Context(), config.Rate, config.Duration).AnswerCount)
 }
 
 func TestFindCapacity(t *testing.T) {

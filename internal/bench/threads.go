@@ -64,14 +64,14 @@ func (r *runner) chooseThreadCount(rate float64) int {
 }
 
 // runThreads divides taskCount among at most threadCount threads, and calls run on each concurrently.
-func (r *runner) runThreads(threadCount, taskCount int, run func(thread thread, taskCount int)) {
+func (r *runner) runThreads(threadCount, taskCount int, run func(thread thread, index, taskCount int)) {
 	threadCount = min(threadCount, taskCount)
 	var running sync.WaitGroup
 	for index, thread := range r.threads[:threadCount] {
 		running.Go(func() {
 			for thread.loop.Poll() { // notices the connections that were closed since the last phase
 			}
-			run(thread, (taskCount+index)/threadCount)
+			run(thread, index, (taskCount+index)/threadCount)
 		})
 	}
 	running.Wait()
@@ -79,7 +79,7 @@ func (r *runner) runThreads(threadCount, taskCount int, run func(thread thread, 
 
 // runSessions calls body with sessionCount concurrent sessions, and waits until all return.
 func (r *runner) runSessions(sessionCount int, body func(*eventloop.Task, *client.Session)) {
-	r.runThreads(r.chooseThreadCount(0), sessionCount, func(thread thread, taskCount int) {
+	r.runThreads(r.chooseThreadCount(0), sessionCount, func(thread thread, _, taskCount int) {
 		for range taskCount {
 			thread.loop.StartTask(func(task *eventloop.Task) { body(task, thread.client.NewSession(task)) })
 		}
