@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"ecstore/internal/placement"
 )
@@ -43,14 +42,5 @@ func parseNodes(content []byte) ([]placement.Node, error) {
 func parseNode(element []byte, node *placement.Node) error {
 	decoder := json.NewDecoder(bytes.NewReader(element))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(node); err != nil {
-		return err
-	}
-	// "r1 " would be a rack apart from "r1", and both could get a slot of one partition.
-	for _, value := range []string{node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host} {
-		if value != strings.TrimSpace(value) {
-			return fmt.Errorf("value %q has leading or trailing whitespace", value)
-		}
-	}
-	return nil
+	return decoder.Decode(node)
 }

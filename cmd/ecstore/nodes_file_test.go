@@ -26,7 +26,6 @@ func TestReadNodesFile(t *testing.T) {
 		`{"name": "a"}`:           "expected a JSON array",
 		`[{}, {"weight": "100"}]`: "node 2 of 2: json: cannot unmarshal string",
 		`[{"rak": "r1"}]`:         `unknown field "rak"`,
-		`[{"rack": "r1 "}]`:       `"r1 " has leading or trailing whitespace`,
 	} {
 		_, err := readContent(content)
 		require.ErrorContains(t, err, expected, content)

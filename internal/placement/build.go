@@ -6,6 +6,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"ecstore/internal/protocol"
 )
@@ -67,6 +71,11 @@ func (m *Map) appendNodes(nodes []Node) error {
 		if node.Name == "" {
 			return fmt.Errorf("node with address %q has no name", node.Address)
 		}
+		for _, value := range []string{node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host} {
+			if err := validateSpelling(value); err != nil {
+				return fmt.Errorf("node %q: %w", node.Name, err)
+			}
+		}
 		if _, _, err := net.SplitHostPort(node.Address); err != nil {
 			return fmt.Errorf("node %q: address %q is not HOST:PORT", node.Name, node.Address)
 		}
@@ -76,6 +85,20 @@ func (m *Map) appendNodes(nodes []Node) error {
 			}
 		}
 		m.Nodes = append(m.Nodes, node)
+	}
+	return nil
+}
+
+// validateSpelling refuses a value that looks like another one. "r1 " would be a rack apart from "r1", and
+// both could get a slot of one partition.
+func validateSpelling(value string) error {
+	switch {
+	case value != strings.TrimSpace(value):
+		return fmt.Errorf("value %q has leading or trailing whitespace", value)
+	case strings.ContainsFunc(value, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("value %q has a non-printable character", value)
+	case !norm.NFC.IsNormalString(value):
+		return fmt.Errorf("value %+q is not in Unicode normalization form C, expected %+q", value, norm.NFC.String(value))
 	}
 	return nil
 }

@@ -65,6 +65,22 @@ func TestBuildMapRefusesInvalidInput(t *testing.T) {
 	require.ErrorContains(t, err, "partition count 0")
 }
 
+func TestBuildMapRefusesAmbiguousSpellings(t *testing.T) {
+	nodes := makeNodes(0, 14, 14)
+	nodes[0].Rack = "Zürich 1"
+	mustBuildMap(t, nodes, 8)
+	for rack, expected := range map[string]string{
+		"Zürich 1 ":      `"Zürich 1 " has leading or trailing whitespace`,
+		"Zürich\u00a01":  `"Zürich\u00a01" has a non-printable character`,
+		"Zürich 1\x00":   `"Zürich 1\x00" has a non-printable character`,
+		"Zu\u0308rich 1": `"Zu\u0308rich 1" is not in Unicode normalization form C`,
+	} {
+		nodes[1].Rack = rack
+		_, err := BuildMap(nodes, 8)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func TestGetPartitionIsStable(t *testing.T) {
 	m := &Map{Partitions: make([]protocol.Assignment, 4096)}
 	// The published XXH64 of "abc" is 0x44bc2cf5ad770999.
