@@ -115,3 +115,7 @@ The randomized comparison with a model (4 servers cut off, 4 down, only non-vote
 thorough. Of 8 deliberate faults in the merge it caught 3 together with the other multi-server tests: replies
 from 10 or more servers leave so much redundancy that abstentions, replaced servers and skipped prefixes never
 decided a result. `TestListRoundMerge` scripts each with a minimal quorum, and catches the other 5.
+
+A round ended at the 2 s reply timeout even without a quorum, where a read waits for its 5 s deadline. On 4 cores with a load
+average above 100, one of 8 audit runs had a listing refused after 2.8 s with every server up. The timeout now only lets
+non-voters count.

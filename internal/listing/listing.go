@@ -79,7 +79,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 		if ctx.Err() != nil {
 			return entries, protocol.ErrDeadline
 		}
-		items, end, err := l.runRound(keys, count-len(entries), amplification)
+		items, end, err := l.runRound(ctx, keys, count-len(entries), amplification)
 		if errors.Is(err, errStaleAssignment) {
 			continue
 		} else if err != nil {

@@ -277,3 +277,24 @@ func TestListingWithoutVotersDoesNotAwaitKnownSilentServers(t *testing.T) {
 	f.proxy = proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
 	require.Len(t, f.requireModelPage(object.ListRequest{Limit: 10}).Entries, 1)
 }
+
+func TestListingAwaitsItsQuorumUntilTheDeadline(t *testing.T) {
+	f := newFixture(t, protocol.SlotCount, 1)
+	f.writeSettled("a", true)
+	f.flushStores()
+	delayReplies := func(deadline, delay time.Duration) {
+		cluster := f.NewCoordinator(protocol.Timing{Deadline: deadline, ReclaimAge: time.Hour})
+		f.proxy = proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
+		for _, node := range f.Nodes {
+			node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: delay.Milliseconds()})
+		}
+	}
+	const deadline = 10 * time.Second
+	delayReplies(deadline, protocol.Timing{Deadline: deadline}.GetReplyTimeout()+200*time.Millisecond)
+	require.Len(t, f.requireModelPage(object.ListRequest{Limit: 10}).Entries, 1)
+
+	delayReplies(time.Second, time.Hour)
+	_, err := f.proxy.List(object.ListRequest{Limit: 10})
+	require.ErrorIs(t, err, protocol.ErrDeadline)
+	require.ErrorIs(t, err, object.ErrUnavailable)
+}

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"context"
 	"errors"
 	"math"
 	"time"
@@ -45,7 +46,7 @@ type result struct {
 }
 
 // runRound returns up to limit items, which account for the keys up to end.
-func (l *Lister) runRound(keys protocol.KeyRange, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
+func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
 	clusterMap := l.cluster.GetMap()
 	r := &round{lister: l, keys: keys, assignments: make([]protocol.Assignment, len(clusterMap.Partitions)), awaited: map[protocol.NodeID]bool{}}
 	r.partitions = selectPartitions(clusterMap, keys.Prefix)
@@ -54,8 +55,10 @@ func (l *Lister) runRound(keys protocol.KeyRange, limit, amplification int) (_ [
 	}
 	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
 	r.sendRequests(limit, amplification)
-	items, end, err := r.Merge(limit, r.collectReplies())
-	if err != nil && r.hasStaleAssignment {
+	items, end, err := r.Merge(limit, r.collectReplies(ctx))
+	if err != nil && ctx.Err() != nil {
+		err = protocol.ErrDeadline
+	} else if err != nil && r.hasStaleAssignment {
 		err = errStaleAssignment
 	}
 	return items, end, err
@@ -114,11 +117,11 @@ func (r *round) Receive(token uint32, payload []byte, err error) {
 
 // collectReplies waits for a quorum in every partition, and then as long again for the healthy
 // servers, whose replies lengthen the covered range and leave fewer keys undecided. It reports
-// whether no more replies can come.
-func (r *round) collectReplies() (exhausted bool) {
+// whether no more replies are expected. The reply timeout only lets non-voters count: a round without
+// any quorum waits until ctx ends.
+func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 	started := time.Now()
-	timeout := time.NewTimer(r.lister.cluster.GetTiming().GetReplyTimeout())
-	defer timeout.Stop()
+	replyTimeout := r.lister.cluster.GetTiming().GetReplyTimeout()
 	silenceCheck := time.NewTicker(silenceCheckInterval)
 	defer silenceCheck.Stop()
 	var stragglerTimeout <-chan time.Time
@@ -128,10 +131,10 @@ func (r *round) collectReplies() (exhausted bool) {
 			r.recordResult(&outcome)
 		case <-stragglerTimeout:
 			return false
-		case <-timeout.C:
+		case <-ctx.Done():
 			return true
 		case <-silenceCheck.C:
-			if len(r.results) == 0 && r.HasQuorum(true) && r.awaitsOnlySilentServers() {
+			if len(r.results) == 0 && r.HasQuorum(true) && (time.Since(started) >= replyTimeout || r.awaitsOnlySilentServers()) {
 				return true
 			}
 		}
