@@ -78,11 +78,8 @@ func (w *worker) listRecords(filter store.Filter, after uint64, limit int) (reco
 		if err != nil {
 			return nil, false, err
 		}
-		position, more, records = page.Next, page.HasMore, slices.Grow(records, len(page.Items))
-		for _, item := range page.Items {
-			if !more || item.Sequence <= position.Sequence {
-				records = append(records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
-			}
+		if position, more, records = page.Next, page.HasMore, page.Records; more {
+			records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.Sequence > uint64(position.Sequence) })
 		}
 	}
 	slices.SortFunc(records, func(a, b protocol.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })

@@ -205,9 +205,9 @@ func scanKeys(t testing.TB, s *Store, partition protocol.PartitionID, filter Fil
 		var err error
 		page, err = s.ScanPartition(partition, filter, page.Next, limit)
 		require.NoError(t, err)
-		require.LessOrEqual(t, len(page.Items), limit)
-		for _, item := range page.Items {
-			keys = append(keys, item.Key)
+		require.LessOrEqual(t, len(page.Records), limit)
+		for _, record := range page.Records {
+			keys = append(keys, record.Key)
 		}
 	}
 	return keys, end

@@ -288,8 +288,8 @@ func followChanges(t testing.TB, s *Store, follower map[string]*protocol.KeyStat
 		for hasMore := true; hasMore; {
 			page, err := s.ScanPartition(protocol.PartitionID(partition), FilterAll, positions[partition], 5)
 			require.NoError(t, err)
-			for _, item := range page.Items {
-				follower[item.Key] = normalizeState(item.State)
+			for _, record := range page.Records {
+				follower[record.Key] = normalizeState(record.KeyState)
 			}
 			positions[partition], hasMore = page.Next, page.HasMore
 		}

@@ -135,9 +135,9 @@ func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionI
 		}
 		var batch operationBatch
 		err = guard(func() error {
-			for _, item := range page.Items {
-				o := newOperation(len(item.Key))
-				o.kind, o.key, o.partition = recordPurge, item.Key, partition
+			for _, record := range page.Records {
+				o := newOperation(len(record.Key))
+				o.kind, o.key, o.partition = recordPurge, record.Key, partition
 				batch.submit(s, o)
 			}
 			return batch.err

@@ -45,7 +45,8 @@ const (
 
 // Page is one result of ScanPartition.
 type Page struct {
-	Items []Item
+	// Records belongs to the caller.
+	Records []protocol.Record
 	// Next continues the scan. Without HasMore it is the position of the store when the call began.
 	Next    Position
 	HasMore bool
@@ -87,6 +88,8 @@ type feedSnapshot struct {
 	isTruncated bool
 	// indexed is nil if no other key matches.
 	indexed *indexIterator
+	// expectedCount is a lower bound on the keys of the feed.
+	expectedCount int64
 }
 
 // ScanPartition returns up to limit keys of partition that match filter and whose latest change is
@@ -128,6 +131,9 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, star
 		}
 	}
 	slices.SortFunc(feed.recent, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
+	if feed.expectedCount = int64(len(feed.recent)); start == 0 {
+		feed.expectedCount = p.keyCounts[filter]
+	}
 	hasAllKeys := int64(len(feed.recent)) == p.keyCounts[filter]
 	if feed.isTruncated = len(feed.recent) > limit; feed.isTruncated {
 		feed.recent = feed.recent[:limit]
@@ -166,20 +172,23 @@ func (s *Store) fillPage(feed *feedSnapshot, filter Filter, start Sequence, limi
 		if !isFound && !feed.isTruncated {
 			page.Next.Sequence, page.HasMore = feed.end, false
 		}
-		if !isFound || len(page.Items) == limit {
+		if !isFound || len(page.Records) == limit {
 			return page, nil
 		}
-		item, summary, err := s.readItem(next.key)
+		err := s.loadEntry(next.key, false, func(e *entry) {
+			// An index entry is stale if the key has a later one within the snapshot.
+			isStale := e.summary.sequence != next.sequence && e.summary.sequence <= feed.end
+			if !e.summary.matches[filter] || isStale {
+				return
+			}
+			if page.Records == nil {
+				page.Records = make([]protocol.Record, 0, min(feed.expectedCount, int64(limit)))
+			}
+			item := e.copyItem()
+			page.Records = append(page.Records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
+		})
 		if err != nil {
 			return Page{}, err
-		}
-		// An index entry is stale if the key has a later one within the snapshot.
-		isStale := item.Sequence != next.sequence && item.Sequence <= feed.end
-		if summary.matches[filter] && !isStale {
-			if page.Items == nil {
-				page.Items = make([]Item, 0, min(len(feed.recent)+1, limit))
-			}
-			page.Items = append(page.Items, item)
 		}
 		page.Next.Sequence = next.sequence
 	}
