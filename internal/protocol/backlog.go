@@ -9,6 +9,8 @@ const (
 	maxStaggerRank = 5
 	// degradedRanks servers examine a confirmed key that cannot become complete yet.
 	degradedRanks = 2
+	// standbyIntervals is the recovery intervals between the passes of a server that waits for others.
+	standbyIntervals = 4
 	// longOutageDeadlines is how long slots are unreachable before handoff fragments replace theirs.
 	longOutageDeadlines = 12
 	// maxRetryDeadlines bounds the delay between two examinations of a key that stays unsettled.
@@ -42,6 +44,7 @@ type repairPass struct {
 	probeSequence uint64
 	skippedAged   bool
 
+	hasSurveyed                      bool
 	deferredRebuilds, failedRebuilds bool
 	young                            map[VersionID]time.Duration
 	summary                          BacklogSummary
@@ -97,7 +100,7 @@ func (r *Recovery) continueRepair(p *Partition) error {
 		pass.failedRebuilds = pass.failedRebuilds || err != nil
 	}
 	if !more {
-		r.endPass()
+		r.endPass(p)
 	}
 	return err
 }
@@ -108,7 +111,7 @@ func (r *Recovery) beginPass(p *Partition) error {
 	s := &r.repair
 	s.pass = repairPass{agedSequence: r.host.FindSequence(r.timing.GetDeadlineWait())}
 	// Every server lists the keys that one has missed. All probing at once would connect all to all.
-	turn := time.Duration((p.Slot+SlotCount-r.getFirstSlot())%SlotCount) * r.timing.GetRecoveryInterval()
+	turn := time.Duration(r.getTurn(p)) * r.timing.GetRecoveryInterval()
 	s.pass.probeSequence = r.host.FindSequence(r.timing.GetDeadlineWait() + turn)
 	if s.isWaiting {
 		oldest, _, err := r.host.ListBacklog(0, 1)
@@ -137,7 +140,7 @@ func (r *Recovery) beginPass(p *Partition) error {
 	return nil
 }
 
-func (r *Recovery) endPass() {
+func (r *Recovery) endPass(p *Partition) {
 	s, pass := &r.repair, &r.repair.pass
 	now, interval := r.host.Now().Uptime, r.timing.GetRecoveryInterval()
 	if pass.isRetry {
@@ -165,8 +168,21 @@ func (r *Recovery) endPass() {
 	}
 	s.examinedAged, s.examinedShared = pass.agedSequence, max(s.examinedShared, pass.sharedSequence)
 	s.young, s.summary, s.isSupplied = pass.young, pass.summary, !pass.deferredRebuilds
+	if r.isOnStandby(p) {
+		interval *= standbyIntervals
+	}
 	s.nextPass, pass.isActive = now+interval, false
 	r.progress.Wait, r.progress.Idle = interval, !pass.hasRecords && !s.isWaiting
+}
+
+// isOnStandby reports whether the pass found only keys that other servers examine first.
+func (r *Recovery) isOnStandby(p *Partition) bool {
+	pass, rank := &r.repair.pass, r.getTurn(p)
+	if pass.hasProbed {
+		rank = r.getRank(p)
+	}
+	hasWork := pass.hasSurveyed || pass.deferredRebuilds || pass.failedRebuilds || pass.summary.AbstainingKeys > 0
+	return pass.hasRecords && !hasWork && rank >= degradedRanks
 }
 
 // probePeers refreshes the view of the peers, unless it is recent.
@@ -216,6 +232,11 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 // getFirstSlot returns the slot that goes first in this partition.
 func (r *Recovery) getFirstSlot() Slot { return Slot(r.partition % SlotCount) }
 
+// getTurn returns the number of slots that go before this one.
+func (r *Recovery) getTurn(p *Partition) int {
+	return int((p.Slot + SlotCount - r.getFirstSlot()) % SlotCount)
+}
+
 // getRank returns the number of ready servers that go before this one.
 func (r *Recovery) getRank(p *Partition) (rank int) {
 	for slot := r.getFirstSlot(); slot != p.Slot; slot = (slot + 1) % SlotCount {
@@ -260,6 +281,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 	if len(due) == 0 {
 		return nil
 	}
+	pass.hasSurveyed = true
 	return r.repairKeys(p, due)
 }
 

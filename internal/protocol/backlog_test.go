@@ -1,0 +1,43 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// youngBacklogHost is a voter whose backlog has no aged record.
+type youngBacklogHost struct {
+	Host
+	slot    Slot
+	records []Record
+}
+
+func (youngBacklogHost) Now() Instant                      { return Instant{Boot: 1, Uptime: time.Second} }
+func (youngBacklogHost) GetMove() (Slot, bool)             { return 0, false }
+func (youngBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
+
+func (h youngBacklogHost) GetPartition() *Partition {
+	return &Partition{IsHolder: true, Slot: h.slot, Standing: StandingVoter}
+}
+
+func (h youngBacklogHost) ListBacklog(uint64, int) ([]Record, bool, error) {
+	return h.records, false, nil
+}
+
+func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
+	for _, test := range []struct {
+		slot              Slot
+		hasFragment       bool
+		expectedIntervals time.Duration
+	}{{degradedRanks - 1, true, 1}, {degradedRanks, true, standbyIntervals}, {degradedRanks, false, 1}} {
+		record := Record{Sequence: 1, KeyState: KeyState{State: State{Marker: &Marker{}}}}
+		if test.hasFragment {
+			record.Fragments = []Fragment{{Index: test.slot}}
+		}
+		progress := NewRecovery(youngBacklogHost{slot: test.slot, records: []Record{record}}, DefaultTiming, 0).Step()
+		require.NoError(t, progress.Err)
+		require.Equal(t, test.expectedIntervals*DefaultTiming.GetRecoveryInterval(), progress.Wait, "%+v", test)
+	}
+}
