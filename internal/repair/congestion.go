@@ -10,8 +10,6 @@ import (
 // congestionControl delays the steps of recovery while most peers reply late. Without it, servers
 // that share an overloaded machine or network keep so many scans outstanding that the replies miss
 // their timeout, no survey completes, and the overload outlasts its cause (journal/scale.md).
-//
-// Only replies count. Peers that are down or paused say nothing about congestion.
 type congestionControl struct {
 	timing protocol.Timing
 
@@ -21,21 +19,17 @@ type congestionControl struct {
 	expiry time.Time
 }
 
-// isLate reports whether a reply has used a quarter of its timeout.
-func (c *congestionControl) isLate(latency time.Duration) bool {
-	return latency > c.timing.GetReplyTimeout()/4
-}
-
-// recordScan doubles the delay after a scan with mostly late replies, and shrinks it after another.
-func (c *congestionControl) recordScan(lateCount, promptCount int, now time.Time) {
+// recordScan doubles the delay after a scan whose median reply has used a quarter of its timeout, and
+// shrinks it after another.
+func (c *congestionControl) recordScan(medianLatency time.Duration, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.After(c.expiry) {
 		c.delay = 0
 	}
-	if deadline := c.timing.Deadline; lateCount > promptCount {
+	if deadline := c.timing.Deadline; medianLatency > c.timing.GetReplyTimeout()/4 {
 		c.delay, c.expiry = min(max(2*c.delay, deadline/20), 2*deadline), now.Add(4*deadline)
-	} else if promptCount > 0 {
+	} else {
 		c.delay -= c.delay / 8
 	}
 }

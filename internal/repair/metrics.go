@@ -59,10 +59,14 @@ func (s *Service) countUnsettledKeys() (count int64) {
 			continue
 		}
 		overdue := w.FindSequence(s.Timing.GetRecoveryInterval())
-		records, _, err := w.ListBacklog(0, sampleSize)
-		if err != nil || w.IsRebuilding() || slices.ContainsFunc(records, func(r protocol.Record) bool {
-			return r.Sequence <= overdue || r.IsDefective(view.Slot)
-		}) {
+		hasUnsettledKey := func(limit int) bool {
+			records, _, err := w.ListBacklog(0, limit)
+			return err != nil || slices.ContainsFunc(records, func(r protocol.Record) bool {
+				return r.Sequence <= overdue || r.IsDefective(view.Slot)
+			})
+		}
+		// The cheaper conditions suffice during recovery, when CPU time is scarce.
+		if w.IsRebuilding() || hasUnsettledKey(1) || hasUnsettledKey(sampleSize) {
 			count += s.store.GetPartitionStats(id).NeedsRepairCount
 		}
 	}
@@ -128,6 +132,7 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "abstaining_keys", float64(status.AbstainingKeys), "Keys on which the server has no vote.")
 	emit(gauge, "oldest_non_durable_seconds", status.OldestNonDurableSeconds, "Age of the oldest non-durable fragment.")
 	emit(gauge, "rate_bytes_per_second", float64(status.BytesPerSecond), "Rate limit under the present client load, or 0 without pacing.")
+	emit(gauge, "slowdown_ratio", s.getSlowdown(), "Factor by which repair yields to queueing client requests, from 1 to 16.")
 	emit(gauge, "scrub_progress_ratio", status.ScrubProgress, "Share of the live bytes that the running scrub has verified in this boot.")
 	emit(counter, "catch_up_entries_total", float64(status.CatchUpEntries), "Entries that catch-up compared.")
 	emit(counter, "examined_keys_total", float64(status.ExaminedKeys), "Keys that were surveyed or copied.")

@@ -26,15 +26,15 @@ type pacer struct {
 	// applies at once to those that already wait.
 	turn chan struct{}
 
-	mutex          sync.Mutex
-	bytesPerSecond int64
-	requestRate    float64
-	requestCount   uint64
-	sampled        time.Time
+	mutex                 sync.Mutex
+	bytesPerSecond        int64
+	requestRate, slowdown float64
+	requestCount          uint64
+	sampled               time.Time
 }
 
 func newPacer(bytesPerSecond int64) *pacer {
-	p := &pacer{limiter: rate.NewLimiter(rate.Inf, 1), turn: make(chan struct{}, 1), sampled: time.Now()}
+	p := &pacer{limiter: rate.NewLimiter(rate.Inf, 1), turn: make(chan struct{}, 1), slowdown: 1, sampled: time.Now()}
 	p.setRate(bytesPerSecond)
 	return p
 }
@@ -47,12 +47,13 @@ func (p *pacer) setRate(bytesPerSecond int64) {
 	p.updateLimiter()
 }
 
-// recordLoad adapts the rate to the client requests that were answered since the previous call.
-func (p *pacer) recordLoad(requestCount uint64, now time.Time) {
+// recordLoad adapts the rate to the client requests that were answered since the previous call,
+// and divides it by slowdown.
+func (p *pacer) recordLoad(requestCount uint64, slowdown float64, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestRate = float64(requestCount-p.requestCount) / now.Sub(p.sampled).Seconds()
-	p.requestCount, p.sampled = requestCount, now
+	p.requestCount, p.slowdown, p.sampled = requestCount, slowdown, now
 	p.updateLimiter()
 }
 
@@ -67,7 +68,7 @@ func (p *pacer) updateLimiter() {
 		p.limiter.SetLimit(rate.Inf)
 		return
 	}
-	limit := float64(p.bytesPerSecond) * max(1/(1+p.requestRate/halvingRequestRate), minShare)
+	limit := float64(p.bytesPerSecond) * max(1/(1+p.requestRate/halvingRequestRate)/p.slowdown, minShare)
 	p.limiter.SetLimit(rate.Limit(limit))
 	p.limiter.SetBurst(max(int(limit*burstDuration.Seconds()), 1))
 }

@@ -13,11 +13,13 @@ func TestPacerYieldsToClientsAndAlwaysProgresses(t *testing.T) {
 		const bytesPerSecond = 1 << 20
 		p := newPacer(bytesPerSecond)
 		var requestCount uint64
-		for _, test := range []struct{ requestRate, expectedSeconds float64 }{{0, 1}, {halvingRequestRate, 2}, {1e9, 1 / minShare}} {
-			p.recordLoad(requestCount, time.Now().Add(time.Nanosecond))
+		for _, test := range []struct{ requestRate, slowdown, expectedSeconds float64 }{
+			{0, 1, 1}, {halvingRequestRate, 1, 2}, {halvingRequestRate, 2, 4}, {1e9, 1, 1 / minShare}, {1e9, maxSlowdown, 1 / minShare},
+		} {
+			p.recordLoad(requestCount, 1, time.Now().Add(time.Nanosecond))
 			time.Sleep(time.Second)
 			requestCount += uint64(test.requestRate)
-			p.recordLoad(requestCount, time.Now())
+			p.recordLoad(requestCount, test.slowdown, time.Now())
 			start := time.Now()
 			require.NoError(t, p.wait(t.Context(), bytesPerSecond))
 			require.InEpsilon(t, test.expectedSeconds, time.Since(start).Seconds(), 0.05)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ func (w *worker) Scan(calls []protocol.ScanCall) {
 	outcomes := make(chan scanOutcome, len(calls))
 	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
 	receiver := rpc.ReceiverFunc(func(index uint32, payload []byte, err error) {
-		outcomes <- scanOutcome{index, decodeScanReply(payload, err), s.congestion.isLate(time.Since(start))}
+		outcomes <- scanOutcome{index, decodeScanReply(payload, err), time.Since(start)}
 	})
 	outstandingCount := 0
 	for i := range calls {
@@ -76,15 +77,13 @@ func (w *worker) Scan(calls []protocol.ScanCall) {
 	}
 	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
 	timeout := time.After(s.Timing.GetReplyTimeout())
-	lateCount, promptCount := 0, 0
+	latencies := make([]time.Duration, 0, protocol.SlotCount)
 	for outstandingCount > 0 {
 		select {
 		case outcome := <-outcomes:
 			calls[outcome.index].Reply, outstanding[outcome.index] = outcome.reply, nil
-			if outstandingCount--; outcome.reply != nil && outcome.isLate {
-				lateCount++
-			} else if outcome.reply != nil {
-				promptCount++
+			if outstandingCount--; outcome.reply != nil {
+				latencies = append(latencies, outcome.latency)
 			}
 		case <-timeout:
 			for _, node := range outstanding {
@@ -97,14 +96,27 @@ func (w *worker) Scan(calls []protocol.ScanCall) {
 			return
 		}
 	}
-	s.congestion.recordScan(lateCount, promptCount, time.Now())
+	// Peers that are down or paused say nothing about congestion.
+	if len(latencies) > 0 {
+		s.recordLatencies(&calls[0].Request, latencies)
+	}
+}
+
+// recordLatencies takes the median reply of one scan, which a lagging minority does not move.
+func (s *Service) recordLatencies(request *protocol.ScanRequest, latencies []time.Duration) {
+	slices.Sort(latencies)
+	median, now := latencies[(len(latencies)-1)/2], time.Now()
+	s.congestion.recordScan(median, now)
+	if request.IsProbe() {
+		s.queueing.recordProbe(median, now)
+	}
 }
 
 // scanOutcome is the result of the call with the given index.
 type scanOutcome struct {
-	index  uint32
-	reply  *protocol.ScanReply
-	isLate bool
+	index   uint32
+	reply   *protocol.ScanReply
+	latency time.Duration
 }
 
 // scanEncoder is a request as its own rpc.Encoder.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -46,6 +47,15 @@ func (s *prioritySemaphore) isExhausted() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.free == 0
+}
+
+// releaseAfter returns at once, and releases the semaphore after delay.
+func (s *prioritySemaphore) releaseAfter(delay time.Duration) {
+	if delay > 0 {
+		time.AfterFunc(delay, s.release)
+	} else {
+		s.release()
+	}
 }
 
 func (s *prioritySemaphore) release() {

@@ -79,6 +79,7 @@ type Service struct {
 	cluster     *coordinator.Cluster
 	pacer       *pacer
 	congestion  congestionControl
+	queueing    queueingMeter
 	diskBreaker circuitBreaker
 
 	ctx  context.Context
@@ -206,7 +207,7 @@ func (s *Service) watchStore() {
 	previous, nextReclaim := s.recordHistory(), time.Now()
 	for idleDelay := time.Duration(0); s.waitFor(nil, interval) && s.waitFor(s.storeChanged, idleDelay); {
 		sequence := s.recordHistory()
-		s.pacer.recordLoad(s.Server.GetClientRequestCount(), time.Now())
+		s.pacer.recordLoad(s.Server.GetClientRequestCount(), s.getSlowdown(), time.Now())
 		due := s.store.ListPartitions(store.FilterNeedsRepair)
 		isQuiet := sequence == previous
 		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {
@@ -222,6 +223,14 @@ func (s *Service) watchStore() {
 		}
 		s.scheduleCursors(&schedule, sequence, isQuiet)
 	}
+}
+
+// getSlowdown returns the factor by which repair yields to clients whose requests are queueing.
+func (s *Service) getSlowdown() float64 {
+	if !s.pacer.hasClients() {
+		return 1
+	}
+	return s.queueing.getSlowdown(time.Now())
 }
 
 // recordHistory samples the change feed, and returns its end.

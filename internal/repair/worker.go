@@ -104,18 +104,33 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 	} else if !s.waitForCatchUpSteps() {
 		return protocol.Progress{}, s.ctx.Err()
 	}
+	return s.runStep(steps, priority, func() protocol.Progress {
+		select {
+		case <-w.changed:
+		default:
+		}
+		return w.recovery.Step()
+	})
+}
+
+// runStep calls step under the semaphore steps. A repair step keeps the semaphore for the slowdown
+// times its duration, so that each partition gets fewer and larger passes, which cost less per key.
+// Catch-up does not yield, because clients need its votes.
+func (s *Service) runStep(steps *prioritySemaphore, priority int, step func() protocol.Progress) (protocol.Progress, error) {
 	if err := steps.acquire(s.ctx, priority); err != nil {
 		return protocol.Progress{}, err
 	}
-	defer steps.release()
+	var pause time.Duration
+	defer func() { steps.releaseAfter(pause) }()
 	if delay := s.congestion.getDelay(time.Now()); delay > 0 && !s.waitFor(nil, delay) {
 		return protocol.Progress{}, s.ctx.Err()
 	}
-	select {
-	case <-w.changed:
-	default:
+	start := time.Now()
+	progress := step()
+	if steps == s.repairStepSemaphore {
+		pause = min(time.Duration(float64(time.Since(start))*(s.getSlowdown()-1)), s.Timing.GetRecoveryInterval())
 	}
-	return w.recovery.Step(), nil
+	return progress, nil
 }
 
 // waitForCatchUpSteps holds repair back while the catch-up of a start runs as many steps as it may,

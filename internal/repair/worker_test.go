@@ -20,7 +20,7 @@ func TestPartitionsAreSpreadEvenlyOnlyWithClients(t *testing.T) {
 	}
 	require.Equal(t, partitionCount, countOffsets()[0])
 
-	s.pacer.recordLoad(2*minClientRate, s.pacer.sampled.Add(time.Second))
+	s.pacer.recordLoad(2*minClientRate, 1, s.pacer.sampled.Add(time.Second))
 	for _, count := range countOffsets() {
 		require.InDelta(t, partitionCount/bucketCount, count, 2)
 	}
