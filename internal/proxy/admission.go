@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"ecstore/internal/object"
+	"ecstore/internal/ratelimit"
 )
 
 const (
@@ -36,7 +35,7 @@ const (
 // shut out reads.
 type admission struct {
 	sustainedLimit int64
-	minRate        *rate.Limiter
+	minRate        *ratelimit.Limiter
 	// getUptime returns a positive monotonic time.
 	getUptime      func() time.Duration
 	reportOverload func(time.Duration)
@@ -54,7 +53,7 @@ func newAdmission(minRatePeriod time.Duration, reportOverload func(time.Duration
 }
 
 func newAdmissionWithLimit(sustainedLimit int, minRatePeriod time.Duration, getUptime func() time.Duration, reportOverload func(time.Duration)) *admission {
-	minRate := rate.NewLimiter(rate.Limit(float64(sustainedLimit)/minRatePeriod.Seconds()), sustainedLimit/4)
+	minRate := &ratelimit.Limiter{Interval: minRatePeriod / time.Duration(sustainedLimit), Burst: sustainedLimit / 4}
 	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime, reportOverload: reportOverload}
 }
 
@@ -68,7 +67,7 @@ func (a *admission) acquire() error {
 	if active > a.sustainedLimit {
 		a.backlogStart.CompareAndSwap(0, int64(now))
 	}
-	if a.shouldShed(active, now) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
+	if a.shouldShed(active, now) && !a.minRate.AllowEvent(now) {
 		a.sheddingEnd.Store(int64(now + sheddingDuration))
 		a.reportOverload(sheddingDuration)
 	} else if active <= maxActive {

@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"net/http"
 	"sync/atomic"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"ecstore/internal/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/ratelimit"
 	"ecstore/internal/s3/httpserver"
 	"ecstore/internal/s3/s3err"
 )
@@ -94,13 +94,14 @@ func (s *Server) recordError(r *request, err error) {
 // disk. The error counter stays exact.
 type errorLog struct {
 	logger          *slog.Logger
-	limiter         *rate.Limiter
+	limiter         ratelimit.Limiter
+	started         time.Time
 	suppressedCount atomic.Int64
 }
 
 func newErrorLog(logger *slog.Logger) *errorLog {
 	const linesPerSecond, burstLines = 10, 100
-	return &errorLog{logger: logger, limiter: rate.NewLimiter(linesPerSecond, burstLines)}
+	return &errorLog{logger: logger, started: time.Now(), limiter: ratelimit.Limiter{Interval: time.Second / linesPerSecond, Burst: burstLines}}
 }
 
 func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
@@ -114,7 +115,7 @@ func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
 	if !l.logger.Enabled(context.Background(), level) {
 		return
 	}
-	if level > slog.LevelDebug && !l.limiter.Allow() {
+	if level > slog.LevelDebug && !l.limiter.AllowEvent(time.Since(l.started)) {
 		l.suppressedCount.Add(1)
 		return
 	}
