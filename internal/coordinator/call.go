@@ -34,12 +34,12 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	if r.Attacher != nil {
 		r.Attacher.Attach(request)
 	}
-	e := r.event
+	e, size := r.event, wire.EstimateRequestSize(request)
 	if e.request = request; request.Kind == protocol.RequestConfirm {
-		return e.fanOut.Add(node.Peer, r.lane, e, nil, 0) == nil
+		return e.fanOut.Add(node.Peer, r.lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request.Kind)
-	if err := e.fanOut.Add(node.Peer, r.lane, e, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := e.fanOut.Add(node.Peer, r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		r.recordError(node, err)
 		return false
 	}

@@ -22,8 +22,9 @@ type Failure struct {
 }
 
 // Add is Peer.Call, or Peer.Notify if receiver is nil, except that the message waits for Send.
-func (f *FanOut) Add(peer *Peer, lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
-	message, err := peer.prepareMessage(lane, encoder, receiver, token)
+// Meanwhile it holds a buffer of expectedSize bytes. A larger payload costs an allocation.
+func (f *FanOut) Add(peer *Peer, lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
+	message, err := peer.prepareMessage(lane, encoder, expectedSize, receiver, token)
 	if err == nil {
 		f.messages = append(f.messages, message)
 	}

@@ -33,7 +33,7 @@ type link struct {
 	// lifetime ends when the link is closed; its cause is the reason.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
-	// draftCapacity tracks the largest frame, so that encoders rarely reallocate.
+	// draftCapacity tracks the largest frame of unknown size, so that encoders rarely reallocate.
 	draftCapacity atomic.Int32
 	// The padding separates the fields above, which rarely change, from those that every frame changes.
 	_ [prefetch.LineBytes]byte
@@ -73,7 +73,11 @@ func (l *link) initializeLink(lane Lane, flusher *flusher, writeTimeout time.Dur
 	l.draftCapacity.Store(minDraftCapacity)
 }
 
-func (l *link) encodeDraft(encoder Encoder) (draftFrame, error) {
+// encodeDraft takes an expectedSize of 0 as unknown.
+func (l *link) encodeDraft(encoder Encoder, expectedSize int) (draftFrame, error) {
+	if expectedSize > 0 {
+		return encodeDraft(encoder, headerSize+expectedSize)
+	}
 	capacity := int(l.draftCapacity.Load())
 	draft, err := encodeDraft(encoder, capacity)
 	if len(draft.data) > capacity {

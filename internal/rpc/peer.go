@@ -84,20 +84,20 @@ type outgoingMessage struct {
 }
 
 func (p *Peer) sendMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
-	message, err := p.prepareMessage(lane, encoder, receiver, token)
+	message, err := p.prepareMessage(lane, encoder, 0, receiver, token)
 	if err != nil {
 		return err
 	}
 	return message.enqueue()
 }
 
-func (p *Peer) prepareMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) (outgoingMessage, error) {
+func (p *Peer) prepareMessage(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) (outgoingMessage, error) {
 	connection, err := p.getConnection(lane)
 	if err != nil {
 		return outgoingMessage{}, err
 	}
 	connection.prefetchQueueState()
-	draft, err := connection.encodeDraft(encoder)
+	draft, err := connection.encodeDraft(encoder, expectedSize)
 	return outgoingMessage{connection, draft, receiver, token}, err
 }
 

@@ -186,7 +186,7 @@ func (c *serverConnection) prepareForHandler() error {
 func (c *serverConnection) encodeReply(callID uint64, encoder Encoder) []byte {
 	failure := kindReplyQueueFull
 	if c.queuedSize.Load()+c.delayed.size.Load() < int64(c.server.config.MaxQueuedBytes) {
-		draft, err := c.encodeDraft(encoder)
+		draft, err := c.encodeDraft(encoder, 0)
 		if err == nil {
 			return draft.finishFrame(kindReply, callID)
 		}

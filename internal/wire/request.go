@@ -35,6 +35,13 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	return buffer
 }
 
+// EstimateRequestSize exceeds the length that AppendRequest adds, unless a marker has many parts.
+func EstimateRequestSize(request *protocol.Request) int {
+	const otherFieldsSize = 768
+	values := &request.State.Values
+	return otherFieldsSize + len(request.Key) + len(request.Fragment.Data) + len(values[protocol.RegisterHeaders]) + len(values[protocol.RegisterTags])
+}
+
 // DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.
 func DecodeRequest(payload []byte, request *protocol.Request) error {
 	key, err := DecodeRequestWithoutKey(payload, request)
