@@ -94,7 +94,8 @@ type Read struct {
 // Init prepares r, which may have been used before, for Start.
 func (r *Read) Init(route Route, options ReadOptions) {
 	inventory := r.inventory[:0]
-	*r = Read{options: options}
+	*r = Read{} // With a field set, the compiler builds the value on the stack, which doubles that stack.
+	r.options = options
 	r.Route, r.inventory, r.confirmed = route, inventory, options.Known.ID
 	r.candidates = r.candidateBuffer[:0]
 }

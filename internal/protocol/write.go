@@ -39,8 +39,8 @@ type Write struct {
 
 // Init prepares w, which may have been used before, for Start.
 func (w *Write) Init(route Route, options WriteOptions) {
-	*w = Write{options: options}
-	w.Route = route
+	*w = Write{}
+	w.Route, w.options = route, options
 }
 
 // GetPlacements returns the fragments that have landed or still may.

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
@@ -25,7 +24,6 @@ type connection struct {
 	remoteAddress string
 	// stream is socket, or the TLS connection on top of it.
 	stream net.Conn
-	reader *bufio.Reader
 	// isIdle is true between requests. Whoever resets it, the connection's goroutine or a
 	// shutdown, decides whether another request is served.
 	isIdle atomic.Bool
@@ -35,7 +33,8 @@ type connection struct {
 	keepAlive bool
 	isHTTP11  bool
 	// text backs the strings of exchange. It is nil once a handler may have retained them.
-	text []byte
+	text  []byte
+	input input
 }
 
 func newConnection(server *Server, accepted net.Conn, transport transport) *connection {
@@ -46,7 +45,7 @@ func newConnection(server *Server, accepted net.Conn, transport transport) *conn
 	if c.stream = &c.socket; server.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.config.TLS)
 	}
-	c.reader = bufio.NewReaderSize(c.stream, MaxHeadLength)
+	c.input.stream = c.stream
 	return c
 }
 
@@ -76,7 +75,7 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 		return false
 	}
 	c.socket.limitTotalRead(timeout)
-	_, err := c.reader.Peek(1)
+	err := c.input.waitForData()
 	return c.isIdle.Swap(false) && err == nil
 }
 
@@ -99,7 +98,7 @@ func (c *connection) serveRequest() bool {
 	if c.keepAlive {
 		return c.body.discardRemainder() == nil
 	}
-	if !c.body.isConsumed() || c.reader.Buffered() > 0 {
+	if !c.body.isConsumed() || c.input.hasData() {
 		c.lingerBeforeClose()
 	}
 	return false

@@ -39,7 +39,7 @@ func (c *connection) readHead() error {
 	parser := headParsers.Get().(*headParser)
 	defer headParsers.Put(parser)
 	parser.DisableNormalizing()
-	if err := parser.Read(c.reader); err != nil {
+	if err := parser.Read(c.input.getReader()); err != nil {
 		return err
 	}
 	if hasAmbiguousLine(parser.RawHeaders()) {
@@ -64,9 +64,10 @@ func (c *connection) readHead() error {
 	}
 	// fasthttp reports -1 for a chunked body, and -2 for none.
 	if length := int64(parser.ContentLength()); length == -1 {
-		e.ContentLength, c.body.chunked = -1, httputil.NewChunkedReader(c.reader)
+		e.ContentLength, c.body.chunked = -1, httputil.NewChunkedReader(c.input.getReader())
 	} else {
 		e.ContentLength = max(length, 0)
+		c.input.releaseEmptyReader()
 	}
 	c.body.unreadLength = e.ContentLength
 	c.isHTTP11 = parser.IsHTTP11()
@@ -130,8 +131,11 @@ func (b *requestBody) canDiscardRemainder() bool {
 }
 
 func (b *requestBody) discardRemainder() error {
+	if b.isConsumed() {
+		return b.err
+	}
 	b.connection.socket.limitTotalRead(b.connection.server.config.StallTimeout)
-	_, err := b.connection.reader.Discard(int(b.unreadLength))
+	_, err := b.connection.input.getReader().Discard(int(b.unreadLength))
 	return errors.Join(b.err, err)
 }
 
@@ -148,8 +152,9 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 	case b.isConsumed():
 		return 0, io.EOF
 	case b.chunked == nil:
-		count, err = b.connection.reader.Read(buffer[:min(int64(len(buffer)), b.unreadLength)])
+		count, err = b.connection.input.getReader().Read(buffer[:min(int64(len(buffer)), b.unreadLength)])
 		if b.unreadLength -= int64(count); b.isConsumed() {
+			b.connection.input.releaseEmptyReader()
 			return count, nil
 		}
 	default:
@@ -169,7 +174,7 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 // skipTrailer consumes the HTTP trailer, which S3 does not use: its trailers are inside the body.
 func (b *requestBody) skipTrailer() error {
 	for length := 0; length < MaxHeadLength; {
-		line, err := b.connection.reader.ReadSlice('\n')
+		line, err := b.connection.input.getReader().ReadSlice('\n')
 		switch {
 		case err != nil || string(line) == "\r\n":
 			return err

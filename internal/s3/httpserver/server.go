@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxConnections bounds memory: each connection holds a read buffer and a goroutine.
+	// maxConnections bounds memory: each connection holds a goroutine and about 3 KiB of buffers.
 	maxConnections   = 16384
 	acceptRetryDelay = 100 * time.Millisecond
 )
