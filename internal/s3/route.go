@@ -32,7 +32,7 @@ type operation struct {
 	handle func(*Server, *request) error
 	// action, if not empty, is the permission through which a bucket opens the operation to everyone.
 	action policy.Action
-	// releasesStrings says that a successful handle retains no string of the request, such as
+	// releasesStrings says that a successful or shed handle retains no string of the request, such as
 	// bucketName. See httpserver.Exchange.ReleaseStrings.
 	releasesStrings bool
 	// index is the position in operations.

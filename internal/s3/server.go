@@ -98,9 +98,11 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	r := s.requests.Get().(*request)
 	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0]}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
-	if err := s.dispatch(r); err != nil {
+	err := s.dispatch(r)
+	if err != nil {
 		s.sendError(r, err)
-	} else if r.operation.releasesStrings {
+	}
+	if r.operation.releasesStrings && (err == nil || err == object.ErrOverloaded) {
 		r.ReleaseStrings()
 	}
 	duration := s.config.Now().Sub(r.now)
