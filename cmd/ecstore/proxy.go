@@ -75,10 +75,12 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	})
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
-	config.Store = proxy.New(proxy.Config{
+	store := proxy.New(proxy.Config{
 		Cluster: cluster, CacheBytes: int64(f.cacheSize), SpoolDirectory: p.directory,
 		Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
 	})
+	heap.WatchHeadroom(ctx, store.AdjustCache)
+	config.Store, config.ShouldShed = store, store.ShouldShed
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
 	mirror.StartFollower(ctx, config.Store, p.control, slog.Default())

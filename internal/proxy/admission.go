@@ -32,13 +32,15 @@ const (
 
 // admission refuses operations at once while a backlog persists, which keeps the latency of the
 // admitted ones low. Reads and writes have one each, so that writes that wait for slow disks cannot
-// shut out reads.
+// shut out reads. Writes are shed with reads, since they would otherwise take most of the processors.
 type admission struct {
 	sustainedLimit int64
 	minRate        *ratelimit.Limiter
 	// getUptime returns a positive monotonic time.
 	getUptime      func() time.Duration
 	reportOverload func(time.Duration)
+	// superior, if not nil, makes this admission shed whenever it does.
+	superior *admission
 
 	active atomic.Int64
 	// backlogStart is when active exceeded sustainedLimit, or 0 once it has fallen to a quarter.
@@ -60,7 +62,7 @@ func newAdmissionWithLimit(sustainedLimit int, minRatePeriod time.Duration, getU
 // acquire must be followed by release if it succeeds.
 func (a *admission) acquire() error {
 	active := a.active.Add(1)
-	if active <= a.sustainedLimit/sheddingDivisor {
+	if a.isLightlyLoaded(active) {
 		return nil
 	}
 	now := a.getUptime()
@@ -68,8 +70,7 @@ func (a *admission) acquire() error {
 		a.backlogStart.CompareAndSwap(0, int64(now))
 	}
 	if a.shouldShed(active, now) && !a.minRate.AllowEvent(now) {
-		a.sheddingEnd.Store(int64(now + sheddingDuration))
-		a.reportOverload(sheddingDuration)
+		a.extendShedding(now)
 	} else if active <= maxActive {
 		return nil
 	}
@@ -77,11 +78,40 @@ func (a *admission) acquire() error {
 	return object.ErrOverloaded
 }
 
+// shedEarly refuses an operation that acquire would shed, before any work was spent on it.
+func (a *admission) shedEarly() bool {
+	active := a.active.Load() + 1
+	if a.isLightlyLoaded(active) {
+		return false
+	}
+	now := a.getUptime()
+	isShed := a.shouldShed(active, now) && a.minRate.IsExhausted(now)
+	if isShed {
+		a.extendShedding(now)
+	}
+	return isShed
+}
+
+func (a *admission) isLightlyLoaded(active int64) bool {
+	return active <= a.sustainedLimit/sheddingDivisor && (a.superior == nil || a.superior.isLightlyLoaded(a.superior.active.Load()+1))
+}
+
+// extendShedding writes at most once per millisecond, because every request reads the same cache line.
+func (a *admission) extendShedding(now time.Duration) {
+	if end := now + sheddingDuration; end-time.Duration(a.sheddingEnd.Load()) >= time.Millisecond {
+		a.sheddingEnd.Store(int64(end))
+		a.reportOverload(sheddingDuration)
+	}
+}
+
 func (a *admission) shouldShed(active int64, now time.Duration) bool {
+	if a.superior != nil && a.superior.shouldShed(a.superior.active.Load()+1, now) {
+		return true
+	}
 	start, sheddingEnd := time.Duration(a.backlogStart.Load()), time.Duration(a.sheddingEnd.Load())
 	isLasting := start != 0 && now-start > burstDuration
 	isCoolingDown := sheddingEnd != 0 && now-sheddingEnd < burstCooldown
-	return now < sheddingEnd || active > a.sustainedLimit && (isLasting || isCoolingDown)
+	return now < sheddingEnd && active > a.sustainedLimit/sheddingDivisor || active > a.sustainedLimit && (isLasting || isCoolingDown)
 }
 
 func (a *admission) release() {

@@ -45,3 +45,41 @@ func TestOperationsThatAwaitLaggingServersDoNotShutOutALightLoad(t *testing.T) {
 		a.release()
 	}
 }
+
+func TestWritesAreShedWithReadsButNotReadsWithWrites(t *testing.T) {
+	for _, hasReadBacklog := range []bool{true, false} {
+		now := time.Second
+		newSmallAdmission := func(period time.Duration) *admission {
+			return newAdmissionWithLimit(100, period, func() time.Duration { return now }, func(time.Duration) {})
+		}
+		reads, writes := newSmallAdmission(readRatePeriod), newSmallAdmission(writeRatePeriod)
+		writes.superior = reads
+		backlogged, other := writes, reads
+		if hasReadBacklog {
+			backlogged, other = reads, writes
+		}
+		for range 500 {
+			require.False(t, backlogged.shedEarly() || other.shedEarly())
+			require.NoError(t, backlogged.acquire())
+		}
+		now += 2 * burstDuration
+		admittedCount := 0
+		for range 1000 {
+			isShed := other.shedEarly()
+			require.Equal(t, isShed, other.acquire() != nil)
+			if !isShed {
+				admittedCount++
+				other.release()
+			}
+		}
+		if hasReadBacklog {
+			require.Equal(t, other.minRate.Burst, admittedCount)
+		} else {
+			require.Equal(t, 1000, admittedCount)
+		}
+		for range 500 {
+			backlogged.release()
+		}
+		require.False(t, backlogged.shedEarly() || other.shedEarly())
+	}
+}

@@ -181,3 +181,18 @@ func TestUnreadInlineResponsesHoldBoundedMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestUncachedReadsWaitForAssemblyMemory(t *testing.T) {
+	p, _ := newSmallProxy(t, t.TempDir())
+	body := generateBody(erasure.MaxStripeLength)
+	const keyCount = 32
+	for index := range keyCount {
+		require.NoError(t, putBody(p, strconv.Itoa(index), bytes.NewReader(body), len(body)))
+	}
+	p.assemblyBudget = transfer.NewAssemblyBudget(6 * erasure.MaxStripeLength)
+	var group sync.WaitGroup
+	for index := range 2 * keyCount {
+		group.Go(func() { checkContent(t, p, strconv.Itoa(index%keyCount), body, func(int) {}) })
+	}
+	group.Wait()
+}

@@ -13,13 +13,17 @@ import (
 // entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
 const entryOverhead = 640
 
+// minHeadroom is about two seconds of garbage at the peak load.
+const minHeadroom = 64 << 20
+
 // cache keeps committed states and the verified bytes of small objects. It never answers a read:
 // a quorum chooses the version every time, and the cache only saves fetching its fragments.
 type cache struct {
 	// entries is nil if the cache is off.
-	entries *otter.Cache[string, *cacheEntry]
-	expiry  time.Duration
-	started time.Time
+	entries  *otter.Cache[string, *cacheEntry]
+	capacity int64
+	expiry   time.Duration
+	started  time.Time
 }
 
 // cacheEntry is one version of a key. Only its metadata changes in place.
@@ -32,7 +36,7 @@ type cacheEntry struct {
 }
 
 func newCache(capacity int64, expiry time.Duration) *cache {
-	c := &cache{expiry: expiry, started: time.Now()}
+	c := &cache{capacity: capacity, expiry: expiry, started: time.Now()}
 	if capacity > 0 {
 		c.entries = otter.Must(&otter.Options[string, *cacheEntry]{
 			MaximumWeight: uint64(capacity), Weigher: weighEntry,
@@ -40,6 +44,17 @@ func newCache(capacity int64, expiry time.Duration) *cache {
 		})
 	}
 	return c
+}
+
+// adjustLimit returns the new limit, which leaves the heap minHeadroom, but is at least a quarter of the capacity.
+func (c *cache) adjustLimit(headroom int64) int64 {
+	if c.entries == nil {
+		return 0
+	}
+	limit := int64(c.entries.WeightedSize()) + min(headroom-minHeadroom, c.capacity)
+	limit = min(max(limit, c.capacity/4), c.capacity)
+	c.entries.SetMaximum(uint64(limit))
+	return limit
 }
 
 func weighEntry(key string, entry *cacheEntry) uint32 {

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -70,4 +71,23 @@ func TestEntryExpiresWithoutValidation(t *testing.T) {
 	require.NotNil(t, c.find("key"))
 	c.started = c.started.Add(-40 * time.Minute)
 	require.Nil(t, c.find("key"))
+}
+
+func TestCacheYieldsMemoryAndTakesItBack(t *testing.T) {
+	const capacity = 1 << 20
+	c := newCache(capacity, time.Hour)
+	fillCache := func() uint64 {
+		for index := range 2000 {
+			c.insert(strconv.Itoa(index), buildState(1), buffer.NewShared(make([]byte, 1000)))
+		}
+		c.entries.CleanUp()
+		return c.entries.WeightedSize()
+	}
+	require.InEpsilon(t, capacity, fillCache(), 0.02)
+	c.adjustLimit(minHeadroom - capacity/2)
+	require.InEpsilon(t, capacity/2, c.entries.WeightedSize(), 0.02)
+	c.adjustLimit(-1 << 30)
+	require.InEpsilon(t, capacity/4, fillCache(), 0.02)
+	c.adjustLimit(math.MaxInt64)
+	require.InEpsilon(t, capacity, fillCache(), 0.02)
 }

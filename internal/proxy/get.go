@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -67,8 +68,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 // readObject fills in result, and returns the marker of its version.
 func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, result *object.Object) (*protocol.Marker, error) {
 	call := readCalls.Get().(*readCall)
-	defer call.release()
-	call.Reset()
+	call.Reset(p.assemblyBudget)
 	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
 	call.run.Attacher, call.run.Recycler = call, call
 
@@ -80,7 +80,14 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	}
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
+	} else if options.Sink != nil {
+		if err := call.WaitForMemory(); err != nil {
+			call.entry, call.needsBody = nil, nil
+			call.Recycle()
+			return nil, err
+		}
 	}
+	defer call.release()
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
 	p.observeRead(call, result)
@@ -107,7 +114,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.
 func (c *readCall) release() {
-	c.Reset()
+	c.Reset(nil)
 	c.cachedBytes.Release()
 	c.entry, c.cachedBytes, c.needsBody = nil, nil, nil
 	c.run.Release()
@@ -149,7 +156,9 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		return err
 	}
 	data, err := call.DecodeObject(state)
-	if err != nil {
+	if errors.Is(err, object.ErrOverloaded) {
+		return err
+	} else if err != nil {
 		p.logger.Error("object failed verification", "key", key, "error", err)
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}

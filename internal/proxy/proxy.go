@@ -19,12 +19,14 @@ import (
 	"ecstore/internal/transfer"
 )
 
-// Buffer memory has two budgets, so that the write of a tile never waits behind large transfers.
+// Buffer memory has three budgets, so that a tile never waits behind large transfers, nor a read behind writes.
 const (
 	// streamMemory bounds the uploads and downloads of objects above one stripe.
 	streamMemory = 192 << 20
 	// inlineUploadMemory bounds the other uploads. Responses share its limit on pinned memory.
 	inlineUploadMemory = 128 << 20
+	// assemblyMemory bounds the reads of objects up to one stripe.
+	assemblyMemory = 192 << 20
 )
 
 // Config configures a Proxy.
@@ -50,6 +52,7 @@ type Proxy struct {
 	lister  *listing.Lister
 
 	streamBudget, inlineBudget    *transfer.Budget
+	assemblyBudget                *transfer.AssemblyBudget
 	readAdmission, writeAdmission *admission
 	sharer                        readSharer
 	spareVotes                    spareVotePolicy
@@ -65,11 +68,28 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
+	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory)
 	p.readAdmission = newAdmission(readRatePeriod, p.cluster.ReportOverload)
 	p.writeAdmission = newAdmission(writeRatePeriod, p.cluster.ReportOverload)
+	p.writeAdmission.superior = p.readAdmission
+	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
 	p.sharer.seed = maphash.MakeSeed()
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
+}
+
+// ShouldShed reports whether a read, or a write, would now be refused with object.ErrOverloaded. If so, the
+// caller must refuse it.
+func (p *Proxy) ShouldShed(isWrite bool) bool {
+	if isWrite {
+		return p.writeAdmission.shedEarly()
+	}
+	return p.readAdmission.shedEarly()
+}
+
+// AdjustCache lets the cache yield its memory to connections and transfers. It is the observer for heap.WatchHeadroom.
+func (p *Proxy) AdjustCache(headroom int64) {
+	p.metrics.cacheLimit.Set(float64(p.cache.adjustLimit(headroom)))
 }
 
 func (p *Proxy) getWallNanos() uint64 { return uint64(max(p.now().UnixNano(), 0)) }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Limiter allows one event per Interval, and Burst events at once after a pause. It never blocks.
+// Limiter allows one event per Interval, and Burst events, at least 1, at once after a pause. It never blocks.
 type Limiter struct {
 	Interval time.Duration
 	Burst    int
@@ -21,12 +21,16 @@ type Limiter struct {
 func (l *Limiter) AllowEvent(now time.Duration) bool {
 	for {
 		refillTime := l.refillTime.Load()
-		next := max(time.Duration(refillTime), now) + l.Interval
-		if next-now > time.Duration(l.Burst)*l.Interval {
+		if l.IsExhausted(now) {
 			return false
 		}
-		if l.refillTime.CompareAndSwap(refillTime, int64(next)) {
+		if l.refillTime.CompareAndSwap(refillTime, max(refillTime, int64(now))+int64(l.Interval)) {
 			return true
 		}
 	}
+}
+
+// IsExhausted reports whether AllowEvent would return false.
+func (l *Limiter) IsExhausted(now time.Duration) bool {
+	return time.Duration(l.refillTime.Load())-now > time.Duration(l.Burst-1)*l.Interval
 }

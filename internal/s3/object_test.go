@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
+	"ecstore/internal/s3"
 )
 
 func TestObjectRoundTrip(t *testing.T) {
@@ -126,4 +128,15 @@ func TestRefusalsAreRetryable(t *testing.T) {
 	defer midway.Body.Close()
 	_, err = io.ReadAll(midway.Body)
 	require.Error(t, err)
+}
+
+func TestShedWritesHaveNoEffectAndLeaveReadsAlone(t *testing.T) {
+	var shedsWrites atomic.Bool
+	f := newFixture(t, func(config *s3.Config) {
+		config.ShouldShed = func(isWrite bool) bool { return isWrite && shedsWrites.Load() }
+	})
+	f.putObject("a", []byte("old"))
+	shedsWrites.Store(true)
+	f.requireError(503, "SlowDown", f.sendSigned("PUT", "/tiles/a", strings.Repeat("new", 10_000)))
+	require.Equal(t, "old", f.sendSigned("GET", "/tiles/a", "").body)
 }

@@ -32,9 +32,9 @@ type operation struct {
 	handle func(*Server, *request) error
 	// action, if not empty, is the permission through which a bucket opens the operation to everyone.
 	action policy.Action
-	// releasesStrings says that a successful or shed handle retains no string of the request, such as
-	// bucketName. See httpserver.Exchange.ReleaseStrings.
-	releasesStrings bool
+	// isFrequent marks the operations of the peak load. For them, a successful or shed handle
+	// must retain no string of the request, such as bucketName. See httpserver.Exchange.ReleaseStrings.
+	isFrequent bool
 	// index is the position in operations.
 	index int
 }
@@ -49,9 +49,9 @@ var (
 
 // operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
-	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, releasesStrings: true},
-	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, releasesStrings: true},
-	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, releasesStrings: true},
+	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
+	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, isFrequent: true},
+	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, isFrequent: true},
 	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
 	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject},
 	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},

@@ -31,6 +31,8 @@ const DefaultRegion = "us-east-1"
 type Config struct {
 	Store   object.Store
 	Catalog catalog.Catalog
+	// ShouldShed, if not nil, lets the frequent operations be refused before their signature is checked.
+	ShouldShed func(isWrite bool) bool
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
@@ -102,7 +104,7 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	if err != nil {
 		s.sendError(r, err)
 	}
-	if r.operation.releasesStrings && (err == nil || err == object.ErrOverloaded) {
+	if r.operation.isFrequent && (err == nil || err == object.ErrOverloaded) {
 		r.ReleaseStrings()
 	}
 	duration := s.config.Now().Sub(r.now)
@@ -129,6 +131,9 @@ func (s *Server) dispatch(r *request) error {
 		return r.operation.handle(s, r)
 	}
 	s.addCORSHeaders(r)
+	if r.operation.isFrequent && s.config.ShouldShed != nil && s.config.ShouldShed(r.isWrite()) {
+		return object.ErrOverloaded
+	}
 	if err := cmp.Or(s.authenticate(r), routeError, bucketError); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"ecstore/internal/buffer"
 	"ecstore/internal/erasure"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
@@ -38,7 +39,9 @@ func (b *stripeBuffer) storeChunk(index protocol.Slot, stored []byte) bool {
 	if !b.stripe.VerifyChunk(index, stored) {
 		return false
 	}
-	copy(b.getChunk(index), stored)
+	if b.memory != nil {
+		copy(b.getChunk(index), stored)
+	}
 	return true
 }
 
@@ -55,7 +58,8 @@ func (b *stripeBuffer) decode(present protocol.SlotSet) ([]byte, error) {
 type assembly struct {
 	version protocol.VersionID
 	present protocol.SlotSet
-	// stripeBuffer is used for an inline version, and sources for a streamed one.
+	// stripeBuffer is used for an inline version, and sources for a streamed one. Its memory is nil if
+	// the budget had none.
 	stripeBuffer
 	sources [protocol.SlotCount]protocol.Slot
 }
@@ -63,6 +67,10 @@ type assembly struct {
 // Sink collects the fragments of one read. It provides the AcceptFragment method of a
 // protocol.FragmentSink, and is the coordinator.Attacher of the read's Run.
 type Sink struct {
+	budget *AssemblyBudget
+	// estimatedSize is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
+	estimatedSize, neededSize int
+
 	stream     protocol.StreamID
 	assemblies []assembly
 	hasStreams bool
@@ -70,13 +78,23 @@ type Sink struct {
 	CorruptFragments int
 }
 
-// Reset frees the buffers, and prepares the Sink for a read.
-func (s *Sink) Reset() {
+// Reset frees the buffers, and prepares the Sink for a read within budget.
+func (s *Sink) Reset(budget *AssemblyBudget) {
 	for i := range s.assemblies {
+		s.budget.releaseMemory(len(s.assemblies[i].memory))
 		buffer.Put(s.assemblies[i].memory)
 	}
+	if s.estimatedSize > 0 {
+		s.budget.releaseEstimate(s.estimatedSize, s.neededSize)
+	}
 	clear(s.assemblies)
-	*s = Sink{stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
+	*s = Sink{budget: budget, stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
+}
+
+// WaitForMemory precedes a read that will probably fetch fragments.
+func (s *Sink) WaitForMemory() (err error) {
+	s.estimatedSize, err = s.budget.reserveEstimate()
+	return err
 }
 
 // Attach implements coordinator.Attacher.
@@ -104,7 +122,11 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 	a := assembly{version: state.ID.Version.ID}
 	if IsInline(state.Marker) {
 		layout := erasure.NewLayout(state.Marker)
-		a.stripeBuffer = newStripeBuffer(layout.GetFirstStripe())
+		a.stripe = layout.GetFirstStripe()
+		size := getStripeMemory(&a.stripe)
+		if s.neededSize += size; s.budget.claimMemory(size) {
+			a.stripeBuffer = newStripeBuffer(a.stripe)
+		}
 	}
 	s.assemblies = append(s.assemblies, a)
 	return &s.assemblies[len(s.assemblies)-1]
@@ -113,6 +135,9 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 // DecodeObject returns the verified bytes of an inline version, with one reference.
 func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 	a := s.getAssembly(state)
+	if a.memory == nil {
+		return nil, fmt.Errorf("%w: reads use all %d bytes of buffer memory", object.ErrOverloaded, s.budget.limit)
+	}
 	data, err := a.decode(a.present)
 	if err == nil {
 		err = verifyChecksum(crc64nvme.Checksum(data), state.Marker)

@@ -1,0 +1,26 @@
+package heap
+
+import (
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHeadroomFollowsTheLiveHeap(t *testing.T) {
+	const limit, tolerance = 512 << 20, 64 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	var headroom atomic.Int64
+	WatchHeadroom(t.Context(), headroom.Store)
+	for _, liveSize := range []int64{300 << 20, 0, 100 << 20} {
+		data := make([]byte, liveSize)
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			return limit-liveSize-tolerance < headroom.Load() && headroom.Load() < limit-liveSize
+		}, time.Minute, time.Millisecond, "live_size=%d", liveSize)
+		runtime.KeepAlive(data)
+	}
+}
