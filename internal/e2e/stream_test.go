@@ -87,10 +87,13 @@ func TestDownloadThatLosesFiveServersEndsWithAnError(t *testing.T) {
 	const key = "layer"
 	body := generateBody(1, 64<<20)
 	h.putObject(key, body)
+	// Nine servers can have 10 indexes until their handoff fragments are retired and have expired.
+	h.waitUntilComplete(key)
+	time.Sleep(protocol.DefaultTiming.GetGracePeriod() + 2*time.Second)
 	reader, _, err := h.openObject(0, key, "")
 	require.NoError(t, err)
 	defer reader.Close()
-	h.Kill(h.getServers(key, 0, 1, 2, 3, 4, 5, 6)...)
+	h.Kill(h.getServers(key, 0, 1, 2, 3, 4)...)
 	data, err := io.ReadAll(reader)
 	require.Error(t, err)
 	require.True(t, bytes.HasPrefix(body, data))
