@@ -108,14 +108,6 @@ func (e *evidence) findIndexes(slot Slot, state *State) SlotSet {
 	return indexes
 }
 
-// countIndexes returns the indexes of a live state's version on those of slots that replied.
-func (e *evidence) countIndexes(slots SlotSet, state *State) (indexes SlotSet) {
-	for slot := range (slots & e.replied).All() {
-		indexes |= e.findIndexes(slot, state)
-	}
-	return indexes
-}
-
 // mayWriteBack is the write-back rule. Spreading the marker of an uncommitted version that cannot
 // be rebuilt would turn a readable object into an error.
 func (e *evidence) mayWriteBack(state *State, intact SlotSet) bool {

@@ -17,10 +17,10 @@ func (r *Read) canAfford(a *assessment) bool {
 	if !a.needsBytes || budget >= DataFragmentCount {
 		return true
 	}
-	expected := a.received | r.countIndexes(a.fetched&r.followUpPending, &a.state)
+	expected := a.received | r.countExpected(a.fetched&r.followUpPending, a.candidate, &a.state)
 	count := expected.Count() + budget
 	for slot := range (r.getUsable() &^ a.fetched &^ a.delivered).All() {
-		count += max((r.findIndexes(slot, &a.state)&^expected).Count()-1, 0)
+		count += max((r.findExpected(slot, a.candidate, &a.state)&^expected).Count()-1, 0)
 	}
 	return count >= DataFragmentCount
 }
@@ -78,7 +78,7 @@ func (r *Read) countReservedResends(target *assessment) int {
 func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 	unprobed := r.getUsable() &^ target.probed
 	for slot := range unprobed.All() {
-		if r.findIndexes(slot, &target.state)&target.verifiable&^target.intact != 0 {
+		if r.findExpected(slot, target.candidate, &target.state)&target.verifiable&^target.intact != 0 {
 			slots.Add(slot)
 		}
 	}
@@ -101,7 +101,7 @@ func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
 	writeBackCount := max((r.getUsable() &^ holders).Count(), CommitQuorum-holders.Count())
 	limit := r.getBudget() - writeBackCount
 	// A slot whose home index is verified elsewhere replaces no other, so it comes last.
-	chosen := necessary | r.chooseSlots(slots&^necessary&^r.countIndexes(necessary, &target.state), limit-necessary.Count())
+	chosen := necessary | r.chooseSlots(slots&^necessary&^r.countExpected(necessary, target.candidate, &target.state), limit-necessary.Count())
 	return chosen | r.chooseSlots(slots&^chosen, limit-chosen.Count())
 }
 
@@ -116,10 +116,10 @@ func (r *Read) canAffordProbes(target *assessment) bool {
 
 // chooseFewestProbes returns as few of slots as can verify target.
 func (r *Read) chooseFewestProbes(target *assessment, slots SlotSet) (chosen SlotSet) {
-	expected := target.intact | r.countIndexes(target.probing&r.followUpPending&^r.stalled, &target.state)&target.verifiable
+	expected := target.intact | r.countExpected(target.probing&r.followUpPending&^r.stalled, target.candidate, &target.state)&target.verifiable
 	for minGain := 2; minGain >= 0; minGain-- {
 		for slot := range (slots &^ chosen).All() {
-			gain := r.findIndexes(slot, &target.state) & target.verifiable &^ expected
+			gain := r.findExpected(slot, target.candidate, &target.state) & target.verifiable &^ expected
 			if expected.Count() < DataFragmentCount && gain.Count() >= minGain {
 				chosen.Add(slot)
 				expected |= gain
@@ -134,17 +134,17 @@ func (r *Read) chooseFewestProbes(target *assessment, slots SlotSet) (chosen Slo
 func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget, deferredCount int) SlotSet {
 	var sources SlotSet
 	for slot := range (f.slots & f.fetch).All() {
-		if r.findIndexes(slot, &target.state)&^target.received != 0 {
+		if r.findExpected(slot, target.candidate, &target.state)&^target.received != 0 {
 			sources.Add(slot)
 		}
 	}
 	chosen := r.chooseSlots(sources&f.writeBack, budget)
-	expected := target.received | r.countIndexes(chosen|target.fetched&r.followUpPending, &target.state)
+	expected := target.received | r.countExpected(chosen|target.fetched&r.followUpPending, target.candidate, &target.state)
 	for sources &^= chosen; sources != 0 && chosen.Count() < budget && expected.Count() < DataFragmentCount; {
 		slot := r.chooseSlots(sources, 1).GetLowest()
 		sources.Remove(slot)
 		// A handoff fragment can duplicate one that is already expected.
-		if gain := r.findIndexes(slot, &target.state) &^ expected; gain != 0 {
+		if gain := r.findExpected(slot, target.candidate, &target.state) &^ expected; gain != 0 {
 			chosen.Add(slot)
 			expected |= gain
 		}
@@ -161,7 +161,7 @@ func (r *Read) findDispensable(target *assessment) (slots SlotSet) {
 	}
 	expected := target.received
 	for slot := range (r.getUsable() &^ target.delivered).All() {
-		indexes := r.findIndexes(slot, &target.state)
+		indexes := r.findExpected(slot, target.candidate, &target.state)
 		if indexes == 0 {
 			slots.Add(slot)
 		} else if !r.Slow.Contains(slot) {

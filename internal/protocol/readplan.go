@@ -185,7 +185,7 @@ func (r *Read) assess(a *assessment) {
 	}
 	if a.state.IsLive() {
 		a.intact = a.checksummed | r.countListed(r.verified&^r.failed, a.version.ID)&a.counted
-		unprobed := r.countIndexes(r.getUsable()&^a.probed, &a.state) & a.counted
+		unprobed := r.countExpected(r.getUsable()&^a.probed, a.candidate, &a.state) & a.counted
 		if a.isRecent {
 			a.intact |= unprobed | r.countListed(a.probed&^r.failed, a.version.ID)&a.counted
 		}
@@ -215,12 +215,24 @@ func (r *Read) lacksBytes(c *candidate, state *State) bool {
 
 // countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
 func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
-	askable := r.getUsable() &^ c.delivered
-	if !c.isRecent && r.confirmed.Version.Compare(c.version) < 0 {
-		// No fragment is landing and none is retired, so one that only the slot list names has been lost.
-		return c.received | r.countListed(askable, c.version.ID)
+	return c.received | r.countExpected(r.getUsable()&^c.delivered, c, state)
+}
+
+// findExpected returns the indexes of c, which has the live state, that a fetch from slot should deliver.
+func (r *Read) findExpected(slot Slot, c *candidate, state *State) SlotSet {
+	// If no fragment is landing and none is retired, one that only the slot list names has been lost.
+	if !c.isRecent && r.confirmed.Version.Compare(c.version) < 0 || c.probed.Contains(slot) {
+		return r.findListed(slot, c.version.ID)
 	}
-	return c.received | r.countIndexes(askable&^c.probed, state) | r.countListed(askable&c.probed, c.version.ID)
+	return r.findIndexes(slot, state)
+}
+
+// countExpected returns the union of findExpected for those of slots that replied.
+func (r *Read) countExpected(slots SlotSet, c *candidate, state *State) (indexes SlotSet) {
+	for slot := range (slots & r.replied).All() {
+		indexes |= r.findExpected(slot, c, state)
+	}
+	return indexes
 }
 
 // extendFirstRound sends more first requests if the outstanding ones cannot suffice, and reports

@@ -266,3 +266,16 @@ func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
 		s.requireState(get, v3, v3)
 	})
 }
+
+func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Slots 4-13 have ten indexes, and the slot list names another on slot 0. After the probe of
+		// slot 5, 13 requests remain for 14 slots.
+		v2 := s.interrupt(requestPut, allSlots&^span(2, 3), span(6, 13))
+		s.corrupt(v2, span(0, 1))
+		s.waitForScrub(v2, span(0, 1))
+		s.wait(2 * timing.GetGracePeriod())
+		s.restart(allSlots &^ only(0) &^ only(5))
+		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+	})
+}

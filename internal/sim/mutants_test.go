@@ -167,6 +167,8 @@ var mutants = []mutant{
 		{"followup.go", "r.reconnected.Count() <= MaxUnavailableSlots", "OLD || BROKEN"}}},
 	{name: "resends keep the budget of a sufficient write-back", script: "TestSufficientWriteBackUsesRequestsOfResends", edits: []edit{
 		{"followup.go", "if target.isAttainable()", "OLD && !BROKEN"}}},
+	{name: "sources chosen by an outdated slot list", script: "TestShortBudgetDoesNotRelyOnLostFragment", edits: []edit{
+		{"followup.go", "for sources &^= chosen;", "for slot := range f.writeBack.All() { if BROKEN && r.replied.Contains(slot) { expected |= r.findIndexes(slot, &target.state) } }; OLD"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"
