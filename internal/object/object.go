@@ -101,6 +101,9 @@ type PutRequest struct {
 	// Finish is called once, after Size bytes were read and before anything becomes visible,
 	// with their CRC64NVME. It returns Info.Attributes; an error cancels the write.
 	Finish func(checksum uint64) (attributes string, err error)
+	// MayBeSuperseded lets a concurrent Put of Key overwrite this one before it is stored. Of the returned
+	// Info, only Size, Checksum and Attributes are then set.
+	MayBeSuperseded bool
 	// Part is set when the object is to be a source of Compose.
 	Part PartIdentity
 }

@@ -56,7 +56,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 	if request.MetadataOnly || request.NeedsBody != nil {
 		result, err = read(nil)
 	} else {
-		result, err = p.sharer.shareRead(request.Key, read)
+		result, err = p.readSharer.shareRound(request.Key, read)
 	}
 	p.spareVotes.observeRequests(result.BackendRequests)
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {

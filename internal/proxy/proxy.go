@@ -6,8 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,11 +51,11 @@ type Proxy struct {
 	metrics *metrics
 	lister  *listing.Lister
 
-	streamBudget, inlineBudget    *transfer.Budget
-	assemblyBudget                *transfer.AssemblyBudget
-	readAdmission, writeAdmission *admission
-	sharer                        readSharer
-	spareVotes                    spareVotePolicy
+	streamBudget, inlineBudget       *transfer.Budget
+	assemblyBudget                   *transfer.AssemblyBudget
+	readAdmission, writeAdmission    *admission
+	readSharer, putSharer, tagSharer sharer
+	spareVotes                       spareVotePolicy
 }
 
 var _ object.Store = (*Proxy)(nil)
@@ -73,7 +73,8 @@ func New(config Config) *Proxy {
 	p.writeAdmission = newAdmission(writeRatePeriod, p.cluster.ReportOverload)
 	p.writeAdmission.superior = p.readAdmission
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
-	p.sharer.seed = maphash.MakeSeed()
+	p.putSharer.isForChanges, p.tagSharer.isForChanges = true, true
+	p.putSharer.single, p.tagSharer.single = os.Getenv("SINGLE") != "", os.Getenv("SINGLE") != ""
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

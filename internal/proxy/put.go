@@ -44,45 +44,58 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	call.encoder.Open(budget, erasure.NewLayout(marker), request.Body)
 	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	if err := p.prepareWrite(call, &request, options); err != nil {
-		call.encoder.Close()
+	pieceNodes, err := p.receiveBody(&call.encoder, &request, &options)
+	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
+	isExecuted := false
+	execute := func() (err error) {
+		isExecuted = true
+		info, err = p.executeWrite(call, request.Key, options, pieceNodes)
+		return err
+	}
+	switch {
+	case err != nil:
+	case request.MayBeSuperseded && transfer.IsInline(marker):
+		err = p.putSharer.shareChange(request.Key, execute)
+	default:
+		err = execute()
+	}
+	if call.encoder.Close(); isExecuted {
+		call.run.Release()
+	} else {
+		call.Recycle()
+	}
+	if err != nil {
 		return object.Info{}, classifyError(err)
 	}
-	defer call.run.Release()
-	defer call.encoder.Close()
-	if err := call.run.Execute(&call.write); err != nil {
-		return object.Info{}, classifyError(err)
-	}
-	// A key that is being read here would otherwise cost its next read a second round.
-	if state := call.write.Result(); transfer.IsInline(marker) && p.cache.find(request.Key) != nil {
-		p.cache.insert(request.Key, state, buffer.NewShared(call.encoder.GetLastStripe()))
-	}
-	return buildInfo(call.write.Result()), nil
+	return info, nil
 }
 
-// prepareWrite reads the whole body, lands all its pieces but the last, and sets up the Write that
-// lands the last one and commits. No server acknowledges a fragment before Finish accepts the body.
-func (p *Proxy) prepareWrite(call *writeCall, request *object.PutRequest, options protocol.WriteOptions) error {
-	encoder := &call.encoder
-	err := encoder.EncodePiece()
-	var pieceNodes *[protocol.SlotCount]*coordinator.Node
-	if err == nil && encoder.HasMore() {
+// slotNodes holds the server of each slot.
+type slotNodes = [protocol.SlotCount]*coordinator.Node
+
+// receiveBody reads the whole body, lands all its pieces but the last on pieceNodes, and completes options.
+// No server acknowledges a fragment before Finish accepts the body.
+func (p *Proxy) receiveBody(encoder *transfer.Encoder, request *object.PutRequest, options *protocol.WriteOptions) (pieceNodes *slotNodes, err error) {
+	if err = encoder.EncodePiece(); err == nil && encoder.HasMore() {
 		options.Placements = new(protocol.Placements)
 		pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options.Marker.Checksum = encoder.Checksum
-	if options.Marker.Attributes, err = request.Finish(encoder.Checksum); err != nil {
-		return err
-	}
-	lane := rpc.LaneBulk
-	if transfer.IsInline(options.Marker) {
+	options.Marker.Attributes, err = request.Finish(encoder.Checksum)
+	return pieceNodes, err
+}
+
+// executeWrite lands the last piece and commits.
+func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
+	lane, isInline := rpc.LaneBulk, transfer.IsInline(options.Marker)
+	if isInline {
 		lane = rpc.LaneInteractive
 	}
-	call.run.Attacher, call.run.Recycler = encoder, call
-	route := call.run.Prepare(p.cluster, request.Key, lane, coordinator.PurposeWrite)
+	call.run.Attacher, call.run.Recycler = &call.encoder, call
+	route := call.run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
 	for slot, node := range &call.run.Nodes {
 		if pieceNodes != nil && pieceNodes[slot] != node {
 			options.Placements[slot] = 0 // The slot moved during the upload.
@@ -90,5 +103,12 @@ func (p *Proxy) prepareWrite(call *writeCall, request *object.PutRequest, option
 	}
 	options.WallNanos = p.getWallNanos()
 	call.write.Init(route, options)
-	return nil
+	if err := call.run.Execute(&call.write); err != nil {
+		return object.Info{}, err
+	}
+	// A key that is being read here would otherwise cost its next read a second round.
+	if isInline && p.cache.find(key) != nil {
+		p.cache.insert(key, call.write.Result(), buffer.NewShared(call.encoder.GetLastStripe()))
+	}
+	return buildInfo(call.write.Result()), nil
 }

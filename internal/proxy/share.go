@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"hash/maphash"
 	"sync"
 	"time"
@@ -9,19 +10,27 @@ import (
 )
 
 const (
-	// maxRoundsPerKey reads of one key run at a time. More than one keeps a slow read from delaying
-	// those behind it, and leaves keys that are merely warm without any wait. A contended key gets one,
-	// since each of its rounds fetches a new version.
+	// maxRoundsPerKey operations on one key run at a time. More than one keeps a slow one from delaying
+	// those behind it, and leaves keys that are merely warm without any wait. Reads of a contended key get
+	// one, since each of their rounds fetches a new version.
 	maxRoundsPerKey = 2
 	// maxShareDelay bounds the wait for a running round, which in an outage lasts a whole deadline.
 	maxShareDelay  = 100 * time.Millisecond
 	shareSlotCount = 4096
 )
 
-// readSharer lets concurrent reads of a hot key share their backend requests. A read joins only a
-// round that has not begun, so every reply that it relies on was sent after the read began.
-type readSharer struct {
-	seed maphash.Seed
+var (
+	shareSeed        = maphash.MakeSeed()
+	errRoundPanicked = errors.New("the operation that ran for this one panicked")
+)
+
+// sharer lets concurrent operations of one kind on a hot key share a round of backend requests. An operation
+// joins only a round that has not begun, and returns after it, so the round lies within its own duration.
+// Of reads, the first runs and the others take its result. Of changes, the last runs, and overwrites the others
+// at the instant at which they take effect. journal/shared-writes.md has the gain.
+type sharer struct {
+	single       bool
+	isForChanges bool
 	// slots is a direct-mapped table. A key whose slot is taken by another is not shared.
 	slots [shareSlotCount]shareSlot
 }
@@ -36,23 +45,23 @@ type shareSlot struct {
 }
 
 type sharedRound struct {
-	// start wakes the read that runs the round, and done those that joined it.
+	// memberCount is final once start is closed, and result and err once done is.
 	start, done chan struct{}
-	joinCount   int
+	memberCount int
+	timer       *time.Timer
 	result      object.Object
 	err         error
 }
 
-// shareRead returns the result of a call of read, by this or another goroutine, that began after
-// shareRead did.
-func (s *readSharer) shareRead(key string, read func(*overwriteStreak) (object.Object, error)) (object.Object, error) {
-	slot := &s.slots[maphash.String(s.seed, key)%shareSlotCount]
+// shareRound returns the result of a call of run, by this or another goroutine, that began after shareRound did.
+func (s *sharer) shareRound(key string, run func(*overwriteStreak) (object.Object, error)) (object.Object, error) {
+	slot := &s.slots[maphash.String(shareSeed, key)%shareSlotCount]
 	slot.mutex.Lock()
-	switch round := slot.next; {
+	switch {
 	case slot.running > 0 && slot.key != key:
 		slot.mutex.Unlock()
-		return read(nil)
-	case slot.running == 0 || slot.running < maxRoundsPerKey && !slot.streak.isContended():
+		return run(nil)
+	case slot.running == 0 || slot.running < maxRoundsPerKey && !s.single && !slot.streak.isContended():
 		if slot.key != key {
 			slot.key = key
 			slot.streak.reset()
@@ -60,50 +69,65 @@ func (s *readSharer) shareRead(key string, read func(*overwriteStreak) (object.O
 		slot.running++
 		slot.mutex.Unlock()
 		defer slot.finishRound()
-		return read(&slot.streak)
-	case round != nil:
-		round.joinCount++
-		slot.mutex.Unlock()
+		return run(&slot.streak)
+	case slot.next == nil:
+		round := &sharedRound{start: make(chan struct{}), done: make(chan struct{}), err: errRoundPanicked}
+		slot.next, round.timer = round, time.AfterFunc(maxShareDelay, func() { slot.startOverdueRound(round) })
+	}
+	round := slot.next
+	round.memberCount++
+	position := round.memberCount
+	slot.mutex.Unlock()
+	if !s.waitForTurn(round, position) {
 		if <-round.done; round.result.Body != nil {
-			return read(nil) // A stream has one reader.
+			return run(nil) // A stream has one reader.
 		}
 		return round.result, round.err
 	}
-	round := &sharedRound{start: make(chan struct{}), done: make(chan struct{})}
-	slot.next = round
-	slot.mutex.Unlock()
-	slot.awaitStart(round)
+	round.timer.Stop()
 	defer slot.finishRound()
 	defer close(round.done)
-	round.result, round.err = read(&slot.streak)
-	round.result.Bytes.Retain(round.joinCount)
+	round.result, round.err = run(&slot.streak)
+	round.result.Bytes.Retain(round.memberCount - 1)
 	return round.result, round.err
 }
 
-// awaitStart returns when round has started: in place of another one, or beside them after maxShareDelay.
-func (s *shareSlot) awaitStart(round *sharedRound) {
-	timer := time.NewTimer(maxShareDelay)
-	defer timer.Stop()
-	select {
-	case <-round.start:
-	case <-timer.C:
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.next == round {
-			s.next = nil
-			s.running++
-		}
+// waitForTurn reports whether the member at position, counted from 1, runs round. If so, round has started.
+func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
+	if !s.isForChanges && position > 1 {
+		return false
+	}
+	<-round.start
+	return !s.isForChanges || position == round.memberCount
+}
+
+// shareChange is shareRound for a change that replaces everything that an earlier one of its kind has set.
+func (s *sharer) shareChange(key string, change func() error) error {
+	_, err := s.shareRound(key, func(*overwriteStreak) (object.Object, error) { return object.Object{}, change() })
+	return err
+}
+
+// startOverdueRound starts round beside the running ones, unless it has already replaced one.
+func (s *shareSlot) startOverdueRound(round *sharedRound) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.next == round {
+		s.running++
+		s.startNextRoundLocked()
 	}
 }
 
-// finishRound closes the next round to further reads, and starts it.
 func (s *shareSlot) finishRound() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.next == nil {
 		s.running--
-		return
+	} else {
+		s.startNextRoundLocked()
 	}
+}
+
+func (s *shareSlot) startNextRoundLocked() {
 	close(s.next.start)
 	s.next = nil
 }

@@ -15,7 +15,7 @@ import (
 
 func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 	const readerCount, readCount = 64, 100
-	sharer := &readSharer{seed: maphash.MakeSeed()}
+	sharer := new(sharer)
 	var clock, roundCount atomic.Int64
 	var group sync.WaitGroup
 	for reader := range readerCount {
@@ -23,7 +23,7 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 			key := fmt.Sprint(reader % 2)
 			for range readCount {
 				began := clock.Add(1)
-				result, err := sharer.shareRead(key, func(*overwriteStreak) (object.Object, error) {
+				result, err := sharer.shareRound(key, func(*overwriteStreak) (object.Object, error) {
 					roundCount.Add(1)
 					defer time.Sleep(time.Millisecond)
 					return object.Object{Info: object.Info{Size: clock.Add(1), Tags: key}}, nil
@@ -39,12 +39,12 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 }
 
 func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
-	sharer := &readSharer{seed: maphash.MakeSeed()}
+	sharer := new(sharer)
 	started, release := make(chan struct{}), make(chan struct{})
 	var group sync.WaitGroup
 	for range maxRoundsPerKey + 2 {
 		group.Go(func() {
-			_, err := sharer.shareRead("key", func(*overwriteStreak) (object.Object, error) {
+			_, err := sharer.shareRound("key", func(*overwriteStreak) (object.Object, error) {
 				started <- struct{}{}
 				<-release
 				return object.Object{}, nil
@@ -55,5 +55,5 @@ func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
 	}
 	close(release)
 	group.Wait()
-	assert.Zero(t, sharer.slots[maphash.String(sharer.seed, "key")%shareSlotCount].running)
+	assert.Zero(t, sharer.slots[maphash.String(shareSeed, "key")%shareSlotCount].running)
 }

@@ -24,12 +24,22 @@ func (c *updateCall) Recycle() { updateCalls.Put(c) }
 
 // UpdateTags implements object.Store.
 func (p *Proxy) UpdateTags(key, tags string) error {
-	_, err := p.updateRegister(key, protocol.UpdateOptions{Register: protocol.RegisterTags, Value: tags}, nil)
-	return err
+	if err := p.writeAdmission.acquire(); err != nil {
+		return err
+	}
+	defer p.writeAdmission.release()
+	return p.tagSharer.shareChange(key, func() error {
+		_, err := p.updateRegister(key, protocol.UpdateOptions{Register: protocol.RegisterTags, Value: tags}, nil)
+		return err
+	})
 }
 
 // UpdateHeaders implements object.Store.
 func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, error), advanceDate func(string, time.Time) string) (object.Info, error) {
+	if err := p.writeAdmission.acquire(); err != nil {
+		return object.Info{}, err
+	}
+	defer p.writeAdmission.release()
 	amendment := protocol.UpdateOptions{Register: protocol.RegisterHeaders}
 	info, err := p.updateRegister(key, protocol.UpdateOptions{
 		Register:     protocol.RegisterHeaders,
@@ -51,10 +61,6 @@ func (p *Proxy) UpdateHeaders(key string, update func(object.Info) (string, erro
 
 // updateRegister passes a successful Update to onCommit, unless that is nil.
 func (p *Proxy) updateRegister(key string, options protocol.UpdateOptions, onCommit func(*protocol.Update)) (object.Info, error) {
-	if err := p.writeAdmission.acquire(); err != nil {
-		return object.Info{}, err
-	}
-	defer p.writeAdmission.release()
 	entry := p.cache.find(key)
 	options.Known = entry.getState()
 	options.WallNanos, options.Writer = p.getWallNanos(), rand.Uint64()

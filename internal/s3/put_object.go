@@ -27,7 +27,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true})
 	if err != nil {
 		return err
 	}
