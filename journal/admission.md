@@ -44,4 +44,56 @@ of its own, offering about 1.8 times the closed-loop throughput. The first two r
 - The minimum rate alone admitted more writes than a proxy's share of the capacity, and a write costs about four reads.
 - A 503 still costs a proxy about 45 CPU-µs, most of it in the kernel. On one machine that comes out of the throughput.
 
+## The collapse with a full cache
+
+At twice the capacity, five runs kept 95, 95, 62, 60 and 50% of the throughput.
+
+**Wrong guess: a convoy on the mutexes of two rate limiters,** which every refusal took. Goroutine dumps showed none, and a
+lock-free limiter alone gave 80,500, 99,200 and 85,800 answers/s against 69,400, 90,200 and 88,700: within the noise. It stayed,
+because the early refusal below needs to test the limiter without taking from it.
+
+`gctrace` showed the cause. During the second in which a burst is absorbed, the live heap grew from 760 to 1,590 MB, past the
+memory limit, and collections then ran back to back. Every allocating request waited for the collector while it held pooled
+buffers, so the pools were empty and the next request allocated too. The benchmark had hidden this, because its 20,000 tiles fill
+only half of the cache. With a full cache, as in production, one proxy never recovered: the minimum rate alone admitted more than
+it could then serve, and all the clients' connections ended up waiting for it.
+
+| In the heap profile of that proxy | MB | Change |
+|---|---|---|
+| Encoded requests, each in a buffer as large as the largest message that its link had carried | 631 | The buffer has the estimated size of the message |
+| Stacks of 16 KiB, because `*r = Read{options: options}` builds 4 KiB on the stack | 150 | Clear, then assign |
+| A read buffer of 16 KiB per connection | 134 | Borrowed only while there is input |
+| Stripes of uncached reads, with no limit but 8,192 reads of up to 896 KiB | 134 | `transfer.AssemblyBudget` |
+| Uploads, within their budget | 161 | None |
+
+The steps on a busy machine, with 16 cores for the cluster, a cache of 384 MiB, and 130,000 or 140,000/s offered. The closed
+loop gave 51,000 to 86,000/s from one run to the next, so only large differences count:
+
+| Change, on top of the previous row | Answers/s | Peak MiB, of 896 | Collections of the worse proxy |
+|---|---|---|---|
+| None | 20,300, 20,000 | 1,143, 1,122 | 288, 281 |
+| Sized request buffers | 29,600 | 994 | 95 |
+| Small stacks, borrowed read buffers | 40,000, 35,100, 36,900 | 871, 882, 874 | 20, 35, 30 |
+| The head of a shed request is recycled | 35,000 | 872 | 16 |
+| A budget for reads; the cache yields; refusal before authentication; writes shed with reads | 37,200, 39,900 | 870, 871 | 11, 16 |
+
+The budgets add up to more than the 448 MiB beside the cache, since they are rarely all in use. When they are, the cache
+shrinks until the collector has 64 MiB of room. Raising the memory limit instead would break the promise on memory.
+
+Writes had been admitted more often than reads, 49% against 38%, although each costs four reads.
+
+All changes together, with 22 cores for the cluster and 180,000/s offered, twice the 90,000 that it holds; three alternating runs of 12 s:
+
+| Cache | Answers/s before | After | Peak MiB before | After |
+|---|---|---|---|---|
+| 256 MiB, full | 28,100, 31,700, 30,500 | 104,200, 123,100, 120,200 | 1,087 | 744 |
+| 1 GiB, half full | 78,600, 109,500, 127,800 | 123,900, 136,100, 131,400 | 1,495 | 1,447 |
+
+4,096 clients on uncached objects of 600 KiB took a proxy with a cache of 256 MiB to 1,660 MiB, at 3.3 GB/s with refusals. It now
+stays at 716 MiB and the cluster serves 6.8 GB/s without one (one run each).
+
+What remains: a refusal costs 30 to 55 CPU-µs, three fifths of it in the kernel. On the busy machine, at 2 to 2.7 times the
+closed loop's throughput, refusals took two thirds of a proxy, and 57 to 73% of that throughput was left. A limit that follows
+the delay of the run queue was considered and not built: clients that retry at once keep that delay high at any limit.
+
 Current figures are in `docs/performance.md`.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,7 +73,6 @@ func New(config Config) *Proxy {
 	p.writeAdmission.superior = p.readAdmission
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
 	p.putSharer.isForChanges, p.tagSharer.isForChanges = true, true
-	p.putSharer.single, p.tagSharer.single = os.Getenv("SINGLE") != "", os.Getenv("SINGLE") != ""
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

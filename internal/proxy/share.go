@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxRoundsPerKey operations on one key run at a time. More than one keeps a slow one from delaying
+	// maxRoundsPerKey reads of one key run at a time. More than one keeps a slow one from delaying
 	// those behind it, and leaves keys that are merely warm without any wait. Reads of a contended key get
-	// one, since each of their rounds fetches a new version.
+	// one, since each of their rounds fetches a new version, and so do changes.
 	maxRoundsPerKey = 2
 	// maxShareDelay bounds the wait for a running round, which in an outage lasts a whole deadline.
 	maxShareDelay  = 100 * time.Millisecond
@@ -29,7 +29,6 @@ var (
 // Of reads, the first runs and the others take its result. Of changes, the last runs, and overwrites the others
 // at the instant at which they take effect. journal/shared-writes.md has the gain.
 type sharer struct {
-	single       bool
 	isForChanges bool
 	// slots is a direct-mapped table. A key whose slot is taken by another is not shared.
 	slots [shareSlotCount]shareSlot
@@ -61,7 +60,7 @@ func (s *sharer) shareRound(key string, run func(*overwriteStreak) (object.Objec
 	case slot.running > 0 && slot.key != key:
 		slot.mutex.Unlock()
 		return run(nil)
-	case slot.running == 0 || slot.running < maxRoundsPerKey && !s.single && !slot.streak.isContended():
+	case slot.running == 0 || slot.running < maxRoundsPerKey && !s.isForChanges && !slot.streak.isContended():
 		if slot.key != key {
 			slot.key = key
 			slot.streak.reset()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -56,4 +57,43 @@ func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
 	close(release)
 	group.Wait()
 	assert.Zero(t, sharer.slots[maphash.String(shareSeed, "key")%shareSlotCount].running)
+}
+
+func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
+	for _, expected := range []error{nil, object.ErrUnavailable, errRoundPanicked} {
+		synctest.Test(t, func(t *testing.T) {
+			const changeCount = 5
+			sharer := &sharer{isForChanges: true}
+			release := make(chan struct{})
+			started, outcomes := make(chan int, changeCount), make(chan error, changeCount)
+			for index := range changeCount {
+				go func() {
+					defer func() {
+						if recover() != nil {
+							outcomes <- errRoundPanicked
+						}
+					}()
+					outcomes <- sharer.shareChange("key", func() error {
+						started <- index
+						if <-release; expected == errRoundPanicked {
+							panic("injected")
+						}
+						return expected
+					})
+				}()
+				synctest.Wait()
+			}
+			assert.Equal(t, 0, <-started)
+			release <- struct{}{}
+			assert.Equal(t, changeCount-1, <-started)
+			time.Sleep(time.Minute)
+			assert.Len(t, outcomes, 1, "a change returned before its round had ended")
+			close(release)
+			for range changeCount {
+				assert.Equal(t, expected, <-outcomes)
+			}
+			assert.Empty(t, started)
+			assert.Zero(t, sharer.slots[maphash.String(shareSeed, "key")%shareSlotCount].running)
+		})
+	}
 }

@@ -1,6 +1,5 @@
 // Package ratelimit limits the rate of events on paths that every request of an overloaded process takes.
-// The limiter of golang.org/x/time/rate has a mutex, on which those requests form a convoy whenever
-// the kernel preempts its holder; journal/admission.md has the measurements.
+// A refusal only reads memory, where the limiter of golang.org/x/time/rate takes a mutex.
 package ratelimit
 
 import (
