@@ -6,6 +6,10 @@ import (
 	"runtime/metrics"
 )
 
+// runtimeReservePercent is the part of the memory limit that the runtime leaves out of its heap goal
+// (memoryLimitHeapGoalHeadroomPercent in runtime/mgcpacer.go).
+const runtimeReservePercent = 3
+
 // WatchHeadroom calls observe after each collection, until ctx ends, with the bytes that the process can
 // allocate within its memory limit. Near zero or below, the collector runs without pause.
 func WatchHeadroom(ctx context.Context, observe func(headroom int64)) {
@@ -31,5 +35,5 @@ func measureHeadroom() int64 {
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	limit, live := getValue(0), getValue(1)
 	overhead := getValue(2) - getValue(3) - getValue(4) - getValue(5)
-	return limit - live - overhead
+	return (limit-overhead)/100*(100-runtimeReservePercent) - live
 }

@@ -3,6 +3,7 @@ package heap
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,4 +24,14 @@ func TestHeadroomFollowsTheLiveHeap(t *testing.T) {
 		}, time.Minute, time.Millisecond, "live_size=%d", liveSize)
 		runtime.KeepAlive(data)
 	}
+}
+
+func TestHeadroomEndsAtTheHeapGoalOfTheRuntime(t *testing.T) {
+	const limit, tolerance = 16 << 30, 16 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	require.InDelta(t, samples[0].Value.Uint64()-samples[1].Value.Uint64(), measureHeadroom(), tolerance)
 }
