@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -102,21 +101,27 @@ type callOutcome struct {
 
 // awaitCall also returns an error of Call itself, since a connection can fail before its first call is queued.
 func awaitCall(t *testing.T, peer *Peer, payload string) error {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	_, err := peer.Exchange(ctx, LaneInteractive, Bytes(payload))
-	return err
+	outcomes, err := tryStartCall(t, peer, payload)
+	if err != nil {
+		return err
+	}
+	return awaitValue(t, outcomes).err
 }
 
 func startCall(t *testing.T, peer *Peer, payload string) <-chan callOutcome {
+	outcomes, err := tryStartCall(t, peer, payload)
+	require.NoError(t, err)
+	return outcomes
+}
+
+func tryStartCall(t *testing.T, peer *Peer, payload string) (<-chan callOutcome, error) {
 	outcomes := make(chan callOutcome, 1)
 	var deliveryCount atomic.Int32
-	require.NoError(t, peer.Call(LaneInteractive, Bytes(payload), ReceiverFunc(func(_ uint32, payload []byte, err error) {
+	return outcomes, peer.Call(LaneInteractive, Bytes(payload), ReceiverFunc(func(_ uint32, payload []byte, err error) {
 		if assert.EqualValues(t, 1, deliveryCount.Add(1)) {
 			outcomes <- callOutcome{string(payload), err}
 		}
-	}), 0))
-	return outcomes
+	}), 0)
 }
 
 func awaitValue[T any](t *testing.T, values <-chan T) (value T) {
