@@ -19,6 +19,7 @@ import (
 type metrics struct {
 	scannedEntryCount, examinedKeyCount              atomic.Int64
 	abandonedFragmentCount, reclaimedTombstoneCount  atomic.Int64
+	abandonedMarkerCount                             atomic.Int64
 	rebuiltFragmentCount, failedRebuildCount         atomic.Int64
 	rebuiltBytes, fetchedBytes                       atomic.Int64
 	scrubbedBytes, scrubProgressBytes                atomic.Int64
@@ -34,6 +35,7 @@ func (m *metrics) countProgress(progress *protocol.Progress) {
 	m.scannedEntryCount.Add(int64(progress.ScannedEntries))
 	m.examinedKeyCount.Add(int64(progress.ExaminedKeys))
 	m.abandonedFragmentCount.Add(int64(progress.AbandonedFragments))
+	m.abandonedMarkerCount.Add(int64(progress.AbandonedMarkers))
 	m.reclaimedTombstoneCount.Add(int64(progress.ReclaimedTombstones))
 }
 
@@ -141,6 +143,7 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(counter, "rebuilt_bytes_total", float64(status.RebuiltBytes), "Fragment bytes that repair wrote.")
 	emit(counter, "fetched_bytes_total", float64(status.FetchedBytes), "Fragment bytes that repair fetched from peers.")
 	emit(counter, "abandoned_fragments_total", float64(m.abandonedFragmentCount.Load()), "Fragments of failed writes that were collected.")
+	emit(counter, "abandoned_markers_total", float64(m.abandonedMarkerCount.Load()), "Markers of failed writes that were collected.")
 	emit(counter, "reclaimed_tombstones_total", float64(m.reclaimedTombstoneCount.Load()), "Tombstones that were reclaimed.")
 	emit(counter, "scrubbed_bytes_total", float64(m.scrubbedBytes.Load()), "Bytes that scrub verified.")
 	emit(counter, "damaged_fragments_total", float64(status.DamagedFragments), "Fragments that scrub found damaged.")
