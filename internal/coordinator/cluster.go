@@ -116,6 +116,18 @@ func (c *Cluster) findAssignment(clusterMap *placement.Map, partition protocol.P
 	return assignment
 }
 
+// IsUnresponsive reports whether so many servers of key are silent that an operation which needs
+// protocol.CommitQuorum of them will probably last until its deadline.
+func (c *Cluster) IsUnresponsive(key string) bool {
+	v, silentCount := c.getView(), 0
+	for _, id := range c.findAssignment(v.clusterMap, v.clusterMap.GetPartition(key)).Nodes {
+		if node := c.findNode(v, id); node == nil || node.IsSilent(rpc.LaneInteractive) {
+			silentCount++
+		}
+	}
+	return silentCount > protocol.MaxUnavailableSlots
+}
+
 // LearnAssignment routes later operations by assignment, unless a newer one is known.
 func (c *Cluster) LearnAssignment(partition protocol.PartitionID, assignment *protocol.Assignment) {
 	for {

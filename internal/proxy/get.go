@@ -81,7 +81,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
 	} else if options.Sink != nil {
-		if err := call.WaitForMemory(); err != nil {
+		if err := p.waitForMemory(call, request.Key); err != nil {
 			call.entry, call.needsBody = nil, nil
 			call.Recycle()
 			return nil, err
@@ -110,6 +110,15 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		call.CloseStreams(call.getStreams())
 	}
 	return state.Marker, classifyError(err)
+}
+
+// waitForMemory leaves half of the budget to the reads of responsive partitions, because the others hold
+// their memory for a whole deadline.
+func (p *Proxy) waitForMemory(call *readCall, key string) error {
+	if p.assemblyBudget.IsScarce() && p.cluster.IsUnresponsive(key) {
+		return fmt.Errorf("%w: buffer memory is scarce, and more than %d servers of the key are silent", object.ErrOverloaded, protocol.MaxUnavailableSlots)
+	}
+	return call.WaitForMemory()
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.

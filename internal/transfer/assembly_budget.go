@@ -28,6 +28,9 @@ func NewAssemblyBudget(limit int64) *AssemblyBudget {
 	return b
 }
 
+// IsScarce reports whether reads have reserved more than half of what they can without waiting.
+func (b *AssemblyBudget) IsScarce() bool { return b.estimates.isScarce() }
+
 func (b *AssemblyBudget) reserveEstimate() (size int, err error) {
 	size = max(int(b.meanSize.Load()), 1)
 	if err := b.estimates.reserve(size, false); err != nil {

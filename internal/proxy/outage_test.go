@@ -1,0 +1,42 @@
+package proxy
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/erasure"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/transfer"
+)
+
+func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
+	p, cluster := newSmallProxy(t, t.TempDir())
+	const key = "b/tile"
+	require.NoError(t, putBody(p, key, bytes.NewReader(generateBody(100)), 100))
+	validateObject := func() error {
+		_, err := p.Get(object.GetRequest{Key: key, NeedsBody: func(object.Info) bool { return false }})
+		return err
+	}
+	stopServer := func(index int) {
+		cluster.Nodes[index].Stop()
+		p.cluster.GetNode(cluster.Nodes[index].ID).MarkDown()
+	}
+	// The budget has estimates for three reads, and two are in progress.
+	p.assemblyBudget = transfer.NewAssemblyBudget(9 * erasure.MaxStripeLength)
+	var sinks [2]transfer.Sink
+	for index := range sinks {
+		sinks[index].Reset(p.assemblyBudget)
+		require.NoError(t, sinks[index].WaitForMemory())
+	}
+	for index := range protocol.MaxUnavailableSlots {
+		stopServer(index)
+	}
+	require.NotErrorIs(t, validateObject(), object.ErrOverloaded)
+	stopServer(protocol.MaxUnavailableSlots)
+	require.ErrorIs(t, validateObject(), object.ErrOverloaded)
+	sinks[0].Reset(nil)
+	require.NotErrorIs(t, validateObject(), object.ErrOverloaded)
+}
