@@ -124,6 +124,7 @@ first two million had not shown. Two concern [earlier tenures](catch-up.md#recor
 | 4928704 | Two versions were committed. The read chose the older, which had 10 fragments only by its slot list. | Among committed versions, prefer one whose listed fragments suffice. It never trades a committed version for a write-back. |
 | 4422828 | The only current version in the first replies proved corrupt. The replies to its write-back showed a newer one, without its marker. | When no candidate has enough fragments, one probe fetches that marker and a fragment. The marker in the reply to any probe makes a candidate. |
 | 14012070, found after those fixes | The fix for 1252110 applied to the choice of a target, but not to that of its sources. A short budget relied on a lost fragment. | The whole plan asks one function what a slot will deliver |
+| 14897993, likewise | Two probes left at the reply timeout and took 1.4 and 2.9 s. No later timer could mark them as stalled. | A second reply timeout at 3.5 s, in both drivers. The proxy needed it more than the simulator: beside a silent server its first fires within milliseconds. |
 
 The first fix for 4422828 repeated the slot's first request, and let the reply replace its vote. That is safe, but four seeds failed before the batch
 was stopped. In one, the newer vote made a version lose its fifth vote just before its tenth fragment arrived. In the others a server sent a fragment

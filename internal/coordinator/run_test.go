@@ -216,6 +216,24 @@ func TestPausePostponesReplyTimeout(t *testing.T) {
 	}
 }
 
+func TestReplyTimeoutFiresTwice(t *testing.T) {
+	f := newFixture(t, 0)
+	f.startOperation(protocol.RequestRead, 1, 1, 1)
+	for range 2 {
+		// Shifting the schedule stands in for the time until its next timeout.
+		f.run.mutex.Lock()
+		s, now := &f.run.schedule, getUptime()
+		s.deadline -= s.replyTimeout - now
+		s.hedge, s.replyTimeout = s.deadline, now
+		f.run.mutex.Unlock()
+		f.run.handleTimer()
+	}
+	f.deliverReplies(0, 1)
+	<-f.executed
+	require.Equal(t, f.run.schedule.deadline, f.run.schedule.replyTimeout)
+	require.Equal(t, []protocol.Timer{protocol.TimerReplyTimeout, protocol.TimerReplyTimeout}, f.operation.timers)
+}
+
 func TestOperationSendsNoChangeAfterASuspension(t *testing.T) {
 	f := newFixture(t, 0)
 	sendConfirm := func() bool {

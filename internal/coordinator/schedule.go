@@ -13,6 +13,8 @@ type schedule struct {
 	hedgeDelay time.Duration
 	// armed is when the timer fires, or 0.
 	armed time.Duration
+	// hasTimedOut says that the first reply timeout has fired.
+	hasTimedOut bool
 }
 
 func (s *schedule) getNextEvent() time.Duration { return min(s.hedge, s.replyTimeout, s.deadline) }
@@ -63,14 +65,14 @@ func (r *Run) handleTimer() {
 	case r.now >= s.deadline:
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case r.now >= s.replyTimeout:
-		s.replyTimeout = s.deadline
+		s.replyTimeout, s.hasTimedOut = r.cluster.config.Timing.RepeatReplyTimeout(r.now, s.deadline), true
 		r.operation.HandleTimer(protocol.TimerReplyTimeout)
 	case r.now >= s.hedge:
 		r.markStragglers(classRead, conditionSlowReads)
 		r.markStragglers(classWrite, conditionSlowWrites)
 		r.postponeHedge(2 * s.hedgeDelay)
 		r.operation.HandleTimer(protocol.TimerHedge)
-		if s.replyTimeout < s.deadline && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
+		if !s.hasTimedOut && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
 			s.replyTimeout = r.now
 		}
 	}

@@ -31,6 +31,15 @@ const driftDivisor = 100
 // GetReplyTimeout returns how long an operation waits for first replies.
 func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
 
+// RepeatReplyTimeout returns the time of the next reply timeout after one at now, or deadline if there is none.
+// The second timeout covers the follow-ups that were sent after the first, and leaves time to replace them.
+func (t Timing) RepeatReplyTimeout(now, deadline time.Duration) time.Duration {
+	if second := deadline - t.Deadline*3/10; now+t.Deadline/10 <= second {
+		return second
+	}
+	return deadline
+}
+
 // PostponeReplyTimeout returns the time of the reply timeout after a timer that was set for due has fired
 // at now. A coordinator that was paused has yet to send some first requests, and to read some replies. If they
 // counted as lost, a read would spend its budget on a version that only the earliest replies suggest.

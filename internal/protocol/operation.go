@@ -43,8 +43,8 @@ type Timer uint8
 const (
 	// TimerHedge fires repeatedly, whenever replies have taken longer than a healthy server needs.
 	TimerHedge Timer = iota
-	// TimerReplyTimeout fires once, after Timing.GetReplyTimeout, or earlier if only servers that
-	// are known to be silent owe a reply. Timing.PostponeReplyTimeout applies to it.
+	// TimerReplyTimeout fires after Timing.GetReplyTimeout, or earlier if only servers that are known to
+	// be silent owe a reply, and again at Timing.RepeatReplyTimeout. Timing.PostponeReplyTimeout applies to both.
 	TimerReplyTimeout
 	// TimerDeadline fires once, after Timing.Deadline. The driver reads its clock after it
 	// receives a reply and, if the deadline has passed, delivers this event instead.

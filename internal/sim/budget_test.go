@@ -45,7 +45,7 @@ func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
 
 func TestSpareProbeReplacesLostOne(t *testing.T) {
 	runScript(t, func(s *script) {
-		// Handoff fragments make seven of 13 probes suffice. They leave after the only reply timeout.
+		// Handoff fragments make seven of 13 probes suffice. They leave at the first reply timeout.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		for slot := range protocol.Slot(3) {
 			s.addFragment(slot, v2, 7+slot)
@@ -53,7 +53,9 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 		s.wait(2 * time.Second)
 		lostProbe := func(m *message) bool { return repliesFrom(only(3))(m) && m.call.request.Verify }
 		s.hold(s.via(1, repliesFrom(only(13))), s.via(1, lostProbe))
-		s.requireState(s.begin(1, requestHead), v2, v2)
+		head := s.begin(1, requestHead)
+		s.requireState(head, v2, v2)
+		require.Less(s.t, head.ended-head.started, 3*time.Second)
 	})
 }
 
@@ -277,5 +279,17 @@ func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
 		s.wait(2 * timing.GetGracePeriod())
 		s.restart(allSlots &^ only(0) &^ only(5))
 		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+	})
+}
+
+func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten of twelve slots are probed at the first reply timeout, which leaves four write-backs. Two suffice.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.wait(2 * time.Second)
+		var probes *rule
+		probes = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(probes.held) < 2 }))
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
 	})
 }

@@ -42,7 +42,7 @@ type driver struct {
 	assignment  protocol.Assignment
 	// joining holds the slots that are joining in any assignment that the Operation has seen.
 	joining protocol.SlotSet
-	// replyTimeout and deadline are in the owner's clock. replyTimeout becomes deadline when it has fired.
+	// replyTimeout and deadline are in the owner's clock. replyTimeout becomes deadline after its last event.
 	replyTimeout, deadline time.Duration
 	started                time.Duration
 	calls                  []*call
@@ -92,7 +92,7 @@ func (d *driver) startTimers(hedgeDelay time.Duration) {
 		}
 		timer, now := protocol.TimerHedge, max(d.owner.getUptime(), due)
 		if d.replyTimeout = timing.PostponeReplyTimeout(d.replyTimeout, due, now, d.deadline); now >= d.replyTimeout && d.replyTimeout < d.deadline {
-			timer, d.replyTimeout = protocol.TimerReplyTimeout, d.deadline
+			timer, d.replyTimeout = protocol.TimerReplyTimeout, timing.RepeatReplyTimeout(now, d.deadline)
 		}
 		d.markSlow()
 		d.operation.HandleTimer(timer)

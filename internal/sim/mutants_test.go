@@ -169,6 +169,8 @@ var mutants = []mutant{
 		{"followup.go", "if target.isAttainable()", "OLD && !BROKEN"}}},
 	{name: "sources chosen by an outdated slot list", script: "TestShortBudgetDoesNotRelyOnLostFragment", edits: []edit{
 		{"followup.go", "for sources &^= chosen;", "for slot := range f.writeBack.All() { if BROKEN && r.replied.Contains(slot) { expected |= r.findIndexes(slot, &target.state) } }; OLD"}}},
+	{name: "no second reply timeout", script: "TestProbesThatStallAfterReplyTimeoutAreReplaced", edits: []edit{
+		{"clock.go", "now+t.Deadline/10 <= second", "OLD && !BROKEN"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"
