@@ -112,8 +112,84 @@ third server killed, and more faults followed. From 540 to 780 s the 30-second m
 requests after 10 s in its queue, of which 78,586 followed no outage that permits it. By 810 s the median was back at 28 ms.
 
 The run needed 612 CPU-µs per operation and the generator 51, against 587 to 599 in the passing ones, which were near the limit too: seeds 7 and 8 had a median above
-1 s for 223 and 63 s. No profile was taken, so the cost of repair was not separated from a slow period of the virtual machine, whose steal time was 0.8% over the hour.
-The run was not repeated. Seed 9 passed at 909d2cb, on another machine.
+1 s for 223 and 63 s. Steal time was 0.8% over the hour, and no profile was taken.
+
+#### Causes
+
+The failed verdict was **not reproduced**. The old build kept up with seed 9 for 740 s while its machine was cut to 7 and then 6 cores, and it passed 4 minutes
+at 13,000, 16,000 and 17,000 operations/s, with a queue of up to 7.4 of the permitted 10 s. What did repeat is the throughput: 7,200 to 9,200 of 10,000
+operations/s for 5 to 10 s of each large recovery. Three factors multiply. That the third made it last four minutes is inferred.
+
+1. **The generator was the bottleneck.** Below 17,400 operations/s it had one thread. During a recovery `schedstat` showed it running for 0.38 s per second and waiting
+   for a CPU for 0.6 s. The proxies had 700 to 1,000 requests in progress, against 1,500 in a closed loop with the same 2,048 connections.
+2. **Recovery took 35 to 40% of a saturated machine, and never yielded.** Of 8 cores at its peak, answering scans took 0.9, the steps 0.4, decoding 0.3, listing the
+   backlog 0.3 to 0.9, and `/status` up to 0.27. Page faults from its garbage and from new heaps took 0.4 to 1.3 cores, partly the same samples. The cost is
+   15,000 unbatched probes and surveys per second, which the pacer does not charge. The congestion delay begins at replies of 500 ms, and these took 5.
+3. **The machine's speed varies.** One machine's healthy closed-loop throughput was 23,000, 33,000 and 19,000 operations/s within 12 minutes, with at most 4% of steal time.
+
+The short reproduction, which the figures below use with `--clients 2048` or a `--rate`, and with samples every 5 s:
+
+```sh
+ecstore bench --cluster $CLUSTER --mix get=76,head=4,put=12,tag=19,delete=1 --duration 50s --interval 5s --timeline \
+  --fault at=10s,for=7s,kind=kill,ids=storage-1+storage-2+storage-3+storage-5
+```
+
+#### The generator
+
+An open loop now has at least four threads, and those that its rate does not need send only requests that are 5 ms late (7b6b51e). The schedule, the connections and the
+verdict are the same. With over 512 requests in flight, that adds up to 5 ms to latencies that are then ten times as long. At 17,000 operations/s, alternating:
+
+| Threads | Operations/s in the worst 5 s | Longest wait in the generator, s |
+|---|---|---|
+| One | 11,500, 11,000, 12,700 | 4.4, 5.6, not noted |
+| One, and three on standby | 15,000, 13,700 | 1.7, 2.5 |
+
+#### Options for recovery
+
+Closed loop. Throughput is that of the worst 5 s, as a share of the healthy intervals of the same run. One run per value, and the noise is about 5 points.
+
+| Option | Throughput, % | Voters, redundancy in s | Outcome |
+|---|---|---|---|
+| Unchanged, eight runs | 55 to 67 | 10.6, 21 to 25 | |
+| Storage servers at `nice` 5 | 58 | 10.5, 25 | No gain |
+| 4 processors per proxy instead of 2 | 64 | 11.1, 25 | Within the noise |
+| 2 repair and 4 catch-up steps instead of 8 and 16 | 68 | 10.5, 23 | A fixed small limit would bring back defect 5 |
+| 1 and 2 steps | 74 | 10.7, 31 | The same, and one large object would block all partitions |
+| Passes every 3 s, or 5 s | 62, 53 | 10.7, 24 and 28 | No gain at the peak |
+| Passes every 4 s on servers that wait for others (480e91f), and a cheaper `/status` | 65 | 10.8, 27 | Chosen: during the outage, listing fell from 0.89 to 0.37 cores, and `/status` from 0.17 to 0.07 at its peak |
+| Those, and a slowdown of up to 16 from 2 ms of queueing | 75, 76 | 10.5, 28 and 32 | **Chosen** (6696e85) |
+| The same from 1 ms | 72 | 10.6, 31 | No better |
+| The same for catch-up too; with a slowdown of up to 32 | 66; 78 | 12.5 and 13.2, 34 and 32 | Delays the votes |
+
+Listing each record without a second copy (d91cade) was not timed by itself. Listings were a sixth of all allocations.
+
+The first candidate for the signal was the kernel's run-queue time. It was 4 times the running time in a healthy cluster and 5.5 times during recovery, and the lateness
+of a timer did not change at all. The latency of commits went from 2 to 10 ms, but depends on the disk and on the commit interval. The round trip of a probe has neither problem.
+
+The final build against 7b6b51e, alternating:
+
+| | Before | After |
+|---|---|---|
+| Closed loop: operations/s in the worst 5 s | 14,900, 13,400, 15,600 | 20,600, 16,000, 16,100 |
+| The same as a share of the healthy throughput, % | 59, 58, 67 | 69, 63, 70 |
+| Its time to redundancy, s | 22, 22, 21 | 30, 29, 30 |
+| 10,000 operations/s: GET p99, ms | 457, 1,335, 565 | 465, 741, 289 |
+| Its time to redundancy, s | 21, 18, 22 | 32, 26, 29 |
+| 4 servers wiped at 10,000 operations/s: GET p99 in ms, redundancy in s | 684, 33 | 186, 49 |
+| 11 of 140 servers killed at 1,000 operations/s: the same | 498, 19 | 545, 20 |
+
+So the gain in the worst 5 s is smaller than the single runs suggested. Those seconds now belong to the start and the catch-up, which do not yield. The price is
+redundancy that returns 40% later on a machine without spare CPU, and so fewer faults in a random run, which waits for it.
+
+All changes together, over the first 4 minutes of seed 9, one run each:
+
+| Operations/s | GET p90 before and after, ms | Faults before and after |
+|---|---|---|
+| 13,000 | 2,605, 104 | 45, 42 |
+| 16,000 | 5,702, 145 | 44, 29 |
+| 17,000, on another machine | 3,359, 481 | 44, 42 |
+
+**Wrong guess:** that 90% of the CPU at 10,000 operations/s leaves a sixth to spare. Batches grow with the load, and the same machines serve about twice that or more.
 
 ## Runs on separate machines
 
@@ -145,5 +221,5 @@ lie in the 4.4 s of a power loss of all 14.
 - Catch-up and repair cost round trips and CPU per partition. On 14 servers with 4,096 partitions, full redundancy
   returns 40 to 60 s after an outage of 15 to 25 s.
 - A listing still waits the whole reply timeout for silent servers while a partition has fewer than 5 voters.
-- With about a sixth of the CPU to spare, a cluster can stay below its offered load for minutes of faults and repair (seed 9 above).
+- The start and catch-up of four servers still take a third of a saturated machine for about 10 s. A probe is per partition, and scans are not batched.
 - No run lasted the real reclaim age of one hour.

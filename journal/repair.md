@@ -89,6 +89,8 @@ A token bucket in bytes, with 2 KiB added per request because a tile's fragment 
 asking for it. Client load scales the rate down to at most an eighth. Waiters reserve one burst at a time, since
 reservations made at a low rate would otherwise outlive a change of the setting.
 
+Bytes do not bound the CPU time of probes and surveys, so repair also [yields to queueing requests](fault-runs.md#the-overload-of-seed-9).
+
 Four of 14 servers wiped under `tiles` at 5,000 operations/s (20,000 keys), alternating runs of
 `ecstore bench --rate 5000 --duration 20s --fault at=1s,for=1s,kind=wipe,servers=4`. Other work kept the load
 average of the 32 cores between 139 and 440, so the latencies do not separate the two settings.
