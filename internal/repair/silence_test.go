@@ -30,6 +30,15 @@ func TestOperationsWithoutVotersDoNotAwaitDeadMachines(t *testing.T) {
 	// Catch-up waits one deadline, so no server votes during this test.
 	c := startCluster(t, 1, protocol.Timing{Deadline: time.Hour, ReclaimAge: 24 * time.Hour})
 	c.putObjects("tile", 5)
+	// A write survives four losses only once its last fragments have landed.
+	c.waitUntil(func(t require.TestingT) {
+		for key := range c.objects {
+			for slot, s := range c.getHolders(key) {
+				state := getState(t, s, key)
+				require.True(t, state.GetHeld(state.State.ID.Version.ID).Contains(protocol.Slot(slot)))
+			}
+		}
+	})
 	c.stop(c.servers...)
 	for _, s := range c.servers[:4] {
 		c.powerOff(s)
