@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seedCount = flag.Uint64("seeds", 1500, "number of seeds that TestSeedsPass runs")
+var seedCount = flag.Uint64("seeds", 4500, "number of seeds that TestSeedsPass runs")
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
