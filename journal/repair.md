@@ -99,3 +99,18 @@ average of the 32 cores between 139 and 440, so the latencies do not separate th
 |---|---|---|
 | 64 MiB/s | 24.2, 24.2, 28.1 | 17, 15, 198 |
 | Unpaced | 24.4, 18.6, 21.9 | 142, 60, 110 |
+
+## Probes that time out
+
+On 4 cores with a load average above 100, `TestBacklogWaitsForADownServerWithoutWork` counted 800 examined keys for a backlog
+of 50. In 14 of the 15 logged surveys the server's probe had reached at most 3 slots, so it ranked itself first or second.
+Overload thus added surveys that could decide nothing. A server now takes that turn only if it reaches 5 slots.
+
+These failures at that load, with the tests' 1 s deadline, remain. The causes are read from the code, not traced.
+
+| Test | Failures in 17 runs | Probable cause |
+|---|---|---|
+| `TestHandoffFragmentsAreCopiedHome` | 3 | The handoff holder timed out, so the fragment was decoded |
+| `TestDrainCopiesFragmentsUnderWrites` | 2 | A planned move skips a fragment whose fetch timed out, and decodes it later |
+| `TestInterruptedCommitOfCorruptVersionIsNotFinished` | 2 | The write failed before its commit, which left nothing to verify |
+| `TestFiftyServersRestartUnderReadsWithABacklog` | 1 | A read passed its deadline |

@@ -341,5 +341,7 @@ func (r *Recovery) isDue(p *Partition, record *Record, needs recordNeeds) bool {
 	if s.peers.ready == AllSlots || record.Confirmed != record.State.ID {
 		return isUnseen || pass.isRetry
 	}
-	return isUnseen && (s.peers.needsHandoffs || r.getRank(p) < degradedRanks)
+	// When probes time out, as under overload, every server finds itself first among the few that replied.
+	hasTurn := r.getRank(p) < degradedRanks && s.peers.reachable.Count() >= VoteQuorum
+	return isUnseen && (s.peers.needsHandoffs || hasTurn)
 }

@@ -41,3 +41,14 @@ func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
 		require.Equal(t, test.expectedIntervals*DefaultTiming.GetRecoveryInterval(), progress.Wait, "%+v", test)
 	}
 }
+
+func TestServerWithFewReachableSlotsDoesNotSurveyDegradedKeys(t *testing.T) {
+	p := &Partition{Slot: 9}
+	var record Record
+	record.Sequence, record.State.Marker = 1, &Marker{}
+	for reachable, expected := range map[SlotSet]bool{0b1 << 9: false, 0b1111 << 9: false, 0b11111 << 9: true} {
+		r := NewRecovery(nil, DefaultTiming, 0)
+		r.repair.pass.sharedSequence, r.repair.peers = 1, peerView{reachable: reachable, voters: reachable, ready: reachable}
+		require.Equal(t, expected, r.isDue(p, &record, recordNeeds{isAged: true}), "reachable=%014b", reachable)
+	}
+}
