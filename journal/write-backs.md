@@ -125,6 +125,7 @@ first two million had not shown. Two concern [earlier tenures](catch-up.md#recor
 | 4422828 | The only current version in the first replies proved corrupt. The replies to its write-back showed a newer one, without its marker. | When no candidate has enough fragments, one probe fetches that marker and a fragment. The marker in the reply to any probe makes a candidate. |
 | 14012070, found after those fixes | The fix for 1252110 applied to the choice of a target, but not to that of its sources. A short budget relied on a lost fragment. | The whole plan asks one function what a slot will deliver |
 | 14897993, likewise | Two probes left at the reply timeout and took 1.4 and 2.9 s. No later timer could mark them as stalled. | A second reply timeout at 3.5 s, in both drivers. The proxy needed it more than the simulator: beside a silent server its first fires within milliseconds. |
+| 19048898 and 19498778, likewise | The reply timeout fired 5 ms after eight probes had left. The read then probed the six other slots, which could not verify the version. | Beside stalled probes, such requests leave the budget of the write-back |
 
 The first fix for 4422828 repeated the slot's first request, and let the reply replace its vote. That is safe, but four seeds failed before the batch
 was stopped. In one, the newer vote made a version lose its fifth vote just before its tenth fragment arrived. In the others a server sent a fragment

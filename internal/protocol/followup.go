@@ -48,6 +48,10 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 			// Asking again still finds a commit or a fragment that has arrived since.
 			f.slots |= (behind | ^target.counted) & f.probe
 		}
+		// Stalled probes that others cannot replace may still be answered, and then need their write-back.
+		if target.probing&^target.probed&r.stalled != 0 && !(target.isAttainable() && r.canAffordProbes(target)) {
+			f.slots = r.chooseSlots(f.slots&r.getUsable()&^r.followUpPending, r.countSpareProbes(target))
+		}
 	}
 	f.slots &= r.getUsable() &^ r.followUpPending
 	// A slot that owes another reply gets its write-back later.
@@ -92,14 +96,19 @@ func (r *Read) findProbes(target *assessment) (slots SlotSet) {
 	return 0
 }
 
-// limitProbes returns the necessary ones of slots, and as many others as leave a write-back for every slot that
-// lacks target. A spare write-back is worth more than a spare probe: a reply does not show that the disk can sync.
-func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
-	necessary := r.chooseFewestProbes(target, slots)
+// countSpareProbes returns how many probes leave a write-back for every slot that lacks target. A spare
+// write-back is worth more than a spare probe: a reply does not show that the disk can sync.
+func (r *Read) countSpareProbes(target *assessment) int {
 	holders := r.findHolders(&target.state.ID)
 	// The quorum may need a slot that has yet to reply.
 	writeBackCount := max((r.getUsable() &^ holders).Count(), CommitQuorum-holders.Count())
-	limit := r.getBudget() - writeBackCount
+	return r.getBudget() - writeBackCount
+}
+
+// limitProbes returns the necessary ones of slots, and others up to countSpareProbes in all.
+func (r *Read) limitProbes(target *assessment, slots SlotSet) SlotSet {
+	necessary := r.chooseFewestProbes(target, slots)
+	limit := r.countSpareProbes(target)
 	// A slot whose home index is verified elsewhere replaces no other, so it comes last.
 	chosen := necessary | r.chooseSlots(slots&^necessary&^r.countExpected(necessary, target.candidate, &target.state), limit-necessary.Count())
 	return chosen | r.chooseSlots(slots&^chosen, limit-chosen.Count())

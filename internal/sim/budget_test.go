@@ -293,3 +293,19 @@ func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
 		s.requireState(s.begin(1, requestHead), v2, v2)
 	})
 }
+
+func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten probes stall. The four other slots cannot verify V2, and their probes would leave no write-back.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.corrupt(v2, span(10, 13))
+		s.waitForScrub(v2, span(10, 13))
+		s.wait(2 * time.Second)
+		s.restart(span(12, 13))
+		probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
+		head := s.begin(1, requestHead)
+		s.wait(timing.GetReplyTimeout())
+		probes.release()
+		s.requireState(head, v2, v2)
+	})
+}

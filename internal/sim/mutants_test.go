@@ -60,7 +60,7 @@ var mutants = []mutant{
 	{name: "probes use the budget of the write-back", script: "TestProbesLeaveBudgetForWriteBack", edits: []edit{
 		{"followup.go", "slots SlotSet) (chosen SlotSet) {", "OLD if BROKEN { return slots };"}}},
 	{name: "probes leave the budget of one write-back", script: "TestProbesLeaveBudgetForEveryWriteBack", edits: []edit{
-		{"followup.go", "limit := r.getBudget()", "if BROKEN { writeBackCount = CommitQuorum - r.findHolders(&target.state.ID).Count() }; OLD"}}},
+		{"followup.go", "return r.getBudget() - writeBackCount", "if BROKEN { writeBackCount = CommitQuorum - r.findHolders(&target.state.ID).Count() }; OLD"}}},
 	{name: "no write-back reserved for a slot that has yet to reply", script: "TestProbesLeaveBudgetForSlotThatHasYetToReply", edits: []edit{
 		{"followup.go", "CommitQuorum-holders.Count())", "OLD; if BROKEN { writeBackCount = (r.getUsable() &^ holders).Count() }"}}},
 	{name: "fallback from a plan without probes", script: "TestProbesLeaveBudgetForSlotThatHasYetToReply", edits: []edit{
@@ -171,6 +171,8 @@ var mutants = []mutant{
 		{"followup.go", "for sources &^= chosen;", "for slot := range f.writeBack.All() { if BROKEN && r.replied.Contains(slot) { expected |= r.findIndexes(slot, &target.state) } }; OLD"}}},
 	{name: "no second reply timeout", script: "TestProbesThatStallAfterReplyTimeoutAreReplaced", edits: []edit{
 		{"clock.go", "now+t.Deadline/10 <= second", "OLD && !BROKEN"}}},
+	{name: "fallback uses the budget of stalled probes", script: "TestStalledProbesKeepBudgetOfTheirWriteBack", edits: []edit{
+		{"followup.go", "target.probed&r.stalled != 0", "OLD && !BROKEN"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"
