@@ -55,6 +55,9 @@ new version, a read now starts with 14. `contended` at 100,000/s offered, near s
 
 Both are kept, the single round only for such keys, since it would make every warm key wait.
 
+Rarely read keys of `tiles` also meet a new version every time, so they seemed to explain its 7.1 requests per read. Starting
+with 10 slots unless the last read had met several versions (five lines, not committed) gave 7.1 in three runs, as before.
+
 ## Sharing rounds
 
 A read may only join a round that has not been sent. Waiting for the previous round of the key would add
