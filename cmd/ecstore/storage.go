@@ -21,7 +21,7 @@ import (
 )
 
 // storageOverhead is the Go heap that a storage server may use beyond its cache.
-const storageOverhead = 208 << 20
+const storageOverhead = 192 << 20
 
 // minTunedCache keeps the default collector and small pages in the many small processes of a large
 // dev cluster, whose resident memory matters more than their speed.

@@ -64,7 +64,7 @@ func serveUntilEOF(directory string) error {
 	if err != nil {
 		return err
 	}
-	const cacheBytes, overheadBytes = 256 << 20, 208 << 20
+	const cacheBytes, overheadBytes = 256 << 20, 192 << 20
 	heap.Configure(cacheBytes - store.GetOffHeapBytes(cacheBytes) + overheadBytes)
 	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: store.Options{Directory: directory}})
 	if err != nil {
