@@ -39,35 +39,46 @@ func formatColdKey(index int64) string {
 	return fmt.Sprintf("cold/%d/%d", index%coldPrefixCount, index)
 }
 
+// workerGroup runs clients, each of which pauses for a random time between its requests.
+type workerGroup struct {
+	running  sync.WaitGroup
+	stopped  chan struct{}
+	stopOnce sync.Once
+}
+
+func newWorkerGroup() *workerGroup { return &workerGroup{stopped: make(chan struct{})} }
+
+func (g *workerGroup) startWorkers(count int, meanInterval time.Duration, sendRequest func()) {
+	for range count {
+		g.running.Go(func() {
+			for {
+				sendRequest()
+				select {
+				case <-g.stopped:
+					return
+				case <-time.After(rand.N(2 * meanInterval)):
+				}
+			}
+		})
+	}
+}
+
+func (g *workerGroup) stopWorkers() {
+	g.stopOnce.Do(func() { close(g.stopped) })
+	g.running.Wait()
+}
+
 // start returns a function that stops the load and waits for its requests.
 func (l *load) start(interval time.Duration) (stop func()) {
-	var workers sync.WaitGroup
-	stopped := make(chan struct{})
-	startWorkers := func(count int, meanInterval time.Duration, sendRequest func()) {
-		for range count {
-			workers.Go(func() {
-				for {
-					sendRequest()
-					select {
-					case <-stopped:
-						return
-					case <-time.After(rand.N(2 * meanInterval)):
-					}
-				}
-			})
-		}
-	}
-	startWorkers(12, interval, func() { l.useSmallKey(pickKey("hot/", 1+rand.N(hotKeyCount))) })
-	startWorkers(6, interval, l.useChurnKey)
-	startWorkers(4, 2*interval, l.useColdKey)
-	startWorkers(3, 80*time.Millisecond, l.changeDatedKey)
-	startWorkers(2, interval, l.readDatedKey)
-	startWorkers(2, 100*interval, l.writeLargeKey)
-	startWorkers(2, 10*interval, l.readLargeKey)
-	return sync.OnceFunc(func() {
-		close(stopped)
-		workers.Wait()
-	})
+	workers := newWorkerGroup()
+	workers.startWorkers(12, interval, func() { l.useSmallKey(pickKey("hot/", 1+rand.N(hotKeyCount))) })
+	workers.startWorkers(6, interval, l.useChurnKey)
+	workers.startWorkers(4, 2*interval, l.useColdKey)
+	workers.startWorkers(3, 80*time.Millisecond, l.changeDatedKey)
+	workers.startWorkers(2, interval, l.readDatedKey)
+	workers.startWorkers(2, 100*interval, l.writeLargeKey)
+	workers.startWorkers(2, 10*interval, l.readLargeKey)
+	return workers.stopWorkers
 }
 
 func (l *load) useSmallKey(key string) {
