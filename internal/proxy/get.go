@@ -112,11 +112,9 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	return state.Marker, classifyError(err)
 }
 
-// waitForMemory leaves half of the budget to the reads of responsive partitions, because the others hold
-// their memory for a whole deadline.
 func (p *Proxy) waitForMemory(call *readCall, key string) error {
 	if p.assemblyBudget.IsScarce() && p.cluster.IsUnresponsive(key) {
-		return fmt.Errorf("%w: buffer memory is scarce, and more than %d servers of the key are silent", object.ErrOverloaded, protocol.MaxUnavailableSlots)
+		return errUnresponsive
 	}
 	return call.WaitForMemory()
 }

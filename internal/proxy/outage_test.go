@@ -15,7 +15,8 @@ import (
 func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	const key = "b/tile"
-	require.NoError(t, putBody(p, key, bytes.NewReader(generateBody(100)), 100))
+	putObject := func() error { return putBody(p, key, bytes.NewReader(generateBody(100)), 100) }
+	require.NoError(t, putObject())
 	validateObject := func() error {
 		_, err := p.Get(object.GetRequest{Key: key, NeedsBody: func(object.Info) bool { return false }})
 		return err
@@ -31,12 +32,21 @@ func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 		sinks[index].Reset(p.assemblyBudget)
 		require.NoError(t, sinks[index].WaitForMemory())
 	}
+	// An upload whose body has been read holds more than half of the other budget.
+	p.inlineBudget = transfer.NewBudget(2<<20, "")
+	var encoder transfer.Encoder
+	encoder.Open(p.inlineBudget, erasure.NewLayout(&protocol.Marker{Size: 500 << 10}), bytes.NewReader(generateBody(500<<10)))
+	require.NoError(t, encoder.EncodePiece())
 	for index := range protocol.MaxUnavailableSlots {
 		stopServer(index)
 	}
 	require.NotErrorIs(t, validateObject(), object.ErrOverloaded)
+	require.NotErrorIs(t, putObject(), object.ErrOverloaded)
 	stopServer(protocol.MaxUnavailableSlots)
 	require.ErrorIs(t, validateObject(), object.ErrOverloaded)
+	require.ErrorIs(t, putObject(), object.ErrOverloaded)
 	sinks[0].Reset(nil)
+	encoder.Close()
 	require.NotErrorIs(t, validateObject(), object.ErrOverloaded)
+	require.NotErrorIs(t, putObject(), object.ErrOverloaded)
 }

@@ -28,6 +28,10 @@ const (
 	assemblyMemory = 192 << 20
 )
 
+// errUnresponsive keeps half of each budget for the partitions that answer. An operation on another one holds
+// its memory for a whole deadline.
+var errUnresponsive = fmt.Errorf("%w: buffer memory is scarce, and more than %d servers of the key are silent", object.ErrOverloaded, protocol.MaxUnavailableSlots)
+
 // Config configures a Proxy.
 type Config struct {
 	Cluster *coordinator.Cluster

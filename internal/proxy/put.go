@@ -40,13 +40,22 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	if transfer.IsInline(marker) {
 		budget = p.inlineBudget
 	}
-	call := writeCalls.Get().(*writeCall)
+	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
+		return object.Info{}, errUnresponsive
+	}
+	call, isExecuted := writeCalls.Get().(*writeCall), false
+	defer func() {
+		if call.encoder.Close(); isExecuted {
+			call.run.Release()
+		} else {
+			call.Recycle()
+		}
+	}()
 	call.encoder.Open(budget, erasure.NewLayout(marker), request.Body)
 	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	pieceNodes, err := p.receiveBody(&call.encoder, &request, &options)
 	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
-	isExecuted := false
 	execute := func() (err error) {
 		isExecuted = true
 		info, err = p.executeWrite(call, request.Key, options, pieceNodes)
@@ -58,11 +67,6 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		err = p.putSharer.shareChange(request.Key, execute)
 	default:
 		err = execute()
-	}
-	if call.encoder.Close(); isExecuted {
-		call.run.Release()
-	} else {
-		call.Recycle()
 	}
 	if err != nil {
 		return object.Info{}, classifyError(err)

@@ -29,7 +29,7 @@ func NewAssemblyBudget(limit int64) *AssemblyBudget {
 }
 
 // IsScarce reports whether reads have reserved more than half of what they can without waiting.
-func (b *AssemblyBudget) IsScarce() bool { return b.estimates.isScarce() }
+func (b *AssemblyBudget) IsScarce() bool { return b.estimates.IsScarce() }
 
 func (b *AssemblyBudget) reserveEstimate() (size int, err error) {
 	size = max(int(b.meanSize.Load()), 1)

@@ -56,12 +56,12 @@ func (b *Budget) reserve(size int, hasProgress bool) error {
 	return nil
 }
 
-// isScarce reports whether more than half of the memory that is not pinned is in use.
-func (b *Budget) isScarce() bool { return 2*b.used.Load() > b.limit+b.pinned.Load() }
+// IsScarce reports whether more than half of the memory that is not pinned is in use.
+func (b *Budget) IsScarce() bool { return 2*b.used.Load() > b.limit+b.pinned.Load() }
 
 // reserveSpare takes memory that only makes a transfer quicker.
 func (b *Budget) reserveSpare(size int) bool {
-	if b.isScarce() || !b.semaphore.TryAcquire(int64(size)) {
+	if b.IsScarce() || !b.semaphore.TryAcquire(int64(size)) {
 		return false
 	}
 	b.used.Add(int64(size))

@@ -133,7 +133,7 @@ func (w *rangeWriter) checkStall() {
 	defer w.mutex.Unlock()
 	switch duration := time.Since(w.writeStart); {
 	case w.writeStart.IsZero():
-	case duration < minStallDuration || duration < maxStallDuration && !w.download.budget.isScarce():
+	case duration < minStallDuration || duration < maxStallDuration && !w.download.budget.IsScarce():
 		w.stallTimer.Reset(minStallDuration)
 	case w.isPinned:
 		w.hasStalled = true
