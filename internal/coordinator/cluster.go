@@ -117,11 +117,12 @@ func (c *Cluster) findAssignment(clusterMap *placement.Map, partition protocol.P
 }
 
 // IsUnresponsive reports whether so many servers of key are silent that an operation which needs
-// protocol.CommitQuorum of them will probably last until its deadline.
+// protocol.CommitQuorum of them will probably last until its deadline. It does not wait for a whole reply
+// timeout, in which such operations can use up a memory budget (journal/review.md).
 func (c *Cluster) IsUnresponsive(key string) bool {
 	v, silentCount := c.getView(), 0
 	for _, id := range c.findAssignment(v.clusterMap, v.clusterMap.GetPartition(key)).Nodes {
-		if node := c.findNode(v, id); node == nil || node.IsSilent(rpc.LaneInteractive) {
+		if node := c.findNode(v, id); node == nil || node.isSilentFor(rpc.LaneInteractive, c.config.Timing.GetReplyTimeout()/4) {
 			silentCount++
 		}
 	}

@@ -72,7 +72,11 @@ func (n *Node) IsDown() bool { return n.checkConditions(getUptime())&conditionDo
 // IsSilent reports whether a reply on lane is not worth waiting for: the server is down, or has
 // left the lane without a byte for a whole reply timeout.
 func (n *Node) IsSilent(lane rpc.Lane) bool {
-	return n.IsDown() || n.Peer.GetOldestCallAge(lane, time.Now()) >= n.cluster.config.Timing.GetReplyTimeout()
+	return n.isSilentFor(lane, n.cluster.config.Timing.GetReplyTimeout())
+}
+
+func (n *Node) isSilentFor(lane rpc.Lane, duration time.Duration) bool {
+	return n.IsDown() || n.Peer.GetOldestCallAge(lane, time.Now()) >= duration
 }
 
 // MarkDown makes the server count as down until it answers a probe.
