@@ -93,3 +93,18 @@ its timeout of 1 s. The clients now close their idle connections when their prox
 | Refusal rules of `sim` | Stricter in four cases. One is new, and documented: the verification of an unfinished version uses up the budget while the oldest current one cannot be rebuilt |
 | The simulator's two requests per slot | Now 28 in all, with those that a download may still send. The audit keeps two per server, which its cases meet |
 | `TestKeyStateConvergesInAnyOrderOfCommits` | Edited by this audit. It still compares the whole state, with the header time that a tombstone inherits |
+
+## Shared changes
+
+The general load spreads 12 clients over 4 keys and 3 proxies, so changes rarely share a round.
+`TestChangesThatShareARoundAreLinearizable` sends 8 clients to one key and one proxy. In its three variants the servers counted
+135, 73 and 71 commits for 211, 210 and 184 acknowledged changes. Three defects were put into `share.go` of 164b76d, one run each:
+
+| Defect | `ProxyFaults` | Variants of the new test that fail |
+|---|---|---|
+| Members return when their round starts | Passes | 3 of 3 |
+| Members ignore its failure | Passes | 0 at first, then 3 |
+| A change joins a running round | Passes | 1 at first, then 2 |
+
+**Wrong guess.** The first version had another proxy overwrite the key five times a second throughout. That explained every lost
+change, so it now does so only before the faults.

@@ -129,3 +129,58 @@ none once the tunnel relayed half-closes.
 - If a proxy crashes after it has overwritten a newer copy of a bucket's configuration and before it has checked for that, the copy
   stays old until the next change. Only a proxy without a lease reads it.
 - `store.BulkLoad` serves only the loader for measurements, but needs the store's internals.
+
+# Third review
+
+It covers the changes since 24cfdfd. It found no trace that loses data or gives a wrong answer.
+
+## Defects
+
+| Assumption | What is true | Fix | Evidence |
+|---|---|---|---|
+| A read soon returns its memory to the budget | A read of a partition with 5 silent servers keeps it for the deadline, and starves every other key. So does an upload | Such operations get only half of a budget | The table below; `TestUnresponsivePartitionGetsNoScarceMemory` |
+| The heap may grow up to the memory limit | Go 1.26.8 keeps 3% of it out of the heap goal (`runtime/mgcpacer.go`). Of the 64 MiB that the cache left to the collector, that took 44 at the default size, and all from 1.7 GiB on | The headroom excludes it | `TestHeadroomEndsAtTheHeapGoalOfTheRuntime` was off by 491 MiB at 16 GiB |
+| `Put` reaches its last line | The HTTP server recovers from panics, so one leaked upload memory | The cleanup is deferred again | Read in the code |
+| Collected markers are counted | Only by the simulator, which also had the only tests of that rule | `repair_abandoned_markers_total` | `TestAbandonedMarkersAreCollectedAcrossRestarts` |
+
+For the first, 28 in-process servers and a proxy without a cache served two keys of 500 KiB for 20 s, each with 100 reads per
+second. Five servers of one key were silent, and its reads were conditional, so that none was shared. The other key:
+
+| Version | Refused, of 2,000 | Median | p99 |
+|---|---|---|---|
+| No budget (24cfdfd) | 0 | 1 ms | 4 ms |
+| The budget of 214eb04 | 1,619 | 2 s | 2.1 s |
+| A server is silent after 2 s, two runs | 181, 180; in the second, all began in the first 2.9 s | 1, 2 ms | 2.1 s |
+| After 0.5 s (chosen), two runs | 0, 0 | 1 ms | 8, 12 ms |
+
+Reads that fill the budget within those 0.5 s still delay the others, once. So do five servers that lag by seconds without falling silent, for as long as they lag.
+
+## Suspicions that were wrong
+
+| Suspicion | Why it is safe |
+|---|---|
+| A collected marker was part of the quorum of an older write or tag update | The merged older state must be confirmed, and the abstention outlasts any operation that still counts the marker |
+| A crash separates the removal from the abstention | `Apply` submits the removal only once the abstention is durable, and a restart keeps that |
+| A write-back commits the version between the survey and the removal | It then has 9 holders and at most 4 voters without it, so the answer is 503 and never the older version |
+| A state that only a probe has shown has old tags, or omitted values | Its version was uncommitted when the read began. Servers omit values only for the version that the request names |
+| A shared PUT is acknowledged in a deleted bucket | Every member checks the bucket itself, before and after the round |
+| A recycled `writeCall` is still the attacher of the first piece's `Run` | That `Write` is finished when it returns |
+| A pooled HTTP reader carries bytes to another client | It is released only when empty, and never under a chunked body. 32 connections each pipelined 300 plain, chunked and refused bodies in random segments, with and without TLS, under the race detector |
+
+## Edited tests
+
+| Change | Verdict |
+|---|---|
+| Standby threads of the load generator (7b6b51e) | As strict for the cluster, which gets more of the load on time. The schedule, the total of connections and the verdict are unchanged, and latency still counts from the scheduled time. The failure that prompted it was not reproduced, so a passing run does not show that its cause is gone |
+| `awaitCall` (1b704e3) | Weaker: it no longer asserted that a call ends only once. Restored |
+| `TestPausePostponesReplyTimeout` (1b704e3) | Stricter |
+| `requireRepairDoesNotSpread` (5bad1e9) | It permits the new removal, and is otherwise stricter: it checks after every event. The narrowed counter of `sim/disk.go` keeps its meaning |
+| `waitForScrub`, `TestRequestsSurviveTheLossOfAllConnections` (b61a7ee) | As strict; stricter, since states may now be unconfirmed |
+| Whitespace in a nodes file (40f0488), congestion (6696e85), admission (0f39a1b), shared reads (164b76d), store pages (d91cade) | Moved or adapted to new signatures. The case of a scan without any reply became a branch of `Scan` without a test |
+| Five lost servers in place of seven (ecc53cf) | Stricter: it tests the boundary |
+| Waiting for 14 fragments before four losses (2f4d59f) | The assertions are the same. The old setup demanded more than is promised |
+| 4,500 seeds (68326f7) | Stricter for violations, since it includes the first 1,500. The coverage check accepts a branch that is three times rarer, and still fails for an unreachable one |
+
+## Left as it is
+
+- A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB.
