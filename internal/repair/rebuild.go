@@ -21,6 +21,9 @@ const (
 	requestCost = 2 << 10
 )
 
+// errSourceUnavailable marks a failed fetch that says nothing about the fragment, so a retry may succeed.
+var errSourceUnavailable = errors.New("the source is unavailable")
+
 // RebuildFragments implements protocol.Host. The semaphore is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
 func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []protocol.Rebuild) {
@@ -178,7 +181,7 @@ func (r *rebuilder) fetchPieces(stripes []erasure.Stripe) ([]*source, error) {
 	for {
 		selected := r.selectSources()
 		if selected == nil {
-			return nil, errors.Join(protocol.ErrFewFragments, failures)
+			return nil, r.classifyFailures(failures)
 		}
 		missing := slices.DeleteFunc(slices.Clone(selected), func(candidate *source) bool { return candidate.piece != nil })
 		if len(missing) == 0 {
@@ -197,6 +200,16 @@ func (r *rebuilder) fetchPieces(stripes []erasure.Stripe) ([]*source, error) {
 			return candidate.err != nil
 		})
 	}
+}
+
+// classifyFailures returns the error of a rebuild that has run out of sources. A planned move skips a
+// fragment on protocol.ErrFewFragments, and its holder later drops it, so the holder must have reported
+// that it has no intact copy.
+func (r *rebuilder) classifyFailures(failures error) error {
+	if _, isHolder := r.assignment.FindSlot(r.worker.service.Node); !isHolder && errors.Is(failures, errSourceUnavailable) {
+		return failures
+	}
+	return errors.Join(protocol.ErrFewFragments, failures)
 }
 
 func (r *rebuilder) fetchPiece(from *source, stripes []erasure.Stripe, length int) ([]byte, error) {
@@ -252,7 +265,7 @@ func (r *rebuilder) readRange(from *source, offset int64, length int) ([]byte, e
 	}
 	reply, err := wire.DecodeStreamData(payload)
 	if err == nil && reply.Status != protocol.StatusOK {
-		err = fmt.Errorf("window at offset=%d was refused with status=%d", offset, reply.Status)
+		err = fmt.Errorf("window at offset=%d: %w", offset, newStatusError(reply.Status))
 	}
 	return reply.Data, err
 }
@@ -271,18 +284,33 @@ func (r *rebuilder) openSource(from *source) error {
 	if err := wire.DecodeReply(payload, &reply); err != nil {
 		return err
 	}
+	if reply.Status != protocol.StatusOK {
+		return newStatusError(reply.Status)
+	}
 	for _, fragment := range reply.Fragments {
 		if fragment.Index == from.index && reply.FragmentVersion == version {
 			from.whole, from.isStream = fragment.Data, len(fragment.Data) == 0
 			return nil
 		}
 	}
-	return fmt.Errorf("reply with status=%d lacks fragment %d", reply.Status, from.index)
+	return fmt.Errorf("the reply lacks fragment %d", from.index)
+}
+
+// newStatusError counts a failure of the source's disk as permanent, so that such a disk can be drained.
+func newStatusError(status protocol.Status) error {
+	if status == protocol.StatusFailed {
+		return fmt.Errorf("status=%s", status)
+	}
+	return fmt.Errorf("%w: status=%s", errSourceUnavailable, status)
 }
 
 func (r *rebuilder) callSource(from *source, message []byte) ([]byte, error) {
 	s := r.worker.service
-	return s.callPeer(r.assignment.Nodes[from.slot], rpc.Bytes(message), s.Timing.Deadline)
+	payload, err := s.callPeer(r.assignment.Nodes[from.slot], rpc.Bytes(message), s.Timing.Deadline)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSourceUnavailable, err)
+	}
+	return payload, nil
 }
 
 func (r *rebuilder) closeStreams(sources []*source) {
