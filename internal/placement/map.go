@@ -33,6 +33,9 @@ var stateNames = []string{"active", "draining", "dead", "removed"}
 // String returns the name of the state.
 func (s NodeState) String() string { return stateNames[s] }
 
+// IsLost reports whether the cluster no longer counts on the node's data.
+func (s NodeState) IsLost() bool { return s == StateDead || s == StateRemoved }
+
 // MarshalText implements encoding.TextMarshaler.
 func (s NodeState) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 

@@ -66,7 +66,7 @@ func (p *planner) resolveMoves() {
 }
 
 func (p *planner) isLost(id protocol.NodeID) bool {
-	return p.members[id].State == StateDead || p.members[id].State == StateRemoved
+	return p.members[id].State.IsLost()
 }
 
 // replaceLostSlots gives the slots of dead and removed nodes to other nodes, with no copy step.

@@ -19,6 +19,8 @@ import (
 // Named records of the store. Each value starts with recordFormat.
 const (
 	partitionRecordPrefix = "partition/"
+	// previousHolderRecordPrefix names, by partition, the node from which the server took over its slot.
+	previousHolderRecordPrefix = "previous-holder/"
 	// startedRecord says that the directory has asked whether it is part of a new cluster.
 	startedRecord = "started"
 	cursorsRecord = "cursors"
@@ -118,6 +120,9 @@ func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Part
 	view := update(current)
 	if view == current {
 		return nil
+	}
+	if err := w.recordPreviousHolder(current, view); err != nil {
+		return err
 	}
 	if err := s.storePartition(w.id, view); err != nil {
 		return err

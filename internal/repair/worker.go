@@ -109,7 +109,7 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 		case <-w.changed:
 		default:
 		}
-		return w.recovery.Step()
+		return w.finishHandover(w.recovery.Step())
 	})
 }
 

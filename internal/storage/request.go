@@ -127,7 +127,7 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 	s := e.server
 	for !e.hasReport {
 		e.view = s.GetPartition(e.request.Partition)
-		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK {
+		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK && !e.isRepairFetch() {
 			return status, true
 		}
 		if !mayBlock {
@@ -139,6 +139,12 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 		}
 	}
 	return protocol.StatusOK, true
+}
+
+// isRepairFetch reports whether a peer asks only for the bytes of one version, and counts no vote. A
+// previous holder answers that until it drops the partition.
+func (e *exchange) isRepairFetch() bool {
+	return e.view != nil && e.call.Lane() == rpc.LaneRepair && e.request.Kind == protocol.RequestRead && e.request.Fetch.Mode == protocol.FetchTarget
 }
 
 // reportRequest stands for any read in Admit, which checks neither its epoch nor a deadline.
