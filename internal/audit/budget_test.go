@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"slices"
@@ -257,6 +258,24 @@ func (c *cluster) interruptWrites(keys []string, markerCount int) {
 	}
 }
 
+// startPeriodicReads empties the socket buffers of body every 20 s. On a busy machine the faults can
+// outlast the 30 s after which the proxy closes the connection of a client that does not read.
+func startPeriodicReads(body io.Reader) (stop func()) {
+	const interval, length = 20 * time.Second, 8 << 20
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(interval):
+				_, _ = io.CopyN(io.Discard, body, length) // The check of the history finds a truncated body.
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
 // The object is larger than the socket buffers and the proxy's prefetch, so a reader that waits
 // stops the download midway. An overwrite lasts longer than the retention.
 func TestBudgetOfDownloadThatLosesServers(t *testing.T) {
@@ -294,7 +313,10 @@ func TestBudgetOfDownloadThatLosesServers(t *testing.T) {
 			m.waitUntilRepaired()
 			names := m.findServers(key)
 			counts := m.measureRead([]string{"read"}, func() {
-				m.clients[0].GetObject(key, GetOptions{BeforeBody: func() { injectFault(m, names) }})
+				m.clients[0].GetObject(key, GetOptions{BeforeBody: func(body io.Reader) {
+					defer startPeriodicReads(body)()
+					injectFault(m, names)
+				}})
 			})
 			t.Logf("RESULT requests counted at the servers: %v", counts)
 			require.LessOrEqual(t, counts["commit"], 14, "only the overwrite commits")

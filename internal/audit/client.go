@@ -202,8 +202,8 @@ type GetOptions struct {
 	Range                              Range
 	IfMatch, IfNoneMatch               string
 	IfModifiedSince, IfUnmodifiedSince Validator
-	// BeforeBody runs between the response's headers and its body.
-	BeforeBody func()
+	// BeforeBody runs between the response's headers and its body, of which it may read a prefix.
+	BeforeBody func(body io.Reader)
 }
 
 func formatOptional(value string) *string {
@@ -243,11 +243,12 @@ func (c *Client) GetObject(key string, options GetOptions) *Request {
 				return err
 			}
 		}
+		var prefix bytes.Buffer
 		if options.BeforeBody != nil {
-			options.BeforeBody()
+			options.BeforeBody(io.TeeReader(output.Body, &prefix))
 		}
 		digest := xxhash.New()
-		r.Received.Length, err = io.Copy(digest, output.Body)
+		r.Received.Length, err = io.Copy(digest, io.MultiReader(&prefix, output.Body))
 		r.Digest = digest.Sum64()
 		return err
 	})

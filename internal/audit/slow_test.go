@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -77,7 +78,7 @@ func TestSlowClientsTransferTheRightBytes(t *testing.T) {
 	reader := c.newClient(0, bucketName, transport, c.Recorder)
 	for index := range stalledCount {
 		for key, size := range map[string]int64{"tile": tileSize, "layer": layerSize} {
-			startTransfer(func(stall func()) { reader.GetObject(key, GetOptions{BeforeBody: stall}) })
+			startTransfer(func(stall func()) { reader.GetObject(key, GetOptions{BeforeBody: func(io.Reader) { stall() }}) })
 			if index%5 == 4 {
 				startTransfer(func(stall func()) {
 					c.newClient(0, bucketName, stallingTransport{stall}, c.Recorder).PutObject(fmt.Sprint(key, "/", index), size)
