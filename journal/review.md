@@ -132,18 +132,20 @@ none once the tunnel relayed half-closes.
 
 # Third review
 
-It covers the changes since 24cfdfd. It found no trace that loses data or gives a wrong answer.
+It covers the changes since 24cfdfd. It found one loss of data, and no wrong answer.
 
 ## Defects
 
 | Assumption | What is true | Fix | Evidence |
 |---|---|---|---|
+| After a join, the new holder's records name every fragment that it lacks | Not for a key on which it abstains. The handover skipped that key, and with four disks wiped the previous holder dropped the tenth fragment | The join waits for abstentions while the previous holder is neither dead nor removed. It also copies unconfirmed versions | `TestJoinKeepsTheTenthFragmentOfAnUnresolvedKey`, which injects the abstention |
+| Every refusal by a previous holder is temporary | With an empty disk it answers `StatusNotHolder` for ever, so neither the join nor its drain ended | That status is permanent | `TestJoinDoesNotWaitForAWipedPreviousHolder` |
 | A read soon returns its memory to the budget | A read of a partition with 5 silent servers keeps it for the deadline, and starves every other key. So does an upload | Such operations get only half of a budget | The table below; `TestUnresponsivePartitionGetsNoScarceMemory` |
 | The heap may grow up to the memory limit | Go 1.26.8 keeps 3% of it out of the heap goal (`runtime/mgcpacer.go`). Of the 64 MiB that the cache left to the collector, that took 44 at the default size, and all from 1.7 GiB on | The headroom excludes it | `TestHeadroomEndsAtTheHeapGoalOfTheRuntime` was off by 491 MiB at 16 GiB |
 | `Put` reaches its last line | The HTTP server recovers from panics, so one leaked upload memory | The cleanup is deferred again | Read in the code |
 | Collected markers are counted | Only by the simulator, which also had the only tests of that rule | `repair_abandoned_markers_total` | `TestAbandonedMarkersAreCollectedAcrossRestarts` |
 
-For the first, 28 in-process servers and a proxy without a cache served two keys of 500 KiB for 20 s, each with 100 reads per
+For the memory budget, 28 in-process servers and a proxy without a cache served two keys of 500 KiB for 20 s, each with 100 reads per
 second. Five servers of one key were silent, and its reads were conditional, so that none was shared. The other key:
 
 | Version | Refused, of 2,000 | Median | p99 |
@@ -179,8 +181,13 @@ Reads that fill the budget within those 0.5 s still delay the others, once. So d
 | Whitespace in a nodes file (40f0488), congestion (6696e85), admission (0f39a1b), shared reads (164b76d), store pages (d91cade) | Moved or adapted to new signatures. The case of a scan without any reply became a branch of `Scan` without a test |
 | Five lost servers in place of seven (ecc53cf) | Stricter: it tests the boundary |
 | Waiting for 14 fragments before four losses (2f4d59f) | The assertions are the same. The old setup demanded more than is promised |
+| Periodic reads of a stalled download (c861937) | Unchanged if the faults take under 20 s. The prefix is checked too, and the client's timeout ends the request before 48 MiB can have been read |
 | 4,500 seeds (68326f7) | Stricter for violations, since it includes the first 1,500. The coverage check accepts a branch that is three times rarer, and still fails for an unreachable one |
 
 ## Left as it is
 
 - A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB.
+- The handover is in `internal/repair`, so the simulator does not run it.
+- It fetches only the version of the new holder's marker. If that is an unfinished write, an older version that the move did not
+  copy can still lose its tenth fragment after four other losses. This was read in the code, not reproduced. Continuing the copy
+  from its cursor after the epoch has changed would cover every version that the previous holder has confirmed.

@@ -63,7 +63,10 @@ func (w *worker) copyFromPreviousHolder() error {
 		var rebuilds []protocol.Rebuild
 		for i := range records {
 			record := &records[i]
-			if after = record.Sequence; record.Abstention == protocol.StandingVoter && record.IsDefective(view.Slot) {
+			if after = record.Sequence; record.Abstention != protocol.StandingVoter {
+				return fmt.Errorf("the current version of key %q is not known yet", record.Key)
+			}
+			if record.State.IsLive() && !record.GetHeld(record.State.ID.Version.ID).Contains(view.Slot) {
 				rebuild := protocol.Rebuild{Key: record.Key, State: record.State, Index: view.Slot}
 				rebuild.Sources[view.Slot].Add(view.Slot)
 				rebuilds = append(rebuilds, rebuild)

@@ -204,7 +204,7 @@ func (r *rebuilder) fetchPieces(stripes []erasure.Stripe) ([]*source, error) {
 
 // classifyFailures returns the error of a rebuild that has run out of sources. A planned move skips a
 // fragment on protocol.ErrFewFragments, and its holder later drops it, so the holder must have reported
-// that it has no intact copy.
+// that it has no intact copy. The same goes for a handover, whose assignment names the previous holder.
 func (r *rebuilder) classifyFailures(failures error) error {
 	if _, isHolder := r.assignment.FindSlot(r.worker.service.Node); !isHolder && errors.Is(failures, errSourceUnavailable) {
 		return failures
@@ -297,8 +297,9 @@ func (r *rebuilder) openSource(from *source) error {
 }
 
 // newStatusError counts a failure of the source's disk as permanent, so that such a disk can be drained.
+// So is protocol.StatusNotHolder, which only a source without any record of the partition sends to a peer.
 func newStatusError(status protocol.Status) error {
-	if status == protocol.StatusFailed {
+	if status == protocol.StatusFailed || status == protocol.StatusNotHolder {
 		return fmt.Errorf("status=%s", status)
 	}
 	return fmt.Errorf("%w: status=%s", errSourceUnavailable, status)
