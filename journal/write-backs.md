@@ -126,6 +126,9 @@ first two million had not shown. Two concern [earlier tenures](catch-up.md#recor
 | 14012070, found after those fixes | The fix for 1252110 applied to the choice of a target, but not to that of its sources. A short budget relied on a lost fragment. | The whole plan asks one function what a slot will deliver |
 | 14897993, likewise | Two probes left at the reply timeout and took 1.4 and 2.9 s. No later timer could mark them as stalled. | A second reply timeout at 3.5 s, in both drivers. The proxy needed it more than the simulator: beside a silent server its first fires within milliseconds. |
 | 19048898 and 19498778, likewise | The reply timeout fired 5 ms after eight probes had left. The read then probed the six other slots, which could not verify the version. | Beside stalled probes, such requests leave the budget of the write-back |
+| 21164229, caused by that fix | A probe was lost, and the read kept ten requests for a write-back that never came | The reserve ends at the second timeout. This read is still refused, as the guarantees permit, and can commit a part for its retry. |
+| 20260985, 21661856 | After fetching a version that had lost fragments, the read could afford the newer one only through handoff fragments that had landed since the first replies | The plan uses the indexes in follow-up replies. A short budget prefers slots with two, and reserves a request for each source that owes another reply. |
+| 21160296 | **The simulator's host was wrong.** Its verification took a retired copy that was not among `Rebuild.Sources`, and repair spread a version with 9 intact fragments. The real host reads only those sources. | The simulator's does too |
 
 The first fix for 4422828 repeated the slot's first request, and let the reply replace its vote. That is safe, but four seeds failed before the batch
 was stopped. In one, the newer vote made a version lose its fifth vote just before its tenth fragment arrived. In the others a server sent a fragment

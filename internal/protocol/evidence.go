@@ -5,6 +5,8 @@ package protocol
 type evidence struct {
 	votes
 	latest [SlotCount]StateID
+	// latestHeld holds the indexes that each slot has of the version in latest.
+	latestHeld Placements
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
 
@@ -31,7 +33,7 @@ func (e *evidence) recordReply(slot Slot, standing Standing, reply *Reply) {
 		e.recordReport(slot, reply)
 	}
 	e.recordVote(slot, standing, reply)
-	e.latest[slot] = reply.State.ID
+	e.latest[slot], e.latestHeld[slot] = reply.State.ID, reply.Held
 	e.confirmed.Merge(&reply.Confirmed)
 }
 

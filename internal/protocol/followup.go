@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // followUps says what each of slots is asked after its first reply. The other sets may exceed slots.
 type followUps struct {
 	slots SlotSet
@@ -49,13 +51,14 @@ func (r *Read) planFollowUps(target *assessment) (f followUps) {
 			f.slots |= (behind | ^target.counted) & f.probe
 		}
 		// Stalled probes that others cannot replace may still be answered, and then need their write-back.
-		if target.probing&^target.probed&r.stalled != 0 && !(target.isAttainable() && r.canAffordProbes(target)) {
+		if target.probing&^target.probed&r.stalled&^r.overdue != 0 && !(target.isAttainable() && r.canAffordProbes(target)) {
 			f.slots = r.chooseSlots(f.slots&r.getUsable()&^r.followUpPending, r.countSpareProbes(target))
 		}
 	}
+	sources := f.slots & f.fetch &^ f.probe
 	f.slots &= r.getUsable() &^ r.followUpPending
-	// A slot that owes another reply gets its write-back later.
-	deferredCount := (f.writeBack & r.getUsable() & r.followUpPending &^ target.writtenBack).Count()
+	// A slot that owes another reply gets its write-back or its fetch later.
+	deferredCount := ((f.writeBack&^target.writtenBack | sources&^target.fetched) & r.getUsable() & r.followUpPending).Count()
 	if budget := max(r.getBudget()-r.countReservedResends(target), 0); f.slots.Count()+deferredCount > budget {
 		f.slots = r.chooseMostUseful(target, &f, budget, deferredCount)
 	}
@@ -150,7 +153,11 @@ func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget, deferr
 	chosen := r.chooseSlots(sources&f.writeBack, budget)
 	expected := target.received | r.countExpected(chosen|target.fetched&r.followUpPending, target.candidate, &target.state)
 	for sources &^= chosen; sources != 0 && chosen.Count() < budget && expected.Count() < DataFragmentCount; {
-		slot := r.chooseSlots(sources, 1).GetLowest()
+		eligible := sources
+		if budget-chosen.Count() < DataFragmentCount-expected.Count() {
+			eligible = cmp.Or(r.findMultipleSources(target, sources, expected), sources)
+		}
+		slot := r.chooseSlots(eligible, 1).GetLowest()
 		sources.Remove(slot)
 		// A handoff fragment can duplicate one that is already expected.
 		if gain := r.findExpected(slot, target.candidate, &target.state) &^ expected; gain != 0 {
@@ -160,6 +167,16 @@ func (r *Read) chooseMostUseful(target *assessment, f *followUps, budget, deferr
 	}
 	chosen |= r.chooseSlots(f.slots&f.writeBack&^chosen, budget-chosen.Count())
 	return chosen | r.chooseSlots(f.slots&^chosen, budget-deferredCount-chosen.Count())
+}
+
+// findMultipleSources returns those of slots that add more than one index of target to expected.
+func (r *Read) findMultipleSources(target *assessment, slots, expected SlotSet) (sources SlotSet) {
+	for slot := range slots.All() {
+		if (r.findExpected(slot, target.candidate, &target.state) &^ expected).Count() > 1 {
+			sources.Add(slot)
+		}
+	}
+	return sources
 }
 
 // findDispensable returns the slots that are not known to hold a fragment of target, provided that

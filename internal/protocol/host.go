@@ -100,14 +100,16 @@ type ScanCall struct {
 // the fragment from a source that has Index, and otherwise decodes it. It lands only a fragment that
 // is whole and was computed from verified chunks of that version.
 type Rebuild struct {
-	Key     string
-	State   State
-	Index   Slot
+	Key   string
+	State State
+	Index Slot
+	// Sources holds the only fragments that may be used. Another one in a reply may be a retired copy.
 	Sources Placements
 	// VerifyOnly stores nothing and ignores Index. It succeeds if every stripe of the version, which
 	// need not be committed, has DataFragmentCount verified chunks.
 	VerifyOnly bool
-	// Err wraps ErrFewFragments if the sources failed, and not if the local disk did.
+	// Err wraps ErrFewFragments if the sources failed, and not if the local disk did. A Host may also omit
+	// it if the source of a planned move is only unavailable, so that the copy is retried.
 	Err error
 }
 

@@ -40,8 +40,8 @@ func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 	return nil
 }
 
-// copyEntries stores the confirmed entries, each marker after its fragment. A failure of the local
-// disk fails the page, so that the slot keeps its holder.
+// copyEntries stores the confirmed entries, each marker after its fragment. Any error but
+// ErrFewFragments fails the page, so that the slot keeps its holder.
 func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) error {
 	var rebuilds []Rebuild
 	var changes []Change

@@ -79,7 +79,8 @@ type Read struct {
 	// unjoined holds the slots that replied as joining. They are asked again only when all else has failed.
 	unjoined SlotSet
 	// stalled holds the slots whose follow-up has outlasted the reply timeout. No plan relies on them.
-	stalled SlotSet
+	// overdue is the subset that has outlasted both timeouts.
+	stalled, overdue SlotSet
 	// slotRequestCounts adds up to requestCount.
 	slotRequestCounts [SlotCount]uint8
 	hedged, timedOut  bool
@@ -196,6 +197,7 @@ func (r *Read) HandleTimer(timer Timer) {
 	}
 	r.hedged = true
 	if timer == TimerReplyTimeout {
+		r.overdue = r.stalled
 		r.timedOut, r.stalled = true, r.followUpPending
 	}
 	r.Slow |= r.firstPending | r.followUpPending
@@ -207,6 +209,7 @@ func (r *Read) clearPending(slot Slot) {
 	r.firstPending.Remove(slot)
 	r.followUpPending.Remove(slot)
 	r.stalled.Remove(slot)
+	r.overdue.Remove(slot)
 }
 
 // cancelRequest makes the outstanding request of slot count as never sent, except in the budget.

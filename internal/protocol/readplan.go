@@ -220,6 +220,10 @@ func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
 
 // findExpected returns the indexes of c, which has the live state, that a fetch from slot should deliver.
 func (r *Read) findExpected(slot Slot, c *candidate, state *State) SlotSet {
+	if r.latest[slot].Version == c.version && r.reports[slot].durable != c.version.ID {
+		// A follow-up has shown what landed after the inventory. A listed fragment that has gone may be retired.
+		return r.latestHeld[slot] | r.findListed(slot, c.version.ID)
+	}
 	// If no fragment is landing and none is retired, one that only the slot list names has been lost.
 	if !c.isRecent && r.confirmed.Version.Compare(c.version) < 0 || c.probed.Contains(slot) {
 		return r.findListed(slot, c.version.ID)

@@ -309,3 +309,78 @@ func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
 		s.requireState(head, v2, v2)
 	})
 }
+
+func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The fetches of the corrupt V1 leave five requests, and show a second fragment of V2 on five slots.
+		s.loseFragments(span(9, 13))
+		s.addFragment(0, s.v1, 9)
+		s.isScrubDisabled = true
+		s.corrupt(s.v1, only(8))
+		commits := s.hold(s.via(0, commitsTo(allSlots&^0b10101000001010)))
+		v2 := s.begin(0, requestPut)
+		s.setLag(allSlots, 8*time.Millisecond) // The hedge asks all slots before the first reply.
+		fetches := s.hold(s.via(1, fetchesFrom(allSlots)))
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.waitUntil("the read fetches V1", func() bool { return len(fetches.held) > 0 })
+		for slot := range (allSlots &^ only(8)).All() {
+			s.getHolder(slot).lag = 0
+		}
+		for slot := range span(4, 8).All() {
+			s.addFragment(slot, v2, slot+5)
+		}
+		commits.deliver()
+		s.wait(4 * time.Millisecond)
+		fetches.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
+func TestLostProbeLeavesPartOfWriteBackForRetry(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 is lost. Ten probes leave the four write-backs of V2, and one of them is never answered.
+		s.loseFragments(span(0, 4))
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		var lost *rule
+		lost = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(lost.held) == 0 }))
+		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
+		require.Equal(s.t, 9, s.findMarkers(v2).Count())
+		s.requireData(v2)
+	})
+}
+
+func TestSpareFetchesLeaveBudgetForDeferredFetch(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The fetches of the corrupt V1 leave four requests, and V2 has four sources. Slot 9 still owes V1,
+		// and slot 10 only has a duplicate.
+		s.loseFragments(span(10, 13))
+		s.hold(landsTo(only(10)|only(12)), handoffs)
+		commits := s.hold(s.via(0, commitsTo(allSlots&^0b10101000001010)))
+		v2 := s.begin(0, requestPut)
+		s.isScrubDisabled, v2.mayBeLost = true, true
+		s.corrupt(s.v1, only(8))
+		lost := span(0, 5) | span(10, 13)
+		s.corrupt(v2, lost)
+		s.forEachHolder(lost, func(holder *server) {
+			home := protocol.Fragment{Version: v2.version.ID, Index: holder.disk.partition.Slot}
+			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: home})
+		})
+		for index := range span(0, 5).All() {
+			s.addFragment(6+index/2, v2, index)
+		}
+		s.addFragment(10, v2, 0)
+		s.setLag(allSlots, 8*time.Millisecond)
+		late, corrupt, others := s.hold(s.via(1, fetchesFrom(only(9)))), s.hold(s.via(1, fetchesFrom(only(8)))), s.hold(s.via(1, fetchesFrom(allSlots)))
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.waitUntil("the read fetches V1", func() bool { return len(late.held) > 0 })
+		s.setLag(allSlots, 0)
+		for _, held := range []*rule{commits, others, corrupt, late} {
+			held.deliver()
+			s.wait(3 * time.Millisecond) // All four precede the next hedge.
+		}
+		s.requireState(get, v2, v2)
+	})
+}

@@ -257,7 +257,7 @@ func (f *fragmentFetch) Start() {
 func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *protocol.Reply) {
 	f.pending.Remove(slot)
 	for i := range reply.Fragments {
-		if !f.getIndexes().Contains(reply.Fragments[i].Index) {
+		if (f.rebuild.Sources[slot] &^ f.getIndexes()).Contains(reply.Fragments[i].Index) {
 			f.AcceptFragment(slot, &f.rebuild.State, &reply.Fragments[i])
 		}
 	}

@@ -74,7 +74,7 @@ var mutants = []mutant{
 	{name: "source chosen for a duplicate index", script: "TestShortBudgetSkipsSourceOfDuplicateIndex", edits: []edit{
 		{"followup.go", "&^ expected; gain != 0 {", "&^ expected; gain != 0 || BROKEN { if gain == 0 { gain = 1 << (AllSlots &^ expected).GetLowest() };"}}},
 	{name: "fetches use the budget of a deferred write-back", script: "TestSpareFetchesLeaveBudgetForDeferredWriteBack", edits: []edit{
-		{"followup.go", "&^ target.writtenBack).Count()", "OLD; if BROKEN { deferredCount = 0 }"}}},
+		{"followup.go", "& r.followUpPending).Count()", "OLD; if BROKEN { deferredCount = 0 }"}}},
 	{name: "reply timeout ignores a pause", script: "TestPausedProxyWaitsForFirstReplies", edits: []edit{
 		{"clock.go", "if now-due < t.Deadline/10", "OLD || BROKEN"}}},
 	{name: "reply timeout postponed without limit", script: "TestPostponedReplyTimeoutLeavesTimeForCommit", edits: []edit{
@@ -172,7 +172,15 @@ var mutants = []mutant{
 	{name: "no second reply timeout", script: "TestProbesThatStallAfterReplyTimeoutAreReplaced", edits: []edit{
 		{"clock.go", "now+t.Deadline/10 <= second", "OLD && !BROKEN"}}},
 	{name: "fallback uses the budget of stalled probes", script: "TestStalledProbesKeepBudgetOfTheirWriteBack", edits: []edit{
-		{"followup.go", "target.probed&r.stalled != 0", "OLD && !BROKEN"}}},
+		{"followup.go", "target.probed&r.stalled&^r.overdue != 0", "OLD && !BROKEN"}}},
+	{name: "fragments in a follow-up's report ignored", script: "TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport", edits: []edit{
+		{"readplan.go", "if r.latest[slot].Version == c.version", "OLD && !BROKEN"}}},
+	{name: "sources of two fragments not preferred", script: "TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport", edits: []edit{
+		{"followup.go", "< DataFragmentCount-expected.Count()", "OLD && !BROKEN"}}},
+	{name: "lost probe keeps the budget", script: "TestLostProbeLeavesPartOfWriteBackForRetry", edits: []edit{
+		{"read.go", "r.overdue = r.stalled", "if !BROKEN { OLD }"}}},
+	{name: "fetches use the budget of a deferred fetch", script: "TestSpareFetchesLeaveBudgetForDeferredFetch", edits: []edit{
+		{"followup.go", "sources := f.slots & f.fetch &^ f.probe", "OLD; if BROKEN { sources = 0 }"}}},
 }
 
 const mutantVariable = "ECSTORE_SIM_MUTANT"

@@ -124,12 +124,17 @@ func (r *rule) discard() {
 	r.script.rules = slices.DeleteFunc(r.script.rules, func(other *rule) bool { return other == r })
 }
 
-// release ends the rule, and delivers its messages.
-func (r *rule) release() {
+// deliver ends the rule, and sends its messages on.
+func (r *rule) deliver() {
 	r.discard()
 	for _, m := range r.held {
 		r.script.transmit(m)
 	}
+}
+
+// release is deliver, and returns when the messages have arrived.
+func (r *rule) release() {
+	r.deliver()
 	r.script.settle()
 }
 
@@ -142,6 +147,12 @@ func requestsTo(kind protocol.RequestKind, slots protocol.SlotSet) matcher {
 func landsTo(slots protocol.SlotSet) matcher    { return requestsTo(protocol.RequestLand, slots) }
 func commitsTo(slots protocol.SlotSet) matcher  { return requestsTo(protocol.RequestCommit, slots) }
 func confirmsTo(slots protocol.SlotSet) matcher { return requestsTo(protocol.RequestConfirm, slots) }
+
+func fetchesFrom(slots protocol.SlotSet) matcher {
+	return func(m *message) bool {
+		return requestsTo(protocol.RequestRead, slots)(m) && m.call.request.Fetch.Mode == protocol.FetchTarget
+	}
+}
 
 func handoffs(m *message) bool {
 	return landsTo(allSlots)(m) && m.call.request.Fragment.Index != m.call.slot
