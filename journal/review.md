@@ -132,13 +132,14 @@ none once the tunnel relayed half-closes.
 
 # Third review
 
-It covers the changes since 24cfdfd. It found one loss of data, and no wrong answer.
+It covers the changes since 24cfdfd. It found two losses of data, and no wrong answer.
 
 ## Defects
 
 | Assumption | What is true | Fix | Evidence |
 |---|---|---|---|
 | After a join, the new holder's records name every fragment that it lacks | Not for a key on which it abstains. The handover skipped that key, and with four disks wiped the previous holder dropped the tenth fragment | The join waits for abstentions while the previous holder is neither dead nor removed. It also copies unconfirmed versions | `TestJoinKeepsTheTenthFragmentOfAnUnresolvedKey`, which injects the abstention |
+| The new holder's marker names the version to copy | The marker of an unfinished write hides the current version, whose tenth fragment was dropped likewise | A read finds the current version of each unconfirmed key | `TestJoinCopiesTheVersionBelowAnUnfinishedWrite`, which injects the marker |
 | Every refusal by a previous holder is temporary | With an empty disk it answers `StatusNotHolder` for ever, so neither the join nor its drain ended | That status is permanent | `TestJoinDoesNotWaitForAWipedPreviousHolder` |
 | A read soon returns its memory to the budget | A read of a partition with 5 silent servers keeps it for the deadline, and starves every other key. So does an upload | Such operations get only half of a budget | The table below; `TestUnresponsivePartitionGetsNoScarceMemory` |
 | The heap may grow up to the memory limit | Go 1.26.8 keeps 3% of it out of the heap goal (`runtime/mgcpacer.go`). Of the 64 MiB that the cache left to the collector, that took 44 at the default size, and all from 1.7 GiB on | The headroom excludes it | `TestHeadroomEndsAtTheHeapGoalOfTheRuntime` was off by 491 MiB at 16 GiB |
@@ -188,6 +189,4 @@ Reads that fill the budget within those 0.5 s still delay the others, once. So d
 
 - A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB.
 - The handover is in `internal/repair`, so the simulator does not run it.
-- It fetches only the version of the new holder's marker. If that is an unfinished write, an older version that the move did not
-  copy can still lose its tenth fragment after four other losses. This was read in the code, not reproduced. Continuing the copy
-  from its cursor after the epoch has changed would cover every version that the previous holder has confirmed.
+- A key that needs an overwrite can now hold up a join until it gets one, or until the previous holder is removed.

@@ -60,17 +60,9 @@ func (w *worker) copyFromPreviousHolder() error {
 		if err != nil {
 			return err
 		}
-		var rebuilds []protocol.Rebuild
-		for i := range records {
-			record := &records[i]
-			if after = record.Sequence; record.Abstention != protocol.StandingVoter {
-				return fmt.Errorf("the current version of key %q is not known yet", record.Key)
-			}
-			if record.State.IsLive() && !record.GetHeld(record.State.ID.Version.ID).Contains(view.Slot) {
-				rebuild := protocol.Rebuild{Key: record.Key, State: record.State, Index: view.Slot}
-				rebuild.Sources[view.Slot].Add(view.Slot)
-				rebuilds = append(rebuilds, rebuild)
-			}
+		rebuilds, err := w.planHandover(view, records)
+		if err != nil {
+			return err
 		}
 		w.RebuildFragments(&assignment, rebuilds)
 		for i := range rebuilds {
@@ -81,5 +73,40 @@ func (w *worker) copyFromPreviousHolder() error {
 		if !more {
 			return nil
 		}
+		after = records[len(records)-1].Sequence
 	}
+}
+
+// planHandover returns a copy for each version of records that may be current, and whose fragment the server
+// lacks. An unconfirmed marker may cover the current version, which a read then finds.
+func (w *worker) planHandover(view *protocol.Partition, records []protocol.Record) (rebuilds []protocol.Rebuild, _ error) {
+	addRebuild := func(record *protocol.Record, state *protocol.State) {
+		if state.IsLive() && !record.GetHeld(state.ID.Version.ID).Contains(view.Slot) {
+			rebuild := protocol.Rebuild{Key: record.Key, State: *state, Index: view.Slot}
+			rebuild.Sources[view.Slot].Add(view.Slot)
+			rebuilds = append(rebuilds, rebuild)
+		}
+	}
+	var unconfirmed []*protocol.Record
+	var keys []string
+	for i := range records {
+		record := &records[i]
+		if record.Abstention != protocol.StandingVoter {
+			return nil, fmt.Errorf("the current version of key %q is not known yet", record.Key)
+		}
+		if addRebuild(record, &record.State); record.Confirmed.Version != record.State.ID.Version {
+			unconfirmed, keys = append(unconfirmed, record), append(keys, record.Key)
+		}
+	}
+	reads := make([]protocol.Read, len(keys))
+	w.RunReads(&view.Assignment, keys, reads)
+	for i, record := range unconfirmed {
+		if err := reads[i].Err(); err != nil {
+			return nil, fmt.Errorf("read key %q: %w", record.Key, err)
+		}
+		if current := reads[i].Result(); current.ID.Version != record.State.ID.Version {
+			addRebuild(record, current)
+		}
+	}
+	return rebuilds, nil
 }
