@@ -53,7 +53,7 @@ type indexInstance struct {
 func openIndexInstance(owner *index) (_ *indexInstance, err error) {
 	instance := &indexInstance{owner: owner}
 	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
-	instance.scheduler.fenced, instance.scheduler.assessUrgency = instance.fenced, instance.assessCompactionUrgency
+	instance.scheduler.fenced, instance.scheduler.shouldPostpone = instance.fenced, instance.shouldPostponeCompactions
 	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
 	instance.scheduler.isRunning.Store(true)
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
@@ -119,17 +119,16 @@ func (i *indexInstance) setBusy(isBusy bool) {
 	}
 }
 
-func (i *indexInstance) assessCompactionUrgency() (shouldPostpone, shouldPace bool) {
+func (i *indexInstance) shouldPostponeCompactions() bool {
 	if !i.isBusy.Load() {
-		return false, false
+		return false
 	}
 	levels := i.db.Metrics().Levels
 	if levels[0].Sublevels < minBusySublevelCount {
 		i.dueSublevelCount = minBusySublevelCount + rand.Int32N(maxBusySublevelCount-minBusySublevelCount+1)
 	}
 	isOverfull := func(level pebble.LevelMetrics) bool { return level.Score > 0 && level.FillFactor > 1 }
-	hasRoom := !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
-	return hasRoom && levels[0].Sublevels < i.dueSublevelCount, hasRoom && levels[0].Sublevels <= maxBusySublevelCount
+	return levels[0].Sublevels < i.dueSublevelCount && !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
 }
 
 // waitForCompactions replaces the write stalls of Pebble, which a fenced instance would never leave.

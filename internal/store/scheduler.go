@@ -4,26 +4,18 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-// A paced compaction rests for pacedRest after each pacedWork. At full speed it takes a processor from
-// the requests for a second, and several at once saturate a machine (journal/cold-keys.md).
-const pacedWork, pacedRest = time.Millisecond, 3 * time.Millisecond
 
 // compactionScheduler runs one compaction at a time. Unlike the default one, it has no ticker.
 type compactionScheduler struct {
 	fenced    context.Context
 	db        pebble.DBForCompaction
 	isRunning atomic.Bool
-	// isPostponed and isPaced are the latest result of assessUrgency, which TrySchedule cannot call under the lock of Pebble.
-	assessUrgency func() (shouldPostpone, shouldPace bool)
-	isPostponed   atomic.Bool
-	isPaced       atomic.Bool
-	// workStart belongs to the goroutine of the running compaction.
-	workStart time.Time
+	// isPostponed is the latest result of shouldPostpone, which TrySchedule cannot call under the lock of Pebble.
+	shouldPostpone func() bool
+	isPostponed    atomic.Bool
 
 	// mutex is held while reschedule starts a compaction.
 	mutex          sync.Mutex
@@ -36,7 +28,6 @@ func (c *compactionScheduler) Unregister() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isUnregistered = true
-	c.isPaced.Store(false)
 }
 
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
@@ -50,9 +41,7 @@ func (c *compactionScheduler) reschedule(hasCompactionEnded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isUnregistered {
-		shouldPostpone, shouldPace := c.assessUrgency()
-		c.isPostponed.Store(shouldPostpone)
-		c.isPaced.Store(shouldPace)
+		c.isPostponed.Store(c.shouldPostpone())
 	}
 	if hasCompactionEnded {
 		c.isRunning.Store(false)
@@ -68,14 +57,7 @@ func (c *compactionScheduler) reschedule(hasCompactionEnded bool) {
 	}
 }
 
-// CumulativeStats is called after every 128 keys, and may block.
-func (c *compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {
-	if c.isPaced.Load() && time.Since(c.workStart) >= pacedWork {
-		time.Sleep(pacedRest)
-		c.workStart = time.Now()
-	}
-}
-
-func (*compactionScheduler) UpdateGetAllowedWithoutPermission()        {}
-func (*compactionScheduler) Started()                                  {}
-func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind) {}
+func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
