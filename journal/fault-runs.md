@@ -87,6 +87,8 @@ bound, not the lowest.
 | d0bbb62 | The same | 30 | 7, 8 | 307, 309 | 1.186, 1.188 | Passed |
 | d0bbb62 | The same | 30 | 9 | 326 | 1.222 | **Failed**: overloaded its machine |
 | 0598c7d | The same | 30 | 7 | 310 | 1.176 | Passed |
+| ecc53cf | The same | 30 | 9, 12 | 280, 260 | 1.186, 1.175 | Passed |
+| ecc53cf | The same | 12 | 13 | 107 | 1.178 | Passed |
 
 Adding three servers, draining three and replacing one at 3,000 operations/s, while one and then all three control
 members were down, caused no refusal either.
@@ -117,8 +119,8 @@ The run needed 612 CPU-µs per operation and the generator 51, against 587 to 59
 #### Causes
 
 The failed verdict was **not reproduced**. The old build kept up with seed 9 for 740 s while its machine was cut to 7 and then 6 cores, and it passed 4 minutes
-at 13,000, 16,000 and 17,000 operations/s, with a queue of up to 7.4 of the permitted 10 s. What did repeat is the throughput: 7,200 to 9,200 of 10,000
-operations/s for 5 to 10 s of each large recovery. Three factors multiply. That the third made it last four minutes is inferred.
+at 13,000, 16,000 and 17,000 operations/s, with a queue of up to 7.4 of the permitted 10 s. What did repeat is the throughput: 7,200 to 9,500 of 10,000
+operations/s for 5 to 10 s of many large recoveries. Three factors multiply. That the third made it last four minutes is inferred.
 
 1. **The generator was the bottleneck.** Below 17,400 operations/s it had one thread. During a recovery `schedstat` showed it running for 0.38 s per second and waiting
    for a CPU for 0.6 s. The proxies had 700 to 1,000 requests in progress, against 1,500 in a closed loop with the same 2,048 connections.
@@ -158,7 +160,7 @@ Closed loop. Throughput is that of the worst 5 s, as a share of the healthy inte
 | Passes every 3 s, or 5 s | 62, 53 | 10.7, 24 and 28 | No gain at the peak |
 | Passes every 4 s on servers that wait for others (480e91f), and a cheaper `/status` | 65 | 10.8, 27 | Chosen: during the outage, listing fell from 0.89 to 0.37 cores, and `/status` from 0.17 to 0.07 at its peak |
 | Those, and a slowdown of up to 16 from 2 ms of queueing | 75, 76 | 10.5, 28 and 32 | **Chosen** (6696e85) |
-| The same from 1 ms | 72 | 10.6, 31 | No better |
+| The same from 1 ms | 70 | 10.6, 31 | No better |
 | The same for catch-up too; with a slowdown of up to 32 | 66; 78 | 12.5 and 13.2, 34 and 32 | Delays the votes |
 
 Listing each record without a second copy (d91cade) was not timed by itself. Listings were a sixth of all allocations.
