@@ -106,11 +106,31 @@ On 4 cores with a load average above 100, `TestBacklogWaitsForADownServerWithout
 of 50. In 14 of the 15 logged surveys the server's probe had reached at most 3 slots, so it ranked itself first or second.
 Overload thus added surveys that could decide nothing. A server now takes that turn only if it reaches 5 slots.
 
-These failures at that load, with the tests' 1 s deadline, remain. The causes are read from the code, not traced.
+## Planned moves that lost a fragment
 
-| Test | Failures in 17 runs | Probable cause |
+`TestDrainCopiesFragmentsUnderWrites` failed in 2 of 17 runs at that load, because the new holder decoded. A trace showed
+30 fetches that failed, the first ones within 1 ms with "down or silent". The move skipped them, as the copy was meant
+to be only a head start. That assumed 10 other fragments. With 4 other disks wiped, the join counted the object as lost,
+and the old holder dropped the tenth fragment. An object written after the last scan was lost in the same way, without
+any failed fetch. Both were reproduced, and are now in `move_test.go`.
+
+| Option | Outcome |
+|---|---|
+| Retry every failed fetch | Not built: a corrupt fragment would block the drain of a failing disk |
+| Retry timeouts and refusals | 72ee039. It does not cover later writes. |
+| Scan again before the epoch changes | Not built: it only shortens the interval |
+| Before reporting the join, copy what is still missing from the old holder | d2c4328. It skipped keys with an abstention and waited for ever for a wiped old holder, until 161576d. |
+
+The simulator has neither the retry nor the handover, because both are in `internal/repair`.
+
+## Other failures under overload
+
+Traced on 4 cores at load averages of 170 to 210.
+
+| Test | Evidence | Change |
 |---|---|---|
-| `TestHandoffFragmentsAreCopiedHome` | 3 | The handoff holder timed out, so the fragment was decoded |
-| `TestDrainCopiesFragmentsUnderWrites` | 2 | A planned move skips a fragment whose fetch timed out, and decodes it later |
-| `TestInterruptedCommitOfCorruptVersionIsNotFinished` | 2 | The write failed before its commit, which left nothing to verify |
-| `TestFiftyServersRestartUnderReadsWithABacklog` | 1 | A read passed its deadline |
+| `TestBudgetOfDownloadThatLosesServers` | The one failure took 31.1 s and 152 windows. A client that pauses for 31 s gets the same error after 144 windows, and after 29 s the whole object in 852. In 22 loaded runs the restarts took up to 27.4 s, and the rest at most 4.2 s. | The client reads every 20 s, within the proxy's 30 s stall timeout |
+| `TestHandoffFragmentsAreCopiedHome` | In all 6 decodes no fetch had failed: the survey lacked the handoff's holder. Decoding is then right. | The test refuses the fetches of a decode, and a unit test checks the choice of the source |
+| `TestInterruptedCommitOfCorruptVersionIsNotFinished` | In 11 of 12 failures the write passed its deadline before any commit. In the other, repair did finish the version. Both traced repetitions of that, in 401 runs, had 10 intact indexes: the test had missed a fragment. | The test repeats the write, and stops late lands. It then passed 146 of 146 runs. |
+| `TestFiftyServersRestartUnderReadsWithABacklog` | In 4 traced failures the read had asked all 14 slots and had at most 1 reply. A 5 ms sleep in the process, which runs all 182 servers, took 3.5 to 4.7 s meanwhile. | None: excusing a stalled process would also excuse repair that takes all processors |
+| `TestPromisesHoldUnderFaults/LagThenLoseDisks` | Not traced. It failed 3 times. In the 2 logs that were read, writes got 503 after more than 5 s, all through the proxy without a cache. | None |

@@ -52,7 +52,7 @@ func TestAbandonedMarkersAreCollectedAcrossRestarts(t *testing.T) {
 	}
 	for _, s := range holders[:3] {
 		c.waitUntil(func(t require.TestingT) { require.NotEqual(t, abandoned.ID, getState(t, s, key).State.ID) })
-		require.Positive(t, s.service.metrics.abandonedMarkerCount.Load())
+		c.waitUntil(func(t require.TestingT) { require.Positive(t, s.service.metrics.abandonedMarkerCount.Load()) })
 		c.stop(s)
 		c.start(s)
 		state := getState(t, s, key)

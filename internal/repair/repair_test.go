@@ -233,6 +233,18 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 	down := c.servers[:4]
 	c.stop(down...)
 	c.putObject(key, 20_000)
+	// A server rightly decodes if its probe of the handoff's holder times out. Here that fails, and it retries.
+	for _, s := range c.servers {
+		clients := map[string]bool{}
+		if s.server != nil {
+			for _, fragment := range getState(t, s, key).Fragments {
+				clients[c.getHolders(key)[fragment.Index].node.Name] = true
+			}
+		}
+		s.setIntercept(func(call rpc.Call, payload []byte) bool {
+			return !isRepairFetch(call, payload) || clients[call.ClientName()] || dropRequests(protocol.RequestRead)(call, payload)
+		})
+	}
 	c.start(down...)
 	c.waitForRepair()
 	for _, s := range c.servers {
@@ -241,10 +253,27 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 	for _, s := range down {
 		status := s.service.GetStatus().Repair
 		require.Positive(t, status.RebuiltBytes)
-		require.Equal(t, status.RebuiltBytes, status.FetchedBytes)
+		// If the copy times out, the attempt to decode still gets the holder's own fragment.
+		require.LessOrEqual(t, status.FetchedBytes, status.RebuiltBytes*(1+s.service.metrics.failedRebuildCount.Load()))
 	}
 	c.stop(c.servers[4:8]...)
 	c.checkObjects()
+}
+
+func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
+	const index = 3
+	for holder := range (protocol.AllSlots &^ (1 << index)).All() {
+		rebuild := protocol.Rebuild{Index: index}
+		for slot := range (protocol.AllSlots &^ (1 << index)).All() {
+			rebuild.Sources[slot].Add(slot)
+		}
+		rebuild.Sources[holder].Add(index)
+		for range 100 { // The order of the sources is random.
+			r := rebuilder{Rebuild: &rebuild}
+			r.listSources()
+			require.Equal(t, []*source{{slot: holder, index: index}}, r.selectSources())
+		}
+	}
 }
 
 func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
@@ -376,11 +405,25 @@ func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
 					return call.Lane() != rpc.LaneRepair && (i == 0 || dropRequests(protocol.RequestCommit)(call, payload))
 				})
 			}
-			data := c.generateBytes(size)
-			_, err := c.tryPut(key, data, object.PartIdentity{})
-			require.ErrorIs(t, err, object.ErrUnavailable)
-			time.Sleep(c.timing.Deadline) // The last lands and the commit arrive.
-			unfinished := getState(t, holders[0], key).State.ID.Version
+			var data []byte
+			committed := getState(t, holders[0], key).State.ID.Version
+			unfinished := committed
+			// On a busy machine, a write can pass its deadline before its commit.
+			for start := time.Now(); unfinished == committed; unfinished = getState(t, holders[0], key).State.ID.Version {
+				require.Less(t, time.Since(start), waitTimeout)
+				data = c.generateBytes(size)
+				_, err := c.tryPut(key, data, object.PartIdentity{})
+				require.ErrorIs(t, err, object.ErrUnavailable)
+				time.Sleep(c.timing.Deadline) // The last lands and the commit arrive.
+			}
+			// A fragment that landed after the corruption would be a tenth intact one.
+			for _, s := range holders {
+				s.setIntercept(func(rpc.Call, []byte) bool { return false })
+			}
+			time.Sleep(c.timing.Deadline)
+			for _, s := range holders {
+				require.NoError(t, s.server.Barrier())
+			}
 			chunkLength := min(size, erasure.MaxStripeLength) / protocol.DataFragmentCount
 			for index := range protocol.Slot(5) {
 				// A handoff may have made a second copy of the fragment.
@@ -394,7 +437,7 @@ func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
 			for _, s := range holders {
 				s.setIntercept(func(call rpc.Call, payload []byte) bool {
 					isVerifying.CompareAndSwap(false, isRepairFetch(call, payload))
-					return true
+					return dropRequests(protocol.RequestLand)(call, payload)
 				})
 			}
 			c.waitUntil(func(t require.TestingT) { require.True(t, isVerifying.Load()) })
