@@ -119,7 +119,7 @@ any failed fetch. Both were reproduced, and are now in `move_test.go`.
 | Retry every failed fetch | Not built: a corrupt fragment would block the drain of a failing disk |
 | Retry timeouts and refusals | 72ee039. It does not cover later writes. |
 | Scan again before the epoch changes | Not built: it only shortens the interval |
-| Before reporting the join, copy what is still missing from the old holder | d2c4328. It skipped keys with an abstention and waited for ever for a wiped old holder, until 161576d. |
+| Before reporting the join, copy what is still missing from the old holder | d2c4328. It skipped keys with an abstention and waited for ever for a wiped old holder, until 161576d. An unfinished write's marker hid the current version from it, until 7b6b0a3. |
 
 The simulator has neither the retry nor the handover, because both are in `internal/repair`.
 
