@@ -137,3 +137,19 @@ twice, in both traces that were read because its disk had been rolled back in be
 `BenchmarkHealthyRead` took 4.9 to 6.1 µs before these changes and 5.2 to 5.8 µs after, in five alternating runs on shared cores.
 
 **The fifth, 4130808, was an error of the check.** It sent the final reads while five idle servers were still paused. They now wait for the pauses to end.
+
+## The rate on fresh seeds
+
+| Code | Fresh seeds | Refusals | Other failures |
+|---|---|---|---|
+| 24cfdfd | 1,200,000 from 10,000,001 | 0 | 1 |
+| b61a7ee | 2,100,000 from 13,000,001 | 2 | 0 |
+| With the second reply timeout | 1,900,000 between 17 and 20 million | 2 | 0 |
+| With the reserve beside stalled probes | 1,500,000 between 20 and 23 million | 3 | 1 |
+| 8292ad0 | 1,000,000 from 30,000,001 | 1 | 1 |
+
+Each fix closed its case, but these counts show no fall in the rate of avoidable refusals. The plan is a greedy heuristic, and each
+batch finds another schedule in which it runs short. [Simulator](../docs/simulator.md#result) lists the last two failures. Fixes that were not tried:
+
+- 30582462: keep a target while a pending first reply can still complete it.
+- 30964271: let a new holder copy from a replaced server that still runs, as it does after a planned move. Failing the PUT would not help, since its marker is committed by then.
