@@ -11,6 +11,8 @@ type committer struct {
 	confirmSent, finished            bool
 	// abridged holds the slots whose commit has only the ID and the tags of state.
 	abridged SlotSet
+	// lacksFragments withholds the success of a Write that has lost fragments since startCommit.
+	lacksFragments bool
 }
 
 // Result returns the state that a successful change committed.
@@ -47,24 +49,33 @@ func (c *committer) sendCommits(slots SlotSet) {
 func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 	standing, usable := c.screenReply(slot, reply)
 	if tag == tagCommit {
-		c.commitPending.Remove(slot)
-		if usable && standing != StandingJoining && reply.State.ID.Covers(&c.state.ID) {
-			c.holders.Add(slot)
-			if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
-				c.complete.Add(slot)
-			}
-		} else if usable && c.abridged.Contains(slot) || c.claimResend(slot, reply) {
-			c.abridged.Remove(slot)
-			c.sendCommits(1 << slot)
-		}
+		c.recordCommitReply(slot, standing, usable, reply)
 	}
-	if changed := c.reroute(); changed != 0 {
+	c.redirectCommits(c.reroute())
+	c.advanceCommit()
+}
+
+func (c *committer) recordCommitReply(slot Slot, standing Standing, usable bool, reply *Reply) {
+	c.commitPending.Remove(slot)
+	if usable && standing != StandingJoining && reply.State.ID.Covers(&c.state.ID) {
+		c.holders.Add(slot)
+		if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
+			c.complete.Add(slot)
+		}
+	} else if usable && c.abridged.Contains(slot) || c.claimResend(slot, reply) {
+		c.abridged.Remove(slot)
+		c.sendCommits(1 << slot)
+	}
+}
+
+// redirectCommits discards the replies of the previous servers of changed, and commits on the new ones.
+func (c *committer) redirectCommits(changed SlotSet) {
+	if changed != 0 {
 		c.holders &^= changed
 		c.complete &^= changed
 		c.commitPending &^= changed
 		c.sendCommits(changed)
 	}
-	c.advanceCommit()
 }
 
 func (c *committer) handleCommitError(slot Slot, tag Tag) {
@@ -86,7 +97,7 @@ func (c *committer) handleCommitTimer(timer Timer) {
 }
 
 func (c *committer) advanceCommit() {
-	if c.holders.Count() >= CommitQuorum {
+	if !c.lacksFragments && c.holders.Count() >= CommitQuorum {
 		c.finish(nil)
 	}
 	if !c.done {

@@ -23,7 +23,9 @@ type WriteOptions struct {
 	Placements *Placements
 }
 
-// Write lands the fragments of a new version, then commits its marker.
+// Write lands the fragments of a new version, then commits its marker. Landing continues until the
+// result, so that no success counts a fragment that is known to be lost. No fragment is sent after the
+// result, when the driver no longer has the bytes.
 type Write struct {
 	committer
 	votes
@@ -78,13 +80,35 @@ func (w *Write) sendFragment(slot, index Slot) {
 
 // HandleReply implements Operation.
 func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
-	if w.committing {
+	if w.done {
 		w.handleCommitReply(slot, tag, reply)
 		return
 	}
-	index := Slot(tag - tagLand)
-	w.outstanding[slot].Remove(index)
 	standing, usable := w.screenReply(slot, reply)
+	if tag != tagCommit {
+		w.recordLandReply(slot, Slot(tag-tagLand), standing, usable, reply)
+	} else if w.recordCommitReply(slot, standing, usable, reply); usable {
+		w.Slow.Remove(slot)
+		w.resendLostFragments(slot, reply)
+	}
+	changed := w.reroute()
+	w.discardVotes(changed)
+	for slot := range changed.All() {
+		w.sent[slot], w.outstanding[slot], w.landed[slot], w.resent[slot] = 0, 0, 0, 0
+		// The new server lacks the earlier pieces of a large object.
+		if w.failed.Add(slot); w.options.Placements == nil {
+			w.failed.Remove(slot)
+			w.sendFragment(slot, slot)
+		}
+	}
+	if w.committing {
+		w.redirectCommits(changed)
+	}
+	w.advanceLanding()
+}
+
+func (w *Write) recordLandReply(slot, index Slot, standing Standing, usable bool, reply *Reply) {
+	w.outstanding[slot].Remove(index)
 	switch {
 	case usable && standing != StandingJoining:
 		w.recordVote(slot, standing, reply)
@@ -101,27 +125,37 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	default:
 		w.failed.Add(slot)
 	}
-	changed := w.reroute()
-	w.discardVotes(changed)
-	for slot := range changed.All() {
-		w.sent[slot], w.outstanding[slot], w.landed[slot], w.resent[slot] = 0, 0, 0, 0
-		// The new server lacks the earlier pieces of a large object.
-		if w.failed.Add(slot); w.options.Placements == nil {
-			w.failed.Remove(slot)
-			w.sendFragment(slot, slot)
+}
+
+// resendLostFragments stops counting the fragments that a restarted server lacks by its commit reply, and
+// sends them again unless they had earlier pieces.
+func (w *Write) resendLostFragments(slot Slot, reply *Reply) {
+	if w.boots[slot] == reply.Clock.Boot || reply.State.ID.Version != w.state.ID.Version {
+		return
+	}
+	lost := w.landed[slot] &^ reply.Held
+	w.boots[slot], w.landed[slot] = reply.Clock.Boot, w.landed[slot]&^lost
+	if w.options.Placements == nil {
+		for index := range lost.All() {
+			w.sendFragment(slot, index)
 		}
 	}
-	w.advanceLanding()
 }
 
 // HandleError implements Operation.
 func (w *Write) HandleError(slot Slot, tag Tag) {
-	if w.committing {
+	if w.done || tag == tagCommit {
 		w.handleCommitError(slot, tag)
-		return
+	} else {
+		w.recordLandError(slot, Slot(tag-tagLand))
 	}
-	// As claimReconnect does for a slot, each fragment gets one resend, since they fail together.
-	index := Slot(tag - tagLand)
+	if !w.done {
+		w.advanceLanding()
+	}
+}
+
+// recordLandError gives each fragment one resend, as claimReconnect does for a slot, since they fail together.
+func (w *Write) recordLandError(slot, index Slot) {
 	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) {
 		w.failed.Add(slot)
 	} else {
@@ -129,21 +163,20 @@ func (w *Write) HandleError(slot Slot, tag Tag) {
 		w.Slow.Add(slot)
 		w.sendFragment(slot, index)
 	}
-	w.advanceLanding()
 }
 
 // HandleTimer implements Operation.
 func (w *Write) HandleTimer(timer Timer) {
-	if w.committing || timer == TimerDeadline {
+	if w.done || timer == TimerDeadline {
 		w.handleCommitTimer(timer)
 		return
 	}
 	w.timedOut = w.timedOut || timer == TimerReplyTimeout
-	w.Slow |= w.findWaiting()
+	w.Slow |= w.findWaiting() | w.commitPending
 	w.advanceLanding()
 }
 
-// findWaiting returns the slots that owe a reply.
+// findWaiting returns the slots that owe the reply to a land.
 func (w *Write) findWaiting() (waiting SlotSet) {
 	for slot, indexes := range &w.outstanding {
 		if indexes != 0 {
@@ -160,6 +193,11 @@ func (w *Write) advanceLanding() {
 	}
 	waiting := w.findWaiting()
 	switch {
+	case w.committing && !isSafe && waiting|w.commitPending == 0:
+		w.end(ErrUncommitted) // ErrNotLanded would promise that the version is never visible.
+	case w.committing:
+		w.lacksFragments = !isSafe
+		w.advanceCommit()
 	case isSafe && w.options.LandOnly:
 		w.end(nil)
 	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut:

@@ -76,3 +76,27 @@ func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 		require.True(t, write.committing, name)
 	}
 }
+
+func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.T) {
+	for fragmentCount, expected := range map[Slot]error{12: ErrUncommitted, 13: nil} {
+		var placements Placements
+		for slot := range fragmentCount {
+			placements[slot].Add(slot)
+		}
+		var queue landQueue
+		var write Write
+		write.Init(Route{Sender: &queue}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, Placements: &placements})
+		landCount := 0
+		for write.Start(); !write.IsDone(); queue = queue[1:] {
+			call, reply := queue[0], Reply{Clock: Instant{Boot: 1}}
+			if call.tag == tagCommit {
+				reply.State, reply.Assignment = write.state, &Assignment{Epoch: 1, Nodes: [SlotCount]NodeID{0: 15}}
+			} else {
+				landCount++
+			}
+			write.HandleReply(call.slot, call.tag, &reply)
+		}
+		require.Equal(t, expected, write.Err(), "fragment_count=%d", fragmentCount)
+		require.EqualValues(t, fragmentCount, landCount)
+	}
+}

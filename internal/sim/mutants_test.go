@@ -137,6 +137,12 @@ var mutants = []mutant{
 		{"read.go", "c.delivered, c.probed = c.delivered&^slots, c.probed&^slots", "OLD; if BROKEN && r.findReporters(c.version) == 0 { c.delivered, c.received = 0, 0 }"}}},
 	{name: "read relies on stalled slots", script: "TestReadChangesTargetWhenFollowUpsStall", edits: []edit{
 		{"read.go", "r.timedOut, r.stalled = true, r.followUpPending", "OLD; if BROKEN { r.stalled = 0 }"}}},
+	{name: "success counts fragments of replaced servers", script: "TestPutReplacesFragmentsOfServersReplacedDuringCommit", edits: []edit{
+		{"write.go", "for slot := range changed.All() {", "OLD if BROKEN && w.committing { break };"}}},
+	{name: "success counts fragments of wiped disks", script: "TestPutReplacesFragmentsOfDisksWipedDuringCommit", edits: []edit{
+		{"write.go", "w.resendLostFragments(slot, reply)", "if !BROKEN { OLD }"}}},
+	{name: "success does not wait for resent fragments", script: "TestPutIsRefusedIfLostFragmentCannotBeReplaced", edits: []edit{
+		{"write.go", "w.lacksFragments = !isSafe", "OLD && !BROKEN"}}},
 	{name: "part does not wait for all slots", edits: []edit{
 		{"write.go", "isSafe && w.options.AwaitsAllSlots", "OLD && !BROKEN"}}},
 	{name: "handoff dropped at any confirm", script: "TestHandoffFragmentsDroppedJustAfterDiskLosses", edits: []edit{

@@ -169,6 +169,9 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 
 func (r *clientRequest) observeSend(m *message) bool {
 	request := &m.call.request
+	if request.Kind == protocol.RequestLand && r.outcome != outcomePending {
+		r.cluster.fail(CheckBytes, "%v: index=%d is sent after the result, when the proxy has released the bytes", r, request.Fragment.Index)
+	}
 	if request.Kind != protocol.RequestCommit {
 		return true
 	}
@@ -187,15 +190,17 @@ func (r *clientRequest) observeSend(m *message) bool {
 func (r *clientRequest) observeReroute(slots protocol.SlotSet) {
 	r.transfers = slices.DeleteFunc(r.transfers, func(t transfer) bool { return slots.Contains(t.slot) })
 	for slot := range slots.All() {
-		if !r.isCommitSent {
-			r.acknowledgedLands[slot] = 0
-		}
+		r.acknowledgedLands[slot] = 0
 	}
 }
 
 func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {
 	if call.request.Kind == protocol.RequestLand && reply.Status == protocol.StatusOK {
 		r.acknowledgedLands[call.slot].Add(call.request.Fragment.Index)
+		r.landBoots[call.slot] = reply.Clock.Boot
+	}
+	if call.request.Kind == protocol.RequestCommit && reply.State.ID.Version == r.version && reply.Clock.Boot != r.landBoots[call.slot] {
+		r.acknowledgedLands[call.slot] &= reply.Held
 	}
 	if reply.Assignment != nil {
 		r.proxy.learnAssignment(reply.Assignment)

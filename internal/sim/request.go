@@ -78,8 +78,10 @@ type clientRequest struct {
 	version      protocol.Version
 	isCommitSent bool
 	marker       *protocol.Marker
-	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT.
+	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT, less those that a later
+	// reply has shown to be lost. landBoots holds the boot of each slot's last acknowledgement.
 	acknowledgedLands [protocol.SlotCount]protocol.SlotSet
+	landBoots         [protocol.SlotCount]protocol.BootID
 	// landedAt is the last time at which a server stored a fragment of a PUT.
 	landedAt time.Duration
 	// lossCount is the number of faults that have destroyed fragments of a PUT.

@@ -73,6 +73,58 @@ func TestCommitFollowsNewEpoch(t *testing.T) {
 	})
 }
 
+// beginPutWithTwelveFragments returns a PUT that has landed on slots 0-11 only, and the rule that holds its commits.
+func (s *script) beginPutWithTwelveFragments() (put *clientRequest, commits *rule) {
+	s.hold(landsTo(span(12, 13)))
+	commits = s.hold(s.via(0, commitsTo(allSlots)))
+	put = s.begin(0, requestPut)
+	require.Equal(s.t, span(0, 11), s.findFragments(put))
+	return put, commits
+}
+
+func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2, commits := s.beginPutWithTwelveFragments()
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		require.True(s.t, s.tryChangeHolder(1, s.servers[15]))
+		s.settle()
+		commits.release()
+		s.requireOutcome(v2, outcomeSuccess)
+		s.wipeDisks(span(2, 3))
+		s.requireData(v2)
+	})
+}
+
+func TestPutReplacesFragmentsOfDisksWipedDuringCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2, commits := s.beginPutWithTwelveFragments()
+		s.wipeDisks(span(0, 1))
+		late := s.hold(commitsTo(span(10, 13))) // The quorum needs the replies of slots 0 and 1.
+		commits.release()
+		s.requireOutcome(v2, outcomeSuccess)
+		late.release()
+		s.wipeDisks(span(2, 3))
+		s.requireData(v2)
+	})
+}
+
+func TestPutIsRefusedIfLostFragmentCannotBeReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.stop(span(12, 13))
+		commits := s.hold(commitsTo(allSlots))
+		v2 := s.begin(0, requestPut)
+		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.settle()
+		lands := s.hold(landsTo(allSlots))
+		commits.release()
+		require.Equal(s.t, span(1, 11), s.findMarkers(v2)&^only(0))
+		s.forEachHolder(allSlots, func(holder *server) { holder.isDiskFull = true })
+		lands.release()
+		s.requireOutcome(v2, outcomeRefused)
+		require.ErrorIs(s.t, v2.err, protocol.ErrUncommitted)
+	})
+}
+
 func TestWriteBackIsRepeatedInNewEpoch(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
