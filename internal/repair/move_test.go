@@ -115,6 +115,8 @@ func (c *testCluster) drainWithTenthFragment() (drained, added *testServer) {
 func TestJoinCopiesTheTenthFragmentFromThePreviousHolder(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	drained, added := c.drainWithTenthFragment()
+	// Only a join reads this record, so the archives of package compatibility do not cover its format.
+	require.Equal(t, []byte{1, byte(drained.node.ID)}, added.service.store.GetRecord("previous-holder/0"))
 	c.stop(drained, added)
 	c.clearIntercepts()
 	c.start(drained, added)
