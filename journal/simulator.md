@@ -111,3 +111,36 @@ server from the reachable set of the requests in progress.
 The two "states that need an overwrite" were documented as needing restarts of all but four servers. The first needs
 fewer: with 8 markers of an unrebuildable version, two restarted servers abstain for good. That cannot be told from an
 acknowledged write whose other two holders were rolled back, so only the text changed.
+
+## Fragments lost during a commit
+
+At 8292ad0, seed 30964271 left an acknowledged write with 9 fragments. The first diagnosis was that three replacements
+exceed the promise of two losses, that the proxy could not know of them, and that the fault budget had miscounted. A model that
+had not written the code then read the trace:
+
+| Time (ms) | Event |
+|---|---|
+| 743.556 | Slot 11 is replaced |
+| 743.810 | The PUT begins in epoch 1 |
+| 743.931 | Slots 2 and 9 are replaced |
+| 744.094 | 12 fragments have landed, 3 of them on those servers. The PUT sends its commit. |
+| 744.225, 744.349 | Commit replies tell the PUT that slots 11 and 2 were replaced |
+| 744.489 | The PUT succeeds, **knowing of only 10 fragments** on slot holders |
+| 745.833, 746.800 | The late fragments 4 and 5 are refused for their epoch, and are not resent |
+
+The proxy did know of two replacements, and a single further loss destroyed the write. It discarded the markers of replaced
+servers, but stopped tracking fragments at the commit. The `durability` check had the same exemption, so only the final
+`convergence` check noticed. A disk wiped between a land and its commit had the same effect.
+
+| Option | Outcome |
+|---|---|
+| Charge the earlier replacement to the fault budget | Not done. The budget does omit it, but correcting that would have hidden the defect. |
+| Only refuse the PUT | Not tried. The marker is committed by then, so the key would still be unreadable. |
+| Let a new holder copy from a replaced server | Not tried. A server that is replaced as lost may be gone. |
+| Continue landing until the result | Chosen (4b36618). The proxy still has the bytes, and a write without a failed or late land sends no further message. |
+
+A large object cannot land a fragment again, so it is refused if the rest do not survive two losses. The error is
+`ErrUncommitted`, because a multipart completion takes `ErrNotLanded` to mean that nothing is visible.
+
+Without its exemption, the check fails the old code at the acknowledgement, in that seed and in three new scripts. With the fix the
+seed lands all 14 fragments. Its PUT then gets a permitted 503, since 3 slots are joining and 2 are cut off.
