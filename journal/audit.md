@@ -108,3 +108,34 @@ The general load spreads 12 clients over 4 keys and 3 proxies, so changes rarely
 
 **Wrong guess.** The first version had another proxy overwrite the key five times a second throughout. That explained every lost
 change, so it now does so only before the faults.
+
+## Long runs
+
+| Commit | Requests | Violations | Refusals beyond 4 faults | With a failed proxy | At the start of a tolerated fault |
+|---|---|---|---|---|---|
+| 324634d | 453,365 | 0 | 6,206 | 3,309 | 2 |
+| 4b36618 | 523,977 | 0 | 5,099 | 3,334 | 14 |
+
+The last 14 are GETs of `OneWayCuts`, in the phase in which each proxy loses 4 other servers. Two windows cover them, and the
+log names the inner one, so `docs/audit.md` counts them as beyond 4 faults.
+
+## Refusals on a starved machine
+
+`LagThenLoseDisks` failed 3 of about 35 times on 4 cores at load averages of 170 to 210, with writes that got 503 after more than 5 s.
+The suspects were shared rounds and the memory reserve for responsive partitions, which were both new.
+
+A temporary build of 324634d logged the messages of each failed operation. It also logged each **stall**, a 20 ms sleep that took over 400 ms, with the
+`schedstat` of the process's threads. With it, 54 runs passed at load averages up to about 300. Under a heavier mix, at up to 450, 10 of 32 failed, only by `availability`.
+
+| Evidence, from the 42 operations that passed their deadline in runs with one cluster | Value |
+|---|---|
+| Time that the operation's proxy spent in stalls meanwhile | Median 4.8 s; over 3 s in 38, and at least 1.1 s |
+| Servers that stalled meanwhile | Median 8, at least 3 |
+| CPU time of a process in the samples around those stalls | 2% |
+| Time that its most delayed thread was runnable without a CPU | 92% |
+| Operations on proxies 0, 1 and 2 | 8, 4, 30 |
+
+The cause is CPU starvation, and nothing was changed. In two writes, for example, the lands took 2.1 s, the commits were issued at once, and the proxy had read 4 of their
+replies by the deadline. The memory reserve answers `SlowDown` at once, and the three original failures had `ServiceUnavailable`. They included a delete and a large PUT, which share no round.
+
+**Wrong guess:** that only the proxy without a cache is affected. The third original failure was on proxy 2. One stall fails all operations of its proxy, so refusals come in groups.

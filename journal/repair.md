@@ -133,4 +133,4 @@ Traced on 4 cores at load averages of 170 to 210.
 | `TestHandoffFragmentsAreCopiedHome` | In all 6 decodes no fetch had failed: the survey lacked the handoff's holder. Decoding is then right. | The test refuses the fetches of a decode, and a unit test checks the choice of the source |
 | `TestInterruptedCommitOfCorruptVersionIsNotFinished` | In 11 of 12 failures the write passed its deadline before any commit. In the other, repair did finish the version. Both traced repetitions of that, in 401 runs, had 10 intact indexes: the test had missed a fragment. | The test repeats the write, and stops late lands. It then passed 146 of 146 runs. |
 | `TestFiftyServersRestartUnderReadsWithABacklog` | In 4 traced failures the read had asked all 14 slots and had at most 1 reply. A 5 ms sleep in the process, which runs all 182 servers, took 3.5 to 4.7 s meanwhile. | None: excusing a stalled process would also excuse repair that takes all processors |
-| `TestPromisesHoldUnderFaults/LagThenLoseDisks` | Not traced. It failed 3 times. In the 2 logs that were read, writes got 503 after more than 5 s, all through the proxy without a cache. | None |
+| `TestPromisesHoldUnderFaults/LagThenLoseDisks` | Operations passed their deadline while the processes [waited for a CPU](audit.md#refusals-on-a-starved-machine). | None |
