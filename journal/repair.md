@@ -134,3 +134,19 @@ Traced on 4 cores at load averages of 170 to 210.
 | `TestInterruptedCommitOfCorruptVersionIsNotFinished` | In 11 of 12 failures the write passed its deadline before any commit. In the other, repair did finish the version. Both traced repetitions of that, in 401 runs, had 10 intact indexes: the test had missed a fragment. | The test repeats the write, and stops late lands. It then passed 146 of 146 runs. |
 | `TestFiftyServersRestartUnderReadsWithABacklog` | In 4 traced failures the read had asked all 14 slots and had at most 1 reply. A 5 ms sleep in the process, which runs all 182 servers, took 3.5 to 4.7 s meanwhile. | None: excusing a stalled process would also excuse repair that takes all processors |
 | `TestPromisesHoldUnderFaults/LagThenLoseDisks` | Operations passed their deadline while the processes [waited for a CPU](audit.md#refusals-on-a-starved-machine). | None |
+
+### Open: a corruption that compaction undoes
+
+At 324634d and load averages of up to 450, `TestInterruptedCommitOfCorruptVersionIsNotFinished` failed 6 more times in about 330 runs, all with the
+large object. In 4 the version was spread, and in 2 the final read returned "other bytes". Those runs had no trace, and 735 traced runs then passed.
+
+The probable cause is in the test. Retried writes leave garbage, so an idle store compacts, and 74 of the traced runs had two copies of a fragment on one disk.
+Compaction that reads a record before `flipBit` and writes it afterwards leaves a tenth intact fragment, and finishing the version is then right.
+
+| With the garbage of 8 overwrites | Result |
+|---|---|
+| Corruption after the copy | 6 of 6 pass |
+| Corruption between compaction's read and its write | 6 of 6 spread the version |
+| The same without that assertion | 2 of 2 read "other bytes", which have the checksum of the unfinished write |
+
+The test is unchanged. It needs a store that does not compact.
