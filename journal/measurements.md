@@ -19,7 +19,11 @@ The counts were compared again later, and changed: [proxy-hot-path.md](proxy-hot
 
 ## Open questions
 
-- Overload has two outcomes at the same settings: 95% of the capacity with 2,000 requests in flight, or 60% with 4,000.
-  In the second the proxies take 215 CPU-µs per answer instead of 152. Neither was profiled. With 4,096 connections a
-  collection took 224 ms once, and the proxies are then at their memory limit, so that is the first guess.
-- One of two 60 s runs of `cold` had a GET p99 of 27 ms on a quiet host. Compactions that coincide on several servers are a guess.
+- `cold` misses its GET p99 in some 60 s runs: 25.6 and 26.6 ms against 10.9. Their write p99 was 154 and 179 ms against 27, so
+  the disk is a suspect.
+- `tiles` with 200,000 keys at 70,000/s has episodes of 3 to 5 s, about 40 s apart, in which the generator falls behind.
+  **Wrong guess: index compactions,** which take a processor for a second and can coincide. Pacing them to a quarter of a processor
+  (396d21c) gave a GET p99 of 643, 426 and 320 ms against 1,688, 561 and 684, with as many episodes, and was reverted. In a later
+  run the mean flush of the virtual disk went from 0.1 to 1 ms while the median write went from 15 to 50-120 ms, and a run
+  without that had no episode. At 20,000 writes/s, 100 ms fill the generator's default connections, and GETs then wait for one.
+  Why the disk slows down is not known.
