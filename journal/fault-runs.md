@@ -225,3 +225,14 @@ lie in the 4.4 s of a power loss of all 14.
 - A listing still waits the whole reply timeout for silent servers while a partition has fewer than 5 voters.
 - The start and catch-up of four servers still take a third of a saturated machine for about 10 s. A probe is per partition, and scans are not batched.
 - No run lasted the real reclaim age of one hour.
+
+## Runs at 52c2d8a
+
+Thirty minutes each on 8 cores; both passed. Two runs at 324634d were stopped after 25 minutes, without a verdict, for the fix in 4b36618.
+
+| Seed | Faults | Permitted refusals | Longest time to voter, to redundancy | Generator late at p99, at most |
+|---|---|---|---|---|
+| 9 | 243 | 50,919 | 12.6, 50.0 s | 1.4, 5.7 s |
+| 14 | 213 | 217,161 | 22.9, 56.6 s | 4.1, 6.6 s |
+
+A request that is 10 s late fails the run, so 8 cores leave little margin. The 22.9 s was not traced.
