@@ -40,6 +40,13 @@ func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 	return nil
 }
 
+// PlanCopy returns the Rebuild that fetches the home fragment of slot from that slot alone.
+func PlanCopy(key string, state *State, slot Slot) Rebuild {
+	rebuild := Rebuild{Key: key, State: *state, Index: slot}
+	rebuild.Sources[slot].Add(slot)
+	return rebuild
+}
+
 // copyEntries stores the confirmed entries, each marker after its fragment. Any error but
 // ErrFewFragments fails the page, so that the slot keeps its holder.
 func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) error {
@@ -56,9 +63,7 @@ func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) err
 		}
 		held := local.GetHeld(entry.State.ID.Version.ID)
 		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
-			rebuild := Rebuild{Key: entry.Key, State: entry.State, Index: slot}
-			rebuild.Sources[slot].Add(slot)
-			rebuilds = append(rebuilds, rebuild)
+			rebuilds = append(rebuilds, PlanCopy(entry.Key, &entry.State, slot))
 		}
 		// Complete retires the other indexes. One from an earlier tenure may be the server's home fragment
 		// again, in an epoch that it has yet to learn.

@@ -82,9 +82,7 @@ func (w *worker) copyFromPreviousHolder() error {
 func (w *worker) planHandover(view *protocol.Partition, records []protocol.Record) (rebuilds []protocol.Rebuild, _ error) {
 	addRebuild := func(record *protocol.Record, state *protocol.State) {
 		if state.IsLive() && !record.GetHeld(state.ID.Version.ID).Contains(view.Slot) {
-			rebuild := protocol.Rebuild{Key: record.Key, State: *state, Index: view.Slot}
-			rebuild.Sources[view.Slot].Add(view.Slot)
-			rebuilds = append(rebuilds, rebuild)
+			rebuilds = append(rebuilds, protocol.PlanCopy(record.Key, state, view.Slot))
 		}
 	}
 	var unconfirmed []*protocol.Record

@@ -137,11 +137,7 @@ func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
 		require.True(s.t, s.tryChangeHolder(12, s.servers[14]))
 		require.True(s.t, s.tryChangeHolder(13, s.servers[15]))
 		s.settle()
-		probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
-		head := s.begin(1, requestHead)
-		s.wait(timing.GetReplyTimeout())
-		probes.release()
-		s.requireState(head, v2, v2)
+		s.requireHeadAfterStalledProbes(v2)
 	})
 }
 
@@ -302,11 +298,7 @@ func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
 		s.waitForScrub(v2, span(10, 13))
 		s.wait(2 * time.Second)
 		s.restart(span(12, 13))
-		probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
-		head := s.begin(1, requestHead)
-		s.wait(timing.GetReplyTimeout())
-		probes.release()
-		s.requireState(head, v2, v2)
+		s.requireHeadAfterStalledProbes(v2)
 	})
 }
 
@@ -383,4 +375,13 @@ func TestSpareFetchesLeaveBudgetForDeferredFetch(t *testing.T) {
 		}
 		s.requireState(get, v2, v2)
 	})
+}
+
+// requireHeadAfterStalledProbes withholds the probe replies of slots 0-9 for a reply timeout.
+func (s *script) requireHeadAfterStalledProbes(expected *clientRequest) {
+	probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
+	head := s.begin(1, requestHead)
+	s.wait(timing.GetReplyTimeout())
+	probes.release()
+	s.requireState(head, expected, expected)
 }
