@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/devcluster/devclustertest"
-	"ecstore/internal/fault"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 var selectorPattern = regexp.MustCompile(`\b(ecstore_\w+|up)(\{[^}]*\})?`)

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/clienttest"
-	"ecstore/internal/devcluster/devclustertest"
-	"ecstore/internal/testport"
+	"ecstore/internal/testutil/testport"
+	"ecstore/internal/tools/devcluster/devclustertest"
+	"ecstore/test/clients"
 )
 
 // testRange replaces every range in a query, so that a fault ages out within the test.
@@ -38,7 +38,7 @@ func readFile(t *testing.T, path string) []byte {
 
 func findProgram(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
-	clienttest.RequireInstalled(t, name, err)
+	clients.RequireInstalled(t, name, err)
 	return path
 }
 

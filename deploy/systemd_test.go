@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/devcluster/devclustertest"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestUnitsAreValid(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ecstore/internal/bench"
-	"ecstore/internal/bench/client"
-	"ecstore/internal/bench/faults"
-	"ecstore/internal/bench/report"
-	"ecstore/internal/bench/workload"
-	"ecstore/internal/clusterfile"
+	"ecstore/internal/tools/bench"
+	"ecstore/internal/tools/bench/client"
+	"ecstore/internal/tools/bench/faults"
+	"ecstore/internal/tools/bench/report"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
 )
 
 type benchOptions struct {

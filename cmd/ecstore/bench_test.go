@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/bench/faults"
-	"ecstore/internal/bench/report"
-	"ecstore/internal/clusterfile"
-	"ecstore/internal/devcluster/devclustertest"
+	"ecstore/internal/tools/bench/faults"
+	"ecstore/internal/tools/bench/report"
+	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 func runBenchCommand(t *testing.T, arguments ...string) *report.Report {

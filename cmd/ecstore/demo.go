@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/demo"
+	"ecstore/internal/tools/demo"
 )
 
 func newDemoCommand() *cobra.Command {

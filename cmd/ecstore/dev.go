@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/clusterfile"
-	"ecstore/internal/devcluster"
+	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/catalog"
-	"ecstore/internal/devcluster/devclustertest"
-	"ecstore/internal/dirlock"
-	"ecstore/internal/security"
+	"ecstore/internal/base/fsutil"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 const testObjectCount = 50
@@ -86,7 +86,7 @@ func TestDevClusterKeepsDataThroughKillsAndControlOutage(t *testing.T) {
 
 	cluster.Stop()
 	for _, process := range cluster.Processes {
-		require.Zero(t, dirlock.FindHolder(process.DataDirectory), "%s is still running", process.ID)
+		require.Zero(t, fsutil.FindLockHolder(process.DataDirectory), "%s is still running", process.ID)
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/catalog"
-	"ecstore/internal/catalog/mirror"
 	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"

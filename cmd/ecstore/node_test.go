@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control"
-	"ecstore/internal/devcluster/devclustertest"
 	"ecstore/internal/placement"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestMembershipChangesKeepFullRedundancy(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/inspect"
 	"ecstore/internal/object"
 	"ecstore/internal/rpc"
+	"ecstore/internal/tools/inspect"
 )
 
 const (
@@ -45,7 +45,7 @@ func inspectObject(ctx context.Context, s *operatorSession, arguments []string) 
 				fmt.Fprintf(w, "%d\t%s\tno reply\t-\t-\t-\t-\t-\t%s\n", slot.Slot, slot.Node, slot.Error)
 				continue
 			}
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", slot.Slot, slot.Node, slot.Standing, formatMarker(slot.Marker), formatFragments(slot.Fragments))
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", slot.Slot, slot.Node, slot.ReplicaState, formatMarker(slot.Marker), formatFragments(slot.Fragments))
 		}
 	})
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/control"
-	"ecstore/internal/devcluster"
-	"ecstore/internal/security"
+	"ecstore/internal/tools/devcluster"
 )
 
 // operatorSession is the connection and the output of one operator command.

@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/admin"
+	"ecstore/internal/base/admin"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/base/fsutil"
+	"ecstore/internal/base/security"
 	"ecstore/internal/control"
-	"ecstore/internal/dirlock"
-	"ecstore/internal/fault"
 	"ecstore/internal/placement"
-	"ecstore/internal/security"
 )
 
 // process holds the flags and services that the control, storage and proxy roles share.
@@ -86,7 +86,7 @@ func (p *process) newCommand(use, short string, serve serveFunc) *cobra.Command 
 		if p.credentials, err = security.LoadCredentials(p.secretFile); err != nil {
 			return err
 		}
-		lock, err := dirlock.Acquire(p.directory)
+		lock, err := fsutil.LockDirectory(p.directory)
 		if err != nil {
 			return err
 		}

@@ -10,14 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/catalog/mirror"
+	"ecstore/internal/base/heap"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/coordinator"
-	"ecstore/internal/heap"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/s3"
+	"ecstore/internal/proxy/s3/multipart"
 	"ecstore/internal/rpc"
-	"ecstore/internal/s3"
-	"ecstore/internal/s3/multipart"
 )
 
 const (

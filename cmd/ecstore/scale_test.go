@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/admin"
-	"ecstore/internal/devcluster/devclustertest"
+	"ecstore/internal/base/admin"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestHundredNodesSurviveRackRestartAndGrowth(t *testing.T) {

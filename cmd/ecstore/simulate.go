@@ -16,7 +16,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"ecstore/internal/sim"
+	"ecstore/internal/tools/sim"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/heap"
+	"ecstore/internal/base/heap"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/repair"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
+	"ecstore/internal/storage/repair"
 )
 
 // storageOverhead is the Go heap that a storage server may use beyond its cache.
@@ -34,13 +34,13 @@ func newStorageCommand() *cobra.Command {
 	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		if cacheSize >= minTunedCache {
-			heap.Configure(int64(cacheSize) - store.GetOffHeapBytes(int64(cacheSize)) + storageOverhead)
+			heap.Configure(int64(cacheSize) - engine.GetOffHeapBytes(int64(cacheSize)) + storageOverhead)
 		}
 		node, err := p.waitForOwnNode(ctx)
 		if err != nil {
 			return err
 		}
-		options := store.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
+		options := engine.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
 		options.MinCommitInterval = commitInterval
 		for {
 			if err := serveStorageBoot(ctx, p, node, options); !errors.Is(err, errIndexDamage) {
@@ -57,7 +57,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 // serveStorageBoot opens the store and serves until ctx ends or the store has to be reopened.
-func serveStorageBoot(parent context.Context, p *process, node placement.Node, options store.Options) error {
+func serveStorageBoot(parent context.Context, p *process, node placement.Node, options engine.Options) error {
 	ctx, endBoot := context.WithCancelCause(parent)
 	defer endBoot(nil)
 	options.OnIndexDamage = func(cause error) { endBoot(fmt.Errorf("%w: %w", errIndexDamage, cause)) }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 )
 
 // ListEntries implements mirror.Replica.

@@ -13,7 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 )
 
 // barrierInterval bounds the etcd reads that unknown names cause to 200 per second and proxy.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/protocol"
-	"ecstore/internal/security"
 )
 
 func TestCatalogIsCurrentAcrossClients(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"ecstore/internal/admin"
+	"ecstore/internal/base/admin"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/admin"
+	"ecstore/internal/base/admin"
 	"ecstore/internal/protocol"
 )
 

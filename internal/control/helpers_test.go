@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/admin"
-	"ecstore/internal/catalog"
+	"ecstore/internal/base/admin"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/security"
-	"ecstore/internal/testport"
+	"ecstore/internal/testutil/testport"
 )
 
 var testCredentials = security.GenerateCredentials()

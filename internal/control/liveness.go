@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/admin"
+	"ecstore/internal/base/admin"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )

@@ -10,7 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 )
 
 func TestWaitForReplicas(t *testing.T) {

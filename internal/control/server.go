@@ -18,8 +18,8 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/placement"
-	"ecstore/internal/security"
 )
 
 // ServerOptions configures one member of the control plane.

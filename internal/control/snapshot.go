@@ -5,8 +5,8 @@ import (
 	"maps"
 	"os"
 
-	"ecstore/internal/catalog"
-	"ecstore/internal/durable"
+	"ecstore/internal/base/fsutil"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 )
 
@@ -23,7 +23,7 @@ type snapshot struct {
 
 func writeSnapshot(path string, s *state) error {
 	data := encodeJSON(snapshot{snapshotFormat, s.clusterMap.Encode(), s.settings, s.buckets, s.accessKeys})
-	return durable.WriteFile(path, []byte(data), 0o600)
+	return fsutil.WriteFile(path, []byte(data), 0o600)
 }
 
 func readSnapshot(path string) (*state, error) {

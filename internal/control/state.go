@@ -4,7 +4,7 @@ import (
 	"maps"
 	"strings"
 
-	"ecstore/internal/catalog"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 )
 

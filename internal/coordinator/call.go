@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
 )
 
 // callToken identifies a call of a Run.

@@ -45,7 +45,7 @@ func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply, arrived tim
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}
-	if reply.Status == protocol.StatusOK && reply.Standing != protocol.StandingVoter && !r.joining.Contains(slot) {
+	if reply.Status == protocol.StatusOK && reply.ReplicaState != protocol.ReplicaVoter && !r.joining.Contains(slot) {
 		node.setConditions(conditionNonVoter, true)
 	}
 	if reply.Status == protocol.StatusFailed && r.lane == rpc.LaneInteractive {

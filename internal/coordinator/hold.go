@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"ecstore/internal/prefetch"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
 

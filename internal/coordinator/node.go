@@ -6,7 +6,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
 )
 
 // condition is a set of hints about a server. Hints affect only which servers are asked first.

@@ -6,7 +6,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
 )
 
 // Attacher completes requests with what the protocol does not handle: fragment bytes and streams.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/security"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
 )
 
 // outcome is one call of a Run into its Operation.

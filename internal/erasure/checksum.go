@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"ecstore/internal/crc"
+	"ecstore/internal/base/crc"
 	"ecstore/internal/protocol"
 )
 

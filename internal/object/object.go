@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 )
 

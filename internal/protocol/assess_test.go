@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOverwriteInFlightNeedsNoSurvey(t *testing.T) {
+func TestOverwriteInFlightNeedsNoInventoryQuery(t *testing.T) {
 	now := Instant{Boot: 1, Uptime: time.Hour}
 	previous := Version{DataTimestamp{}.advance(1), VersionID{1}}
 	current := Version{previous.Timestamp.advance(2), VersionID{2}}

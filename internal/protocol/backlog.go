@@ -15,8 +15,8 @@ const (
 	longOutageDeadlines = 12
 	// maxRetryDeadlines bounds the delay between two examinations of a key that stays unsettled.
 	maxRetryDeadlines = 12
-	// maxYoungKeys bounds repairState.young.
-	maxYoungKeys = 4096
+	// maxRecentKeys bounds repairState.recent.
+	maxRecentKeys = 4096
 )
 
 // peerView is the outcome of probing all slots.
@@ -31,8 +31,8 @@ type repairPass struct {
 	isActive bool
 	// isRetry includes the keys that an earlier pass has examined.
 	isRetry bool
-	// resurveys also includes those that only wait for a server.
-	resurveys bool
+	// repeatedQueries also includes those that only wait for a server.
+	repeatedQueries bool
 	// hasProbed says that the pass had a reason to look at the peers.
 	hasProbed, hasRecords bool
 	after                 uint64
@@ -44,9 +44,9 @@ type repairPass struct {
 	probeSequence uint64
 	skippedAged   bool
 
-	hasSurveyed                      bool
+	hasQueried                       bool
 	deferredRebuilds, failedRebuilds bool
-	young                            map[VersionID]time.Duration
+	recent                           map[VersionID]time.Duration
 	summary                          BacklogSummary
 }
 
@@ -67,9 +67,9 @@ type repairState struct {
 	peersChanged bool
 	// outageStart is since when too many slots are unreachable for two more losses, or 0.
 	outageStart time.Duration
-	// young holds since when the server lacks its fragment of versions whose records keep changing,
+	// recent holds since when the server lacks its fragment of versions whose records keep changing,
 	// as under tag updates.
-	young map[VersionID]time.Duration
+	recent map[VersionID]time.Duration
 
 	// isSupplied says that the server has no rebuild ahead of it. hasFragments says that a pass has
 	// rebuilt all that catch-up adopted.
@@ -131,7 +131,7 @@ func (r *Recovery) beginPass(p *Partition) error {
 	if startsOver {
 		s.retryDelay = 0
 	}
-	if s.pass.resurveys = startsOver || s.pass.isRetry && s.peersChanged; s.pass.resurveys {
+	if s.pass.repeatedQueries = startsOver || s.pass.isRetry && s.peersChanged; s.pass.repeatedQueries {
 		s.peersChanged, s.examinedShared = false, 0
 	}
 	if !s.pass.isRetry {
@@ -153,8 +153,8 @@ func (r *Recovery) endPass(p *Partition) {
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
 		s.outageStart = 0
-	} else if !pass.isRetry || s.peers.ready != AllSlots && !pass.resurveys {
-		// The pass has not surveyed the keys that earlier ones counted.
+	} else if !pass.isRetry || s.peers.ready != AllSlots && !pass.repeatedQueries {
+		// The pass has not queried the keys that earlier ones counted.
 		for count, objects := range s.summary.ByFragments {
 			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)
 		}
@@ -167,7 +167,7 @@ func (r *Recovery) endPass(p *Partition) {
 		pass.sharedSequence = 0
 	}
 	s.examinedAged, s.examinedShared = pass.agedSequence, max(s.examinedShared, pass.sharedSequence)
-	s.young, s.summary, s.isSupplied = pass.young, pass.summary, !pass.deferredRebuilds
+	s.recent, s.summary, s.isSupplied = pass.recent, pass.summary, !pass.deferredRebuilds
 	if r.isOnStandby(p) {
 		interval *= standbyIntervals
 	}
@@ -181,7 +181,7 @@ func (r *Recovery) isOnStandby(p *Partition) bool {
 	if pass.hasProbed {
 		rank = r.getRank(p)
 	}
-	hasWork := pass.hasSurveyed || pass.deferredRebuilds || pass.failedRebuilds || pass.summary.AbstainingKeys > 0
+	hasWork := pass.hasQueried || pass.deferredRebuilds || pass.failedRebuilds || pass.summary.AbstainingKeys > 0
 	return pass.hasRecords && !hasWork && rank >= degradedRanks
 }
 
@@ -206,7 +206,7 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 	s, self := &r.repair, SlotSet(1)<<p.Slot
 	peers := peerView{reachable: self | replies.getReplied(), voters: self, ready: self}
 	for slot := range replies.getReplied().All() {
-		if replies[slot].Standing == StandingVoter {
+		if replies[slot].ReplicaState == ReplicaVoter {
 			peers.voters.Add(slot)
 			if !replies[slot].Rebuilding {
 				peers.ready.Add(slot)
@@ -261,7 +261,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 		needs[i] = r.assessRecord(p, &records[i], now)
 		isOverdue = isOverdue || needs[i].needsRebuild || needs[i].hasExpiredFragments ||
 			needs[i].isAged && (pass.hasProbed || records[i].Sequence <= pass.probeSequence)
-		if records[i].Abstention != StandingVoter && now.Uptime >= r.abstentionEnd {
+		if records[i].Abstention != ReplicaVoter && now.Uptime >= r.abstentionEnd {
 			abstaining = append(abstaining, records[i].Key)
 		}
 	}
@@ -281,7 +281,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 	if len(due) == 0 {
 		return nil
 	}
-	pass.hasSurveyed = true
+	pass.hasQueried = true
 	return r.repairKeys(p, due)
 }
 
@@ -290,7 +290,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recordNeeds {
 	s, pass := &r.repair, &r.repair.pass
 	needs := recordNeeds{isAged: record.Sequence <= pass.agedSequence}
-	if record.Abstention != StandingVoter {
+	if record.Abstention != ReplicaVoter {
 		pass.summary.AbstainingKeys++
 	}
 	for i := range record.Fragments {
@@ -306,7 +306,7 @@ func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recor
 		return needs
 	}
 	version := record.State.ID.Version.ID
-	since, isKnown := s.young[version]
+	since, isKnown := s.recent[version]
 	if !isKnown {
 		since = now.Uptime
 	}
@@ -315,11 +315,11 @@ func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recor
 		now.Uptime-since > r.timing.GetDeadlineWait() || !s.hasFragments && p.Assignment.Joining.Contains(p.Slot)
 	if !needs.needsRebuild {
 		pass.deferredRebuilds = true
-		if pass.young == nil {
-			pass.young = make(map[VersionID]time.Duration)
+		if pass.recent == nil {
+			pass.recent = make(map[VersionID]time.Duration)
 		}
-		if len(pass.young) < maxYoungKeys {
-			pass.young[version] = since
+		if len(pass.recent) < maxRecentKeys {
+			pass.recent[version] = since
 		}
 	}
 	return needs

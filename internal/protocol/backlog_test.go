@@ -7,22 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// youngBacklogHost is a voter whose backlog has no aged record.
-type youngBacklogHost struct {
+// recentBacklogHost is a voter whose backlog has no aged record.
+type recentBacklogHost struct {
 	Host
 	slot    Slot
 	records []Record
 }
 
-func (youngBacklogHost) Now() Instant                      { return Instant{Boot: 1, Uptime: time.Second} }
-func (youngBacklogHost) GetMove() (Slot, bool)             { return 0, false }
-func (youngBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
+func (recentBacklogHost) Now() Instant                      { return Instant{Boot: 1, Uptime: time.Second} }
+func (recentBacklogHost) GetMove() (Slot, bool)             { return 0, false }
+func (recentBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
 
-func (h youngBacklogHost) GetPartition() *Partition {
-	return &Partition{IsHolder: true, Slot: h.slot, Standing: StandingVoter}
+func (h recentBacklogHost) GetPartition() *Partition {
+	return &Partition{IsHolder: true, Slot: h.slot, ReplicaState: ReplicaVoter}
 }
 
-func (h youngBacklogHost) ListBacklog(uint64, int) ([]Record, bool, error) {
+func (h recentBacklogHost) ListBacklog(uint64, int) ([]Record, bool, error) {
 	return h.records, false, nil
 }
 
@@ -36,13 +36,13 @@ func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
 		if test.hasFragment {
 			record.Fragments = []Fragment{{Index: test.slot}}
 		}
-		progress := NewRecovery(youngBacklogHost{slot: test.slot, records: []Record{record}}, DefaultTiming, 0).Step()
+		progress := NewRecovery(recentBacklogHost{slot: test.slot, records: []Record{record}}, DefaultTiming, 0).Step()
 		require.NoError(t, progress.Err)
 		require.Equal(t, test.expectedIntervals*DefaultTiming.GetRecoveryInterval(), progress.Wait, "%+v", test)
 	}
 }
 
-func TestServerWithFewReachableSlotsDoesNotSurveyDegradedKeys(t *testing.T) {
+func TestServerWithFewReachableSlotsDoesNotQueryDegradedKeys(t *testing.T) {
 	p := &Partition{Slot: 9}
 	var record Record
 	record.Sequence, record.State.Marker = 1, &Marker{}

@@ -11,10 +11,10 @@ import "slices"
 type sourceScan struct {
 	// boot is 0 before the first page.
 	boot BootID
-	// standing is the worst of all pages.
-	standing Standing
-	next     ScanResume
-	isDone   bool
+	// replicaState is the worst of all pages.
+	replicaState ReplicaState
+	next         ScanResume
+	isDone       bool
 }
 
 // catchUpState is the progress of catch-up in one epoch.
@@ -54,7 +54,7 @@ func (r *Recovery) continueCatchUp(p *Partition) error {
 			return err
 		}
 	}
-	if err := r.setStanding(p, StandingVoter); err != nil {
+	if err := r.setReplicaState(p, ReplicaVoter); err != nil {
 		return err
 	}
 	*c = catchUpState{}
@@ -69,10 +69,10 @@ func (c *catchUpState) selectSources(p *Partition) (sources SlotSet, hasQuorum b
 	for offset := range Slot(SlotCount) {
 		slot := (p.Slot + offset) % SlotCount
 		if scan := &c.scans[slot]; c.started.Contains(slot) && (scan.isDone || !c.failed.Contains(slot)) {
-			if scan.standing == StandingVoter && voters.Count() < VoteQuorum {
+			if scan.replicaState == ReplicaVoter && voters.Count() < VoteQuorum {
 				voters.Add(slot)
 			}
-			if scan.standing <= StandingStale {
+			if scan.replicaState <= ReplicaStale {
 				witnesses.Add(slot)
 			}
 		}
@@ -81,7 +81,7 @@ func (c *catchUpState) selectSources(p *Partition) (sources SlotSet, hasQuorum b
 		return voters, true
 	}
 	sources = witnesses
-	if p.Standing == StandingStale {
+	if p.ReplicaState == ReplicaStale {
 		witnesses.Add(p.Slot)
 	}
 	return sources, HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == AllSlots)
@@ -96,14 +96,14 @@ func (c *catchUpState) findPending(sources SlotSet) (pending SlotSet) {
 	return pending
 }
 
-// probeSources asks more peers for their standing: one more than a quorum at first, then all. When
+// probeSources asks more peers for their replica state: one more than a quorum at first, then all. When
 // nobody is left, the attempt fails, and the next keeps only the scans of voters.
 func (r *Recovery) probeSources(p *Partition) error {
 	c := &r.catchUp
 	slots := AllSlots &^ c.asked &^ (1 << p.Slot)
 	if slots == 0 {
 		for slot := range c.started.All() {
-			if c.scans[slot].standing != StandingVoter {
+			if c.scans[slot].replicaState != ReplicaVoter {
 				c.started.Remove(slot)
 			}
 		}
@@ -123,8 +123,8 @@ func (r *Recovery) probeSources(p *Partition) error {
 	c.failed |= slots &^ replies.getReplied()
 	for slot := range replies.getReplied().All() {
 		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
-			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, standing: reply.Standing, next: ScanResume{Phase: ScanBacklog}}
-			if p.Standing == StandingStale {
+			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: ScanResume{Phase: ScanBacklog}}
+			if p.ReplicaState == ReplicaStale {
 				c.scans[slot].next.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
 			}
 			c.started.Add(slot)
@@ -165,7 +165,7 @@ func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
 	}
 	for slot := range replies.getReplied().All() {
 		scan, reply := &c.scans[slot], replies[slot]
-		scan.standing, scan.next, scan.isDone = max(scan.standing, reply.Standing), reply.Next, !reply.More
+		scan.replicaState, scan.next, scan.isDone = max(scan.replicaState, reply.ReplicaState), reply.Next, !reply.More
 	}
 	return nil
 }
@@ -199,13 +199,13 @@ func (r *Recovery) adoptEntries(p *Partition, replies *scanReplies, deadline Ins
 					return err
 				}
 				if id = local.State.ID; local.Complete && local.lacksFragment(p.Slot) {
-					// The record is from a tenure of another slot. This confirm reopens it.
+					// The record is from an assignment period of another slot. This confirm reopens it.
 					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
 				}
 			}
 			switch {
-			case entry.Abstention == StandingVoter && id.Covers(&entry.State.ID):
-			case entry.isConfirmed() && replies[slot].Standing == StandingVoter:
+			case entry.Abstention == ReplicaVoter && id.Covers(&entry.State.ID):
+			case entry.isConfirmed() && replies[slot].ReplicaState == ReplicaVoter:
 				requests = append(requests, r.newCommit(p, entry.Key, &entry.State, &entry.Confirmed, deadline))
 				id.Merge(&entry.State.ID)
 			default:
@@ -235,11 +235,11 @@ func (r *Recovery) compareOldRecords(p *Partition, sources SlotSet) (more bool, 
 	var keys, suspects []string
 	for i := range records {
 		k := &records[i]
-		if k.State.Marker != nil && k.Abstention == StandingVoter && k.State.ID.Version.Timestamp.Compare(p.Reclaimed) <= 0 {
+		if k.State.Marker != nil && k.Abstention == ReplicaVoter && k.State.ID.Version.Timestamp.Compare(p.Reclaimed) <= 0 {
 			keys = append(keys, k.Key)
 		}
 	}
-	s, err := r.surveyKeys(p, sources, keys, nil)
+	s, err := r.queryInventory(p, sources, keys, nil)
 	if err != nil {
 		return false, err
 	}
@@ -252,7 +252,7 @@ func (r *Recovery) compareOldRecords(p *Partition, sources SlotSet) (more bool, 
 	}
 	for i, key := range keys {
 		for slot := range sources.All() {
-			if entry := &s.entries[slot][i]; entry.State.Marker == nil || entry.Abstention != StandingVoter {
+			if entry := &s.entries[slot][i]; entry.State.Marker == nil || entry.Abstention != ReplicaVoter {
 				suspects = append(suspects, key)
 				break
 			}

@@ -61,9 +61,9 @@ func (k *KeyState) findExpiredFragments(now Instant, timing Timing) (expired []F
 	return expired
 }
 
-// isSettled reports whether the survey can prove a version abandoned: every slot replied within one
+// isSettled reports whether the inventory query can prove a version abandoned: every slot replied within one
 // deadline, as a voter, and none has lost a marker of which a write-back may still be in flight.
-func (s *survey) isSettled(p *Partition, timing Timing) bool {
+func (s *inventoryQuery) isSettled(p *Partition, timing Timing) bool {
 	if s.replied != AllSlots || p.Assignment.Joining != 0 || s.duration > timing.Deadline {
 		return false
 	}
@@ -75,8 +75,8 @@ func (s *survey) isSettled(p *Partition, timing Timing) bool {
 	return true
 }
 
-// isAbandoned reports whether no read will ever need version, given a settled survey that began
-// after its writer's deadline. A slot that had its marker during the survey and reports another has
+// isAbandoned reports whether no read will ever need version, given a settled inventory query that began
+// after its writer's deadline. A slot that had its marker during the inventory query and reports another has
 // moved to a newer version, so the newest reported version must be one that supersedes it for good.
 func (e *evidence) isAbandoned(version VersionID) bool {
 	if e.voters != AllSlots {
@@ -91,10 +91,10 @@ func (e *evidence) isAbandoned(version VersionID) bool {
 	return e.findReporters(newest) == AllSlots || !newest.IsZero() && e.confirmed.Version == newest
 }
 
-// mayForget reports whether slot may remove its marker, that of state, given a settled survey that began
+// mayForget reports whether slot may remove its marker, that of state, given a settled inventory query that began
 // after its writer's deadline. VoteQuorum voters prove the version uncommitted, and it lacks the fragments
 // for a write-back. Its holders take turns, so that only one abstains at a time.
-func (f *finding) mayForget(slot Slot, state *State) bool {
+func (f *keyInventory) mayForget(slot Slot, state *State) bool {
 	if f.voters != AllSlots || f.latest[slot] != state.ID || f.mayWriteBack(state, f.countListed(AllSlots, state.ID.Version.ID)) {
 		return false
 	}

@@ -9,8 +9,8 @@ type committer struct {
 	// complete is the subset of holders that have the version itself and their home fragment.
 	commitPending, holders, complete SlotSet
 	confirmSent, finished            bool
-	// abridged holds the slots whose commit has only the ID and the tags of state.
-	abridged SlotSet
+	// deltaSlots holds the slots whose commit has only the ID and the tags of state.
+	deltaSlots SlotSet
 	// lacksFragments withholds the success of a Write that has lost fragments since startCommit.
 	lacksFragments bool
 }
@@ -36,7 +36,7 @@ func (c *committer) startCommit(state State) {
 func (c *committer) sendCommits(slots SlotSet) {
 	request := c.prepareRequest(RequestCommit)
 	for slot := range slots.All() {
-		if request.State = c.state; c.abridged.Contains(slot) {
+		if request.State = c.state; c.deltaSlots.Contains(slot) {
 			request.State.Marker, request.State.Values[RegisterHeaders] = nil, ""
 		}
 		if c.sendRequest(slot, tagCommit) {
@@ -47,23 +47,23 @@ func (c *committer) sendCommits(slots SlotSet) {
 
 // handleCommitReply takes every reply after startCommit, including late ones of the first step.
 func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
-	standing, usable := c.screenReply(slot, reply)
+	replicaState, usable := c.screenReply(slot, reply)
 	if tag == tagCommit {
-		c.recordCommitReply(slot, standing, usable, reply)
+		c.recordCommitReply(slot, replicaState, usable, reply)
 	}
 	c.redirectCommits(c.reroute())
 	c.advanceCommit()
 }
 
-func (c *committer) recordCommitReply(slot Slot, standing Standing, usable bool, reply *Reply) {
+func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usable bool, reply *Reply) {
 	c.commitPending.Remove(slot)
-	if usable && standing != StandingJoining && reply.State.ID.Covers(&c.state.ID) {
+	if usable && replicaState != ReplicaJoining && reply.State.ID.Covers(&c.state.ID) {
 		c.holders.Add(slot)
 		if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 			c.complete.Add(slot)
 		}
-	} else if usable && c.abridged.Contains(slot) || c.claimResend(slot, reply) {
-		c.abridged.Remove(slot)
+	} else if usable && c.deltaSlots.Contains(slot) || c.claimResend(slot, reply) {
+		c.deltaSlots.Remove(slot)
 		c.sendCommits(1 << slot)
 	}
 }

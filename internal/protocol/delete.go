@@ -42,8 +42,8 @@ func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		return
 	}
 	d.pending.Remove(slot)
-	if standing, usable := d.screenReply(slot, reply); usable {
-		d.recordVote(slot, standing, reply)
+	if replicaState, usable := d.screenReply(slot, reply); usable {
+		d.recordVote(slot, replicaState, reply)
 		d.recordHeaderTime(reply)
 	}
 	changed := d.reroute()

@@ -28,11 +28,11 @@ type fragmentReport struct {
 }
 
 // recordReply adds a usable reply. The omitted marker and values of a first one have been restored.
-func (e *evidence) recordReply(slot Slot, standing Standing, reply *Reply) {
+func (e *evidence) recordReply(slot Slot, replicaState ReplicaState, reply *Reply) {
 	if !e.replied.Contains(slot) {
 		e.recordReport(slot, reply)
 	}
-	e.recordVote(slot, standing, reply)
+	e.recordVote(slot, replicaState, reply)
 	e.latest[slot], e.latestHeld[slot] = reply.State.ID, reply.Held
 	e.confirmed.Merge(&reply.Confirmed)
 }

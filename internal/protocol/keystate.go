@@ -30,20 +30,20 @@ type KeyState struct {
 	Confirmed StateID
 	// Complete says that all slots were seen to hold State, each with its home fragment.
 	Complete bool
-	// Abstention lowers the server's Standing for this key, which catch-up could not resolve.
-	Abstention Standing
+	// Abstention lowers the server's ReplicaState for this key, which catch-up could not resolve.
+	Abstention ReplicaState
 	// Fragments is in landing order, and excludes retired fragments.
 	Fragments []Fragment
 }
 
 // IsEmpty reports whether the record holds nothing worth storing.
 func (k *KeyState) IsEmpty() bool {
-	return k.State.Marker == nil && len(k.Fragments) == 0 && k.Abstention == StandingVoter
+	return k.State.Marker == nil && len(k.Fragments) == 0 && k.Abstention == ReplicaVoter
 }
 
 // NeedsRepair reports whether repair has work on this key. Every unconfirmed state needs repair.
 func (k *KeyState) NeedsRepair() bool {
-	if !k.Complete || k.Abstention != StandingVoter || !k.State.ID.Covers(&k.Confirmed) {
+	if !k.Complete || k.Abstention != ReplicaVoter || !k.State.ID.Covers(&k.Confirmed) {
 		return !k.IsEmpty()
 	}
 	if k.State.IsLive() {
@@ -79,7 +79,7 @@ const (
 	MutationConfirm
 	// MutationDropFragment removes the fragment with the version and index of Fragment.
 	MutationDropFragment
-	// MutationAbstain sets Abstention. StandingVoter clears it.
+	// MutationAbstain sets Abstention. ReplicaVoter clears it.
 	MutationAbstain
 	// MutationForget removes the marker and its fragments if the state is still State.ID.
 	MutationForget
@@ -94,7 +94,7 @@ type Mutation struct {
 	Complete  bool
 	// Home is the server's slot, whose fragment survives Complete.
 	Home       Slot
-	Abstention Standing
+	Abstention ReplicaState
 }
 
 // GetMutation returns the change that an admitted request asks of a server with the view p. For a

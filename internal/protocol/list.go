@@ -25,8 +25,8 @@ type ListRound struct {
 // scannedServer is one reply with the progress of the merge in it.
 type scannedServer struct {
 	ListReply
-	// standings has an element for each exception.
-	standings map[PartitionID]Standing
+	// replicaStates has an element for each exception.
+	replicaStates map[PartitionID]ReplicaState
 	// skippedUntil is the end of the last common prefix that the server left early, if hasSkipped.
 	skippedUntil Bound
 	hasSkipped   bool
@@ -52,43 +52,43 @@ func (l *ListRound) AddReply(node NodeID, reply ListReply) {
 	if reply.Status != StatusOK {
 		return
 	}
-	server := &scannedServer{ListReply: reply, standings: make(map[PartitionID]Standing, len(reply.Exceptions))}
+	server := &scannedServer{ListReply: reply, replicaStates: make(map[PartitionID]ReplicaState, len(reply.Exceptions))}
 	l.servers[node] = server
 	for _, exception := range reply.Exceptions {
 		if int(exception.Partition) < len(l.assignments) {
-			server.standings[exception.Partition] = l.screenException(node, &exception)
+			server.replicaStates[exception.Partition] = l.screenException(node, &exception)
 		}
 	}
 }
 
-func (l *ListRound) screenException(node NodeID, exception *ListException) Standing {
+func (l *ListRound) screenException(node NodeID, exception *ListException) ReplicaState {
 	assignment := &l.assignments[exception.Partition]
 	slot, isHolder := assignment.FindSlot(node)
 	if !isHolder {
-		return StandingJoining
+		return ReplicaJoining
 	}
 	view := l.views[exception.Partition]
 	if view == nil {
 		view = &exchange{Route: Route{Assignment: *assignment}}
 		l.views[exception.Partition] = view
 	}
-	reply := Reply{Status: exception.Status, Epoch: exception.Epoch, Standing: exception.Standing, Assignment: exception.Assignment}
-	if standing, usable := view.screenReply(slot, &reply); usable {
-		return standing
+	reply := Reply{Status: exception.Status, Epoch: exception.Epoch, ReplicaState: exception.ReplicaState, Assignment: exception.Assignment}
+	if replicaState, usable := view.screenReply(slot, &reply); usable {
+		return replicaState
 	}
-	return StandingJoining
+	return ReplicaJoining
 }
 
 // visitServers calls visit for each slot of partition whose reply counts.
-func (l *ListRound) visitServers(partition PartitionID, visit func(Slot, Standing, *scannedServer)) {
+func (l *ListRound) visitServers(partition PartitionID, visit func(Slot, ReplicaState, *scannedServer)) {
 	usable := AllSlots
 	if view := l.views[partition]; view != nil {
 		usable &^= view.replaced
 	}
 	for slot := range usable.All() {
 		if server := l.servers[l.assignments[partition].Nodes[slot]]; server != nil {
-			if standing := server.standings[partition]; standing != StandingJoining {
-				visit(slot, standing, server)
+			if replicaState := server.replicaStates[partition]; replicaState != ReplicaJoining {
+				visit(slot, replicaState, server)
 			}
 		}
 	}
@@ -97,9 +97,9 @@ func (l *ListRound) visitServers(partition PartitionID, visit func(Slot, Standin
 // hasQuorum reports whether the servers of partition that match are a quorum of Current.
 func (l *ListRound) hasQuorum(partition PartitionID, exhausted bool, matches func(*scannedServer) bool) bool {
 	var voters, witnesses SlotSet
-	l.visitServers(partition, func(slot Slot, standing Standing, server *scannedServer) {
+	l.visitServers(partition, func(slot Slot, replicaState ReplicaState, server *scannedServer) {
 		if matches(server) {
-			standing.countVote(slot, &voters, &witnesses)
+			replicaState.countVote(slot, &voters, &witnesses)
 		}
 	})
 	return HasCurrentQuorum(voters, witnesses, exhausted)
@@ -203,11 +203,11 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *ListEntry, isDecid
 	}
 	var known evidence
 	var entries [SlotCount]*ListEntry
-	l.visitServers(partition, func(slot Slot, standing Standing, server *scannedServer) {
+	l.visitServers(partition, func(slot Slot, replicaState ReplicaState, server *scannedServer) {
 		// An entry without a marker only withdraws the server from the quorum above.
 		if entry := server.current; entry != nil && !entry.ID.Version.IsZero() {
 			entries[slot] = entry
-			known.recordReply(slot, max(standing, entry.Abstention), &Reply{State: State{ID: entry.ID}, Confirmed: entry.Confirmed})
+			known.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: State{ID: entry.ID}, Confirmed: entry.Confirmed})
 		}
 	})
 	floor := known.findFloor(RegisterHeaders, exhausted)

@@ -11,7 +11,7 @@ type listedRecord struct {
 	key                      string
 	timestamp                uint64
 	isDeleted, isUnconfirmed bool
-	abstention               Standing
+	abstention               ReplicaState
 }
 
 // listedGroup is count servers, in consecutive slots, that send the same reply.
@@ -45,7 +45,7 @@ func TestListRoundMerge(t *testing.T) {
 	assignment := Assignment{Epoch: 1, Nodes: [SlotCount]NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}}
 	moved := assignment
 	moved.Epoch, moved.Nodes[0] = 2, 15
-	stale := []ListException{{Epoch: 1, Standing: StandingStale}}
+	stale := []ListException{{Epoch: 1, ReplicaState: ReplicaStale}}
 	older, newer := []listedRecord{{key: "k", timestamp: 1}}, []listedRecord{{key: "k", timestamp: 2}}
 	for name, c := range map[string]struct {
 		groups    []listedGroup
@@ -73,11 +73,11 @@ func TestListRoundMerge(t *testing.T) {
 			expected: map[string]int64{"k": 2},
 		},
 		"an abstention without a marker is no vote for absence": {
-			groups:   []listedGroup{{count: 4}, {count: 1, records: []listedRecord{{key: "k", abstention: StandingStale}}}},
+			groups:   []listedGroup{{count: 4}, {count: 1, records: []listedRecord{{key: "k", abstention: ReplicaStale}}}},
 			expected: map[string]int64{"k": undecided},
 		},
 		"an abstention with a marker is no vote for it": {
-			groups:   []listedGroup{{count: 4, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, abstention: StandingStale}}}},
+			groups:   []listedGroup{{count: 4, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, abstention: ReplicaStale}}}},
 			expected: map[string]int64{"k": undecided},
 		},
 		"the range ends at the fifth-furthest voter": {

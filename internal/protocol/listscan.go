@@ -95,11 +95,11 @@ type ListReply struct {
 
 // ListException is the part of a Reply that does not depend on the key.
 type ListException struct {
-	Partition  PartitionID
-	Status     Status
-	Epoch      Epoch
-	Standing   Standing
-	Assignment *Assignment
+	Partition    PartitionID
+	Status       Status
+	Epoch        Epoch
+	ReplicaState ReplicaState
+	Assignment   *Assignment
 }
 
 // ListEntry is what a listing needs of a KeyState. Its IDs omit the tags register, so tag updates
@@ -107,7 +107,7 @@ type ListException struct {
 type ListEntry struct {
 	Key           string
 	ID, Confirmed StateID
-	Abstention    Standing
+	Abstention    ReplicaState
 	// IsLive says that the fields after it describe an object.
 	IsLive     bool
 	Size       int64
@@ -121,7 +121,7 @@ type ListEntry struct {
 // The store files records by this result, so a change of it is a change of the disk format.
 func (k *KeyState) IsListed() bool {
 	isSettledDelete := k.State.ID.Version.Compare(k.Confirmed.Version) <= 0 && !k.State.IsLive()
-	return !isSettledDelete || k.Abstention != StandingVoter
+	return !isSettledDelete || k.Abstention != ReplicaVoter
 }
 
 // GetListEntry returns the entry of a record that IsListed.
@@ -138,7 +138,7 @@ func (k *KeyState) GetListEntry(key string) ListEntry {
 // IsFinal reports whether the server skips the rest of the entry's common prefix, because the entry
 // very probably proves that the prefix exists.
 func (e *ListEntry) IsFinal() bool {
-	return e.IsLive && e.Abstention == StandingVoter && e.ID.Version == e.Confirmed.Version
+	return e.IsLive && e.Abstention == ReplicaVoter && e.ID.Version == e.Confirmed.Version
 }
 
 // FindListException returns the server's exception for one requested partition, if it has one. before
@@ -149,7 +149,7 @@ func FindListException(requested PartitionEpoch, before, after *Partition) (_ Li
 		exception.Status = StatusNotHolder
 		return exception, true
 	}
-	exception.Epoch, exception.Standing = after.Assignment.Epoch, max(before.Standing, after.Standing)
+	exception.Epoch, exception.ReplicaState = after.Assignment.Epoch, max(before.ReplicaState, after.ReplicaState)
 	if !after.IsHolder || before.Assignment.Epoch != after.Assignment.Epoch {
 		exception.Status = StatusNotHolder
 	}

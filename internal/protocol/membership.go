@@ -6,8 +6,8 @@ import "iter"
 // holder has acknowledged nothing yet, so it has nothing to catch up on.
 func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
 	p := (*Partition)(nil).Adopt(self, assignment)
-	if p.Standing == StandingEmpty {
-		p.Standing = StandingVoter
+	if p.ReplicaState == ReplicaEmpty {
+		p.ReplicaState = ReplicaVoter
 	}
 	return p
 }
@@ -15,7 +15,7 @@ func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
 // Restart returns the view that a stored one becomes at a start. The disk may be an old one.
 func (p *Partition) Restart() *Partition {
 	restarted := *p
-	restarted.Standing = max(p.Standing, StandingStale)
+	restarted.ReplicaState = max(p.ReplicaState, ReplicaStale)
 	return &restarted
 }
 
@@ -43,18 +43,18 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 	switch {
 	case !isHolder:
 		// Slot keeps naming the slot whose fragments the server may still have.
-		adopted.Standing = StandingJoining
+		adopted.ReplicaState = ReplicaJoining
 	case next.Joining.Contains(slot) && (!keepsSlot || next.Epoch > previous.Epoch+1):
 		// Across a gap, the slot may have left the server and come back.
-		adopted.Slot, adopted.Standing = slot, StandingJoining
+		adopted.Slot, adopted.ReplicaState = slot, ReplicaJoining
 	case !keepsSlot:
-		adopted.Slot, adopted.Standing = slot, StandingEmpty
+		adopted.Slot, adopted.ReplicaState = slot, ReplicaEmpty
 	}
 	return &adopted
 }
 
 // IsVoter reports whether the server holds a slot and has caught up. p may be nil.
-func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.Standing == StandingVoter }
+func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.ReplicaState == ReplicaVoter }
 
 // MayAdvanceCursors reports whether a server with these partitions may store the Positions that
 // its peers have reported. A cursor promises that the disk which stores it has every state that
@@ -62,7 +62,7 @@ func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.Standing
 // one ignores cursors.
 func MayAdvanceCursors(partitions iter.Seq[*Partition]) bool {
 	for p := range partitions {
-		if p != nil && p.IsHolder && p.Standing == StandingStale {
+		if p != nil && p.IsHolder && p.ReplicaState == ReplicaStale {
 			return false
 		}
 	}
@@ -87,21 +87,21 @@ func (r *Recovery) join(p *Partition) error {
 	if replies.getReplied().Count() < CommitQuorum {
 		return errEpochNotAdopted
 	}
-	if err := r.setStanding(p, StandingEmpty); err != nil {
+	if err := r.setReplicaState(p, ReplicaEmpty); err != nil {
 		return err
 	}
 	r.delayCatchUp()
 	return nil
 }
 
-// setStanding changes the standing, unless the epoch has changed since p was loaded.
-func (r *Recovery) setStanding(p *Partition, standing Standing) error {
+// setReplicaState changes the replica state, unless the epoch has changed since p was loaded.
+func (r *Recovery) setReplicaState(p *Partition, replicaState ReplicaState) error {
 	return r.host.UpdatePartition(func(current *Partition) *Partition {
 		if current.CheckEpoch(p.Assignment.Epoch) != nil {
 			return current
 		}
 		updated := *current
-		updated.Standing = standing
+		updated.ReplicaState = replicaState
 		return &updated
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAdoptSetsTheStanding(t *testing.T) {
+func TestAdoptSetsTheReplicaState(t *testing.T) {
 	const self NodeID = 99
 	// assign puts self in slot, or nowhere for SlotCount.
 	assign := func(epoch Epoch, slot Slot, joining SlotSet) *Assignment {
@@ -21,23 +21,23 @@ func TestAdoptSetsTheStanding(t *testing.T) {
 	for name, test := range map[string]struct {
 		before   *Partition
 		next     *Assignment
-		expected Standing
+		expected ReplicaState
 	}{
-		"no record":                       {nil, assign(1, 2, 0), StandingEmpty},
-		"no record, joining":              {nil, assign(2, 2, 1<<2), StandingJoining},
-		"join completes":                  {voter, assign(5, 2, 0), StandingVoter},
-		"older epoch":                     {voter, assign(4, SlotCount, 0), StandingVoter},
-		"next epoch, still joining":       {voter, assign(6, 2, 1<<2|1<<3), StandingVoter},
-		"gap, joining":                    {voter, assign(7, 2, 1<<2), StandingJoining},
-		"gap, not joining":                {voter, assign(9, 2, 0), StandingVoter},
-		"another slot":                    {voter, assign(7, 3, 1<<3), StandingJoining},
-		"another slot, from an old disk":  {voter.Restart(), assign(7, 3, 0), StandingEmpty},
-		"restart":                         {voter.Restart(), assign(5, 2, 1<<2), StandingStale},
-		"restart keeps a lower standing":  {(&Partition{Standing: StandingEmpty, IsHolder: true, Slot: 2}).Restart(), assign(1, 2, 0), StandingEmpty},
-		"slot lost":                       {voter, assign(6, SlotCount, 1<<2), StandingJoining},
-		"slot lost, then given back soon": {voter.Adopt(self, assign(6, SlotCount, 1<<2)), assign(7, 2, 1<<2), StandingJoining},
+		"no record":                           {nil, assign(1, 2, 0), ReplicaEmpty},
+		"no record, joining":                  {nil, assign(2, 2, 1<<2), ReplicaJoining},
+		"join completes":                      {voter, assign(5, 2, 0), ReplicaVoter},
+		"older epoch":                         {voter, assign(4, SlotCount, 0), ReplicaVoter},
+		"next epoch, still joining":           {voter, assign(6, 2, 1<<2|1<<3), ReplicaVoter},
+		"gap, joining":                        {voter, assign(7, 2, 1<<2), ReplicaJoining},
+		"gap, not joining":                    {voter, assign(9, 2, 0), ReplicaVoter},
+		"another slot":                        {voter, assign(7, 3, 1<<3), ReplicaJoining},
+		"another slot, from an old disk":      {voter.Restart(), assign(7, 3, 0), ReplicaEmpty},
+		"restart":                             {voter.Restart(), assign(5, 2, 1<<2), ReplicaStale},
+		"restart keeps a lower replica state": {(&Partition{ReplicaState: ReplicaEmpty, IsHolder: true, Slot: 2}).Restart(), assign(1, 2, 0), ReplicaEmpty},
+		"slot lost":                           {voter, assign(6, SlotCount, 1<<2), ReplicaJoining},
+		"slot lost, then given back soon":     {voter.Adopt(self, assign(6, SlotCount, 1<<2)), assign(7, 2, 1<<2), ReplicaJoining},
 	} {
-		require.Equal(t, test.expected, test.before.Adopt(self, test.next).Standing, name)
+		require.Equal(t, test.expected, test.before.Adopt(self, test.next).ReplicaState, name)
 	}
 
 	joined := voter.Adopt(self, assign(5, 2, 0))

@@ -118,19 +118,19 @@ var statusNames = [StatusCount]string{"ok", "expired", "stale_epoch", "not_holde
 // String returns the name of the status in logs and metrics.
 func (s Status) String() string { return statusNames[s] }
 
-// Standing says how much a server's report about a key counts. A larger value counts for less.
-type Standing uint8
+// ReplicaState says how much a server's report about a key counts. A larger value counts for less.
+type ReplicaState uint8
 
 const (
-	// StandingVoter has caught up, so its report that nothing newer exists is a vote.
-	StandingVoter Standing = iota
-	// StandingStale has restarted, possibly with an old disk. It is one of the CommitQuorum
+	// ReplicaVoter has caught up, so its report that nothing newer exists is a vote.
+	ReplicaVoter ReplicaState = iota
+	// ReplicaStale has restarted, possibly with an old disk. It is one of the CommitQuorum
 	// servers of any kind that replace VoteQuorum voters.
-	StandingStale
-	// StandingEmpty has an empty disk or a new slot. Only what it holds counts.
-	StandingEmpty
-	// StandingJoining has a new slot whose epoch is not yet adopted. It counts for nothing.
-	StandingJoining
+	ReplicaStale
+	// ReplicaEmpty has an empty disk or a new slot. Only what it holds counts.
+	ReplicaEmpty
+	// ReplicaJoining has a new slot whose epoch is not yet adopted. It counts for nothing.
+	ReplicaJoining
 )
 
 // Reply answers a Request. Fields from State on are meaningful only with StatusOK.
@@ -143,9 +143,9 @@ type Reply struct {
 	Assignment *Assignment
 
 	// State has no marker and no values unless the request had Describe.
-	State     State
-	Confirmed StateID
-	Standing  Standing
+	State        State
+	Confirmed    StateID
+	ReplicaState ReplicaState
 	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition.
 	Reclaimed DataTimestamp
 	// Held is the set of indexes of the durable version that the server holds.

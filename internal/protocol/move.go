@@ -65,7 +65,7 @@ func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) err
 		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
 			rebuilds = append(rebuilds, PlanCopy(entry.Key, &entry.State, slot))
 		}
-		// Complete retires the other indexes. One from an earlier tenure may be the server's home fragment
+		// Complete retires the other indexes. One from an earlier assignment period may be the server's home fragment
 		// again, in an epoch that it has yet to learn.
 		isComplete := entry.Complete && held&^(1<<slot) == 0
 		changes = append(changes,

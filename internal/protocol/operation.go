@@ -124,7 +124,7 @@ func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
 
 // screenReply adopts a newer epoch from reply, and returns how much the reply counts. Evidence from
 // changed slots must be discarded afterwards, because a write in the new epoch can miss them.
-func (e *exchange) screenReply(slot Slot, reply *Reply) (standing Standing, usable bool) {
+func (e *exchange) screenReply(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
 	if next := reply.Assignment; next != nil && next.Epoch > e.Assignment.Epoch {
 		for s := range Slot(SlotCount) {
 			// A joining slot may have left and come back to the same server in between.
@@ -134,12 +134,12 @@ func (e *exchange) screenReply(slot Slot, reply *Reply) (standing Standing, usab
 		}
 		e.Assignment, e.replaced = *next, e.replaced|e.changed
 	}
-	standing = reply.Standing
+	replicaState = reply.ReplicaState
 	if reply.Epoch < e.Assignment.Epoch && e.Assignment.Joining.Contains(slot) {
-		// The server may speak for an earlier tenure of the slot.
-		standing = StandingJoining
+		// The server may speak for an earlier assignment period of the slot.
+		replicaState = ReplicaJoining
 	}
-	return standing, reply.Status == StatusOK && !e.replaced.Contains(slot)
+	return replicaState, reply.Status == StatusOK && !e.replaced.Contains(slot)
 }
 
 // reroute follows screenReply, and returns the slots that have changed their server. Nothing that was

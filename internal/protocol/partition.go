@@ -5,9 +5,9 @@ type Partition struct {
 	// Assignment is the newest one that the server has adopted.
 	Assignment Assignment
 	// IsHolder is false once Assignment gives the server no slot.
-	IsHolder bool
-	Slot     Slot
-	Standing Standing
+	IsHolder     bool
+	Slot         Slot
+	ReplicaState ReplicaState
 	// Reclaimed is the highest timestamp of a tombstone reclaimed here or learned in catch-up.
 	Reclaimed DataTimestamp
 	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
@@ -52,7 +52,7 @@ func (p *Partition) BeginReply(reply *Reply, requestEpoch Epoch, status Status, 
 	if p == nil {
 		return
 	}
-	reply.Epoch, reply.Standing, reply.Reclaimed = p.Assignment.Epoch, p.Standing, p.Reclaimed
+	reply.Epoch, reply.ReplicaState, reply.Reclaimed = p.Assignment.Epoch, p.ReplicaState, p.Reclaimed
 	if requestEpoch < p.Assignment.Epoch {
 		reply.Assignment = &p.Assignment
 	}

@@ -38,18 +38,18 @@ func TestFloorIsOldestStateWithVotes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var v votes
 		states := rapid.SliceOfN(stateGenerator, SlotCount-5, SlotCount).Draw(t, "states")
-		standings := make([]Standing, len(states))
+		replicaStates := make([]ReplicaState, len(states))
 		for slot, state := range states {
-			standings[slot] = rapid.SampledFrom([]Standing{StandingVoter, StandingStale, StandingStale, StandingVoter, StandingEmpty, StandingJoining}).Draw(t, "standing")
-			v.recordVote(Slot(slot), standings[slot], &Reply{State: state})
+			replicaStates[slot] = rapid.SampledFrom([]ReplicaState{ReplicaVoter, ReplicaStale, ReplicaStale, ReplicaVoter, ReplicaEmpty, ReplicaJoining}).Draw(t, "standing")
+			v.recordVote(Slot(slot), replicaStates[slot], &Reply{State: state})
 		}
 		exhausted := rapid.Bool().Draw(t, "exhausted")
 		floor := v.findFloor(RegisterTags, exhausted)
 		for _, candidate := range states {
 			voterCount, diskCount := 0, 0
 			for slot, state := range states {
-				if state.ID.compareRegister(&candidate.ID, RegisterTags) <= 0 && standings[slot] <= StandingStale {
-					if diskCount++; standings[slot] == StandingVoter {
+				if state.ID.compareRegister(&candidate.ID, RegisterTags) <= 0 && replicaStates[slot] <= ReplicaStale {
+					if diskCount++; replicaStates[slot] == ReplicaVoter {
 						voterCount++
 					}
 				}

@@ -144,7 +144,7 @@ func (r *Read) Start() {
 
 // HandleReply implements Operation.
 func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
-	standing, usable := r.screenReply(slot, reply)
+	replicaState, usable := r.screenReply(slot, reply)
 	if changed := r.reroute(); changed != 0 {
 		if r.forgetSlots(changed); changed.Contains(slot) {
 			r.advance()
@@ -155,7 +155,7 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		reply.State.replaceKnown(&r.options.Known.ID, &r.options.Known)
 		usable = usable && (reply.State.Marker != nil) != reply.State.ID.Version.IsZero()
 	}
-	if !usable || standing == StandingJoining {
+	if !usable || replicaState == ReplicaJoining {
 		if r.cancelRequest(slot); !r.claimResend(slot, reply) {
 			r.failed.Add(slot)
 		}
@@ -169,7 +169,7 @@ func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	}
 	r.clearPending(slot)
 	r.Slow.Remove(slot)
-	r.recordReply(slot, standing, reply)
+	r.recordReply(slot, replicaState, reply)
 	if tag == tagFirst {
 		c := r.addCandidate(r.first[slot].ID.Version)
 		c.reporter, c.isRecent = slot, c.isRecent || reply.IsRecent

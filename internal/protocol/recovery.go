@@ -30,7 +30,7 @@ type Progress struct {
 	Rebuilding bool
 
 	// ScannedEntries counts the entries that catch-up compared, and ExaminedKeys the keys that were
-	// surveyed or copied.
+	// queried or copied.
 	ScannedEntries, ExaminedKeys int
 	// AbandonedFragments, AbandonedMarkers and ReclaimedTombstones count what was collected.
 	AbandonedFragments, AbandonedMarkers, ReclaimedTombstones int
@@ -41,11 +41,11 @@ type Progress struct {
 // BacklogSummary describes the keys of one partition that need repair.
 type BacklogSummary struct {
 	AbstainingKeys int
-	// ByFragments counts the surveyed objects that are not complete, by their reachable indexes.
+	// ByFragments counts the queried objects that are not complete, by their reachable indexes.
 	ByFragments [SlotCount + 1]int
 	// OldestNonDurable is the age of the oldest non-durable fragment, at most the server's uptime.
 	OldestNonDurable time.Duration
-	// LeastFragments is the least number of reachable indexes that the latest survey found for a
+	// LeastFragments is the least number of reachable indexes that the latest inventory query found for a
 	// fragment that this server had to rebuild, or 0. Partitions with less go first.
 	LeastFragments int
 }
@@ -81,7 +81,7 @@ func NewRecovery(host Host, timing Timing, partition PartitionID) *Recovery {
 func (t Timing) GetRecoveryInterval() time.Duration { return t.Deadline / 5 }
 
 // getSettleTime returns how long a server that has lost a marker must wait until no write-back of
-// that marker can still be executed, counted back from the end of a survey of up to one deadline.
+// that marker can still be executed, counted back from the end of an inventory query of up to one deadline.
 func (t Timing) getSettleTime() time.Duration { return 2 * t.GetDeadlineWait() }
 
 // Step does a bounded amount of work. Calling it before Progress.Wait has passed is harmless.
@@ -103,9 +103,9 @@ func (r *Recovery) Step() Progress {
 	case !p.IsHolder:
 		err = r.releaseSlot(p)
 		r.progress.Idle = err == nil
-	case p.Standing == StandingJoining:
+	case p.ReplicaState == ReplicaJoining:
 		err = r.join(p)
-	case p.Standing != StandingVoter:
+	case p.ReplicaState != ReplicaVoter:
 		err = r.continueCatchUp(p)
 	default:
 		if err = r.continueRepair(p); err == nil {

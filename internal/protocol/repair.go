@@ -16,34 +16,34 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 		keys[i], expired[i] = record.Key, record.findExpiredFragments(now, r.timing)
 	}
 	r.progress.ExaminedKeys += len(keys)
-	s, err := r.surveyKeys(p, r.repair.peers.reachable, keys, nil)
+	s, err := r.queryInventory(p, r.repair.peers.reachable, keys, nil)
 	if err != nil {
 		return err
 	}
 	if !s.replied.Contains(p.Slot) {
 		return ErrNoQuorum
 	}
-	findings := make([]*finding, len(keys))
+	inventories := make([]*keyInventory, len(keys))
 	for i := range keys {
-		findings[i] = s.getFinding(i)
+		inventories[i] = s.getKeyInventory(i)
 	}
 	if s.isSettled(p, r.timing) {
-		if err := r.dropAbandoned(p, findings, expired); err != nil {
+		if err := r.dropAbandoned(p, inventories, expired); err != nil {
 			return err
 		}
-		if err := r.forgetAbandoned(p, findings, records); err != nil {
+		if err := r.forgetAbandoned(p, inventories, records); err != nil {
 			return err
 		}
 	}
-	if err := r.verifyTargets(p, findings); err != nil {
+	if err := r.verifyTargets(p, inventories); err != nil {
 		return err
 	}
-	if err := r.writeBack(p, findings); err != nil {
+	if err := r.writeBack(p, inventories); err != nil {
 		return err
 	}
-	// Rebuilds can outlast the deadline of this survey, so the other keys are confirmed first.
-	var incomplete, others []*finding
-	for _, f := range findings {
+	// Rebuilds can outlast the deadline of this inventory query, so the other keys are confirmed first.
+	var incomplete, others []*keyInventory
+	for _, f := range inventories {
 		if _, exists := r.selectRebuild(p, f); exists {
 			incomplete = append(incomplete, f)
 		} else {
@@ -58,9 +58,9 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 }
 
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
-func (r *Recovery) dropAbandoned(p *Partition, findings []*finding, expired [][]Fragment) error {
+func (r *Recovery) dropAbandoned(p *Partition, inventories []*keyInventory, expired [][]Fragment) error {
 	var changes []Change
-	for i, f := range findings {
+	for i, f := range inventories {
 		for _, fragment := range expired[i] {
 			if f.isAbandoned(fragment.Version) {
 				changes = append(changes, Change{f.key, Mutation{Kind: MutationDropFragment, Fragment: fragment}})
@@ -73,12 +73,12 @@ func (r *Recovery) dropAbandoned(p *Partition, findings []*finding, expired [][]
 
 // forgetAbandoned removes this server's markers of versions that can no longer be committed. The server
 // then counts as empty on those keys, and not among the MaxStaleServers.
-func (r *Recovery) forgetAbandoned(p *Partition, findings []*finding, records []*Record) error {
+func (r *Recovery) forgetAbandoned(p *Partition, inventories []*keyInventory, records []*Record) error {
 	var changes []Change
-	for i, f := range findings {
-		// The writer of an aged marker was past its deadline when the survey began.
+	for i, f := range inventories {
+		// The writer of an aged marker was past its deadline when the inventory query began.
 		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.mayForget(p.Slot, &record.State) {
-			changes = appendForget(changes, f.key, &record.State, StandingEmpty)
+			changes = appendForget(changes, f.key, &record.State, ReplicaEmpty)
 			r.progress.AbandonedMarkers++
 		}
 	}
@@ -87,15 +87,15 @@ func (r *Recovery) forgetAbandoned(p *Partition, findings []*finding, records []
 
 // verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to
 // an older target if too few are intact.
-func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
+func (r *Recovery) verifyTargets(p *Partition, inventories []*keyInventory) error {
 	// All three are indexed like findings.
-	intact, rejected := make([]VersionID, len(findings)), make([][]VersionID, len(findings))
-	sources := make([]Placements, len(findings))
+	intact, rejected := make([]VersionID, len(inventories)), make([][]VersionID, len(inventories))
+	sources := make([]Placements, len(inventories))
 	var examined []int
 	for {
 		var rebuilds []Rebuild
 		var indexes []int
-		for i, f := range findings {
+		for i, f := range inventories {
 			if f.needsVerification() && f.target.ID.Version.ID != intact[i] {
 				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.target, Sources: f.placements, VerifyOnly: true}), append(indexes, i)
 			}
@@ -112,20 +112,20 @@ func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
 				intact[i], sources[i] = version, rebuilds[j].Sources
 			} else {
 				rejected[i] = append(rejected[i], version)
-				findings[i].selectTarget(rejected[i])
+				inventories[i].selectTarget(rejected[i])
 			}
 		}
 	}
-	// Reading a large object can outlast the deadline of the survey.
-	if err := r.refreshFindings(p, findings, examined, nil); err != nil {
+	// Reading a large object can outlast the deadline of the inventory query.
+	if err := r.refreshInventories(p, inventories, examined, nil); err != nil {
 		return err
 	}
 	for _, i := range examined {
 		// A source that has dropped its fragment may have sent a retired copy, which will not last.
-		if !findings[i].listsAll(intact[i], &sources[i]) {
+		if !inventories[i].listsAll(intact[i], &sources[i]) {
 			intact[i] = VersionID{}
 		}
-		for f := findings[i]; f.needsVerification() && f.target.ID.Version.ID != intact[i]; f.selectTarget(rejected[i]) {
+		for f := inventories[i]; f.needsVerification() && f.target.ID.Version.ID != intact[i]; f.selectTarget(rejected[i]) {
 			rejected[i] = append(rejected[i], f.target.ID.Version.ID)
 		}
 	}
@@ -133,10 +133,10 @@ func (r *Recovery) verifyTargets(p *Partition, findings []*finding) error {
 }
 
 // writeBack sends each target to the slots that lack it, unless it cannot become committed.
-func (r *Recovery) writeBack(p *Partition, findings []*finding) error {
+func (r *Recovery) writeBack(p *Partition, inventories []*keyInventory) error {
 	var changes slotChanges
 	var changed []int
-	for i, f := range findings {
+	for i, f := range inventories {
 		lagging := f.replied &^ f.findHolders(&f.target.ID)
 		var confirmed StateID
 		if f.isTargetCommitted() {
@@ -145,44 +145,44 @@ func (r *Recovery) writeBack(p *Partition, findings []*finding) error {
 			continue
 		}
 		for slot := range lagging.All() {
-			changes[slot] = append(changes[slot], r.newCommit(p, f.key, &f.target, &confirmed, f.survey.deadlines[slot]))
+			changes[slot] = append(changes[slot], r.newCommit(p, f.key, &f.target, &confirmed, f.inventoryQuery.deadlines[slot]))
 		}
 		if lagging != 0 {
 			changed = append(changed, i)
 		}
 	}
-	return r.refreshFindings(p, findings, changed, &changes)
+	return r.refreshInventories(p, inventories, changed, &changes)
 }
 
-// refreshFindings executes changes, and then surveys the findings with the given indexes again.
-func (r *Recovery) refreshFindings(p *Partition, findings []*finding, indexes []int, changes *slotChanges) error {
+// refreshInventories executes changes, and then queries the inventories with the given indexes again.
+func (r *Recovery) refreshInventories(p *Partition, inventories []*keyInventory, indexes []int, changes *slotChanges) error {
 	if len(indexes) == 0 {
 		return nil
 	}
 	keys := make([]string, len(indexes))
 	for i, index := range indexes {
-		keys[i] = findings[index].key
+		keys[i] = inventories[index].key
 	}
-	s, err := r.surveyKeys(p, findings[indexes[0]].survey.replied, keys, changes)
+	s, err := r.queryInventory(p, inventories[indexes[0]].inventoryQuery.replied, keys, changes)
 	if err != nil {
 		return err
 	}
 	for i, index := range indexes {
-		findings[index] = s.getFinding(i)
+		inventories[index] = s.getKeyInventory(i)
 	}
 	return nil
 }
 
 // rebuildFragments fetches what this server should hold, least redundancy first. It fails only if
 // the local disk or the epoch does.
-func (r *Recovery) rebuildFragments(p *Partition, findings []*finding) error {
-	slices.SortStableFunc(findings, func(a, b *finding) int { return cmp.Compare(a.countFragments(), b.countFragments()) })
-	rebuilds := make([]Rebuild, len(findings))
-	for i, f := range findings {
+func (r *Recovery) rebuildFragments(p *Partition, inventories []*keyInventory) error {
+	slices.SortStableFunc(inventories, func(a, b *keyInventory) int { return cmp.Compare(a.countFragments(), b.countFragments()) })
+	rebuilds := make([]Rebuild, len(inventories))
+	for i, f := range inventories {
 		index, _ := r.selectRebuild(p, f)
 		rebuilds[i] = Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.placements}
 	}
-	r.repair.summary.LeastFragments = findings[0].countFragments()
+	r.repair.summary.LeastFragments = inventories[0].countFragments()
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
 	var rebuilt []int
 	var diskErr error
@@ -194,10 +194,10 @@ func (r *Recovery) rebuildFragments(p *Partition, findings []*finding) error {
 		}
 	}
 	// Of several servers that rebuild one key, the last to finish finds it complete.
-	return errors.Join(diskErr, r.refreshFindings(p, findings, rebuilt, nil))
+	return errors.Join(diskErr, r.refreshInventories(p, inventories, rebuilt, nil))
 }
 
-func (r *Recovery) selectRebuild(p *Partition, f *finding) (_ Slot, exists bool) {
+func (r *Recovery) selectRebuild(p *Partition, f *keyInventory) (_ Slot, exists bool) {
 	if !f.target.IsLive() || !f.isTargetCommitted() || !f.replied.Contains(p.Slot) {
 		return 0, false
 	}
@@ -213,10 +213,10 @@ func (r *Recovery) selectRebuild(p *Partition, f *finding) (_ Slot, exists bool)
 }
 
 // confirmTargets tells the slots which targets are committed, and which are complete.
-func (r *Recovery) confirmTargets(p *Partition, findings []*finding) error {
+func (r *Recovery) confirmTargets(p *Partition, inventories []*keyInventory) error {
 	var changes slotChanges
-	for _, f := range findings {
-		if r.summarizeFinding(p, f); !f.isTargetCommitted() {
+	for _, f := range inventories {
+		if r.summarizeInventory(p, f); !f.isTargetCommitted() {
 			continue
 		}
 		isComplete := f.isComplete()
@@ -224,11 +224,11 @@ func (r *Recovery) confirmTargets(p *Partition, findings []*finding) error {
 			entry := f.getEntry(slot)
 			hasHandoff := entry.Held.Count() > 1
 			if !entry.Confirmed.Covers(&f.target.ID) || isComplete && (!entry.Complete || hasHandoff) {
-				changes[slot] = append(changes[slot], r.newConfirm(p, f.key, &f.target.ID, isComplete, f.survey.deadlines[slot]))
+				changes[slot] = append(changes[slot], r.newConfirm(p, f.key, &f.target.ID, isComplete, f.inventoryQuery.deadlines[slot]))
 			}
 		}
 	}
-	_, err := r.surveyKeys(p, AllSlots, nil, &changes)
+	_, err := r.queryInventory(p, AllSlots, nil, &changes)
 	return err
 }
 
@@ -238,8 +238,8 @@ func (r *Recovery) newConfirm(p *Partition, key string, confirmed *StateID, comp
 	return request
 }
 
-// summarizeFinding records in the pass what remains to be done for a key.
-func (r *Recovery) summarizeFinding(p *Partition, f *finding) {
+// summarizeInventory records in the pass what remains to be done for a key.
+func (r *Recovery) summarizeInventory(p *Partition, f *keyInventory) {
 	if !f.target.IsLive() || f.isComplete() {
 		return
 	}
@@ -259,5 +259,5 @@ func (k *KeyState) lacksFragment(index Slot) bool {
 // IsDefective reports whether the record of the server in slot home shows, by itself, work that no
 // write in flight is going to do.
 func (k *KeyState) IsDefective(home Slot) bool {
-	return k.Abstention != StandingVoter || k.lacksFragment(home) && k.Confirmed.Version == k.State.ID.Version
+	return k.Abstention != ReplicaVoter || k.lacksFragment(home) && k.Confirmed.Version == k.State.ID.Version
 }

@@ -10,7 +10,7 @@ const MaxInventory = 256
 func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.State.ID = k.State.ID
 	reply.Confirmed = k.Confirmed
-	reply.Standing = max(reply.Standing, k.Abstention)
+	reply.ReplicaState = max(reply.ReplicaState, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
 	if !request.Describe {
 		if request.needsUnfinished() {

@@ -35,7 +35,7 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 	var reclaimed DataTimestamp
 	for i, key := range keys {
 		read, local := &reads[i], &locals[i]
-		abstention := max(p.Standing, local.Abstention)
+		abstention := max(p.ReplicaState, local.Abstention)
 		switch result := read.Result(); {
 		case !read.IsDone() || read.Err() != nil:
 			changes = append(changes, newAbstention(key, abstention))
@@ -49,8 +49,8 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 				continue
 			}
 		}
-		if mayVote && local.Abstention != StandingVoter {
-			changes = append(changes, newAbstention(key, StandingVoter))
+		if mayVote && local.Abstention != ReplicaVoter {
+			changes = append(changes, newAbstention(key, ReplicaVoter))
 		}
 	}
 	if err := r.learnReclaimed(reclaimed); err != nil {
@@ -64,7 +64,7 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 
 // appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
 // of data like any other, so the server abstains first.
-func appendForget(changes []Change, key string, state *State, abstention Standing) []Change {
+func appendForget(changes []Change, key string, state *State, abstention ReplicaState) []Change {
 	return append(changes, newAbstention(key, abstention), Change{key, Mutation{Kind: MutationForget, State: *state}})
 }
 
@@ -77,8 +77,8 @@ func (r *Recovery) applyAbstentions(p *Partition, changes []Change) error {
 	return err
 }
 
-func newAbstention(key string, standing Standing) Change {
-	return Change{key, Mutation{Kind: MutationAbstain, Abstention: standing}}
+func newAbstention(key string, replicaState ReplicaState) Change {
+	return Change{key, Mutation{Kind: MutationAbstain, Abstention: replicaState}}
 }
 
 // learnReclaimed records that tombstones up to timestamp are gone, and that this server's change

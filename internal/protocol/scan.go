@@ -44,7 +44,7 @@ type ScanEntry struct {
 	State      State
 	Confirmed  StateID
 	Complete   bool
-	Abstention Standing
+	Abstention ReplicaState
 	Held       SlotSet
 	Inventory  []InventoryEntry
 }
@@ -55,10 +55,10 @@ type ScanReply struct {
 	Clock      Instant
 	Assignment Assignment
 
-	Standing   Standing
-	Rebuilding bool
-	Position   Position
-	Reclaimed  DataTimestamp
+	ReplicaState ReplicaState
+	Rebuilding   bool
+	Position     Position
+	Reclaimed    DataTimestamp
 	// MissedTombstones says that the feed after the request's cursor may lack reclaimed tombstones.
 	MissedTombstones bool
 
@@ -107,9 +107,9 @@ func fillScanReply(host LocalHost, request *ScanRequest, reply *ScanReply) error
 			return err
 		}
 	}
-	// The standing must not be newer than the entries, and the other fields not older.
+	// The replica state must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
-	reply.Assignment, reply.Standing = after.Assignment, max(before.Standing, after.Standing)
+	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
 	reply.Reclaimed, reply.MissedTombstones = after.Reclaimed, cursor < after.ReclaimedSequence
 	if !before.IsHolder || !after.IsHolder {
 		reply.Status = StatusNotHolder
@@ -208,7 +208,7 @@ func estimateSize(key string, state *State) int {
 
 // isConfirmed reports whether the entry has a marker that its server vouches for as committed.
 func (e *ScanEntry) isConfirmed() bool {
-	return e.State.Marker != nil && e.Abstention == StandingVoter && e.Confirmed.Covers(&e.State.ID)
+	return e.State.Marker != nil && e.Abstention == ReplicaVoter && e.Confirmed.Covers(&e.State.ID)
 }
 
 // scanReplies holds the successful replies of one round, by slot.
@@ -250,7 +250,7 @@ func (r *Recovery) scanSlots(p *Partition, slots SlotSet, requests *[SlotCount]S
 	return replies, nil
 }
 
-// probeSlots makes slots adopt the epoch of p, and returns their standing.
+// probeSlots makes slots adopt the epoch of p, and returns their replica state.
 func (r *Recovery) probeSlots(p *Partition, slots SlotSet) (scanReplies, error) {
 	return r.scanSlots(p, slots, new([SlotCount]ScanRequest))
 }

@@ -74,8 +74,10 @@ func (id *StateID) Merge(other *StateID) bool {
 	return true
 }
 
-// isAbridgeable reports whether a server that has the version lacks nothing of the state but its tags.
-func (id *StateID) isAbridgeable() bool { return id.Metadata[RegisterHeaders] == MetadataTimestamp{} }
+// allowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
+func (id *StateID) allowsDeltaCommit() bool {
+	return id.Metadata[RegisterHeaders] == MetadataTimestamp{}
+}
 
 // Holder is one entry of a marker's slot list.
 type Holder struct {
@@ -118,10 +120,10 @@ type State struct {
 // IsLive reports whether the state is an object, rather than absent or deleted.
 func (s *State) IsLive() bool { return s.Marker != nil && !s.Marker.Deleted }
 
-// IsCommittable reports whether a Commit may carry s: a whole state, or an abridged one, which has no
+// IsCommittable reports whether a Commit may carry s: a whole state, or a delta, which has no
 // marker and changes only the tags of a server that has its version.
 func (s *State) IsCommittable() bool {
-	return !s.ID.Version.IsZero() && (s.Marker != nil || s.ID.isAbridgeable())
+	return !s.ID.Version.IsZero() && (s.Marker != nil || s.ID.allowsDeltaCommit())
 }
 
 // Merge raises s to the least state that covers both, and reports whether s changed. It is

@@ -81,9 +81,9 @@ func (u *Update) advanceResolve() {
 		return
 	}
 	u.Route, u.replaced = u.read.Route, u.read.replaced
-	if state.ID.isAbridgeable() {
+	if state.ID.allowsDeltaCommit() {
 		// The version is committed, so a healthy slot rarely lacks it and needs a second commit.
-		u.abridged = AllSlots &^ u.Slow &^ u.NonVoters
+		u.deltaSlots = AllSlots &^ u.Slow &^ u.NonVoters
 	}
 	u.startCommit(state)
 }

@@ -48,7 +48,7 @@ func (k *KeyState) hasRecentCommit(now Instant) bool {
 // A non-voter verifies without being asked. A read may have to write back to 9 non-voters, and
 // cannot afford another request to each.
 func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, reply *Reply) []Fragment {
-	if !request.Describe || !request.Verify && reply.Standing == StandingVoter {
+	if !request.Describe || !request.Verify && reply.ReplicaState == ReplicaVoter {
 		return fragments
 	}
 	remainingBytes := int64(maxUnrequestedVerifyBytes)

@@ -16,25 +16,25 @@ type votes struct {
 }
 
 // recordVote keeps reply if it is the first from slot.
-func (v *votes) recordVote(slot Slot, standing Standing, reply *Reply) {
+func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	v.highest = v.highest.Max(reply.State.ID.Version.Timestamp).Max(reply.Reclaimed)
-	if v.replied.Contains(slot) || standing == StandingJoining {
+	if v.replied.Contains(slot) || replicaState == ReplicaJoining {
 		return
 	}
 	v.first[slot] = reply.State
 	v.replied.Add(slot)
-	standing.countVote(slot, &v.voters, &v.witnesses)
+	replicaState.countVote(slot, &v.voters, &v.witnesses)
 	if reply.State.ID.Version.IsZero() {
 		v.absentReclaimed = v.absentReclaimed.Max(reply.Reclaimed)
 	}
 }
 
-// countVote adds slot to the sets in which a server of this standing counts.
-func (s Standing) countVote(slot Slot, voters, witnesses *SlotSet) {
-	if s <= StandingStale {
+// countVote adds slot to the sets in which a server of this replica state counts.
+func (s ReplicaState) countVote(slot Slot, voters, witnesses *SlotSet) {
+	if s <= ReplicaStale {
 		witnesses.Add(slot)
 	}
-	if s == StandingVoter {
+	if s == ReplicaVoter {
 		voters.Add(slot)
 	}
 }

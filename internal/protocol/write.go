@@ -84,10 +84,10 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		w.handleCommitReply(slot, tag, reply)
 		return
 	}
-	standing, usable := w.screenReply(slot, reply)
+	replicaState, usable := w.screenReply(slot, reply)
 	if tag != tagCommit {
-		w.recordLandReply(slot, Slot(tag-tagLand), standing, usable, reply)
-	} else if w.recordCommitReply(slot, standing, usable, reply); usable {
+		w.recordLandReply(slot, Slot(tag-tagLand), replicaState, usable, reply)
+	} else if w.recordCommitReply(slot, replicaState, usable, reply); usable {
 		w.Slow.Remove(slot)
 		w.resendLostFragments(slot, reply)
 	}
@@ -107,11 +107,11 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	w.advanceLanding()
 }
 
-func (w *Write) recordLandReply(slot, index Slot, standing Standing, usable bool, reply *Reply) {
+func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usable bool, reply *Reply) {
 	w.outstanding[slot].Remove(index)
 	switch {
-	case usable && standing != StandingJoining:
-		w.recordVote(slot, standing, reply)
+	case usable && replicaState != ReplicaJoining:
+		w.recordVote(slot, replicaState, reply)
 		w.recordHeaderTime(reply)
 		w.unfinished.addInventory(reply.Inventory)
 		if w.boots[slot] != reply.Clock.Boot {

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/ratelimit"
 	"ecstore/internal/object"
-	"ecstore/internal/ratelimit"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/storage/storagetest"
-	"ecstore/internal/transfer"
 )
 
 // slowClientCount transfers would need several times the budgets of newSmallProxy.

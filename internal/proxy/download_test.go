@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
 	"ecstore/internal/erasure"
-	"ecstore/internal/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
@@ -42,7 +42,7 @@ func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T
 	// A restart discards retired handoff fragments, with which a fifth loss could be survived.
 	for _, node := range cluster.Nodes {
 		node.Stop()
-		node.Start(protocol.StandingVoter)
+		node.Start(protocol.ReplicaVoter)
 	}
 
 	// The lag makes the read hedge to all slots, and the condition makes it ask for no bytes at first.

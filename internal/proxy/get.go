@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"sync"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
-	"ecstore/internal/transfer"
 )
 
 // readCall is the pooled state of one read.

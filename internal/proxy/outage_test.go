@@ -9,7 +9,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/transfer"
+	"ecstore/internal/proxy/transfer"
 )
 
 func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {

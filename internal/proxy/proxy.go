@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ecstore/internal/coordinator"
-	"ecstore/internal/listing"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/transfer"
+	"ecstore/internal/proxy/listing"
+	"ecstore/internal/proxy/transfer"
 )
 
 // Buffer memory has three budgets, so that a tile never waits behind large transfers, nor a read behind writes.

@@ -4,13 +4,13 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
-	"ecstore/internal/transfer"
 )
 
 // writeCall is the pooled state of one write.

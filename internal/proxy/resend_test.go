@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
 	"ecstore/internal/erasure"
-	"ecstore/internal/fault"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
 )
@@ -37,7 +37,7 @@ func TestRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
 		}
 	}
 	for _, node := range cluster.Nodes {
-		node.PublishMap(next, protocol.StandingVoter)
+		node.PublishMap(next, protocol.ReplicaVoter)
 	}
 	// Each proxy is new, and so has to learn of the five new holders within its request.
 	checkPutAndGet(t, func() *Proxy {

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/fault"
-	"ecstore/internal/security"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/base/security"
 )
 
 const (

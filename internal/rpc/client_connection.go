@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 )
 
 const (

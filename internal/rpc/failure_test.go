@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/fault"
+	"ecstore/internal/base/fault"
 )
 
 // shortStallTimeout lets tests reach a timeout, and still allows for a busy machine.

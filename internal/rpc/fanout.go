@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"ecstore/internal/prefetch"
+	"ecstore/internal/base/prefetch"
 )
 
 // FanOut queues messages to several peers together. Each queue was last changed by another

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/buffer"
-	"ecstore/internal/fault"
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/fault"
 )
 
 var errBlockEnded = fmt.Errorf("%w: reset after an injected network block", ErrConnectionLost)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 )
 
 // Frame header layout. The checksum covers the payload and then the rest of

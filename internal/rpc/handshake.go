@@ -9,7 +9,7 @@ import (
 	"io"
 	"net"
 
-	"ecstore/internal/security"
+	"ecstore/internal/base/security"
 )
 
 // WireVersion is the version of the handshake and framing.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/security"
+	"ecstore/internal/base/security"
 )
 
 func newForbiddenHandler(t *testing.T) Handler {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/buffer"
-	"ecstore/internal/prefetch"
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/prefetch"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/testport"
+	"ecstore/internal/testutil/testport"
 )
 
 // recordingListener passes on every connection that it accepts.

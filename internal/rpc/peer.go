@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 )
 
 // Peer is a Client's handle for one server. It is safe for concurrent use.

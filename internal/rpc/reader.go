@@ -1,7 +1,7 @@
 package rpc
 
 import (
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 )
 
 const readBufferSize = 64 << 10

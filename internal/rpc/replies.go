@@ -3,7 +3,7 @@ package rpc
 import (
 	"fmt"
 
-	"ecstore/internal/prefetch"
+	"ecstore/internal/base/prefetch"
 )
 
 // receiverPrefetchDistance is short, because the readers of other connections are about to change

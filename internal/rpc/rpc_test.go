@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/security"
+	"ecstore/internal/base/security"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ecstore/internal/fault"
-	"ecstore/internal/security"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/base/security"
 )
 
 const (

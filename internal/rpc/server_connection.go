@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 )
 
 const (

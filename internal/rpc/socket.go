@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/buffer"
-	"ecstore/internal/rawsocket"
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/rawsocket"
 )
 
 // socket does non-blocking I/O on a TCP connection, optionally through TLS.

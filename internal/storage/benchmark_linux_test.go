@@ -17,13 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/heap"
+	"ecstore/internal/base/heap"
+	"ecstore/internal/base/security"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/security"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // The messages that one server of 14 gets per millisecond at the peak of the tiles workload. An
@@ -65,8 +65,8 @@ func serveUntilEOF(directory string) error {
 		return err
 	}
 	const cacheBytes, overheadBytes = 256 << 20, 192 << 20
-	heap.Configure(cacheBytes - store.GetOffHeapBytes(cacheBytes) + overheadBytes)
-	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: store.Options{Directory: directory}})
+	heap.Configure(cacheBytes - engine.GetOffHeapBytes(cacheBytes) + overheadBytes)
+	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: engine.Options{Directory: directory}})
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/prefetch"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
 )
 
 // pendingChange is what the reply to a change needs once the store has applied it. It is separate
@@ -45,7 +45,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 	if status := view.Admit(request, now); status != protocol.StatusOK {
 		return status, false
 	}
-	var completion store.Completion
+	var completion engine.Completion
 	if !call.IsOneWay() {
 		c := prefetch.GetFromPool[pendingChange](&pendingChanges)
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
@@ -62,7 +62,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 func (c *pendingChange) Prefetch() { prefetch.OwnValue(c) }
 
 // Complete implements store.Completion.
-func (c *pendingChange) Complete(state *protocol.KeyState, err error) store.Flusher {
+func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flusher {
 	s, admitted := c.server, c.admitted
 	e := s.newExchange(c.call)
 	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch}

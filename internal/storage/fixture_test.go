@@ -9,8 +9,8 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/storagetest"
-	"ecstore/internal/wire"
 )
 
 const testKey = "bucket/key"

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // readFragments moves the fragments of e.unread into the reply. An unreadable one is left out: the
@@ -28,7 +28,7 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 		switch data, err := e.readFragment(fragment, mayBlock); {
 		case err == nil:
 			e.reply.Fragments = append(e.reply.Fragments, protocol.FragmentData{Index: fragment.Index, Data: data})
-		case errors.Is(err, store.ErrWouldBlock):
+		case errors.Is(err, engine.ErrWouldBlock):
 			return protocol.StatusOK, false
 		case errors.Is(err, errTooManyStreams):
 			return protocol.StatusOverloaded, true
@@ -45,7 +45,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 	s, key := e.server, e.request.Key
 	if fragment.Size > wire.MaxInlineFragment {
 		if !mayBlock {
-			return nil, store.ErrWouldBlock
+			return nil, engine.ErrWouldBlock
 		}
 		reader, err := s.store.OpenFragment(key, fragment)
 		if err != nil {
@@ -53,7 +53,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 		}
 		return nil, s.streams.addFragment(e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
 	}
-	data = buffer.Get(int(fragment.Size) + len(key) + store.ReadOverheadBytes)[:0]
+	data = buffer.Get(int(fragment.Size) + len(key) + engine.ReadOverheadBytes)[:0]
 	e.buffers = append(e.buffers, data)
 	if mayBlock {
 		return s.store.ReadFragment(data, key, fragment)
@@ -66,7 +66,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 func (e *exchange) omitFragment(fragment *protocol.Fragment, cause error) {
 	s := e.server
 	e.reply.OmitFragment(fragment)
-	if errors.Is(cause, store.ErrCorrupt) {
+	if errors.Is(cause, engine.ErrCorrupt) {
 		s.metrics.corruptFragmentCount.Add(1)
 		drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: *fragment}
 		cause = errors.Join(cause, s.store.Submit(e.request.Key, e.request.Partition, &drop, nil, nil))

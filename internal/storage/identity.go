@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
 )
 
 const identityRecord = "identity"
@@ -17,13 +17,13 @@ type Identity struct {
 }
 
 // claimStore records identity in a store that has none, and otherwise compares the two.
-func claimStore(disk *store.Store, identity Identity) error {
+func claimStore(disk *engine.Store, identity Identity) error {
 	expected := fmt.Sprintf("cluster_id=%q node_id=%d", identity.ClusterID, identity.Node)
 	switch actual := string(disk.GetRecord(identityRecord)); actual {
 	case expected:
 		return nil
 	case "":
-		waiter := store.NewWaiter()
+		waiter := engine.NewWaiter()
 		return waiter.Wait(disk.PutRecord(identityRecord, []byte(expected), waiter))
 	default:
 		return fmt.Errorf("the data belongs to %s, but this server has %s", actual, expected)

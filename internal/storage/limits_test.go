@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
 )
 
 type taskFunc func()
@@ -37,7 +37,7 @@ func TestWorkerPoolIsBounded(t *testing.T) {
 }
 
 func TestStreamsAreBoundedAndExpire(t *testing.T) {
-	disk, err := store.Open(store.Options{Directory: "store", FS: vfs.NewMem()})
+	disk, err := engine.Open(engine.Options{Directory: "store", FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer disk.Close()
 	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: protocol.VersionID{1}}}

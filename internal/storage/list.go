@@ -5,8 +5,8 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // A scan ends early at either limit, and says so in its End.
@@ -57,7 +57,7 @@ func (c *scan) run() {
 }
 
 // collectEntries sets the entries and the end of the reply.
-func (c *scan) collectEntries(keys *store.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
+func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
 	replyBytes := 0
 	c.reply.Entries = make([]protocol.ListEntry, 0, min(c.request.Limit, maxPreallocatedEntries))
 	for recordCount := 1; ; recordCount++ {

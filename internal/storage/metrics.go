@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"ecstore/internal/admin"
+	"ecstore/internal/base/admin"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
 )
 
 // partitionTable holds the published views. Readers take no lock.
@@ -29,7 +29,7 @@ func getCountsTerm(view *protocol.Partition) int64 {
 	switch {
 	case view == nil || !view.IsHolder:
 		return 0
-	case view.Standing == protocol.StandingVoter:
+	case view.ReplicaState == protocol.ReplicaVoter:
 		return 1<<32 + 1
 	}
 	return 1 << 32
@@ -55,7 +55,7 @@ func (s *Server) PublishPartition(id protocol.PartitionID, view *protocol.Partit
 
 // Barrier returns once every change that was admitted before the call has been applied or has failed.
 func (s *Server) Barrier() error {
-	waiter := store.NewWaiter()
+	waiter := engine.NewWaiter()
 	s.admission.Lock()
 	err := s.store.Barrier(waiter)
 	s.admission.Unlock()
@@ -64,7 +64,7 @@ func (s *Server) Barrier() error {
 
 // SubmitChange admits a commit or a confirm that did not arrive as a message of its own, and orders
 // it in the store. Only with StatusOK is completion called.
-func (s *Server) SubmitChange(request *protocol.Request, completion store.Completion) protocol.Status {
+func (s *Server) SubmitChange(request *protocol.Request, completion engine.Completion) protocol.Status {
 	s.admission.RLock()
 	defer s.admission.RUnlock()
 	now, view := s.Now(), s.GetPartition(request.Partition)

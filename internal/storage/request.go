@@ -3,11 +3,11 @@ package storage
 import (
 	"sync"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // exchange is one protocol.Request in progress. One goroutine owns it at a time: the connection's
@@ -33,7 +33,7 @@ type exchange struct {
 	// visitState is reportState, bound once so that no request allocates a method value.
 	visitState func(*protocol.KeyState)
 	// viewBuffer may back the marker and the values of reply.
-	viewBuffer store.ViewBuffer
+	viewBuffer engine.ViewBuffer
 }
 
 var exchanges sync.Pool
@@ -77,16 +77,16 @@ func (e *exchange) setKey(key []byte) {
 	e.request.Key = buffer.AliasString(e.keyBytes)
 }
 
-var prefetchHints = sync.Pool{New: func() any { return new([store.MaxPrefetchCount]store.PrefetchHint) }}
+var prefetchHints = sync.Pool{New: func() any { return new([engine.MaxPrefetchCount]engine.PrefetchHint) }}
 
 // Prefetch implements rpc.Prefetcher.
 func (s *Server) Prefetch(payloads [][]byte) {
-	pooled := prefetchHints.Get().(*[store.MaxPrefetchCount]store.PrefetchHint)
+	pooled := prefetchHints.Get().(*[engine.MaxPrefetchCount]engine.PrefetchHint)
 	defer prefetchHints.Put(pooled)
 	hints := pooled[:0]
 	for _, payload := range payloads {
 		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
-			hints = append(hints, store.PrefetchHint{
+			hints = append(hints, engine.PrefetchHint{
 				Key: buffer.AliasString(key), NeedsValues: needsMarker,
 				IsChange: kind != protocol.RequestRead, IsConfirm: kind == protocol.RequestConfirm,
 			})

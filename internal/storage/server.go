@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ecstore/internal/fault"
+	"ecstore/internal/base/fault"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // Config configures a Server.
@@ -31,13 +31,13 @@ type Config struct {
 	// PartitionCount is that of the cluster map.
 	PartitionCount int
 	// Store configures the store. Open sets its Boot, and its InjectFault if Faults is not nil.
-	Store  store.Options
+	Store  engine.Options
 	Faults *fault.Injector
 }
 
 // Server is an rpc.Handler. It holds no partition until PublishPartition gives it one.
 type Server struct {
-	store   *store.Store
+	store   *engine.Store
 	boot    protocol.BootID
 	started time.Time
 
@@ -63,10 +63,10 @@ func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
 	config.Store.Boot = s.boot
 	if config.Faults != nil {
-		config.Store.InjectFault = func(operation store.FileOperation) error { return getInjectedError(config.Faults, operation) }
+		config.Store.InjectFault = func(operation engine.FileOperation) error { return getInjectedError(config.Faults, operation) }
 	}
 	var err error
-	if s.store, err = store.Open(config.Store); err != nil {
+	if s.store, err = engine.Open(config.Store); err != nil {
 		return nil, err
 	}
 	if err := claimStore(s.store, config.Identity); err != nil {
@@ -83,11 +83,11 @@ func Open(config Config) (*Server, error) {
 	return s, nil
 }
 
-func getInjectedError(faults *fault.Injector, operation store.FileOperation) error {
+func getInjectedError(faults *fault.Injector, operation engine.FileOperation) error {
 	switch {
-	case operation == store.FileWrite && faults.IsDiskFull():
+	case operation == engine.FileWrite && faults.IsDiskFull():
 		return syscall.ENOSPC
-	case operation == store.FileSync && faults.HasSyncError():
+	case operation == engine.FileSync && faults.HasSyncError():
 		return syscall.EIO
 	}
 	return nil
@@ -103,7 +103,7 @@ func (s *Server) Close() error {
 }
 
 // GetStore returns the server's store.
-func (s *Server) GetStore() *store.Store { return s.store }
+func (s *Server) GetStore() *engine.Store { return s.store }
 
 // Now reads the server's clock.
 func (s *Server) Now() protocol.Instant {
@@ -160,7 +160,7 @@ func (s *Server) classifyError(key string, err error) protocol.Status {
 	switch {
 	case err == nil:
 		return protocol.StatusOK
-	case errors.Is(err, store.ErrOverloaded), errors.Is(err, errTooManyStreams):
+	case errors.Is(err, engine.ErrOverloaded), errors.Is(err, errTooManyStreams):
 		return protocol.StatusOverloaded
 	}
 	s.logWarning("request failed", key, err)

@@ -16,12 +16,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/fault"
+	"ecstore/internal/base/fault"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/storage/engine"
 )
 
 func TestNonDurableBytesAreSentOnlyAsTarget(t *testing.T) {
@@ -38,7 +38,7 @@ func TestNonDurableBytesAreSentOnlyAsTarget(t *testing.T) {
 		require.Equal(t, []protocol.FragmentData{{Data: newFragment(2, 100)}}, f.requireOK(newRead(fetchTarget(2))).Fragments)
 		require.Empty(t, f.requireOK(newRead(fetchTarget(3))).Fragments)
 		f.Stop()
-		f.Start(protocol.StandingStale)
+		f.Start(protocol.ReplicaStale)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestCorruptFragmentIsOmittedAndDropped(t *testing.T) {
 	f.writeVersion(1, newFragment(1, 100))
 	f.Stop()
 	require.Equal(t, 1, corruptBytes(t, f.FS, "store", newFragment(1, 100)))
-	f.Start(protocol.StandingVoter)
+	f.Start(protocol.ReplicaVoter)
 
 	reply := f.requireOK(newRead(fetchDurable))
 	require.Equal(t, newState(1), reply.State)
@@ -178,22 +178,22 @@ func TestUnconfirmedMarkerIsRecentAfterItsLand(t *testing.T) {
 func TestUnfinishedVersionsAreVerifiedForProbesAndByNonVoters(t *testing.T) {
 	const largeSize = 2 << 20
 	for _, c := range []struct {
-		standing           protocol.Standing
+		replicaState       protocol.ReplicaState
 		size               int
 		verify, isVerified bool
 	}{
-		{protocol.StandingVoter, 100, false, false},
-		{protocol.StandingVoter, 100, true, true},
-		{protocol.StandingVoter, largeSize, true, true},
-		{protocol.StandingStale, 100, false, true},
-		{protocol.StandingStale, largeSize, false, false},
+		{protocol.ReplicaVoter, 100, false, false},
+		{protocol.ReplicaVoter, 100, true, true},
+		{protocol.ReplicaVoter, largeSize, true, true},
+		{protocol.ReplicaStale, 100, false, true},
+		{protocol.ReplicaStale, largeSize, false, false},
 	} {
 		f := newFixture(t)
 		f.writeVersion(1, newFragment(1, 100))
 		f.requireOK(newLand(2, 0, newFragment(2, c.size)))
 		f.Stop()
 		require.Equal(t, 1, corruptBytes(t, f.FS, "store", newFragment(2, 100)))
-		f.Start(c.standing)
+		f.Start(c.replicaState)
 
 		read := newRead(protocol.Fetch{})
 		read.Verify = c.verify
@@ -273,7 +273,7 @@ func TestBarrierFollowsEveryChangeOfAnOldEpoch(t *testing.T) {
 	}
 }
 
-func countKeys(t *testing.T, disk *store.Store, prefix string) (count int64) {
+func countKeys(t *testing.T, disk *engine.Store, prefix string) (count int64) {
 	keys, err := disk.NewKeyIterator(prefix)
 	require.NoError(t, err)
 	for item, exists := keys.Next(); exists && strings.HasPrefix(item.Key, prefix); item, exists = keys.Next() {
@@ -334,7 +334,7 @@ func TestConfirmsAreLoggedUnderTheirOwnKeys(t *testing.T) {
 }
 
 func TestDirectoryRefusesAnotherIdentity(t *testing.T) {
-	config := storage.Config{Identity: storage.Identity{ClusterID: "a", Node: 1}, Store: store.Options{Directory: t.TempDir()}}
+	config := storage.Config{Identity: storage.Identity{ClusterID: "a", Node: 1}, Store: engine.Options{Directory: t.TempDir()}}
 	for _, identity := range []storage.Identity{config.Identity, {ClusterID: "b", Node: 1}, {ClusterID: "a", Node: 2}, config.Identity} {
 		attempt := config
 		attempt.Identity = identity
@@ -355,8 +355,8 @@ func TestPingStatusAndMetrics(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, f.GetClientRequestCount())
 
-	for standing, expectedVoterCount := range map[protocol.Standing]int{protocol.StandingStale: 0, protocol.StandingVoter: 1} {
-		f.PublishMap(f.cluster.GetMap(), standing)
+	for replicaState, expectedVoterCount := range map[protocol.ReplicaState]int{protocol.ReplicaStale: 0, protocol.ReplicaVoter: 1} {
+		f.PublishMap(f.cluster.GetMap(), replicaState)
 		reply, err := wire.DecodePingReply(f.exchangeMessage(wire.AppendPing(nil)))
 		require.NoError(t, err)
 		require.Equal(t, expectedVoterCount == 1, reply.IsVoter)

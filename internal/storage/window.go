@@ -5,8 +5,8 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/store"
-	"ecstore/internal/wire"
+	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // windowRead is one wire.StreamWindow in progress. It holds a reference to stream until finish.
@@ -15,7 +15,7 @@ type windowRead struct {
 	call   rpc.Call
 	window wire.StreamWindow
 	stream *stream
-	reader *store.FragmentReader
+	reader *engine.FragmentReader
 	status protocol.Status
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/google/btree"
 	"github.com/minio/crc64nvme"
 
-	"ecstore/internal/buffer"
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/object"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/rpc"
-	"ecstore/internal/security"
 )
 
 const (

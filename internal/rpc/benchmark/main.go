@@ -22,7 +22,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/security"
+	"ecstore/internal/base/security"
 )
 
 // workload is the configuration that every child process receives.

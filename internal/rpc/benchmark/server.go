@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/rpc"
-	"ecstore/internal/security"
 )
 
 const (

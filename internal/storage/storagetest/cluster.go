@@ -11,14 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
+	"ecstore/internal/base/security"
 	"ecstore/internal/coordinator"
-	"ecstore/internal/fault"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/security"
 	"ecstore/internal/storage"
-	"ecstore/internal/store"
+	"ecstore/internal/storage/engine"
 )
 
 // Cluster is a set of servers that stop when the test ends.
@@ -58,7 +58,7 @@ func StartCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
 	for _, entry := range clusterMap.Nodes {
 		node := &Node{ID: entry.ID, Faults: fault.NewInjector(fault.Settings{}), FS: vfs.NewMem(), cluster: c}
 		c.Nodes = append(c.Nodes, node)
-		node.Start(protocol.StandingVoter)
+		node.Start(protocol.ReplicaVoter)
 		t.Cleanup(node.Stop)
 	}
 	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials})
@@ -84,18 +84,18 @@ func (c *Cluster) GetHolder(key string, slot protocol.Slot) *Node {
 }
 
 // Start opens the node's disk, and serves on a new port that it enters in the map.
-func (n *Node) Start(standing protocol.Standing) {
+func (n *Node) Start(replicaState protocol.ReplicaState) {
 	c := n.cluster
 	clusterMap := c.GetMap().Clone()
 	var err error
 	n.Server, err = storage.Open(storage.Config{
 		Identity:       storage.Identity{ClusterID: "test", Node: n.ID},
 		PartitionCount: len(clusterMap.Partitions),
-		Store:          store.Options{Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20},
+		Store:          engine.Options{Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20},
 		Faults:         n.Faults,
 	})
 	require.NoError(c.t, err)
-	n.PublishMap(clusterMap, standing)
+	n.PublishMap(clusterMap, replicaState)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, n.Server)
@@ -113,12 +113,12 @@ func (n *Node) Stop() {
 	}
 }
 
-// PublishMap gives the server the assignments of clusterMap, with one standing in all of them.
-func (n *Node) PublishMap(clusterMap *placement.Map, standing protocol.Standing) {
+// PublishMap gives the server the assignments of clusterMap, with one replica state in all of them.
+func (n *Node) PublishMap(clusterMap *placement.Map, replicaState protocol.ReplicaState) {
 	for i, assignment := range clusterMap.Partitions {
 		id := protocol.PartitionID(i)
 		if slot, isHolder := assignment.FindSlot(n.ID); isHolder || n.GetPartition(id) != nil {
-			n.PublishPartition(id, &protocol.Partition{Assignment: assignment, IsHolder: isHolder, Slot: slot, Standing: standing})
+			n.PublishPartition(id, &protocol.Partition{Assignment: assignment, IsHolder: isHolder, Slot: slot, ReplicaState: replicaState})
 		}
 	}
 }

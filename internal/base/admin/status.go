@@ -1,0 +1,45 @@
+package admin
+
+// StorageStatus is the /status document of a storage server.
+type StorageStatus struct {
+	// Partitions counts the partitions in which the server holds a slot.
+	Partitions int `json:"partitions"`
+	// VoterPartitions counts those in which it has caught up.
+	VoterPartitions int `json:"voter_partitions"`
+	// UnsettledKeys counts the keys that repair still has to examine or rebuild. IncompleteKeys adds
+	// those of the latest second, which their writers normally complete.
+	UnsettledKeys  int64 `json:"unsettled_keys"`
+	IncompleteKeys int64 `json:"incomplete_keys"`
+	LiveBytes      int64 `json:"live_bytes"`
+	DiskBytes      int64 `json:"disk_bytes"`
+	// ScrubGeneration is the newest requested scrub that the server has completed.
+	ScrubGeneration uint64       `json:"scrub_generation"`
+	Repair          RepairStatus `json:"repair"`
+}
+
+// RepairStatus describes the background work of a storage server. Counts begin at its start.
+type RepairStatus struct {
+	// CatchUpSeconds is the time from the start until the server voted in all partitions, or 0.
+	CatchUpSeconds float64 `json:"catch_up_seconds"`
+	CatchUpEntries int64   `json:"catch_up_entries"`
+	// AbstainingKeys counts the keys that catch-up could not resolve, on which the server has no vote.
+	AbstainingKeys int `json:"abstaining_keys"`
+	// ObjectsByFragments counts the queried, incomplete objects by their reachable fragments.
+	ObjectsByFragments      map[int]int `json:"objects_by_fragments"`
+	OldestNonDurableSeconds float64     `json:"oldest_non_durable_seconds"`
+
+	ExaminedKeys     int64 `json:"examined_keys"`
+	RebuiltFragments int64 `json:"rebuilt_fragments"`
+	RebuiltBytes     int64 `json:"rebuilt_bytes"`
+	FetchedBytes     int64 `json:"fetched_bytes"`
+	// BytesPerSecond is the rate limit under the present client load, or 0 without pacing.
+	BytesPerSecond int64 `json:"bytes_per_second"`
+
+	Scrubbing        bool    `json:"scrubbing"`
+	ScrubProgress    float64 `json:"scrub_progress"`
+	DamagedFragments int64   `json:"damaged_fragments"`
+
+	// Failures counts the steps that failed and will be retried.
+	Failures    int64  `json:"failures"`
+	LastFailure string `json:"last_failure,omitempty"`
+}

@@ -1,0 +1,134 @@
+// Package security derives all credentials for internal traffic from one
+// cluster secret. Every holder of the secret is a fully trusted member.
+package security
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"ecstore/internal/base/fsutil"
+)
+
+const (
+	// MinSecretSize is the minimum length of a secret in bytes, excluding whitespace.
+	MinSecretSize = 32
+	// MACSize is the length of the result of ComputeMAC.
+	MACSize = sha256.Size
+
+	maxSecretFileSize = 4096
+	// minDistinctByteCount rejects placeholders such as a repeated character.
+	minDistinctByteCount = 8
+)
+
+// Credentials holds the keys derived from a cluster secret. It is safe for
+// concurrent use.
+type Credentials struct {
+	macKey []byte
+	// getIdentity is lazy because a loopback cluster needs no certificates.
+	getIdentity func() *identity
+}
+
+// GenerateSecretFile writes a random secret to path with mode 0600, creating
+// parent directories. If path exists, it is left unchanged and the error
+// matches fs.ErrExist.
+func GenerateSecretFile(path string) error {
+	err := fsutil.CreateDirectory(filepath.Dir(path))
+	if err == nil {
+		err = fsutil.CreateFile(path, append(generateSecret(), '\n'), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("create cluster secret file %s: %w", path, err)
+	}
+	return nil
+}
+
+// GenerateCredentials returns the credentials of a new in-memory secret.
+func GenerateCredentials() *Credentials {
+	return deriveCredentials(generateSecret())
+}
+
+// LoadCredentials reads the secret file at path; see ParseCredentials.
+func LoadCredentials(path string) (*Credentials, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster secret: %w", err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxSecretFileSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("read cluster secret: %w", err)
+	}
+	credentials, err := ParseCredentials(content)
+	if err != nil {
+		return nil, fmt.Errorf("cluster secret file %s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+// ParseCredentials derives credentials from the content of a secret file,
+// ignoring a UTF-8 byte order mark and all whitespace.
+func ParseCredentials(content []byte) (*Credentials, error) {
+	if len(content) > maxSecretFileSize {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxSecretFileSize)
+	}
+	secret := bytes.Join(bytes.Fields(bytes.TrimPrefix(content, []byte("\ufeff"))), nil)
+	if len(secret) < MinSecretSize {
+		return nil, fmt.Errorf("secret has %d bytes, expected at least %d random bytes", len(secret), MinSecretSize)
+	}
+	distinctBytes := map[byte]bool{}
+	for _, value := range secret {
+		distinctBytes[value] = true
+	}
+	if len(distinctBytes) < minDistinctByteCount {
+		return nil, fmt.Errorf("secret has only %d distinct byte values, expected random bytes", len(distinctBytes))
+	}
+	return deriveCredentials(secret), nil
+}
+
+// ComputeMAC returns the HMAC-SHA256 of message. purpose separates the uses of
+// the key and must not contain a zero byte.
+func (c *Credentials) ComputeMAC(purpose string, message []byte) []byte {
+	mac := hmac.New(sha256.New, c.macKey)
+	mac.Write(append([]byte(purpose), 0))
+	mac.Write(message)
+	return mac.Sum(nil)
+}
+
+// VerifyMAC reports, in constant time, whether mac equals ComputeMAC(purpose, message).
+func (c *Credentials) VerifyMAC(purpose string, message, mac []byte) bool {
+	return hmac.Equal(mac, c.ComputeMAC(purpose, message))
+}
+
+func generateSecret() []byte {
+	random := make([]byte, MinSecretSize)
+	rand.Read(random)
+	return hex.AppendEncode(nil, random)
+}
+
+func deriveCredentials(secret []byte) *Credentials {
+	return &Credentials{
+		macKey:      deriveKey(secret, "mac"),
+		getIdentity: sync.OnceValue(func() *identity { return deriveIdentity(secret) }),
+	}
+}
+
+func deriveKey(secret []byte, purpose string) []byte {
+	return requireValue(hkdf.Key(sha256.New, secret, []byte("ecstore cluster secret v1"), purpose, 32))
+}
+
+// requireValue unwraps the result of a call that fails only on a programming error.
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,106 @@
+// Package catalogtest provides an in-memory catalog.Catalog for tests and benchmarks.
+package catalogtest
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"ecstore/internal/control/catalog"
+)
+
+// Catalog is an in-memory catalog.Catalog.
+type Catalog struct {
+	// IsDisconnected makes HasLease false.
+	IsDisconnected atomic.Bool
+
+	accessKeys sync.Map // ID to *catalog.AccessKey
+	buckets    sync.Map // name to *catalog.Bucket
+}
+
+// NewCatalog returns a Catalog with accessKeys and no buckets.
+func NewCatalog(accessKeys ...catalog.AccessKey) *Catalog {
+	c := &Catalog{}
+	for _, accessKey := range accessKeys {
+		c.PutAccessKey(accessKey)
+	}
+	return c
+}
+
+// PutAccessKey adds or replaces an access key.
+func (c *Catalog) PutAccessKey(accessKey catalog.AccessKey) {
+	c.accessKeys.Store(accessKey.ID, &accessKey)
+}
+
+// GetAccessKey implements catalog.Catalog.
+func (c *Catalog) GetAccessKey(_ context.Context, id string) (*catalog.AccessKey, error) {
+	if value, found := c.accessKeys.Load(id); found {
+		return value.(*catalog.AccessKey), nil
+	}
+	return nil, catalog.ErrNoSuchAccessKey
+}
+
+// GetBucket implements catalog.Catalog.
+func (c *Catalog) GetBucket(_ context.Context, name string) (*catalog.Bucket, error) {
+	if value, found := c.buckets.Load(name); found {
+		return value.(*catalog.Bucket), nil
+	}
+	return nil, catalog.ErrNoSuchBucket
+}
+
+// ListBuckets implements catalog.Catalog.
+func (c *Catalog) ListBuckets(context.Context) ([]*catalog.Bucket, error) {
+	var buckets []*catalog.Bucket
+	for _, value := range c.buckets.Range {
+		buckets = append(buckets, value.(*catalog.Bucket))
+	}
+	slices.SortFunc(buckets, func(a, b *catalog.Bucket) int { return strings.Compare(a.Name, b.Name) })
+	return buckets, nil
+}
+
+// CreateBucket implements catalog.Catalog.
+func (c *Catalog) CreateBucket(_ context.Context, bucket catalog.Bucket) error {
+	if _, found := c.buckets.LoadOrStore(bucket.Name, &bucket); found {
+		return catalog.ErrBucketExists
+	}
+	return nil
+}
+
+// UpdateBucket implements catalog.Catalog.
+func (c *Catalog) UpdateBucket(ctx context.Context, name string, update func(*catalog.Bucket)) error {
+	for {
+		current, err := c.GetBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		updated := *current
+		update(&updated)
+		if c.buckets.CompareAndSwap(name, current, &updated) {
+			return nil
+		}
+	}
+}
+
+// DeleteBucket implements catalog.Catalog.
+func (c *Catalog) DeleteBucket(ctx context.Context, name, deletionToken string) error {
+	for {
+		current, err := c.GetBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		if current.DeletionToken != deletionToken {
+			return catalog.ErrDeletionCanceled
+		}
+		if c.buckets.CompareAndDelete(name, current) {
+			return nil
+		}
+	}
+}
+
+// WaitForReplicas implements catalog.Catalog. There are no replicas.
+func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
+
+// HasLease implements catalog.Catalog.
+func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }

@@ -1,0 +1,93 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const allUsersURI = "http://acs.amazonaws.com/groups/global/AllUsers"
+
+type aclDocument struct {
+	XMLName xml.Name `xml:"AccessControlPolicy"`
+	Owner   *ownerElement
+	Grants  []grantElement `xml:"AccessControlList>Grant"`
+}
+
+type grantElement struct {
+	Grantee    granteeElement
+	Permission string
+}
+
+type granteeElement struct {
+	Namespace            string `xml:"xmlns:xsi,attr"`
+	Type                 string `xml:"xsi:type,attr"`
+	ID, DisplayName, URI string `xml:",omitempty"`
+}
+
+func (r *request) sendACL(isPublicRead bool) error {
+	const namespace = "http://www.w3.org/2001/XMLSchema-instance"
+	document := aclDocument{Owner: owner}
+	if isPublicRead {
+		document.Grants = []grantElement{{granteeElement{Namespace: namespace, Type: "Group", URI: allUsersURI}, "READ"}}
+	}
+	document.Grants = append(document.Grants,
+		grantElement{granteeElement{Namespace: namespace, Type: "CanonicalUser", ID: ownerID, DisplayName: ownerID}, "FULL_CONTROL"})
+	return r.sendDocument("AccessControlPolicy", document)
+}
+
+// parseACL accepts a canned ACL, which rejectUnsupported has checked, or an equivalent document.
+func (r *request) parseACL() (isPublicRead bool, err error) {
+	body, err := r.readBody(maxDocumentSize)
+	if err != nil {
+		return false, err
+	}
+	if canned, found := r.Headers.Lookup("x-amz-acl"); found == (len(body) > 0) {
+		return false, s3err.InvalidRequest.Errorf("the request must have either x-amz-acl or a body")
+	} else if found {
+		return canned == "public-read", nil
+	}
+	var document aclDocument
+	if err := decodeXML(body, &document); err != nil {
+		return false, err
+	}
+	for _, grant := range document.Grants {
+		if grant.Grantee.URI == allUsersURI && grant.Permission == "READ" && r.key == "" {
+			isPublicRead = true
+		} else if grant.Grantee.ID != ownerID || grant.Permission != "FULL_CONTROL" {
+			return false, s3err.NotImplemented.Errorf("only the private ACL and, for buckets, public-read are supported")
+		}
+	}
+	return isPublicRead, nil
+}
+
+func (s *Server) getBucketACL(r *request) error { return r.sendACL(r.bucket.PublicRead) }
+
+func (s *Server) putBucketACL(r *request) error {
+	isPublicRead, err := r.parseACL()
+	if err != nil {
+		return err
+	}
+	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.PublicRead = isPublicRead })
+}
+
+func (s *Server) getObjectACL(r *request) error {
+	if _, err := s.readObject(r, object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true}); err != nil {
+		return err
+	}
+	return r.sendACL(false)
+}
+
+// putObjectACL accepts only the private ACL, which every object already has.
+func (s *Server) putObjectACL(r *request) error {
+	if _, err := r.parseACL(); err != nil {
+		return err
+	}
+	if _, err := s.readObject(r, object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true}); err != nil {
+		return err
+	}
+	return r.sendStatus(http.StatusOK)
+}

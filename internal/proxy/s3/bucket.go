@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// isValidBucketName accepts lower-case DNS names of 3 to 63 characters.
+func isValidBucketName(name string) bool {
+	for label := range strings.SplitSeq(name, ".") {
+		for _, c := range []byte(label) {
+			if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
+				return false
+			}
+		}
+		if label == "" || label[0] == '-' || label[len(label)-1] == '-' {
+			return false
+		}
+	}
+	return len(name) >= 3 && len(name) <= 63
+}
+
+func (s *Server) createBucket(r *request) error {
+	if _, err := netip.ParseAddr(r.bucketName); err == nil || !isValidBucketName(r.bucketName) {
+		return s3err.InvalidBucketName.Errorf("bucket name %.64q must be a lower-case DNS name of 3 to 63 characters", r.bucketName)
+	}
+	if err := s.checkBucketConfiguration(r); err != nil {
+		return err
+	}
+	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.Headers.Get("x-amz-acl") == "public-read"}
+	err := s.config.Catalog.CreateBucket(context.Background(), bucket)
+	if errors.Is(err, catalog.ErrBucketExists) && s.config.Region == DefaultRegion {
+		// In this region AWS accepts the repeated creation of a bucket. It would also reset the
+		// ACL; the request is refused instead if that would change anything.
+		if existing, getError := s.getBucket(r.bucketName); getError == nil && existing.PublicRead == bucket.PublicRead {
+			err = nil
+		}
+	}
+	if err != nil {
+		return convertCatalogError(err)
+	}
+	r.AddHeader("Location", "/"+r.bucketName)
+	return r.sendStatus(http.StatusOK)
+}
+
+func (s *Server) checkBucketConfiguration(r *request) error {
+	body, err := r.readBody(maxDocumentSize)
+	if err != nil || len(body) == 0 {
+		return err
+	}
+	var configuration struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Unsupported        []xml.Name `xml:",any"`
+	}
+	if err := decodeXML(body, &configuration); err != nil {
+		return err
+	}
+	if len(configuration.Unsupported) > 0 {
+		return s3err.NotImplemented.Errorf("element %.64q is not supported", configuration.Unsupported[0].Local)
+	}
+	if region := configuration.LocationConstraint; region != "" && region != s.config.Region {
+		return s3err.IllegalLocationConstraintException.Errorf("LocationConstraint is %.64q, but the region is %q", region, s.config.Region)
+	}
+	return nil
+}
+
+func (s *Server) headBucket(r *request) error {
+	r.AddHeader("x-amz-bucket-region", s.config.Region)
+	return r.sendStatus(http.StatusOK)
+}
+
+type ownerElement struct{ ID, DisplayName string }
+
+var owner = &ownerElement{ID: ownerID, DisplayName: ownerID}
+
+// listBuckets shows only the buckets that the access key may use.
+func (s *Server) listBuckets(r *request) error {
+	limit, err := r.parseCount("max-buckets", 0)
+	if err != nil {
+		return err
+	}
+	marker, err := decodeToken(r.query.Get("continuation-token"), "")
+	if err != nil {
+		return err
+	}
+	buckets, err := s.config.Catalog.ListBuckets(context.Background())
+	if err != nil {
+		return convertCatalogError(err)
+	}
+	type bucketElement struct{ Name, CreationDate, BucketRegion string }
+	document := struct {
+		Owner                     *ownerElement
+		Buckets                   struct{ Bucket []bucketElement }
+		Prefix, ContinuationToken string `xml:",omitempty"`
+	}{Owner: owner, Prefix: r.query.Get("prefix")}
+	isRegionSelected := cmp.Or(r.query.Get("bucket-region"), s.config.Region) == s.config.Region
+	var listed []bucketElement
+	for _, bucket := range buckets {
+		if isRegionSelected && bucket.Name > marker && strings.HasPrefix(bucket.Name, document.Prefix) && canUseBucket(r.accessKey, bucket.Name) {
+			listed = append(listed, bucketElement{bucket.Name, formatXMLTime(bucket.Created), s.config.Region})
+		}
+	}
+	slices.SortFunc(listed, func(a, b bucketElement) int { return strings.Compare(a.Name, b.Name) })
+	if limit > 0 && len(listed) > limit {
+		listed, document.ContinuationToken = listed[:limit], encodeToken(listed[limit-1].Name)
+	}
+	document.Buckets.Bucket = listed
+	return r.sendDocument("ListAllMyBucketsResult", document)
+}
+
+func (s *Server) getBucketLocation(r *request) error {
+	region := s.config.Region
+	if region == DefaultRegion {
+		region = ""
+	}
+	return r.sendDocument("LocationConstraint", region)
+}
+
+func (s *Server) getBucketVersioning(r *request) error {
+	return r.sendDocument("VersioningConfiguration", struct{}{})
+}
+
+func (s *Server) getObjectLockConfiguration(*request) error {
+	return s3err.ObjectLockConfigurationNotFoundError.Errorf("the bucket has no object lock configuration")
+}

@@ -1,0 +1,78 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/proxy/s3/cors"
+	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// bucketRules is the parsed form of a bucket's documents.
+type bucketRules struct {
+	source *catalog.Bucket
+	policy *policy.Policy
+	cors   *cors.Configuration
+}
+
+// getRules parses the documents once per change of bucket. A document that does not parse, which
+// only another release can have stored, allows nothing.
+func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
+	if cached, found := s.rules.Load(bucket.Name); found && cached.(*bucketRules).source == bucket {
+		return cached.(*bucketRules)
+	}
+	rules := &bucketRules{source: bucket, policy: &policy.Policy{}, cors: &cors.Configuration{}}
+	if parsed, err := policy.Parse(bucket.Name, bucket.Policy); err == nil {
+		rules.policy = parsed
+	} else if bucket.Policy != "" {
+		s.config.Logger.Error("stored bucket policy is invalid", "bucket", bucket.Name, "error", err)
+	}
+	if parsed, err := cors.Parse(bucket.CORS); err == nil {
+		rules.cors = parsed
+	} else if bucket.CORS != "" {
+		s.config.Logger.Error("stored CORS configuration is invalid", "bucket", bucket.Name, "error", err)
+	}
+	s.rules.Store(bucket.Name, rules)
+	return rules
+}
+
+// updateBucket applies update and answers with status.
+func (s *Server) updateBucket(r *request, status int, update func(*catalog.Bucket)) error {
+	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
+		update(bucket)
+		bucket.ConfigurationVersion++
+	}); err != nil {
+		return convertCatalogError(err)
+	}
+	if err := mirror.StoreConfiguration(context.Background(), s.config.Store, s.config.Catalog, r.bucketName); err != nil {
+		return err
+	}
+	return r.sendStatus(status)
+}
+
+func (s *Server) putBucketPolicy(r *request) error {
+	body, err := r.readBody(policy.MaxSize)
+	if err != nil {
+		return err
+	}
+	if _, err := policy.Parse(r.bucketName, string(body)); err != nil {
+		return err
+	}
+	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
+}
+
+func (s *Server) getBucketPolicy(r *request) error {
+	if r.bucket.Policy == "" {
+		return s3err.NoSuchBucketPolicy.Errorf("bucket %q has no policy", r.bucketName)
+	}
+	r.AddHeader("Content-Type", "application/json")
+	r.Send(http.StatusOK, []byte(r.bucket.Policy))
+	return nil
+}
+
+func (s *Server) deleteBucketPolicy(r *request) error {
+	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = "" })
+}

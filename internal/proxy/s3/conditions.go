@@ -1,0 +1,134 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// version is the decoded form of object.Info.
+type version struct {
+	size       int64
+	attributes metadata.Attributes
+	headers    metadata.Headers
+	tags       metadata.Tags
+}
+
+func decodeVersion(info *object.Info) (decoded version, err error) {
+	decoded.size = info.Size
+	if decoded.attributes, err = metadata.DecodeAttributes(info.Attributes); err != nil {
+		return decoded, err
+	}
+	if decoded.headers, err = metadata.DecodeHeaders(info.Headers); err != nil {
+		return decoded, err
+	}
+	decoded.tags, err = metadata.DecodeTags(info.Tags)
+	return decoded, err
+}
+
+// conditions holds the values of the precondition headers of a read or of a copy source.
+type conditions struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
+
+// addHeader records a header if name is that of a precondition. Repeated headers form a list, and a
+// list of dates is invalid and so ignored (RFC 9110 sections 13.1.3 and 13.1.4).
+func (c *conditions) addHeader(name, value string) {
+	switch name {
+	case "if-match":
+		c.match = appendMember(c.match, value)
+	case "if-none-match":
+		c.noneMatch = appendMember(c.noneMatch, value)
+	case "if-modified-since":
+		c.modifiedSince = appendMember(c.modifiedSince, value)
+	case "if-unmodified-since":
+		c.unmodifiedSince = appendMember(c.unmodifiedSince, value)
+	}
+}
+
+func appendMember(list, member string) string { return strings.TrimPrefix(list+","+member, ",") }
+
+// evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a date.
+func (c conditions) evaluateVersion(v *version) int {
+	if c.match != "" {
+		if !matchETag(c.match, v, false) {
+			return http.StatusPreconditionFailed
+		}
+	} else if isModified, isValid := checkModification(v, c.unmodifiedSince); isValid && isModified {
+		return http.StatusPreconditionFailed
+	}
+	if c.noneMatch != "" {
+		if matchETag(c.noneMatch, v, true) {
+			return http.StatusNotModified
+		}
+	} else if isModified, isValid := checkModification(v, c.modifiedSince); isValid && !isModified {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+var errPreconditionFailed = s3err.PreconditionFailed.Errorf("a precondition of the request does not hold")
+
+// matchETag accepts entity tags without quotes too, as AWS does.
+func matchETag(candidates string, v *version, allowWeak bool) bool {
+	etag := v.attributes.AppendETag(make([]byte, 0, 48))
+	for candidate := range strings.SplitSeq(candidates, ",") {
+		if candidate = strings.TrimSpace(candidate); allowWeak {
+			candidate = strings.TrimPrefix(candidate, "W/")
+		}
+		if candidate == "*" || strings.Trim(candidate, `"`) == string(etag[1:len(etag)-1]) {
+			return true
+		}
+	}
+	return false
+}
+
+func checkModification(v *version, httpDate string) (isModified, isValid bool) {
+	if httpDate == "" {
+		return false, false
+	}
+	date, err := http.ParseTime(httpDate)
+	return v.headers.GetModification().MayBeModifiedSince(date), err == nil
+}
+
+// byteRange is the part of an object that a response or a copy contains.
+type byteRange struct {
+	offset, length int64
+	isPartial      bool
+}
+
+// parseRange resolves a Range header. As in AWS, a malformed header or one with several ranges
+// selects the whole object.
+func parseRange(header string, size int64) (byteRange, error) {
+	whole := byteRange{length: size}
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	if !hasUnit {
+		return whole, nil
+	}
+	firstText, lastText, hasSeparator := strings.Cut(specification, "-")
+	first, hasFirst := parseOffset(firstText)
+	last, hasLast := parseOffset(lastText)
+	switch {
+	case firstText == "" && hasLast:
+		first, last = max(size-last, 0), size-1
+	case hasFirst && hasSeparator && lastText == "":
+		last = size - 1
+	case !hasFirst || !hasLast || last < first:
+		return whole, nil
+	}
+	if first >= size {
+		return whole, s3err.InvalidRange.Errorf("range %.64q selects no byte of an object of %d bytes", header, size)
+	}
+	return byteRange{offset: first, length: min(last, size-1) - first + 1, isPartial: true}, nil
+}
+
+// parseOffset accepts digits only, and saturates on overflow.
+func parseOffset(text string) (offset int64, isValid bool) {
+	if text == "" || strings.Trim(text, "0123456789") != "" {
+		return 0, false
+	}
+	offset, _ = strconv.ParseInt(text, 10, 64)
+	return offset, true
+}

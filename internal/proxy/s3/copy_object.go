@@ -1,0 +1,237 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// copySource is a source that the caller may read.
+type copySource struct {
+	storeKey      string
+	preconditions conditions
+	// canList permits the caller to learn that the key does not exist.
+	canList bool
+}
+
+// parseCopySource parses and authorizes x-amz-copy-source.
+func (s *Server) parseCopySource(r *request) (source copySource, err error) {
+	header := r.Headers.Get("x-amz-copy-source")
+	rawPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
+	if hasVersion {
+		if err := checkVersionID(versionID); err != nil {
+			return source, err
+		}
+	}
+	path, err := url.PathUnescape(rawPath)
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || bucketName == "" || key == "" || validateKey(key) != nil {
+		return source, s3err.InvalidArgument.Errorf("x-amz-copy-source %.128q is not a percent-encoded BUCKET/KEY", header)
+	}
+	bucket, err := s.getBucket(bucketName)
+	if err != nil {
+		return source, err
+	}
+	if !s.canRead(r.accessKey, bucket, policy.GetObject, key) {
+		return source, errAccessDenied
+	}
+	source = copySource{storeKey: object.FormatKey(bucketName, key), canList: s.canRead(r.accessKey, bucket, policy.ListBucket, key)}
+	for _, header := range r.Headers {
+		if name, found := strings.CutPrefix(header.Name, "x-amz-copy-source-"); found {
+			source.preconditions.addHeader(name, header.Value)
+		}
+	}
+	return source, nil
+}
+
+// checkVersion decodes info, and fails unless it meets the preconditions.
+func (c *copySource) checkVersion(info *object.Info) (version, error) {
+	current, err := decodeVersion(info)
+	if err == nil && c.preconditions.evaluateVersion(&current) != http.StatusOK {
+		err = errPreconditionFailed
+	}
+	return current, err
+}
+
+// readSource calls consume with the source's version and the bytes that rangeHeader selects.
+func (s *Server) readSource(source copySource, rangeHeader string, consume func(*object.Info, *version, *payload) error) error {
+	result, err := s.config.Store.Get(object.GetRequest{Key: source.storeKey, NeedsBody: source.preconditions.getBodyPredicate()})
+	if errors.Is(err, object.ErrNotFound) && !source.canList {
+		return errAccessDenied
+	} else if err != nil {
+		return err
+	}
+	defer result.Close()
+	current, err := source.checkVersion(&result.Info)
+	if err != nil {
+		return err
+	}
+	selected, err := parseCopyRange(rangeHeader, current.size)
+	if err != nil {
+		return err
+	}
+	if result.Body == nil {
+		return consume(&result.Info, &current, &payload{source: bytes.NewReader(result.Bytes.GetBytes()[selected.offset:][:selected.length]), size: selected.length})
+	}
+	reader, writer := io.Pipe()
+	var streaming sync.WaitGroup
+	streaming.Go(func() {
+		err := result.Body.WriteRange(writer, selected.offset, selected.length)
+		if err != nil {
+			// Without a code, the payload would report the failure as the client's.
+			err = fmt.Errorf("%w: %w", classifyError(err), err)
+		}
+		writer.CloseWithError(err)
+	})
+	defer streaming.Wait()
+	defer reader.Close()
+	return consume(&result.Info, &current, &payload{source: reader, size: selected.length})
+}
+
+// parseCopyRange is stricter than parseRange: both ends are required, and neither is clamped.
+func parseCopyRange(header string, size int64) (byteRange, error) {
+	if header == "" {
+		return byteRange{length: size}, nil
+	}
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, hasFirst := parseOffset(firstText)
+	last, hasLast := parseOffset(lastText)
+	if !hasUnit || !hasFirst || !hasLast || last < first {
+		return byteRange{}, s3err.InvalidArgument.Errorf("x-amz-copy-source-range %.64q does not have the form bytes=FIRST-LAST", header)
+	}
+	if last >= size {
+		return byteRange{}, s3err.InvalidRange.Errorf("x-amz-copy-source-range %.64q exceeds the source's %d bytes", header, size)
+	}
+	return byteRange{offset: first, length: last - first + 1}, nil
+}
+
+// copyOptions is what CopyObject changes.
+type copyOptions struct {
+	replacesHeaders, replacesTags bool
+	headers                       metadata.Headers
+	tags                          string
+	algorithm                     checksum.Algorithm
+}
+
+func (r *request) parseCopyOptions() (options copyOptions, err error) {
+	if _, found := r.Headers.Lookup("x-amz-copy-source-range"); found {
+		return options, s3err.InvalidArgument.Errorf("x-amz-copy-source-range is valid only in UploadPartCopy")
+	}
+	if options.replacesHeaders, err = r.parseDirective("x-amz-metadata-directive"); err != nil {
+		return options, err
+	}
+	if options.replacesTags, err = r.parseDirective("x-amz-tagging-directive"); err != nil {
+		return options, err
+	}
+	if options.algorithm, err = r.getChecksumAlgorithm(); err != nil {
+		return options, err
+	}
+	options.headers, options.tags, err = r.extractRegisters()
+	return options, err
+}
+
+func (r *request) parseDirective(name string) (isReplace bool, err error) {
+	value := r.Headers.Get(name)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, s3err.InvalidArgument.Errorf("%s %.64q is neither COPY nor REPLACE", name, value)
+	}
+	return value == "REPLACE", nil
+}
+
+func (s *Server) copyObject(r *request) error {
+	source, err := s.parseCopySource(r)
+	if err != nil {
+		return err
+	}
+	options, err := r.parseCopyOptions()
+	if err != nil {
+		return err
+	}
+	if source.storeKey == r.getStoreKey() && options.algorithm == checksum.None {
+		if !options.replacesHeaders {
+			return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE")
+		}
+		// UpdateTags takes no precondition, so that combination is written as a new version.
+		if !options.replacesTags || source.preconditions == (conditions{}) {
+			return s.replaceMetadata(r, source, options)
+		}
+	}
+	return s.readSource(source, "", func(info *object.Info, current *version, body *payload) error {
+		if !options.replacesHeaders {
+			options.headers.Lines = current.headers.Lines
+		}
+		if !options.replacesTags {
+			options.tags = info.Tags
+		}
+		r.startHeartbeat(s.config.HeartbeatInterval)
+		body.setAlgorithm(cmp.Or(options.algorithm, current.attributes.Checksum.Algorithm))
+		stored, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
+		if err != nil {
+			return err
+		}
+		return r.sendCopyResult("CopyObjectResult", &stored)
+	})
+}
+
+// replaceMetadata performs a self-copy without moving bytes.
+func (s *Server) replaceMetadata(r *request, source copySource, options copyOptions) error {
+	stored, err := s.config.Store.UpdateHeaders(source.storeKey, func(info object.Info) (string, error) {
+		current, err := source.checkVersion(&info)
+		return current.headers.ReplaceLines(options.headers.Lines).Encode(), err
+	}, metadata.AdvanceDate)
+	if err == nil && options.replacesTags {
+		err = s.config.Store.UpdateTags(source.storeKey, options.tags)
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendCopyResult("CopyObjectResult", &stored)
+}
+
+func (s *Server) uploadPartCopy(r *request) error {
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	source, err := s.parseCopySource(r)
+	if err != nil {
+		return err
+	}
+	upload, record, err := s.getUpload(r)
+	if err != nil {
+		return err
+	}
+	return s.readSource(source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
+		r.startHeartbeat(s.config.HeartbeatInterval)
+		body.setAlgorithm(record.Algorithm)
+		stored, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
+		if err != nil {
+			return err
+		}
+		return r.sendCopyResult("CopyPartResult", &stored)
+	})
+}
+
+func (r *request) sendCopyResult(rootName string, info *object.Info) error {
+	stored, err := decodeVersion(info)
+	if err != nil {
+		return err
+	}
+	return r.sendDocument(rootName, struct {
+		LastModified, ETag string
+		Checksums          []namedElement `xml:",any"`
+	}{formatXMLTime(stored.headers.LastModified), stored.attributes.FormatETag(), formatChecksumElements(&stored.attributes, rootName == "CopyObjectResult")})
+}

@@ -1,0 +1,90 @@
+package s3
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/multipart"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// deleteBucket marks the bucket, waits until the proxies know that, lists the bucket, and deletes it
+// if it is empty and still marked. A write commits and then calls retainBucket. So either the
+// listing sees the object, or the write sees the mark and cancels the deletion or fails. A proxy
+// that cannot learn of the mark sees the fence, a copy of the mark on the storage servers.
+func (s *Server) deleteBucket(r *request) error {
+	if err := s.checkBucketEmpty(r.bucketName); err != nil {
+		return err
+	}
+	var marked catalog.Bucket
+	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
+		if bucket.DeletionToken == "" {
+			bucket.DeletionToken, bucket.DeletionCount = rand.Text(), bucket.DeletionCount+1
+		}
+		marked = *bucket
+	}); err != nil {
+		return convertCatalogError(err)
+	}
+	if err := s.deleteMarkedBucket(&marked); err != nil {
+		// A mark that stays is cleared by the next write, which then depends on the control plane.
+		_ = s.retainBucket(r.bucketName)
+		return err
+	}
+	s.rules.Delete(r.bucketName)
+	return r.sendStatus(http.StatusNoContent)
+}
+
+func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
+	name := bucket.Name
+	if err := mirror.StoreFences(s.config.Store, bucket); err != nil {
+		return err
+	}
+	if err := s.config.Catalog.WaitForReplicas(context.Background()); err != nil {
+		return convertCatalogError(err)
+	}
+	if err := s.checkBucketEmpty(name); err != nil {
+		return err
+	}
+	// A later bucket with the same name must not inherit the uploads.
+	if err := multipart.AbortUploads(s.config.Store, object.FormatKey(name, "")); err != nil {
+		return err
+	}
+	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), name, bucket.DeletionToken))
+}
+
+func (s *Server) checkBucketEmpty(name string) error {
+	page, err := s.config.Store.List(object.ListRequest{Prefix: object.FormatKey(name, ""), Limit: 1})
+	if err == nil && (len(page.Entries) > 0 || page.Truncated) {
+		err = s3err.BucketNotEmpty.Errorf("bucket %q contains objects", name)
+	}
+	return err
+}
+
+// retainBucket fails if the bucket was deleted, and cancels a pending deletion. Without one it reads
+// only local memory, as long as the catalog has its lease.
+func (s *Server) retainBucket(name string) error {
+	hasLease := s.config.Catalog.HasLease()
+	bucket, err := s.config.Catalog.GetBucket(context.Background(), name)
+	if err == nil && bucket.DeletionToken != "" {
+		err = s.config.Catalog.UpdateBucket(context.Background(), name, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
+	} else if err == nil && !hasLease {
+		return s.checkFence(bucket)
+	}
+	return convertCatalogError(err)
+}
+
+// checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.
+func (s *Server) checkFence(bucket *catalog.Bucket) error {
+	if isFenced, err := mirror.IsFenced(s.config.Store, bucket); err != nil {
+		// SlowDown would tell the client that nothing was done, but the write may be committed.
+		return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("cannot read the deletion fence of bucket %q; retry with backoff", bucket.Name), err)
+	} else if !isFenced {
+		return nil
+	}
+	return s3err.ServiceUnavailable.Errorf("bucket %q may have been deleted, and this proxy cannot reach the control plane", bucket.Name)
+}

@@ -1,0 +1,107 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const (
+	maxDeleteCount       = 1000
+	maxDeleteConcurrency = 64
+)
+
+func (s *Server) deleteObject(r *request) error {
+	if err := s.config.Store.Delete(r.getStoreKey()); err != nil {
+		return err
+	}
+	return r.sendStatus(http.StatusNoContent)
+}
+
+type deleteDocument struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Object  []deleteTarget
+}
+
+type deleteTarget struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	// Conditions collects ETag, LastModifiedTime and Size.
+	Conditions []xml.Name `xml:",any"`
+}
+
+type deleteResult struct {
+	Key           xmlText
+	VersionID     string `xml:"VersionId,omitempty"`
+	Code, Message string `xml:",omitempty"`
+}
+
+func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
+	if err := decodeXML(body, &document); err != nil {
+		return document, err
+	}
+	if count := len(document.Object); count == 0 || count > maxDeleteCount {
+		return document, s3err.MalformedXML.Errorf("Object count %d is not between 1 and %d", count, maxDeleteCount)
+	}
+	for _, target := range document.Object {
+		if target.Key == "" {
+			return document, s3err.MalformedXML.Errorf("an Object has no Key")
+		}
+		if len(target.Conditions) > 0 {
+			return document, s3err.NotImplemented.Errorf("conditional deletes are not supported (element %.64q)", target.Conditions[0].Local)
+		}
+	}
+	return document, nil
+}
+
+func (s *Server) deleteObjects(r *request) error {
+	body, err := r.readBody(maxListDocumentSize)
+	if err != nil {
+		return err
+	}
+	document, err := parseDeleteDocument(body)
+	if err != nil {
+		return err
+	}
+	failures := make([]error, len(document.Object))
+	var group errgroup.Group
+	group.SetLimit(maxDeleteConcurrency)
+	for index, target := range document.Object {
+		group.Go(func() error {
+			failures[index] = s.deleteTarget(r.bucketName, target)
+			return failures[index]
+		})
+	}
+	if firstError := group.Wait(); firstError != nil {
+		s.recordError(r, firstError)
+	}
+	var response struct{ Deleted, Error []deleteResult }
+	for index, target := range document.Object {
+		result := deleteResult{Key: newXMLText(target.Key), VersionID: target.VersionID}
+		if failures[index] != nil {
+			failure := classifyError(failures[index])
+			result.Code, result.Message = failure.Code.Name, failure.Message
+			response.Error = append(response.Error, result)
+		} else if !document.Quiet {
+			response.Deleted = append(response.Deleted, result)
+		}
+	}
+	return r.sendDocument("DeleteResult", response)
+}
+
+func (s *Server) deleteTarget(bucketName string, target deleteTarget) error {
+	if err := validateKey(target.Key); err != nil {
+		return err
+	}
+	if target.VersionID != "" {
+		if err := checkVersionID(target.VersionID); err != nil {
+			return err
+		}
+	}
+	return s.config.Store.Delete(object.FormatKey(bucketName, target.Key))
+}

@@ -1,0 +1,124 @@
+package s3
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/base/ratelimit"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+var errSlowDown = &s3err.Error{Code: s3err.SlowDown, Message: "the proxy is overloaded; retry with backoff"}
+
+// slowDownDocument is constant, because encoding one took a tenth of an overloaded proxy's CPU.
+var slowDownDocument = fmt.Appendf(nil, "%s<Error><Code>%s</Code><Message>%s</Message></Error>", xml.Header, errSlowDown.Code.Name, errSlowDown.Message)
+
+// classifyError is the one conversion of internal errors to S3 codes. The text of an internal
+// error goes to the log only.
+func classifyError(err error) *s3err.Error {
+	if clientError, found := errors.AsType[*s3err.Error](err); found {
+		return clientError
+	}
+	switch {
+	case errors.Is(err, object.ErrOverloaded):
+		return errSlowDown
+	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
+	case errors.Is(err, object.ErrNotFound):
+		return &s3err.Error{Code: s3err.NoSuchKey, Message: "the key does not exist"}
+	case errors.Is(err, httpserver.ErrClientWrite):
+		return &s3err.Error{Code: s3err.RequestTimeout, Message: "the client did not read the response"}
+	}
+	return &s3err.Error{Code: s3err.InternalError, Message: "internal error; the proxy log has the cause under this request ID"}
+}
+
+// convertCatalogError returns nil for nil.
+func convertCatalogError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, catalog.ErrNoSuchBucket):
+		return s3err.NoSuchBucket.Errorf("the bucket does not exist")
+	case errors.Is(err, catalog.ErrBucketExists):
+		return s3err.BucketAlreadyOwnedByYou.Errorf("the bucket already exists")
+	case errors.Is(err, catalog.ErrDeletionCanceled):
+		return s3err.BucketNotEmpty.Errorf("a concurrent write canceled the deletion of the bucket")
+	case errors.Is(err, catalog.ErrNoSuchAccessKey):
+		return s3err.InvalidAccessKeyID.Errorf("the access key ID does not exist")
+	}
+	return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("the control plane is unreachable; retry with backoff"), err)
+}
+
+type errorDocument struct {
+	Code, Message string
+	Resource      string `xml:",omitempty"`
+	Region        string `xml:",omitempty"`
+	RequestID     string `xml:"RequestId"`
+}
+
+// sendError reports err. After a heartbeat the error is the body of the 200 response. Any other
+// response that has started is incomplete, so the HTTP server aborts the connection.
+func (s *Server) sendError(r *request, err error) {
+	failure := classifyError(err)
+	if r.stopHeartbeat(); r.Status == 0 && failure == errSlowDown {
+		r.AddHeaderLines(xmlContentType)
+		r.Send(failure.Code.Status, slowDownDocument)
+	} else if r.Status == 0 || r.IsSendingChunks() {
+		document := errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: r.path, RequestID: string(r.appendID(nil))}
+		if failure.Code == s3err.AuthorizationHeaderMalformed || failure.Code == s3err.AuthorizationQueryParametersError {
+			// Clients sign again for this region.
+			document.Region = s.config.Region
+			r.AddHeader("x-amz-bucket-region", s.config.Region)
+		}
+		err = errors.Join(err, r.sendXML(failure.Code.Status, xml.Name{Local: "Error"}, document))
+	}
+	s.recordError(r, err)
+}
+
+func (s *Server) recordError(r *request, err error) {
+	code := classifyError(err).Code
+	s.metrics.errors.WithLabelValues(r.operation.name, code.Name).Inc()
+	s.errorLog.logFailure(r, code, err)
+}
+
+// errorLog limits the rate of error lines, so that an outage at peak load does not also fill the
+// disk. The error counter stays exact.
+type errorLog struct {
+	logger          *slog.Logger
+	limiter         ratelimit.Limiter
+	started         time.Time
+	suppressedCount atomic.Int64
+}
+
+func newErrorLog(logger *slog.Logger) *errorLog {
+	const linesPerSecond, burstLines = 10, 100
+	return &errorLog{logger: logger, started: time.Now(), limiter: ratelimit.Limiter{Interval: time.Second / linesPerSecond, Burst: burstLines}}
+}
+
+func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
+	level := slog.LevelDebug
+	switch code.Status {
+	case http.StatusInternalServerError:
+		level = slog.LevelError
+	case http.StatusServiceUnavailable:
+		level = slog.LevelWarn
+	}
+	if !l.logger.Enabled(context.Background(), level) {
+		return
+	}
+	if level > slog.LevelDebug && !l.limiter.AllowEvent(time.Since(l.started)) {
+		l.suppressedCount.Add(1)
+		return
+	}
+	l.logger.Log(context.Background(), level, "s3 request failed",
+		append(r.getLogAttributes(), "code", code.Name, "error", err, "suppressed_count", l.suppressedCount.Swap(0))...)
+}

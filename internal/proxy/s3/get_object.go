@@ -1,0 +1,191 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// getObject serves GetObject and HeadObject.
+func (s *Server) getObject(r *request) error {
+	var preconditions conditions
+	for _, header := range r.Headers {
+		preconditions.addHeader(header.Name, header.Value)
+	}
+	result, err := s.readObject(r, object.GetRequest{
+		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(),
+	})
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	current, err := decodeVersion(&result.Info)
+	if err != nil {
+		return err
+	}
+	switch preconditions.evaluateVersion(&current) {
+	case http.StatusPreconditionFailed:
+		return errPreconditionFailed
+	case http.StatusNotModified:
+		return r.sendNotModified(&current)
+	}
+	selected, err := r.selectRange(&current)
+	if err != nil {
+		return err
+	}
+	headerOffset := r.MarkHeaders()
+	if err = r.sendObject(&result, &current, selected); err != nil {
+		// An error document must not carry the object's validators, encoding or cache lifetime.
+		r.TruncateHeaders(headerOffset)
+	}
+	return err
+}
+
+// getBodyPredicate returns the value of object.GetRequest.NeedsBody.
+func (c conditions) getBodyPredicate() func(object.Info) bool {
+	if c == (conditions{}) {
+		return nil
+	}
+	captured := c
+	return func(info object.Info) bool {
+		candidate, err := decodeVersion(&info)
+		return err == nil && captured.evaluateVersion(&candidate) == http.StatusOK
+	}
+}
+
+// readObject reads the object that r addresses, and reports the cost even if the read fails.
+func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, error) {
+	result, err := s.config.Store.Get(get)
+	r.AddIntegerHeader("X-Ecstore-Backend-Requests", int64(result.BackendRequests))
+	// Only a caller who may list the key learns that it does not exist.
+	if errors.Is(err, object.ErrNotFound) && !s.canRead(r.accessKey, r.bucket, policy.ListBucket, r.key) {
+		err = errAccessDenied
+	}
+	return result, err
+}
+
+func (r *request) selectRange(v *version) (byteRange, error) {
+	rangeHeader := r.Headers.Get("range")
+	if _, hasPartNumber := r.query.Lookup("partNumber"); hasPartNumber {
+		if rangeHeader != "" {
+			return byteRange{}, s3err.InvalidRequest.Errorf("the request has both Range and partNumber")
+		}
+		return r.selectPart(v)
+	}
+	// Only an entity tag validates If-Range: a date could join the bytes of two versions.
+	if validator, found := r.Headers.Lookup("if-range"); found && validator != v.attributes.FormatETag() {
+		rangeHeader = ""
+	}
+	selected, err := parseRange(rangeHeader, v.size)
+	if err != nil {
+		r.AddHeader("Content-Range", fmt.Sprintf("bytes */%d", v.size))
+	}
+	return selected, err
+}
+
+func (r *request) selectPart(v *version) (byteRange, error) {
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return byteRange{}, err
+	}
+	offset, length, err := v.attributes.LocatePart(number, v.size)
+	if v.attributes.PartCount > 0 {
+		r.AddIntegerHeader("x-amz-mp-parts-count", int64(v.attributes.PartCount))
+	}
+	return byteRange{offset: offset, length: length, isPartial: true}, err
+}
+
+// addVersionHeaders adds the headers that 200, 206 and 304 have in common.
+func (r *request) addVersionHeaders(v *version) {
+	r.EndHeader(v.attributes.AppendETag(r.BeginHeader("ETag")))
+	lastModified := v.headers.LastModified
+	// RFC 9110 section 8.8.2.1 forbids a date in the future, which a writer's clock can produce.
+	if lastModified.After(r.now) {
+		lastModified = r.now.UTC()
+	}
+	r.EndHeader(lastModified.AppendFormat(r.BeginHeader("Last-Modified"), http.TimeFormat))
+	r.AddHeader("X-Ecstore-Tagging", v.tags.Query)
+	if v.tags.Count > 0 {
+		r.AddIntegerHeader("x-amz-tagging-count", int64(v.tags.Count))
+	}
+}
+
+// sendNotModified includes the metadata that can change while the entity tag stays, so that a
+// cache refreshes its copy of it.
+func (r *request) sendNotModified(v *version) error {
+	lines, err := r.applyOverrides(v.headers.Lines)
+	if err != nil {
+		return err
+	}
+	r.addVersionHeaders(v)
+	for line := range strings.Lines(lines) {
+		if !strings.HasPrefix(line, "Content-") {
+			r.AddHeaderLines(line)
+		}
+	}
+	return r.sendStatus(http.StatusNotModified)
+}
+
+func (r *request) sendObject(result *object.Object, v *version, selected byteRange) error {
+	lines, err := r.applyOverrides(v.headers.Lines)
+	if err != nil {
+		return err
+	}
+	r.addVersionHeaders(v)
+	r.AddHeaderLines(lines)
+	r.AddHeaderLines("Accept-Ranges: bytes\r\n")
+	status := http.StatusOK
+	// Content-Range cannot describe an empty part.
+	if selected.isPartial && selected.length > 0 {
+		status = http.StatusPartialContent
+		r.EndHeader(fmt.Appendf(r.BeginHeader("Content-Range"), "bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, v.size))
+	} else if !selected.isPartial && strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
+		attributes := v.attributes
+		if attributes.Checksum.Algorithm == checksum.None {
+			attributes.Checksum = checksum.FromCRC64NVME(result.Checksum)
+		}
+		r.addChecksumHeaders(&attributes)
+	}
+	switch {
+	case r.Method == "HEAD":
+		r.SendHead(status, selected.length)
+	case selected.length == 0:
+		r.Send(status, nil)
+	case result.Body != nil:
+		return result.Body.WriteRange(r.Stream(status, selected.length), selected.offset, selected.length)
+	case int64(len(result.Bytes.GetBytes())) != v.size:
+		return fmt.Errorf("the store returned %d bytes of an object of %d", len(result.Bytes.GetBytes()), v.size)
+	default:
+		r.Send(status, result.Bytes.GetBytes()[selected.offset:][:selected.length])
+	}
+	return nil
+}
+
+// applyOverrides replaces the stored header lines that response-* parameters name.
+func (r *request) applyOverrides(lines string) (string, error) {
+	for _, parameter := range r.query {
+		requestName, found := strings.CutPrefix(parameter.Name, "response-")
+		name := metadata.GetResponseName(requestName)
+		switch {
+		case !found || name == "":
+			continue
+		case r.accessKey == nil:
+			return "", s3err.InvalidRequest.Errorf("parameter %s requires a signed request", parameter.Name)
+		case !httpguts.ValidHeaderFieldValue(parameter.Value):
+			return "", s3err.InvalidArgument.Errorf("parameter %s contains a control character", parameter.Name)
+		}
+		kept := slices.DeleteFunc(slices.Collect(strings.Lines(lines)), func(line string) bool { return strings.HasPrefix(line, name+":") })
+		lines = strings.Join(kept, "") + name + ": " + parameter.Value + "\r\n"
+	}
+	return lines, nil
+}

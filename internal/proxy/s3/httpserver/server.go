@@ -1,0 +1,126 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"ecstore/internal/base/rawsocket"
+)
+
+const (
+	// maxConnections bounds memory: each connection holds a goroutine and about 3 KiB of buffers.
+	maxConnections   = 16384
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Config configures a Server. Only TLS is optional.
+type Config struct {
+	Handler func(*Exchange)
+	// TLS, if not nil, makes the server speak HTTPS.
+	TLS    *tls.Config
+	Logger *slog.Logger
+	// IdleTimeout bounds the wait for the next request on a connection.
+	IdleTimeout time.Duration
+	// StallTimeout bounds the transfer of a request's head, and the time in which a body makes no
+	// progress. The duration of a body is unlimited.
+	StallTimeout time.Duration
+}
+
+// Server is an HTTP/1.1 server.
+type Server struct {
+	config        Config
+	openTransport func(net.Conn) (transport, error)
+	// slots holds one element per connection.
+	slots chan struct{}
+	// stopping ends when Shutdown starts, and aborting when it stops waiting for requests.
+	stopping, aborting context.Context
+	stop, abort        context.CancelFunc
+
+	// mutex orders the start of Serve before or after the start of Shutdown, so that active is
+	// never raised from zero while Shutdown waits for it.
+	mutex  sync.Mutex
+	active sync.WaitGroup
+}
+
+// NewServer returns a Server that is ready for Serve.
+func NewServer(config Config) *Server {
+	s := &Server{config: config, slots: make(chan struct{}, maxConnections)}
+	s.openTransport = func(accepted net.Conn) (transport, error) { return rawsocket.NewStream(accepted) }
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.aborting, s.abort = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve accepts TCP connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	if !s.registerListener() {
+		return nil
+	}
+	defer s.active.Done()
+	defer context.AfterFunc(s.stopping, func() { listener.Close() })()
+	for {
+		s.slots <- struct{}{}
+		socket, err := listener.Accept()
+		if err == nil {
+			s.active.Go(func() {
+				defer func() { <-s.slots }()
+				s.serveConnection(socket)
+			})
+			continue
+		}
+		<-s.slots
+		if s.stopping.Err() != nil {
+			return nil
+		} else if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		// The usual cause is the limit on open files, which passes.
+		s.config.Logger.Warn("accept failed", "error", err)
+		time.Sleep(acceptRetryDelay)
+	}
+}
+
+func (s *Server) serveConnection(accepted net.Conn) {
+	transport, err := s.openTransport(accepted)
+	if err != nil {
+		s.config.Logger.Warn("connection refused", "error", errors.Join(err, accepted.Close()))
+		return
+	}
+	newConnection(s, accepted, transport).serveRequests()
+}
+
+func (s *Server) registerListener() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopping.Err() != nil {
+		return false
+	}
+	s.active.Add(1)
+	return true
+}
+
+// Shutdown closes the listeners and idle connections, and waits for the requests in progress. If
+// ctx ends first, it closes their connections and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.stop()
+	s.mutex.Unlock()
+	defer s.abort()
+	finished := make(chan struct{})
+	go func() {
+		s.active.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,116 @@
+package s3_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/s3"
+	"ecstore/internal/storage/storagetest"
+)
+
+// newClusterFixture returns a fixture whose store is a proxy of cluster, with the wall clock now.
+func newClusterFixture(t *testing.T, cluster *storagetest.Cluster, now func() time.Time) *fixture {
+	return newFixture(t, func(config *s3.Config) {
+		config.Now = now
+		config.Store = proxy.New(proxy.Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: now, Logger: slog.Default()})
+	})
+}
+
+func (f *fixture) sendSelfCopy(key string) response {
+	return f.sendSigned("PUT", "/tiles/"+key, "", "x-amz-copy-source: tiles/"+key, "x-amz-metadata-directive: REPLACE")
+}
+
+func TestDateOfAnOverwrittenVersionValidatesNothing(t *testing.T) {
+	var offset atomic.Int64
+	start := time.Now().Truncate(time.Second)
+	setClock := func(value time.Duration) { offset.Store(int64(value)) }
+	f := newClusterFixture(t, storagetest.StartCluster(t, protocol.SlotCount, 1), func() time.Time { return start.Add(time.Duration(offset.Load())) })
+	const readTime = 5 * time.Minute
+	for key, scenario := range map[string]struct {
+		selfCopyTime, overwriteTime time.Duration
+		isDeleted, isAmbiguous      bool
+	}{
+		"later-second":         {overwriteTime: time.Second},
+		"same-second":          {overwriteTime: 900 * time.Millisecond, isAmbiguous: true},
+		"recreated":            {overwriteTime: 900 * time.Millisecond, isDeleted: true, isAmbiguous: true},
+		"clock-behind":         {overwriteTime: -time.Minute, isAmbiguous: true},
+		"after-self-copy":      {selfCopyTime: time.Minute, overwriteTime: 2 * time.Minute},
+		"behind-self-copy":     {selfCopyTime: time.Minute, overwriteTime: time.Second, isAmbiguous: true},
+		"recreated-after-copy": {selfCopyTime: time.Minute, overwriteTime: time.Second, isDeleted: true, isAmbiguous: true},
+	} {
+		target := "/tiles/" + key
+		setClock(0)
+		f.putObject(key, []byte("old"))
+		if setClock(scenario.selfCopyTime); scenario.selfCopyTime != 0 {
+			f.requireStatus(200, f.sendSelfCopy(key))
+		}
+		setClock(readTime)
+		date := f.sendSigned("GET", target, "").Header.Get("Last-Modified")
+		require.Equal(t, start.Add(scenario.selfCopyTime).UTC().Format(http.TimeFormat), date, key)
+		require.Equal(t, 304, f.sendSigned("GET", target, "", "If-Modified-Since: "+date).StatusCode, key)
+
+		if setClock(scenario.overwriteTime); scenario.isDeleted {
+			f.requireStatus(204, f.sendSigned("DELETE", target, ""))
+		}
+		f.putObject(key, []byte("new"))
+		setClock(readTime)
+		current := f.sendSigned("GET", target, "", "If-Modified-Since: "+date)
+		assert.Equal(t, "new", current.body, key)
+		assert.Equal(t, "new", f.sendSigned("GET", target, "", "Range: bytes=1-", "If-Range: "+date).body, key)
+		assert.Equal(t, 412, f.sendSigned("GET", target, "", "Range: bytes=1-", "If-Unmodified-Since: "+date).StatusCode, key)
+		source := "x-amz-copy-source: tiles/" + key
+		assert.Equal(t, 412, f.sendSigned("PUT", "/tiles/copy", "", source, "x-amz-copy-source-if-unmodified-since: "+date).StatusCode, key)
+		assert.Equal(t, 200, f.sendSigned("PUT", "/tiles/copy", "", source, "x-amz-copy-source-if-modified-since: "+date).StatusCode, key)
+
+		revalidated := f.sendSigned("GET", target, "", "If-Modified-Since: "+current.Header.Get("Last-Modified"))
+		assert.Equal(t, scenario.isAmbiguous, revalidated.StatusCode == 200, key)
+		assert.Equal(t, 304, f.sendSigned("GET", target, "", "If-Modified-Since: "+start.Add(readTime).UTC().Format(http.TimeFormat)).StatusCode, key)
+	}
+
+	setClock(-time.Minute)
+	require.Equal(t, start.Add(-time.Minute).UTC().Format(http.TimeFormat), f.sendSigned("GET", "/tiles/same-second", "").Header.Get("Last-Modified"))
+}
+
+// In each round two proxies change one key at once, in a later second than its last change.
+func TestDatesOfOverlappingChangesValidateOnlyTheLastVersion(t *testing.T) {
+	cluster, start := storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now().Add(-10*time.Minute)
+	var round atomic.Int64
+	newSkewedFixture := func(skew time.Duration) *fixture {
+		return newClusterFixture(t, cluster, func() time.Time { return start.Add(time.Duration(round.Load())*5*time.Second + skew) })
+	}
+	first, second, ahead := newSkewedFixture(0), newSkewedFixture(0), newSkewedFixture(2*time.Second)
+	first.putObject("a", []byte("initial"))
+	for round.Add(1) < 200 {
+		var observed [2]response
+		var changes sync.WaitGroup
+		changes.Go(func() {
+			assert.Equal(t, 200, first.sendSigned("PUT", "/tiles/a", fmt.Sprint("first", round.Load())).StatusCode)
+			observed[0] = ahead.sendSigned("GET", "/tiles/a", "")
+		})
+		changes.Go(func() {
+			if round.Load()%2 == 0 {
+				assert.Equal(t, 200, second.sendSigned("PUT", "/tiles/a", fmt.Sprint("second", round.Load())).StatusCode)
+			} else {
+				assert.Equal(t, 200, ahead.sendSelfCopy("a").StatusCode)
+			}
+			observed[1] = ahead.sendSigned("GET", "/tiles/a", "")
+		})
+		changes.Wait()
+		last := ahead.sendSigned("GET", "/tiles/a", "")
+		for _, old := range observed {
+			if old.body != last.body {
+				ahead.requireStatus(200, ahead.sendSigned("GET", "/tiles/a", "", "If-Modified-Since: "+old.Header.Get("Last-Modified")))
+			}
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/base64"
+	"strconv"
+	"strings"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/uri"
+)
+
+const maxPageSize = 1000
+
+// listing holds the parameters that the listings of objects, versions and uploads share.
+type listing struct {
+	bucketPrefix                    string
+	prefix, delimiter, encodingType string
+	marker                          string
+	limit                           int
+}
+
+func (r *request) parseListing(markerName, limitName string) (l listing, err error) {
+	l = listing{
+		bucketPrefix: object.FormatKey(r.bucketName, ""), prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter"),
+		encodingType: r.query.Get("encoding-type"), marker: r.query.Get(markerName),
+	}
+	for _, name := range []string{"prefix", "delimiter", markerName} {
+		if validateKey(r.query.Get(name)) != nil {
+			return l, s3err.InvalidArgument.Errorf("%s must be UTF-8 without NUL, of at most %d bytes", name, maxKeyLength)
+		}
+	}
+	if l.encodingType != "" && l.encodingType != "url" {
+		return l, s3err.InvalidArgument.Errorf("encoding-type %.64q is not url", l.encodingType)
+	}
+	l.limit, err = r.parseCount(limitName, maxPageSize)
+	l.limit = min(l.limit, maxPageSize)
+	return l, err
+}
+
+// parseCount returns the value of a non-negative integer parameter.
+func (r *request) parseCount(name string, defaultValue int) (int, error) {
+	text := r.query.Get(name)
+	if text == "" {
+		return defaultValue, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, s3err.InvalidArgument.Errorf("%s %.64q is not a non-negative 32-bit integer", name, text)
+	}
+	return int(count), nil
+}
+
+func (l *listing) getStoreRequest() object.ListRequest {
+	request := object.ListRequest{Prefix: l.bucketPrefix + l.prefix, Delimiter: l.delimiter, Limit: l.limit}
+	if l.marker != "" {
+		request.StartAfter = l.bucketPrefix + l.marker
+	}
+	return request
+}
+
+// encodeKey applies encoding-type.
+func (l *listing) encodeKey(key string) xmlText {
+	if l.encodingType == "url" {
+		return xmlText{string(uri.AppendEscapedPath(make([]byte, 0, 128), key))}
+	}
+	return newXMLText(key)
+}
+
+// encodeOptionalKey returns nil, which omits the element, for an empty key.
+func (l *listing) encodeOptionalKey(key string) *xmlText {
+	if key == "" {
+		return nil
+	}
+	return new(l.encodeKey(key))
+}
+
+type prefixElement struct{ Prefix xmlText }
+
+// pageElements is the part of the response that all listings by key share.
+type pageElements struct {
+	Prefix         xmlText
+	Delimiter      *xmlText
+	EncodingType   string `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []prefixElement
+}
+
+func (l *listing) newPageElements(isTruncated bool) pageElements {
+	return pageElements{Prefix: l.encodeKey(l.prefix), Delimiter: l.encodeOptionalKey(l.delimiter), EncodingType: l.encodingType, IsTruncated: isTruncated}
+}
+
+type objectElement struct {
+	Key                xmlText
+	VersionID          string `xml:"VersionId,omitempty"`
+	IsLatest           bool   `xml:",omitempty"`
+	LastModified, ETag string
+	Size               int64
+	StorageClass       string
+	Owner              *ownerElement
+}
+
+// objectPage is one page of objects.
+type objectPage struct {
+	elements pageElements
+	objects  []objectElement
+	// nextMarker is empty unless the page is truncated.
+	nextMarker string
+}
+
+// listPage fills the fields of each object that template leaves open.
+func (s *Server) listPage(l *listing, template objectElement) (page objectPage, err error) {
+	var stored object.ListPage
+	if l.limit > 0 {
+		if stored, err = s.config.Store.List(l.getStoreRequest()); err != nil {
+			return page, err
+		}
+	}
+	page.elements = l.newPageElements(stored.Truncated)
+	page.objects = make([]objectElement, 0, len(stored.Entries))
+	for _, entry := range stored.Entries {
+		key := entry.Key[len(l.bucketPrefix):]
+		if stored.Truncated {
+			page.nextMarker = key
+		}
+		if entry.IsPrefix {
+			page.elements.CommonPrefixes = append(page.elements.CommonPrefixes, prefixElement{l.encodeKey(key)})
+			continue
+		}
+		listed, err := decodeVersion(&entry.Info)
+		if err != nil {
+			return page, err
+		}
+		template.Key, template.Size, template.StorageClass = l.encodeKey(key), listed.size, storageClass
+		template.LastModified, template.ETag = formatXMLTime(listed.headers.LastModified), listed.attributes.FormatETag()
+		page.objects = append(page.objects, template)
+	}
+	return page, nil
+}
+
+func (s *Server) listObjects(r *request) error {
+	l, err := r.parseListing("marker", "max-keys")
+	if err != nil {
+		return err
+	}
+	page, err := s.listPage(&l, objectElement{Owner: owner})
+	if err != nil {
+		return err
+	}
+	return r.sendDocument("ListBucketResult", struct {
+		Name       string
+		Marker     xmlText
+		NextMarker *xmlText
+		MaxKeys    int
+		pageElements
+		Contents []objectElement
+	}{r.bucketName, l.encodeKey(l.marker), l.encodeOptionalKey(page.nextMarker), l.limit, page.elements, page.objects})
+}
+
+func (s *Server) listObjectsV2(r *request) error {
+	if listType := r.query.Get("list-type"); listType != "2" {
+		return s3err.InvalidArgument.Errorf("list-type %.64q is not 2", listType)
+	}
+	l, err := r.parseListing("start-after", "max-keys")
+	if err != nil {
+		return err
+	}
+	startAfter := l.encodeOptionalKey(l.marker)
+	var token *string
+	if text, found := r.query.Lookup("continuation-token"); found {
+		token = &text
+		if l.marker, err = decodeToken(text, l.marker); err != nil {
+			return err
+		}
+	}
+	var template objectElement
+	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
+		template.Owner = owner
+	}
+	page, err := s.listPage(&l, template)
+	if err != nil {
+		return err
+	}
+	return r.sendDocument("ListBucketResult", struct {
+		Name                  string
+		StartAfter            *xmlText
+		ContinuationToken     *string
+		NextContinuationToken string `xml:",omitempty"`
+		MaxKeys, KeyCount     int
+		pageElements
+		Contents []objectElement
+	}{
+		r.bucketName, startAfter, token, encodeToken(page.nextMarker),
+		l.limit, len(page.objects) + len(page.elements.CommonPrefixes), page.elements, page.objects,
+	})
+}
+
+func encodeToken(marker string) string { return base64.RawURLEncoding.EncodeToString([]byte(marker)) }
+
+// decodeToken returns defaultMarker for an empty token.
+func decodeToken(token, defaultMarker string) (string, error) {
+	marker, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || validateKey(string(marker)) != nil {
+		return "", s3err.InvalidArgument.Errorf("continuation-token %.64q is invalid", token)
+	}
+	return cmp.Or(string(marker), defaultMarker), nil
+}
+
+// listObjectVersions reports each object as its only version, "null".
+func (s *Server) listObjectVersions(r *request) error {
+	l, err := r.parseListing("key-marker", "max-keys")
+	if err != nil {
+		return err
+	}
+	versionMarker := r.query.Get("version-id-marker")
+	if versionMarker != "" && versionMarker != nullVersion {
+		return s3err.InvalidArgument.Errorf("version-id-marker %.64q is not %s", versionMarker, nullVersion)
+	}
+	page, err := s.listPage(&l, objectElement{VersionID: nullVersion, IsLatest: true, Owner: owner})
+	if err != nil {
+		return err
+	}
+	nextVersionMarker := ""
+	if page.elements.IsTruncated {
+		nextVersionMarker = nullVersion
+	}
+	return r.sendDocument("ListVersionsResult", struct {
+		Name                string
+		KeyMarker           xmlText
+		VersionIDMarker     string `xml:"VersionIdMarker"`
+		NextKeyMarker       *xmlText
+		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
+		MaxKeys             int
+		pageElements
+		Version []objectElement
+	}{r.bucketName, l.encodeKey(l.marker), versionMarker, l.encodeOptionalKey(page.nextMarker), nextVersionMarker, l.limit, page.elements, page.objects})
+}

@@ -1,0 +1,122 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const (
+	userPrefix = "x-amz-meta-"
+	// maxUserLength bounds the names (without userPrefix) and values of user metadata together.
+	maxUserLength = 2 << 10
+	// maxLinesLength bounds Headers.Lines.
+	maxLinesLength = 8 << 10
+)
+
+// standardHeaders lists the stored headers other than user metadata, by request and response name.
+var standardHeaders = [...]struct{ requestName, responseName string }{
+	{"content-type", "Content-Type"},
+	{"cache-control", "Cache-Control"},
+	{"expires", "Expires"},
+	{"content-encoding", "Content-Encoding"},
+	{"content-disposition", "Content-Disposition"},
+	{"content-language", "Content-Language"},
+}
+
+// GetResponseName returns the spelling in Headers.Lines of the stored standard header with the
+// lower-case requestName, or "" if there is no such header.
+func GetResponseName(requestName string) string {
+	for _, header := range standardHeaders {
+		if header.requestName == requestName {
+			return header.responseName
+		}
+	}
+	return ""
+}
+
+// Headers is the headers register. Format 1 is: version(1) ambiguousSeconds(1) unixMilliseconds(7) lines(rest).
+type Headers struct {
+	LastModified time.Time
+	// AmbiguousSeconds has the meaning that it has in object.Modification.
+	AmbiguousSeconds uint8
+	// Lines holds validated "Name: value\r\n" lines, which a response includes as they are.
+	Lines string
+}
+
+// Encode returns the stored form of h.
+func (h Headers) Encode() string {
+	prefix := [9]byte{formatVersion}
+	binary.BigEndian.PutUint64(prefix[1:], uint64(h.LastModified.UnixMilli()))
+	prefix[1] = h.AmbiguousSeconds
+	return string(prefix[:]) + h.Lines
+}
+
+// DecodeHeaders reverses Encode without allocation.
+func DecodeHeaders(encoded string) (Headers, error) {
+	if len(encoded) < 9 || encoded[0] != formatVersion {
+		return Headers{}, ErrCorrupt
+	}
+	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
+	return Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}, nil
+}
+
+// ExtractHeaders selects and validates the request headers that are stored with an object.
+func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) {
+	lines := make([]byte, 0, 512)
+	userLength, hasContentType := 0, false
+	for index, header := range headers {
+		name := GetResponseName(header.Name)
+		isUser := strings.HasPrefix(header.Name, userPrefix)
+		if _, isRepeated := headers[:index].Lookup(header.Name); isRepeated || name == "" && !isUser {
+			continue
+		}
+		value := joinValues(header, headers[index+1:])
+		if isUser {
+			name = header.Name
+			userLength += len(name) - len(userPrefix) + len(value)
+		} else if name == "Content-Encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return Headers{}, s3err.InvalidArgument.Errorf("header %.64q contains an invalid character", name)
+		}
+		if value != "" || isUser {
+			hasContentType = hasContentType || name == "Content-Type"
+			lines = append(append(append(append(lines, name...), ": "...), value...), "\r\n"...)
+		}
+	}
+	if !hasContentType {
+		lines = append(lines, "Content-Type: binary/octet-stream\r\n"...)
+	}
+	if userLength > maxUserLength || len(lines) > maxLinesLength {
+		return Headers{}, s3err.MetadataTooLarge.Errorf("user metadata has %d bytes (limit %d), and all stored headers %d (limit %d)",
+			userLength, maxUserLength, len(lines), maxLinesLength)
+	}
+	return Headers{LastModified: now, Lines: string(lines)}, nil
+}
+
+func joinValues(first httpserver.Header, following httpserver.Headers) string {
+	for _, header := range following {
+		if header.Name == first.Name {
+			first.Value += "," + header.Value
+		}
+	}
+	return first.Value
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the upload and not the object.
+func removeChunkedEncoding(encodings string) string {
+	var kept []string
+	for encoding := range strings.SplitSeq(encodings, ",") {
+		if !strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked") {
+			kept = append(kept, encoding)
+		}
+	}
+	return strings.TrimSpace(strings.Join(kept, ","))
+}

@@ -1,0 +1,214 @@
+package multipart
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const (
+	// minPartSize applies to every part but the last.
+	minPartSize   = 5 << 20
+	maxObjectSize = 5 << 40
+)
+
+// PartReference is a part as the client lists it.
+type PartReference struct {
+	Number    int
+	ETag      string
+	Checksums []checksum.Value
+}
+
+// Completion is a CompleteMultipartUpload request.
+type Completion struct {
+	Parts []PartReference
+	// ExpectedChecksum and ExpectedChecksumType are checked unless they are zero, and
+	// ExpectedSize unless it is negative.
+	ExpectedChecksum     checksum.Value
+	ExpectedChecksumType string
+	ExpectedSize         int64
+	Now                  time.Time
+}
+
+// Complete joins the parts into the object and ends the upload. A repeated request succeeds
+// without effect for as long as the object is not overwritten.
+func (u Upload) Complete(store object.Store, completion Completion) (metadata.Attributes, error) {
+	digest, err := u.digestParts(completion.Parts)
+	if err != nil {
+		return metadata.Attributes{}, err
+	}
+	attributes, err := u.composeObject(store, completion, digest)
+	if err != nil {
+		// An earlier or concurrent copy of this request may have removed the record or the parts.
+		current, getError := store.Get(object.GetRequest{Key: u.Key, MetadataOnly: true})
+		if getError != nil && !errors.Is(getError, object.ErrNotFound) {
+			return attributes, getError
+		}
+		if attributes, getError = metadata.DecodeAttributes(current.Attributes); getError != nil || attributes.UploadDigest != digest {
+			return attributes, err
+		}
+	}
+	return attributes, u.Abort(store)
+}
+
+// digestParts validates the order of references and returns Attributes.UploadDigest.
+func (u Upload) digestParts(references []PartReference) (digest [16]byte, err error) {
+	if len(references) == 0 {
+		return digest, s3err.MalformedXML.Errorf("the request lists no Part")
+	}
+	hash := sha256.New()
+	hash.Write(u.ID[:])
+	for index, reference := range references {
+		if reference.Number < 1 || reference.Number > MaxPartNumber {
+			return digest, s3err.InvalidPart.Errorf("PartNumber %d is not between 1 and %d", reference.Number, MaxPartNumber)
+		}
+		if index > 0 && reference.Number <= references[index-1].Number {
+			return digest, s3err.InvalidPartOrder.Errorf("PartNumber %d follows %d", reference.Number, references[index-1].Number)
+		}
+		fmt.Fprintf(hash, "%d%q", reference.Number, strings.Trim(reference.ETag, `"`))
+	}
+	return [16]byte(hash.Sum(nil)), nil
+}
+
+func (u Upload) composeObject(store object.Store, completion Completion, digest [16]byte) (attributes metadata.Attributes, err error) {
+	record, err := u.GetRecord(store)
+	if err != nil {
+		return attributes, err
+	}
+	parts, err := u.getParts(store, completion.Parts)
+	if err != nil {
+		return attributes, err
+	}
+	if err := checkSizes(parts, completion.ExpectedSize); err != nil {
+		return attributes, err
+	}
+	if attributes, err = buildAttributes(record, parts, completion); err != nil {
+		return attributes, err
+	}
+	attributes.UploadDigest, record.Headers.LastModified = digest, completion.Now
+	request := object.ComposeRequest{
+		Key: u.Key, Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
+		Finish: func(uint64) (string, error) { return attributes.Encode(), nil },
+	}
+	for _, part := range parts {
+		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Version: part.version})
+	}
+	if _, err = store.Compose(request); errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrNotFound) {
+		err = s3err.InvalidPart.Errorf("a part was replaced or deleted during the request")
+	}
+	return attributes, err
+}
+
+// getParts reads each part's metadata, which involves only the object's own servers.
+func (u Upload) getParts(store object.Store, references []PartReference) ([]Part, error) {
+	parts := make([]Part, len(references))
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(maxConcurrency)
+	for index := 0; index < len(references) && ctx.Err() == nil; index++ {
+		group.Go(func() (err error) {
+			parts[index], err = u.getPart(store, references[index])
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+func (u Upload) getPart(store object.Store, reference PartReference) (Part, error) {
+	result, err := store.Get(object.GetRequest{Key: u.formatPartKey(reference.Number), MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		return Part{}, s3err.InvalidPart.Errorf("part %d was not uploaded", reference.Number)
+	} else if err != nil {
+		return Part{}, err
+	}
+	part, err := decodePart(reference.Number, result.Info)
+	if err != nil {
+		return part, err
+	}
+	if etag := part.Attributes.FormatETag(); strings.Trim(reference.ETag, `"`) != strings.Trim(etag, `"`) {
+		return part, s3err.InvalidPart.Errorf("part %d has ETag %s, not %.64q", part.Number, etag, reference.ETag)
+	}
+	for _, expected := range reference.Checksums {
+		if part.getChecksum(expected.Algorithm) != expected {
+			return part, s3err.InvalidPart.Errorf("part %d does not have the %s checksum %s", part.Number, expected.Algorithm, expected)
+		}
+	}
+	return part, nil
+}
+
+// getChecksum returns a value of another algorithm if the part has none of the requested one.
+func (p *Part) getChecksum(algorithm checksum.Algorithm) checksum.Value {
+	if algorithm == checksum.CRC64NVME {
+		return checksum.FromCRC64NVME(p.crc64NVME)
+	}
+	return p.Attributes.Checksum
+}
+
+func checkSizes(parts []Part, expectedSize int64) error {
+	var size int64
+	for index, part := range parts {
+		if size += part.Size; part.Size < minPartSize && index < len(parts)-1 {
+			return s3err.EntityTooSmall.Errorf("part %d has %d bytes; the minimum is %d", part.Number, part.Size, minPartSize)
+		}
+	}
+	if size > maxObjectSize {
+		return s3err.EntityTooLarge.Errorf("object size %d exceeds the limit of %d bytes", size, int64(maxObjectSize))
+	}
+	if expectedSize >= 0 && size != expectedSize {
+		return s3err.InvalidRequest.Errorf("the parts have %d bytes, but x-amz-mp-object-size is %d", size, expectedSize)
+	}
+	return nil
+}
+
+func buildAttributes(record Record, parts []Part, completion Completion) (metadata.Attributes, error) {
+	etagHash, sizes := md5.New(), make([]int64, len(parts))
+	for index, part := range parts {
+		etagHash.Write(part.Attributes.MD5[:])
+		sizes[index] = part.Size
+	}
+	attributes := metadata.Attributes{MD5: [16]byte(etagHash.Sum(nil)), PartCount: len(parts), PartSizes: metadata.EncodePartSizes(sizes)}
+	expected := completion.ExpectedChecksum
+	if record.Algorithm == checksum.None {
+		if record.Algorithm = expected.Algorithm; record.Algorithm == checksum.None {
+			return attributes, nil
+		}
+		record.IsComposite = !record.Algorithm.IsCRC() || completion.ExpectedChecksumType == metadata.FormatChecksumType(true)
+	}
+	if expectedType := completion.ExpectedChecksumType; expectedType != "" && expectedType != record.GetChecksumType() {
+		return attributes, s3err.BadDigest.Errorf("x-amz-checksum-type is %.64q, but the upload has %s", expectedType, record.GetChecksumType())
+	}
+	var err error
+	attributes.IsComposite = record.IsComposite
+	if attributes.Checksum, err = combineChecksums(record, parts); err != nil || expected.Algorithm == checksum.None {
+		return attributes, err
+	}
+	return attributes, attributes.Checksum.Verify(expected)
+}
+
+func combineChecksums(record Record, parts []Part) (combined checksum.Value, err error) {
+	compositeHash := record.Algorithm.NewHash()
+	for _, part := range parts {
+		switch value := part.getChecksum(record.Algorithm); {
+		case value.Algorithm != record.Algorithm:
+			return combined, s3err.InvalidRequest.Errorf("part %d has no %s checksum", part.Number, record.Algorithm)
+		case record.IsComposite:
+			compositeHash.Write([]byte(value.Digest))
+		default:
+			combined = checksum.Combine(combined, value, part.Size)
+		}
+	}
+	if record.IsComposite {
+		combined = checksum.Value{Algorithm: record.Algorithm, Digest: string(compositeHash.Sum(nil))}
+	}
+	return combined, nil
+}

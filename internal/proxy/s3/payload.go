@@ -1,0 +1,227 @@
+package s3
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/minio/crc64nvme"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/proxy/s3/awschunked"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/sigv4"
+)
+
+// payload is a request body without its transfer encodings. Nothing read from it may take effect
+// before finish has succeeded.
+type payload struct {
+	source  io.Reader
+	chunked *awschunked.Reader
+	// size is -1 if the request does not declare it.
+	size     int64
+	readSize int64
+
+	// A hash is nil if nothing needs it. The store computes CRC64NVME, so that has no hash here.
+	md5Hash, sha256Hash, checksumHash digester
+	algorithm                         checksum.Algorithm
+
+	expectedMD5, expectedChecksum checksum.Value
+	expectedSHA256                string
+	hasTrailer                    bool
+}
+
+// digester is the part of hash.Hash that a checksum.BackgroundHash has too.
+type digester interface {
+	io.Writer
+	Sum(prefix []byte) []byte
+}
+
+// openPayload validates the headers that describe the body, and reads nothing.
+func (r *request) openPayload() (*payload, error) {
+	p := &r.payload
+	*p = payload{source: r.Body, size: r.ContentLength}
+	if encoded, found := r.Headers.Lookup("content-md5"); found {
+		var err error
+		if p.expectedMD5, err = checksum.Parse(checksum.MD5, encoded); err != nil {
+			return nil, s3err.InvalidDigest.Errorf("Content-MD5 %.64q is not the base64 of 16 bytes", encoded)
+		}
+		p.md5Hash = md5.New()
+	}
+	if err := p.selectEncoding(r); err != nil {
+		return nil, err
+	}
+	// The checksum header of CompleteMultipartUpload describes the object, not the body.
+	if r.operation.route == completeUploadRoute {
+		return p, nil
+	}
+	return p, p.selectChecksum(r)
+}
+
+func (p *payload) selectEncoding(r *request) error {
+	trailerName := strings.ToLower(r.Headers.Get("x-amz-trailer"))
+	mode := r.Headers.Get("x-amz-content-sha256")
+	if p.hasTrailer = trailerName != ""; p.hasTrailer && !strings.HasSuffix(mode, "-TRAILER") {
+		return s3err.InvalidRequest.Errorf("x-amz-trailer is not valid with x-amz-content-sha256 %.64q", mode)
+	}
+	var verifier awschunked.Verifier
+	switch mode {
+	case "", sigv4.UnsignedPayload:
+		return nil
+	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
+	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
+		verifier = sigv4.NewChain(&r.signature, r.accessKey.Secret)
+	default:
+		digest, err := hex.DecodeString(mode)
+		if err != nil || len(digest) != sha256.Size {
+			return s3err.InvalidArgument.Errorf("x-amz-content-sha256 %.80q is neither a digest nor a supported mode", mode)
+		}
+		p.expectedSHA256, p.sha256Hash = string(digest), sha256.New()
+		return nil
+	}
+	size, err := strconv.ParseUint(r.Headers.Get("x-amz-decoded-content-length"), 10, 63)
+	if err != nil {
+		return s3err.MissingContentLength.Errorf("an aws-chunked body requires a valid x-amz-decoded-content-length")
+	}
+	p.chunked = awschunked.NewReader(r.Body, verifier, trailerName)
+	p.source, p.size = p.chunked, int64(size)
+	return nil
+}
+
+func (p *payload) selectChecksum(r *request) error {
+	algorithm, encoded, err := r.findChecksumHeader()
+	switch {
+	case err != nil:
+	case p.hasTrailer && algorithm != checksum.None:
+		err = s3err.InvalidRequest.Errorf("the request has both x-amz-trailer and %s", algorithm.GetHeaderName())
+	case p.hasTrailer:
+		algorithm, err = checksum.ParseAlgorithm(strings.TrimPrefix(strings.ToLower(r.Headers.Get("x-amz-trailer")), checksum.HeaderPrefix))
+	case algorithm != checksum.None:
+		p.expectedChecksum, err = checksum.Parse(algorithm, encoded)
+	}
+	p.setAlgorithm(algorithm)
+	return err
+}
+
+// findChecksumHeader returns the one x-amz-checksum-ALGORITHM header, or checksum.None.
+func (r *request) findChecksumHeader() (algorithm checksum.Algorithm, encoded string, err error) {
+	for _, header := range r.Headers {
+		name, found := strings.CutPrefix(header.Name, checksum.HeaderPrefix)
+		if !found || name == "algorithm" || name == "type" || name == "mode" {
+			continue
+		}
+		if algorithm != checksum.None {
+			return checksum.None, "", s3err.InvalidRequest.Errorf("the request has more than one %s* header", checksum.HeaderPrefix)
+		}
+		if algorithm, err = checksum.ParseAlgorithm(name); err != nil {
+			break
+		}
+		encoded = header.Value
+	}
+	return algorithm, encoded, err
+}
+
+// setAlgorithm selects the checksum that finish returns. It must precede the first Read.
+func (p *payload) setAlgorithm(algorithm checksum.Algorithm) {
+	p.algorithm, p.checksumHash = algorithm, nil
+	if algorithm != checksum.None && algorithm != checksum.CRC64NVME {
+		p.checksumHash = algorithm.NewHash()
+	}
+}
+
+// Read returns io.EOF only after the declared size, and otherwise only *s3err.Error.
+func (p *payload) Read(destination []byte) (int, error) {
+	count, err := p.source.Read(destination)
+	p.readSize += int64(count)
+	for _, digest := range [...]digester{p.md5Hash, p.sha256Hash, p.checksumHash} {
+		if digest != nil {
+			digest.Write(destination[:count])
+		}
+	}
+	if err == nil || err == io.EOF && p.readSize >= p.size {
+		return count, err
+	}
+	if _, found := errors.AsType[*s3err.Error](err); found {
+		return count, err
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return count, s3err.RequestTimeout.Errorf("the body stalled after %d of %d bytes", p.readSize, p.size)
+	}
+	return count, s3err.IncompleteBody.Errorf("the body ended or was malformed after %d of %d bytes", p.readSize, p.size)
+}
+
+// finish checks that the body ends here and matches every digest that the client declared.
+// crc is the CRC64NVME of the bytes read.
+func (p *payload) finish(crc uint64) (attributes metadata.Attributes, err error) {
+	var excess [1]byte
+	if _, err := io.ReadFull(p, excess[:]); err == nil || p.size >= 0 && p.readSize > p.size {
+		return attributes, s3err.IncompleteBody.Errorf("the body is longer than its declared size of %d bytes", p.size)
+	} else if err != io.EOF {
+		return attributes, err
+	}
+	if p.sha256Hash != nil && string(p.sha256Hash.Sum(nil)) != p.expectedSHA256 {
+		return attributes, s3err.XAmzContentSHA256Mismatch.Errorf("the SHA-256 of the body is %x, but x-amz-content-sha256 is %x",
+			p.sha256Hash.Sum(nil), p.expectedSHA256)
+	}
+	if p.md5Hash != nil {
+		attributes.MD5 = [md5.Size]byte(p.md5Hash.Sum(nil))
+	}
+	if p.expectedMD5.Algorithm != checksum.None {
+		if err := (checksum.Value{Algorithm: checksum.MD5, Digest: string(attributes.MD5[:])}).Verify(p.expectedMD5); err != nil {
+			return attributes, err
+		}
+	}
+	attributes.Checksum, err = p.verifyChecksum(crc)
+	return attributes, err
+}
+
+func (p *payload) verifyChecksum(crc uint64) (actual checksum.Value, err error) {
+	switch p.algorithm {
+	case checksum.None:
+		return actual, nil
+	case checksum.CRC64NVME:
+		actual = checksum.FromCRC64NVME(crc)
+	default:
+		actual = checksum.Value{Algorithm: p.algorithm, Digest: string(p.checksumHash.Sum(nil))}
+	}
+	if p.hasTrailer {
+		if p.expectedChecksum, err = checksum.Parse(p.algorithm, p.chunked.GetTrailer()); err != nil {
+			return actual, err
+		}
+	}
+	if p.expectedChecksum.Algorithm == checksum.None {
+		return actual, nil
+	}
+	return actual, actual.Verify(p.expectedChecksum)
+}
+
+// readBody returns the verified body of a request whose body is a document. The handler must not retain it.
+func (r *request) readBody(maxSize int64) ([]byte, error) {
+	p, err := r.openPayload()
+	if err != nil {
+		return nil, err
+	}
+	var body []byte
+	if p.size < 0 {
+		body, err = io.ReadAll(io.LimitReader(p, maxSize+1))
+	} else if p.size <= maxSize {
+		r.document = buffer.Get(int(p.size))
+		body = r.document
+		_, err = io.ReadFull(p, body)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if max(p.size, int64(len(body))) > maxSize {
+		return nil, s3err.MaxMessageLengthExceeded.Errorf("the body of %s exceeds %d bytes", r.operation.name, maxSize)
+	}
+	_, err = p.finish(crc64nvme.Checksum(body))
+	return body, err
+}

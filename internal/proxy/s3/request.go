@@ -1,0 +1,120 @@
+package s3
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"net/url"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/proxy/s3/uri"
+)
+
+const (
+	maxKeyLength = 1024
+	// maxParameterCount keeps linear searches through the query cheap.
+	maxParameterCount = 256
+)
+
+// request is the state of one S3 request. It is pooled, so nothing may refer to it after its
+// handler has returned.
+type request struct {
+	*httpserver.Exchange
+	id        uint64
+	now       time.Time
+	operation *operation
+
+	// path is the decoded path; bucketName and key are empty above their level.
+	path, bucketName, key string
+	query                 uri.Query
+
+	signature sigv4.Signature
+	// accessKey is nil for an anonymous request.
+	accessKey *catalog.AccessKey
+	// bucket is not nil in the handler of an operation on an existing bucket.
+	bucket *catalog.Bucket
+	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
+	heartbeat *heartbeat
+
+	// payload and document back the results of openPayload and readBody. document is pooled.
+	payload  payload
+	document []byte
+}
+
+// parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.
+func (r *request) parseTarget(domains []string) (err error) {
+	if r.path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.path, "/") {
+		return s3err.InvalidURI.Errorf("path %.64q is not an absolute, percent-encoded path", r.RawPath)
+	}
+	if count := strings.Count(r.RawQuery, "&") + 1; count > maxParameterCount {
+		return s3err.InvalidURI.Errorf("parameter count %d exceeds the limit of %d", count, maxParameterCount)
+	}
+	if r.query, err = uri.AppendQuery(r.query, r.RawQuery); err != nil {
+		return s3err.InvalidURI.Errorf("invalid query: %v", err)
+	}
+	if r.bucketName = getHostBucket(r.Headers, domains); r.bucketName != "" {
+		r.key = r.path[1:]
+	} else if r.bucketName, r.key, _ = strings.Cut(r.path[1:], "/"); r.bucketName == "" && r.path != "/" {
+		return s3err.InvalidBucketName.Errorf("the bucket name is empty")
+	}
+	return validateKey(r.key)
+}
+
+// getHostBucket returns the bucket of a virtual-hosted request, or "". The longest domain wins.
+func getHostBucket(headers httpserver.Headers, domains []string) string {
+	if len(domains) == 0 {
+		return ""
+	}
+	host, _, _ := strings.Cut(strings.ToLower(headers.Get("host")), ":")
+	bucketName := ""
+	for _, domain := range domains {
+		prefix, found := strings.CutSuffix(host, strings.ToLower(domain))
+		if found && prefix == "" {
+			return ""
+		}
+		if name, isSubdomain := strings.CutSuffix(prefix, "."); found && isSubdomain && (bucketName == "" || len(name) < len(bucketName)) {
+			bucketName = name
+		}
+	}
+	return bucketName
+}
+
+// validateKey keeps keys out of the namespaces and suffixes of object.FormatUploadKey, which
+// consist of bytes that UTF-8 never contains, and refuses NUL, which would sort before a suffix.
+func validateKey(key string) error {
+	if len(key) > maxKeyLength {
+		return s3err.KeyTooLongError.Errorf("key length %d exceeds the limit of %d bytes", len(key), maxKeyLength)
+	}
+	if !utf8.ValidString(key) || strings.IndexByte(key, 0) >= 0 {
+		return s3err.InvalidURI.Errorf("key %.64q is not UTF-8 or contains NUL", key)
+	}
+	return nil
+}
+
+func (r *request) getStoreKey() string { return object.FormatKey(r.bucketName, r.key) }
+
+func (r *request) appendID(buffer []byte) []byte {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], r.id)
+	return hex.AppendEncode(buffer, id[:])
+}
+
+// getLogAttributes omits the query, which can contain a signature.
+func (r *request) getLogAttributes() []any {
+	return []any{
+		"request_id", string(r.appendID(nil)), "operation", r.operation.name, "bucket", r.bucketName, "key", r.key,
+		"status", r.Status, "remote_address", r.RemoteAddress, "access_key_id", r.signature.AccessKeyID,
+	}
+}
+
+// sendStatus answers without a body.
+func (r *request) sendStatus(status int) error {
+	r.Send(status, nil)
+	return nil
+}

@@ -1,0 +1,164 @@
+package s3
+
+import (
+	"strings"
+
+	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// level is the kind of resource that a request addresses.
+type level uint8
+
+const (
+	serviceLevel level = iota
+	bucketLevel
+	objectLevel
+)
+
+// route selects an operation.
+type route struct {
+	level  level
+	method string
+	// selector is a subresource, with copySuffix if the request has x-amz-copy-source.
+	selector string
+}
+
+const copySuffix = "+copy"
+
+type operation struct {
+	name   string
+	route  route
+	handle func(*Server, *request) error
+	// action, if not empty, is the permission through which a bucket opens the operation to everyone.
+	action policy.Action
+	// isFrequent marks the operations of the peak load. For them, a successful or shed handle
+	// must retain no string of the request, such as bucketName. See httpserver.Exchange.ReleaseStrings.
+	isFrequent bool
+	// index is the position in operations.
+	index int
+}
+
+var (
+	unknownOperation   = &operation{name: "Unknown"}
+	preflightOperation = &operation{name: "Preflight", handle: (*Server).answerPreflight}
+
+	createBucketRoute   = route{bucketLevel, "PUT", ""}
+	completeUploadRoute = route{objectLevel, "POST", "uploadId"}
+)
+
+// operations is searched in order, so the most frequent ones come first.
+var operations = []*operation{
+	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
+	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, isFrequent: true},
+	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, isFrequent: true},
+	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
+	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject},
+	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
+	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging},
+	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject},
+	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL},
+	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL},
+
+	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload},
+	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart},
+	{name: "UploadPartCopy", route: route{objectLevel, "PUT", "uploadId+copy"}, handle: (*Server).uploadPartCopy},
+	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload},
+	{name: "AbortMultipartUpload", route: route{objectLevel, "DELETE", "uploadId"}, handle: (*Server).abortMultipartUpload},
+	{name: "ListParts", route: route{objectLevel, "GET", "uploadId"}, handle: (*Server).listParts},
+	{name: "ListMultipartUploads", route: route{bucketLevel, "GET", "uploads"}, handle: (*Server).listMultipartUploads},
+
+	{name: "ListObjects", route: route{bucketLevel, "GET", ""}, handle: (*Server).listObjects, action: policy.ListBucket},
+	{name: "ListObjectsV2", route: route{bucketLevel, "GET", "list-type"}, handle: (*Server).listObjectsV2, action: policy.ListBucket},
+	{name: "ListObjectVersions", route: route{bucketLevel, "GET", "versions"}, handle: (*Server).listObjectVersions, action: policy.ListVersions},
+	{name: "DeleteObjects", route: route{bucketLevel, "POST", "delete"}, handle: (*Server).deleteObjects},
+
+	{name: "ListBuckets", route: route{serviceLevel, "GET", ""}, handle: (*Server).listBuckets},
+	{name: "CreateBucket", route: createBucketRoute, handle: (*Server).createBucket},
+	{name: "HeadBucket", route: route{bucketLevel, "HEAD", ""}, handle: (*Server).headBucket, action: policy.ListBucket},
+	{name: "DeleteBucket", route: route{bucketLevel, "DELETE", ""}, handle: (*Server).deleteBucket},
+	{name: "GetBucketLocation", route: route{bucketLevel, "GET", "location"}, handle: (*Server).getBucketLocation, action: policy.GetBucketLocation},
+	{name: "GetBucketVersioning", route: route{bucketLevel, "GET", "versioning"}, handle: (*Server).getBucketVersioning},
+	{name: "GetObjectLockConfiguration", route: route{bucketLevel, "GET", "object-lock"}, handle: (*Server).getObjectLockConfiguration},
+	{name: "GetBucketPolicy", route: route{bucketLevel, "GET", "policy"}, handle: (*Server).getBucketPolicy},
+	{name: "PutBucketPolicy", route: route{bucketLevel, "PUT", "policy"}, handle: (*Server).putBucketPolicy},
+	{name: "DeleteBucketPolicy", route: route{bucketLevel, "DELETE", "policy"}, handle: (*Server).deleteBucketPolicy},
+	{name: "GetBucketCors", route: route{bucketLevel, "GET", "cors"}, handle: (*Server).getBucketCORS},
+	{name: "PutBucketCors", route: route{bucketLevel, "PUT", "cors"}, handle: (*Server).putBucketCORS},
+	{name: "DeleteBucketCors", route: route{bucketLevel, "DELETE", "cors"}, handle: (*Server).deleteBucketCORS},
+	{name: "GetBucketAcl", route: route{bucketLevel, "GET", "acl"}, handle: (*Server).getBucketACL},
+	{name: "PutBucketAcl", route: route{bucketLevel, "PUT", "acl"}, handle: (*Server).putBucketACL},
+
+	preflightOperation,
+	unknownOperation,
+}
+
+func init() {
+	for index, operation := range operations {
+		operation.index = index
+	}
+}
+
+// isSubresource reports whether a query parameter selects an operation of S3, supported or not.
+// Other unknown parameters, such as x-id or a cache buster, are ignored.
+func isSubresource(name string) bool {
+	switch name {
+	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
+		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "list-type", "location", "logging",
+		"metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
+		"notification", "object-lock", "ownershipControls", "policy", "policyStatus", "publicAccessBlock",
+		"renameObject", "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
+		"torrent", "uploadId", "uploads", "versioning", "versions", "website":
+		return true
+	}
+	return false
+}
+
+func (r *request) selectOperation() error {
+	if r.Method == "OPTIONS" && r.bucketName != "" {
+		r.operation = preflightOperation
+		return nil
+	}
+	selected := route{level: objectLevel, method: r.Method}
+	if r.bucketName == "" {
+		selected.level = serviceLevel
+	} else if r.key == "" {
+		selected.level = bucketLevel
+	}
+	for _, parameter := range r.query {
+		if !isSubresource(parameter.Name) {
+			continue
+		}
+		if selected.selector != "" {
+			return s3err.InvalidArgument.Errorf("subresources %q and %q conflict", selected.selector, parameter.Name)
+		}
+		selected.selector = parameter.Name
+	}
+	if r.Method == "PUT" && r.hasCopySource() {
+		selected.selector += copySuffix
+	}
+	for _, operation := range operations {
+		if operation.route == selected {
+			r.operation = operation
+			return nil
+		}
+	}
+	if selected.selector != "" || selected == (route{bucketLevel, "POST", ""}) {
+		return s3err.NotImplemented.Errorf("%.16s with subresource %q is not supported", r.Method, selected.selector)
+	}
+	return s3err.MethodNotAllowed.Errorf("method %.16q is not allowed on this resource", r.Method)
+}
+
+// hasCopySource also looks at the query, where a presigned URL can carry the header.
+func (r *request) hasCopySource() bool {
+	for _, parameter := range r.query {
+		if strings.EqualFold(parameter.Name, "x-amz-copy-source") {
+			return true
+		}
+	}
+	_, found := r.Headers.Lookup("x-amz-copy-source")
+	return found
+}
+
+// isWrite reports whether the request can change anything.
+func (r *request) isWrite() bool { return r.Method != "GET" && r.Method != "HEAD" }

@@ -1,0 +1,147 @@
+// Package s3 serves the S3 API on top of an object.Store and a catalog.Catalog.
+//
+// Server.dispatch takes each request through the same steps: parse the target, select the
+// operation (route.go), authenticate and authorize (auth.go), refuse unsupported features
+// (unsupported.go), and run the operation's handler. Errors become responses in errors.go.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/sigv4"
+)
+
+// DefaultRegion is the region that clients assume when none is configured.
+const DefaultRegion = "us-east-1"
+
+// Config configures a Server. Only Store and Catalog are required.
+type Config struct {
+	Store   object.Store
+	Catalog catalog.Catalog
+	// ShouldShed, if not nil, lets the frequent operations be refused before their signature is checked.
+	ShouldShed func(isWrite bool) bool
+	// Region defaults to DefaultRegion.
+	Region string
+	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
+	Domains []string
+	// TLS, if not nil, makes the server speak HTTPS.
+	TLS *tls.Config
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// AccessLog logs every request, for audits and debugging. It is off by default because a log
+	// line costs a system call per request; see journal/http-server.md.
+	AccessLog bool
+	// Registerer, if not nil, receives the metrics.
+	Registerer prometheus.Registerer
+	// Now defaults to time.Now.
+	Now func() time.Time
+	// IdleTimeout closes a connection without requests. It defaults to 2 minutes.
+	IdleTimeout time.Duration
+	// StallTimeout ends a transfer that makes no progress. It defaults to 30 seconds.
+	StallTimeout time.Duration
+	// HeartbeatInterval is the longest silence of a copy or a multipart completion. It defaults to
+	// 10 seconds.
+	HeartbeatInterval time.Duration
+}
+
+// Server is the S3 front end of one proxy.
+type Server struct {
+	config   Config
+	http     *httpserver.Server
+	verifier *sigv4.Verifier
+	metrics  *metrics
+	errorLog *errorLog
+	requests sync.Pool
+	// rules maps a bucket name to its *bucketRules.
+	rules sync.Map
+}
+
+// NewServer returns a Server that is ready for Serve.
+func NewServer(config Config) *Server {
+	config.Region = cmp.Or(config.Region, DefaultRegion)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 10*time.Second)
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	s := &Server{
+		config: config, verifier: sigv4.NewVerifier(config.Region),
+		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
+	}
+	s.requests.New = func() any { return new(request) }
+	s.http = httpserver.NewServer(httpserver.Config{
+		Handler: s.serveExchange, TLS: config.TLS, Logger: config.Logger,
+		IdleTimeout:  cmp.Or(config.IdleTimeout, 2*time.Minute),
+		StallTimeout: cmp.Or(config.StallTimeout, 30*time.Second),
+	})
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+
+// Shutdown waits for the requests in progress, and closes their connections when ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+func (s *Server) serveExchange(exchange *httpserver.Exchange) {
+	r := s.requests.Get().(*request)
+	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0]}
+	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
+	err := s.dispatch(r)
+	if err != nil {
+		s.sendError(r, err)
+	}
+	if r.operation.isFrequent && (err == nil || err == object.ErrOverloaded) {
+		r.ReleaseStrings()
+	}
+	duration := s.config.Now().Sub(r.now)
+	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
+	if s.config.AccessLog {
+		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
+	}
+	buffer.Put(r.document)
+	s.requests.Put(r)
+}
+
+func (s *Server) dispatch(r *request) error {
+	if err := r.parseTarget(s.config.Domains); err != nil {
+		return err
+	}
+	routeError := r.selectOperation()
+	// The CORS headers are added before any refusal, so that a browser can show it. A missing
+	// bucket is reported only after the signature check.
+	var bucketError error
+	if r.bucketName != "" && r.operation.route != createBucketRoute {
+		r.bucket, bucketError = s.getBucket(r.bucketName)
+	}
+	if r.operation == preflightOperation && bucketError == nil {
+		return r.operation.handle(s, r)
+	}
+	s.addCORSHeaders(r)
+	if r.operation.isFrequent && s.config.ShouldShed != nil && s.config.ShouldShed(r.isWrite()) {
+		return object.ErrOverloaded
+	}
+	if err := cmp.Or(s.authenticate(r), routeError, bucketError); err != nil {
+		return err
+	}
+	if !s.isAuthorized(r) {
+		return errAccessDenied
+	}
+	if err := r.rejectUnsupported(); err != nil {
+		return err
+	}
+	return r.operation.handle(s, r)
+}

@@ -1,0 +1,204 @@
+package sigv4
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"hash"
+	"slices"
+	"strings"
+	"sync"
+
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/uri"
+)
+
+const (
+	dateLength = len("20060102")
+	// maxCachedKeys bounds the signing keys of one workspace.
+	maxCachedKeys = 256
+)
+
+// Verifier verifies the signatures of one region. It is safe for concurrent use.
+type Verifier struct {
+	scopeSuffix string
+	workspaces  sync.Pool
+}
+
+// NewVerifier returns a Verifier for region.
+func NewVerifier(region string) *Verifier {
+	v := &Verifier{scopeSuffix: "/" + region + "/s3/aws4_request"}
+	v.workspaces.New = func() any { return &workspace{signers: map[signerID]hash.Hash{}} }
+	return v
+}
+
+// signerID contains the secret itself, so a replaced secret never finds the old signing key.
+type signerID struct {
+	secret string
+	date   [dateLength]byte
+}
+
+// workspace holds the buffers and signing keys of one verification at a time, so that
+// verification needs neither locks nor allocation.
+type workspace struct {
+	signers    map[signerID]hash.Hash
+	buffer     []byte
+	queryBytes []byte
+	parameters []encodedParameter
+}
+
+type encodedParameter struct{ name, value []byte }
+
+func newSigner(secret, scope string) hash.Hash {
+	signer := hmac.New(sha256.New, []byte("AWS4"+secret))
+	for component := range strings.SplitSeq(scope, "/") {
+		signer.Write([]byte(component))
+		signer = hmac.New(sha256.New, signer.Sum(nil))
+	}
+	return signer
+}
+
+func (w *workspace) getSigner(secret, scope string) hash.Hash {
+	id := signerID{secret: secret}
+	copy(id.date[:], scope)
+	signer := w.signers[id]
+	if signer == nil {
+		if len(w.signers) == maxCachedKeys {
+			clear(w.signers)
+		}
+		signer = newSigner(secret, scope)
+		w.signers[id] = signer
+	}
+	return signer
+}
+
+// Verify checks signature, which Parse returned for request, against the access key's secret.
+func (v *Verifier) Verify(request *Request, signature *Signature, secret string) error {
+	if err := checkSignedHeaders(request.Headers, signature.signedHeaders); err != nil {
+		return err
+	}
+	w := v.workspaces.Get().(*workspace)
+	defer v.workspaces.Put(w)
+	signer := w.getSigner(secret, signature.scope)
+	w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
+	isCanonicalPath := string(w.buffer[len(request.Method)+1:]) == request.RawPath
+	if w.matchRequest(signer, request, signature) {
+		return nil
+	}
+	// Some clients sign the path in their own encoding. Both forms name the same key.
+	if !isCanonicalPath {
+		w.buffer = append(append(append(w.buffer[:0], request.Method...), '\n'), request.RawPath...)
+		if w.matchRequest(signer, request, signature) {
+			return nil
+		}
+	}
+	return s3err.SignatureDoesNotMatch.Errorf("the signature does not match the request; check the secret key and the signing method")
+}
+
+// checkSignedHeaders keeps the holder of a signature from adding headers that change its effect.
+// The payload hash is signed separately, and CloudFront adds x-amz-cf-id on the way.
+func checkSignedHeaders(headers httpserver.Headers, signedHeaders string) error {
+	if !containsName(signedHeaders, "host") {
+		return s3err.AccessDenied.Errorf("the host header must be signed")
+	}
+	for _, header := range headers {
+		if strings.HasPrefix(header.Name, "x-amz-") && header.Name != "x-amz-content-sha256" &&
+			header.Name != "x-amz-cf-id" && !containsName(signedHeaders, header.Name) {
+			return s3err.AccessDenied.Errorf("header %.64q is present but not signed", header.Name)
+		}
+	}
+	return nil
+}
+
+func containsName(signedHeaders, name string) bool {
+	for signed := range strings.SplitSeq(signedHeaders, ";") {
+		if signed == name {
+			return true
+		}
+	}
+	return false
+}
+
+// matchRequest completes the canonical request, whose method and path are in w.buffer, and
+// compares its signature with the client's.
+func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature) bool {
+	buffer := append(w.appendQuery(append(w.buffer, '\n'), request.Query, signature.isPresigned), '\n')
+	previousName := ""
+	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
+		// Strict order excludes repeated names, which would multiply the size of the buffer.
+		if name <= previousName {
+			return false
+		}
+		buffer, previousName = appendHeader(buffer, request.Headers, name), name
+	}
+	buffer = append(append(append(buffer, '\n'), signature.signedHeaders...), '\n')
+	buffer = append(buffer, signature.payloadHash...)
+	digest := sha256.Sum256(buffer)
+	w.buffer = hex.AppendEncode(signature.appendPreamble(buffer[:0], algorithm), digest[:])
+	return matchSignature(signer, w.buffer, signature.value)
+}
+
+func (s *Signature) appendPreamble(buffer []byte, algorithmName string) []byte {
+	for _, line := range [...]string{algorithmName, s.timestamp, s.scope} {
+		buffer = append(append(buffer, line...), '\n')
+	}
+	return buffer
+}
+
+// matchSignature compares in constant time. It overwrites stringToSign.
+func matchSignature(signer hash.Hash, stringToSign []byte, claimed string) bool {
+	signer.Reset()
+	signer.Write(stringToSign)
+	var expected, actual [2 * sha256.Size]byte
+	hex.Encode(expected[:], signer.Sum(stringToSign[:0]))
+	copy(actual[:], claimed)
+	return len(claimed) == len(actual) && hmac.Equal(expected[:], actual[:])
+}
+
+func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool) []byte {
+	encoded, parameters := w.queryBytes[:0], w.parameters[:0]
+	for _, parameter := range query {
+		if isPresigned && parameter.Name == "X-Amz-Signature" {
+			continue
+		}
+		nameOffset := len(encoded)
+		encoded = uri.AppendEscaped(encoded, parameter.Name)
+		valueOffset := len(encoded)
+		encoded = uri.AppendEscaped(encoded, parameter.Value)
+		parameters = append(parameters, encodedParameter{encoded[nameOffset:valueOffset], encoded[valueOffset:]})
+	}
+	slices.SortFunc(parameters, func(a, b encodedParameter) int {
+		if order := bytes.Compare(a.name, b.name); order != 0 {
+			return order
+		}
+		return bytes.Compare(a.value, b.value)
+	})
+	for index, parameter := range parameters {
+		if index > 0 {
+			buffer = append(buffer, '&')
+		}
+		buffer = append(append(append(buffer, parameter.name...), '='), parameter.value...)
+	}
+	w.queryBytes, w.parameters = encoded, parameters
+	return buffer
+}
+
+// appendHeader appends the canonical line of one header: values joined by commas, and each run of
+// whitespace reduced to one space.
+func appendHeader(buffer []byte, headers httpserver.Headers, name string) []byte {
+	buffer = append(append(buffer, name...), ':')
+	separator := ""
+	for _, header := range headers {
+		if header.Name != name {
+			continue
+		}
+		value := header.Value
+		if strings.Contains(value, "  ") || strings.IndexByte(value, '\t') >= 0 {
+			value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return c == ' ' || c == '\t' }), " ")
+		}
+		buffer, separator = append(append(buffer, separator...), value...), ","
+	}
+	return append(buffer, '\n')
+}

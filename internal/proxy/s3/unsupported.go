@@ -1,0 +1,92 @@
+package s3
+
+import (
+	"slices"
+	"strings"
+
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const (
+	// ownerID is the one account that owns every bucket and object.
+	ownerID = "ecstore"
+	// storageClass is the class of every object.
+	storageClass = "STANDARD"
+	// nullVersion is the version ID of every object.
+	nullVersion = "null"
+)
+
+// unsupportedPrefixes start the names of headers whose features the server does not have.
+var unsupportedPrefixes = []string{
+	"x-amz-server-side-encryption", "x-amz-copy-source-server-side-encryption", "x-amz-object-lock-",
+	"x-amz-grant-", "x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-if-match-",
+	"x-amz-mfa", "x-amz-rename-source",
+}
+
+// rejectUnsupported refuses a request that would otherwise succeed with part of it ignored.
+func (r *request) rejectUnsupported() error {
+	for _, header := range r.Headers {
+		if err := r.checkHeader(header); err != nil {
+			return err
+		}
+	}
+	for _, parameter := range r.query {
+		if parameter.Name == "versionId" {
+			if err := checkVersionID(parameter.Value); err != nil {
+				return err
+			}
+		}
+	}
+	if _, found := r.query.Lookup("partNumber"); found && r.isWrite() && !strings.HasPrefix(r.operation.route.selector, "uploadId") {
+		return s3err.InvalidArgument.Errorf("partNumber requires uploadId")
+	}
+	return nil
+}
+
+func checkVersionID(versionID string) error {
+	if versionID != nullVersion {
+		return s3err.NotImplemented.Errorf("versionId %.64q is not supported: buckets are unversioned", versionID)
+	}
+	return nil
+}
+
+func (r *request) checkHeader(header httpserver.Header) error {
+	isSupported := true
+	switch header.Name {
+	case "host", "authorization", "x-amz-date", "x-amz-content-sha256":
+	case "if-match", "if-none-match", "if-unmodified-since":
+		if r.isWrite() {
+			return s3err.NotImplemented.Errorf("conditional writes are not supported (header %s)", header.Name)
+		}
+	case "content-range":
+		isSupported = !r.isWrite()
+	case "x-amz-storage-class":
+		isSupported = header.Value == storageClass
+	case "x-amz-bucket-object-lock-enabled":
+		isSupported = strings.EqualFold(header.Value, "false")
+	case "x-amz-object-ownership":
+		isSupported = header.Value == "ObjectWriter" || header.Value == "BucketOwnerPreferred"
+	case "x-amz-acl":
+		// With one owner, the bucket-owner ACLs mean the same as private.
+		isSupported = header.Value == "private" || header.Value == "bucket-owner-full-control" ||
+			header.Value == "bucket-owner-read" || header.Value == "public-read" && r.key == ""
+	case "x-amz-security-token":
+		return s3err.InvalidToken.Errorf("temporary credentials are not supported")
+	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
+		if header.Value != ownerID {
+			return s3err.AccessDenied.Errorf("%s is %.64q, but the owner is %q", header.Name, header.Value, ownerID)
+		}
+	default:
+		isSupported = !strings.HasPrefix(header.Name, "x-amz-") || !slices.ContainsFunc(unsupportedPrefixes,
+			func(prefix string) bool { return strings.HasPrefix(header.Name, prefix) })
+	}
+	if isSupported {
+		return nil
+	}
+	// The value of an encryption header can be a key, which must not reach the log.
+	if strings.Contains(header.Name, "encryption") {
+		return s3err.NotImplemented.Errorf("header %.80s is not supported", header.Name)
+	}
+	return s3err.NotImplemented.Errorf("header %.80q with value %.64q is not supported", header.Name, header.Value)
+}

@@ -1,0 +1,90 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+const (
+	xmlNamespace   = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlContentType = "Content-Type: application/xml\r\n"
+)
+
+// sendDocument answers 200 with document as an XML element called rootName.
+func (r *request) sendDocument(rootName string, document any) error {
+	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
+}
+
+func (r *request) sendXML(status int, root xml.Name, document any) error {
+	body := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
+		return fmt.Errorf("encode %s: %w", root.Local, err)
+	}
+	if r.stopHeartbeat(); r.IsSendingChunks() {
+		r.SendLastChunk(body.Bytes()[len(xml.Header):])
+		return nil
+	}
+	r.AddHeaderLines(xmlContentType)
+	r.Send(status, body.Bytes())
+	return nil
+}
+
+func decodeXML(body []byte, document any) error {
+	if err := xml.Unmarshal(body, document); err != nil {
+		return s3err.MalformedXML.Errorf("invalid XML document: %.200v", err)
+	}
+	return nil
+}
+
+func formatXMLTime(timestamp time.Time) string {
+	return timestamp.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// xmlText is the content of an element that holds a key. encoding/xml would replace the control
+// characters that XML 1.0 forbids, and so report another key. Like AWS, xmlText writes character
+// references, which make a strict client retry with encoding-type=url.
+type xmlText struct {
+	Escaped string `xml:",innerxml"`
+}
+
+func newXMLText(text string) xmlText {
+	needsEscape := func(c rune) bool { return c < ' ' || c == '<' || c == '>' || c == '&' || c == 0xfffe || c == 0xffff }
+	if !strings.ContainsFunc(text, needsEscape) {
+		return xmlText{text}
+	}
+	var escaped strings.Builder
+	for _, character := range text {
+		if needsEscape(character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return xmlText{escaped.String()}
+}
+
+// namedElement is an element whose name is not fixed, for a field with the tag ",any".
+type namedElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
+// formatChecksumElements returns ChecksumALGORITHM and optionally ChecksumType, or nothing.
+func formatChecksumElements(attributes *metadata.Attributes, includeType bool) []namedElement {
+	if attributes.Checksum.Algorithm == checksum.None {
+		return nil
+	}
+	elements := []namedElement{{xml.Name{Local: "Checksum" + attributes.Checksum.Algorithm.String()}, attributes.FormatChecksum()}}
+	if includeType {
+		elements = append(elements, namedElement{xml.Name{Local: "ChecksumType"}, attributes.GetChecksumType()})
+	}
+	return elements
+}

@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+const (
+	// maxPiecesInFlight is the number of unacknowledged pieces per fragment.
+	maxPiecesInFlight = 4
+	// A slot that the upload can spare is given up once it has delayed the upload by minDropDelay,
+	// and by half of the upload's duration. Repair then rebuilds its fragment.
+	minDropDelay = 500 * time.Millisecond
+)
+
+// pipeline sends the pieces between the first and the last. Its acknowledgements are flow control
+// only: a server acknowledges the last piece only if it has stored all the others.
+type pipeline struct {
+	nodes   [protocol.SlotCount]*coordinator.Node
+	request protocol.Request
+	started time.Time
+	delays  [protocol.SlotCount]time.Duration
+	wake    chan struct{}
+
+	mutex      sync.Mutex
+	placements protocol.Placements
+	inFlight   [protocol.SlotCount]int
+}
+
+// LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
+// last as the current piece. It returns the servers that it used and their fragments.
+func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, version protocol.VersionID) (
+	*[protocol.SlotCount]*coordinator.Node, protocol.Placements, error,
+) {
+	// Handoffs are decided with the first piece, because later its bytes are gone.
+	run, first := &coordinator.Run{Attacher: e}, &protocol.Write{}
+	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
+	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
+	if err := run.Execute(first); err != nil {
+		return nil, protocol.Placements{}, err
+	}
+	p := &pipeline{
+		nodes: run.Nodes, started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
+		request: protocol.Request{
+			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: key,
+			Fragment: protocol.Upload{Version: version},
+		},
+	}
+	for {
+		if err := e.EncodePiece(); err != nil {
+			return nil, protocol.Placements{}, err
+		}
+		placements, err := p.awaitCapacity(cluster.GetTiming().Deadline)
+		if err != nil || !e.more {
+			return &p.nodes, placements, err
+		}
+		p.sendPiece(e, &placements)
+	}
+}
+
+// AppendTo implements rpc.Encoder.
+func (p *pipeline) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, &p.request) }
+
+func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements) {
+	for slot, indexes := range placements {
+		for index := range indexes.All() {
+			p.request.Fragment.Index = index
+			encoder.Attach(&p.request)
+			p.mutex.Lock()
+			p.inFlight[slot]++
+			p.mutex.Unlock()
+			if err := p.nodes[slot].Peer.Call(rpc.LaneBulk, p, p, uint32(slot)); err != nil {
+				p.Receive(uint32(slot), nil, err)
+			}
+		}
+	}
+}
+
+// Receive implements rpc.Receiver.
+func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
+	var reply protocol.Reply
+	isStored := err == nil && wire.DecodeReply(payload, &reply) == nil && reply.Status == protocol.StatusOK
+	p.mutex.Lock()
+	p.inFlight[slot]--
+	if !isStored {
+		p.placements[slot] = 0
+	}
+	p.mutex.Unlock()
+	signal(p.wake)
+}
+
+// awaitCapacity returns the remaining placements once each of them can take another piece.
+func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, error) {
+	start := time.Now()
+	for {
+		all, ready := p.getPlacements()
+		switch {
+		case !all.SurvivesTwoLosses():
+			return all, protocol.ErrNotLanded
+		case all == ready:
+			return all, nil
+		case time.Since(start) > timeout:
+			return all, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, timeout)
+		}
+		waitStart := time.Now()
+		select {
+		case <-p.wake:
+		case <-time.After(minDropDelay / 4):
+		}
+		if ready.SurvivesTwoLosses() {
+			p.addSlotDelays(&all, &ready, time.Since(waitStart))
+		}
+	}
+}
+
+func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for slot, indexes := range p.placements {
+		if p.inFlight[slot] < maxPiecesInFlight*indexes.Count() {
+			ready[slot] = indexes
+		}
+	}
+	return p.placements, ready
+}
+
+// addSlotDelays adds delay to the slots that alone held up the upload.
+func (p *pipeline) addSlotDelays(all, ready *protocol.Placements, delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for slot := range all {
+		if all[slot] == ready[slot] {
+			continue
+		}
+		if p.delays[slot] += delay; p.delays[slot] > max(minDropDelay, time.Since(p.started)/2) {
+			p.placements[slot] = 0
+		}
+	}
+}
+
+// signal wakes the goroutine that waits on wake, which has a capacity of 1.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,156 @@
+package transfer
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/minio/crc64nvme"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/erasure"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+// IsInline reports whether the fragments of marker's version fit in replies. Otherwise servers open
+// them as streams.
+func IsInline(marker *protocol.Marker) bool {
+	return marker.Size <= erasure.MaxStripeLength && len(marker.Parts) <= 1
+}
+
+// stripeBuffer holds the chunks of one stripe: the data chunks in object order, then the parity.
+type stripeBuffer struct {
+	stripe erasure.Stripe
+	memory []byte
+}
+
+func getStripeMemory(stripe *erasure.Stripe) int { return protocol.SlotCount * stripe.ChunkLength }
+
+func newStripeBuffer(stripe erasure.Stripe) stripeBuffer {
+	return stripeBuffer{stripe, buffer.Get(getStripeMemory(&stripe))}
+}
+
+func (b *stripeBuffer) getChunk(index protocol.Slot) []byte {
+	return b.memory[int(index)*b.stripe.ChunkLength:][:b.stripe.ChunkLength]
+}
+
+// storeChunk verifies and copies a chunk that is followed by its checksum.
+func (b *stripeBuffer) storeChunk(index protocol.Slot, stored []byte) bool {
+	if !b.stripe.VerifyChunk(index, stored) {
+		return false
+	}
+	if b.memory != nil {
+		copy(b.getChunk(index), stored)
+	}
+	return true
+}
+
+// decode returns the object bytes of the stripe, which alias the buffer.
+func (b *stripeBuffer) decode(present protocol.SlotSet) ([]byte, error) {
+	var chunks erasure.Chunks
+	for index := range present.All() {
+		chunks[index] = b.getChunk(index)
+	}
+	return b.stripe.Decode(b.memory[:b.stripe.GetPaddedLength()], &chunks, present)
+}
+
+// assembly is what a Sink has of one version.
+type assembly struct {
+	version protocol.VersionID
+	present protocol.SlotSet
+	// stripeBuffer is used for an inline version, and sources for a streamed one. Its memory is nil if
+	// the budget had none.
+	stripeBuffer
+	sources [protocol.SlotCount]protocol.Slot
+}
+
+// Sink collects the fragments of one read. It provides the AcceptFragment method of a
+// protocol.FragmentSink, and is the coordinator.Attacher of the read's Run.
+type Sink struct {
+	budget *AssemblyBudget
+	// estimatedSize is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
+	estimatedSize, neededSize int
+
+	stream     protocol.StreamID
+	assemblies []assembly
+	hasStreams bool
+	// CorruptFragments counts the fragments that failed their checksums.
+	CorruptFragments int
+}
+
+// Reset frees the buffers, and prepares the Sink for a read within budget.
+func (s *Sink) Reset(budget *AssemblyBudget) {
+	for i := range s.assemblies {
+		s.budget.releaseMemory(len(s.assemblies[i].memory))
+		buffer.Put(s.assemblies[i].memory)
+	}
+	if s.estimatedSize > 0 {
+		s.budget.releaseEstimate(s.estimatedSize, s.neededSize)
+	}
+	clear(s.assemblies)
+	*s = Sink{budget: budget, stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
+}
+
+// WaitForMemory precedes a read that will probably fetch fragments.
+func (s *Sink) WaitForMemory() (err error) {
+	s.estimatedSize, err = s.budget.reserveEstimate()
+	return err
+}
+
+// Attach implements coordinator.Attacher.
+func (s *Sink) Attach(request *protocol.Request) { request.Fetch.Stream = s.stream }
+
+// AcceptFragment implements protocol.FragmentSink.
+func (s *Sink) AcceptFragment(slot protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
+	a := s.getAssembly(state)
+	if !IsInline(state.Marker) {
+		a.sources[fragment.Index], s.hasStreams = slot, true
+	} else if !a.storeChunk(fragment.Index, fragment.Data) {
+		s.CorruptFragments++
+		return false
+	}
+	a.present.Add(fragment.Index)
+	return true
+}
+
+func (s *Sink) getAssembly(state *protocol.State) *assembly {
+	for i := range s.assemblies {
+		if s.assemblies[i].version == state.ID.Version.ID {
+			return &s.assemblies[i]
+		}
+	}
+	a := assembly{version: state.ID.Version.ID}
+	if IsInline(state.Marker) {
+		layout := erasure.NewLayout(state.Marker)
+		a.stripe = layout.GetFirstStripe()
+		size := getStripeMemory(&a.stripe)
+		if s.neededSize += size; s.budget.claimMemory(size) {
+			a.stripeBuffer = newStripeBuffer(a.stripe)
+		}
+	}
+	s.assemblies = append(s.assemblies, a)
+	return &s.assemblies[len(s.assemblies)-1]
+}
+
+// DecodeObject returns the verified bytes of an inline version, with one reference.
+func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
+	a := s.getAssembly(state)
+	if a.memory == nil {
+		return nil, fmt.Errorf("%w: reads use all %d bytes of buffer memory", object.ErrOverloaded, s.budget.limit)
+	}
+	data, err := a.decode(a.present)
+	if err == nil {
+		err = verifyChecksum(crc64nvme.Checksum(data), state.Marker)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return buffer.NewShared(data), nil
+}
+
+func verifyChecksum(checksum uint64, marker *protocol.Marker) error {
+	if checksum != marker.Checksum {
+		return fmt.Errorf("object checksum %016x differs from the stored %016x", checksum, marker.Checksum)
+	}
+	return nil
+}

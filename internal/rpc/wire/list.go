@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"math"
+	"strings"
+
+	"ecstore/internal/protocol"
+)
+
+// MaxListEntries bounds ListRequest.Limit.
+const MaxListEntries = 4096
+
+// AppendListRequest appends request.
+func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
+	buffer = AppendString(append(buffer, byte(MessageList)), request.Prefix)
+	buffer = AppendString(AppendString(buffer, request.Delimiter), request.Start)
+	buffer = AppendUvarint(AppendUvarint(buffer, uint64(request.Limit)), uint64(len(request.Partitions)))
+	for _, requested := range request.Partitions {
+		buffer = AppendUvarint(AppendUvarint(buffer, uint64(requested.Partition)), uint64(requested.Epoch))
+	}
+	return buffer
+}
+
+// DecodeListRequest overwrites request, which shares no memory with payload.
+func DecodeListRequest(payload []byte, request *protocol.ListRequest) error {
+	r := NewMessageReader(payload, MessageList)
+	request.Prefix, request.Delimiter, request.Start = r.ReadString(MaxKeyLength), r.ReadString(MaxKeyLength), r.ReadString(MaxKeyLength+1)
+	request.Limit = int(r.ReadBounded("list_limit", MaxListEntries))
+	request.Partitions = make([]protocol.PartitionEpoch, r.ReadCount("partition_count", math.MaxInt32))
+	for i := range request.Partitions {
+		request.Partitions[i] = protocol.PartitionEpoch{Partition: protocol.PartitionID(r.ReadUvarint32()), Epoch: protocol.Epoch(r.ReadUvarint32())}
+	}
+	if request.Limit == 0 || !strings.HasPrefix(request.Start, request.Prefix) {
+		r.Fail("list_limit=%d is 0, or start=%q is outside prefix=%q", request.Limit, request.Start, request.Prefix)
+	}
+	return r.Finish()
+}
+
+// AppendListReply appends reply.
+func AppendListReply(buffer []byte, reply *protocol.ListReply) []byte {
+	buffer = AppendString(append(buffer, byte(MessageListReply), byte(reply.Status)), string(reply.End))
+	buffer = AppendUvarint(buffer, uint64(len(reply.Exceptions)))
+	for _, exception := range reply.Exceptions {
+		buffer = AppendUvarint(AppendUvarint(buffer, uint64(exception.Partition)), uint64(exception.Epoch))
+		buffer = AppendBool(append(buffer, byte(exception.Status), byte(exception.ReplicaState)), exception.Assignment != nil)
+		if exception.Assignment != nil {
+			buffer = AppendAssignment(buffer, exception.Assignment)
+		}
+	}
+	buffer = AppendUvarint(buffer, uint64(len(reply.Entries)))
+	for i := range reply.Entries {
+		buffer = appendListEntry(buffer, &reply.Entries[i])
+	}
+	return buffer
+}
+
+func appendListEntry(buffer []byte, entry *protocol.ListEntry) []byte {
+	buffer = AppendStateID(AppendString(buffer, entry.Key), &entry.ID)
+	buffer = AppendBool(append(AppendConfirmed(buffer, &entry.Confirmed, &entry.ID), byte(entry.Abstention)), entry.IsLive)
+	if !entry.IsLive {
+		return buffer
+	}
+	buffer = AppendUint64(AppendUvarint(buffer, uint64(entry.Size)), entry.Checksum)
+	return AppendString(AppendString(buffer, entry.Attributes), entry.Headers)
+}
+
+// DecodeListReply overwrites reply, and checks that its entries ascend and lie in keys, the range of
+// the request. The strings of the entries share one copy of payload.
+func DecodeListReply(payload []byte, keys *protocol.KeyRange, reply *protocol.ListReply) error {
+	r := NewMessageReader(payload, MessageListReply)
+	*reply = protocol.ListReply{Status: r.ReadStatus(), End: protocol.Bound(r.ReadString(MaxKeyLength + 1))}
+	if !reply.End.Includes(keys.Start) {
+		r.Fail("end=%q is not above start=%q", reply.End, keys.Start)
+	}
+	for count := r.ReadCount("exception_count", math.MaxInt32); count > 0 && r.Err() == nil; count-- {
+		reply.Exceptions = append(reply.Exceptions, r.readListException())
+	}
+	reply.Entries = make([]protocol.ListEntry, r.ReadCount("entry_count", MaxListEntries))
+	text := string(payload)
+	for i := range reply.Entries {
+		r.readListEntry(&reply.Entries[i], text)
+		key := reply.Entries[i].Key
+		if key < keys.Start || !strings.HasPrefix(key, keys.Prefix) || !reply.End.Includes(key) || i > 0 && key <= reply.Entries[i-1].Key {
+			r.Fail("key=%q is out of order or outside the scanned range", key)
+		}
+	}
+	return r.Finish()
+}
+
+func (r *Reader) readListException() (exception protocol.ListException) {
+	exception.Partition, exception.Epoch = protocol.PartitionID(r.ReadUvarint32()), protocol.Epoch(r.ReadUvarint32())
+	exception.Status, exception.ReplicaState = r.ReadStatus(), r.ReadReplicaState()
+	if r.ReadBool() {
+		exception.Assignment = new(r.ReadAssignment())
+	}
+	return exception
+}
+
+func (r *Reader) readListEntry(entry *protocol.ListEntry, text string) {
+	entry.Key, entry.ID = r.readSubstring(text, MaxKeyLength), r.ReadStateID()
+	entry.Confirmed, entry.Abstention, entry.IsLive = r.ReadConfirmed(&entry.ID), r.ReadReplicaState(), r.ReadBool()
+	if entry.IsLive {
+		entry.Size, entry.Checksum = r.ReadSize(), r.ReadUint64()
+		entry.Attributes, entry.Headers = r.readSubstring(text, MaxValueLength), r.readSubstring(text, MaxValueLength)
+	}
+}
+
+// readSubstring is ReadString without an allocation. text is a copy of the reader's whole buffer.
+func (r *Reader) readSubstring(text string, limit int) string {
+	length := len(r.ReadBytes(limit))
+	end := len(text) - r.Len()
+	return text[end-length : end]
+}

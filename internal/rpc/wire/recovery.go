@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"math"
+
+	"ecstore/internal/protocol"
+)
+
+// The messages between storage servers. The values are part of the format.
+const (
+	MessageRecoveryScan = FirstRepairMessage + iota
+	MessageRecoveryScanReply
+)
+
+// AppendScanRequest appends request.
+func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
+	buffer = AppendUvarint(append(buffer, byte(MessageRecoveryScan)), uint64(request.Partition))
+	buffer = appendScanResume(AppendAssignment(buffer, &request.Assignment), &request.ScanResume)
+	buffer = AppendUvarint(buffer, uint64(len(request.Keys)))
+	for _, key := range request.Keys {
+		buffer = AppendString(buffer, key)
+	}
+	buffer = AppendUvarint(buffer, uint64(len(request.Changes)))
+	var change []byte
+	for i := range request.Changes {
+		change = AppendRequest(change[:0], &request.Changes[i])
+		buffer = AppendBytes(buffer, change)
+	}
+	return buffer
+}
+
+// DecodeScanRequest reverses AppendScanRequest. The result shares no memory with payload, and its
+// changes are commits and confirms of its own partition.
+func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
+	r := NewMessageReader(payload, MessageRecoveryScan)
+	request := &protocol.ScanRequest{Partition: protocol.PartitionID(r.ReadUvarint32())}
+	request.Assignment, request.ScanResume = r.ReadAssignment(), r.readScanResume()
+	if request.Assignment.Epoch == 0 {
+		r.Fail("scan has epoch=0")
+	}
+	for range r.ReadCount("key_count", protocol.MaxScanEntries) {
+		request.Keys = append(request.Keys, r.ReadString(MaxKeyLength))
+	}
+	for range r.ReadCount("change_count", protocol.MaxScanEntries) {
+		var change protocol.Request
+		if err := DecodeRequest(r.ReadBytes(math.MaxInt32), &change); err != nil {
+			r.Fail("change: %v", err)
+		} else if !change.NeedsDeadline() || change.Partition != request.Partition {
+			r.Fail("change has request_kind=%d and partition=%d in a scan of partition=%d", change.Kind, change.Partition, request.Partition)
+		}
+		request.Changes = append(request.Changes, change)
+	}
+	return request, r.Finish()
+}
+
+// AppendScanReply appends reply. A refusal ends after its assignment.
+func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
+	buffer = AppendInstant(append(buffer, byte(MessageRecoveryScanReply), byte(reply.Status)), reply.Clock)
+	if buffer = AppendAssignment(buffer, &reply.Assignment); reply.Status != protocol.StatusOK {
+		return buffer
+	}
+	buffer = AppendBool(append(buffer, byte(reply.ReplicaState)), reply.Rebuilding)
+	buffer = AppendDataTimestamp(AppendPosition(buffer, reply.Position), reply.Reclaimed)
+	buffer = appendScanResume(AppendBool(AppendBool(buffer, reply.MissedTombstones), reply.More), &reply.Next)
+	buffer = AppendUvarint(buffer, uint64(len(reply.Entries)))
+	for i := range reply.Entries {
+		buffer = appendScanEntry(buffer, &reply.Entries[i])
+	}
+	return buffer
+}
+
+// DecodeScanReply reverses AppendScanReply. The result shares no memory with payload.
+func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
+	r := NewMessageReader(payload, MessageRecoveryScanReply)
+	reply := &protocol.ScanReply{Status: r.ReadStatus(), Clock: r.ReadInstant(), Assignment: r.ReadAssignment()}
+	if reply.Status != protocol.StatusOK {
+		return reply, r.Finish()
+	}
+	reply.ReplicaState, reply.Rebuilding = r.ReadReplicaState(), r.ReadBool()
+	reply.Position, reply.Reclaimed = r.ReadPosition(), r.ReadDataTimestamp()
+	reply.MissedTombstones, reply.More, reply.Next = r.ReadBool(), r.ReadBool(), r.readScanResume()
+	if count := r.ReadCount("entry_count", protocol.MaxScanEntries); count > 0 {
+		reply.Entries = make([]protocol.ScanEntry, count)
+	}
+	for i := range reply.Entries {
+		r.readScanEntry(&reply.Entries[i])
+	}
+	return reply, r.Finish()
+}
+
+func appendScanEntry(buffer []byte, entry *protocol.ScanEntry) []byte {
+	buffer = AppendState(AppendString(buffer, entry.Key), &entry.State)
+	buffer = AppendBool(AppendConfirmed(buffer, &entry.Confirmed, &entry.State.ID), entry.Complete)
+	buffer = AppendSlotSet(append(buffer, byte(entry.Abstention)), entry.Held)
+	return appendInventory(buffer, entry.Inventory)
+}
+
+func (r *Reader) readScanEntry(entry *protocol.ScanEntry) {
+	entry.Key, entry.State = r.ReadString(MaxKeyLength), r.ReadState()
+	if (entry.State.Marker == nil) != entry.State.ID.Version.IsZero() {
+		r.Fail("entry has only one of a marker and a data timestamp")
+	}
+	entry.Confirmed, entry.Complete = r.ReadConfirmed(&entry.State.ID), r.ReadBool()
+	entry.Abstention, entry.Held = r.ReadReplicaState(), r.ReadSlotSet()
+	entry.Inventory = r.readInventory(nil)
+}
+
+func appendScanResume(buffer []byte, resume *protocol.ScanResume) []byte {
+	return AppendPosition(AppendUvarint(append(buffer, byte(resume.Phase)), resume.BacklogSequence), resume.Cursor)
+}
+
+func (r *Reader) readScanResume() protocol.ScanResume {
+	return protocol.ScanResume{
+		Phase:           protocol.ScanPhase(r.readEnum("scan_phase", uint8(protocol.ScanChanges))),
+		BacklogSequence: r.ReadUvarint(),
+		Cursor:          r.ReadPosition(),
+	}
+}
+
+// AppendPosition appends a point in a change feed.
+func AppendPosition(buffer []byte, position protocol.Position) []byte {
+	return AppendUvarint(AppendUint64(buffer, uint64(position.Boot)), position.Sequence)
+}
+
+// ReadPosition reverses AppendPosition.
+func (r *Reader) ReadPosition() protocol.Position {
+	return protocol.Position{Boot: protocol.BootID(r.ReadUint64()), Sequence: r.ReadUvarint()}
+}
+
+// AppendPartition appends a server's view of a partition, as its disk keeps it.
+func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
+	buffer = append(AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
+	return AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
+}
+
+// ReadPartition reverses AppendPartition.
+func (r *Reader) ReadPartition() *protocol.Partition {
+	return &protocol.Partition{
+		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
+		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
+	}
+}

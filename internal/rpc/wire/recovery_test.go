@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+var (
+	sampleAssignment = protocol.Assignment{Epoch: 3, Nodes: [protocol.SlotCount]protocol.NodeID{1, 1000, 13: 7}, Joining: 2}
+	sampleResume     = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
+)
+
+func FuzzScanRequest(f *testing.F) {
+	codec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
+		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume},
+		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Changes: sampleRequests[4:]})
+}
+
+func FuzzScanReply(f *testing.F) {
+	codec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
+		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
+		&protocol.ScanReply{
+			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
+			Reclaimed: protocol.NewDataTimestamp(9), MissedTombstones: true, More: true, Next: sampleResume,
+			Entries: []protocol.ScanEntry{
+				{Key: "absent", Abstention: protocol.ReplicaEmpty, Inventory: []protocol.InventoryEntry{{Version: protocol.VersionID{4}, Index: 2}}},
+				{Key: "live", State: sampleState, Confirmed: olderID, Complete: true, Held: 3},
+			},
+		})
+}
+
+func TestInvalidScansAreRejected(t *testing.T) {
+	for expected, request := range map[string]protocol.ScanRequest{
+		"epoch=0":        {},
+		"key_count=513":  {Assignment: sampleAssignment, Keys: make([]string, protocol.MaxScanEntries+1)},
+		"request_kind=2": {Assignment: sampleAssignment, Changes: sampleRequests[2:3]},
+		"partition=1":    {Partition: 1, Assignment: sampleAssignment, Changes: sampleRequests[4:5]},
+	} {
+		_, err := DecodeScanRequest(AppendScanRequest(nil, &request))
+		require.ErrorIs(t, err, ErrMalformed)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := DecodeScanReply(AppendScanReply(nil, &protocol.ScanReply{Entries: []protocol.ScanEntry{{State: protocol.State{ID: sampleID}}}}))
+	require.ErrorContains(t, err, "only one of a marker and a data timestamp")
+}
+
+func TestPartitionRoundTrip(t *testing.T) {
+	expected := &protocol.Partition{
+		Assignment: sampleAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
+		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77,
+	}
+	reader := NewReader(AppendPartition(nil, expected))
+	require.Equal(t, expected, reader.ReadPartition())
+	require.NoError(t, reader.Finish())
+}

@@ -1,0 +1,102 @@
+package wire
+
+import "ecstore/internal/protocol"
+
+// The flags of a reply: its optional sections, in the order of their encoding, and two booleans.
+const (
+	replyHasAssignment = 1 << iota
+	replyHasReclaimed
+	replyHasInventory
+	replyHasFragments
+	replyIsRecent
+	replyIsVerified
+	replyAllFlags = replyIsVerified<<1 - 1
+)
+
+// AppendReply appends reply. A refusal ends after its assignment.
+func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
+	flags := packFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0,
+		reply.IsRecent, reply.IsVerified)
+	buffer = append(buffer, byte(MessageReply), byte(reply.Status), flags)
+	buffer = AppendUvarint(AppendInstant(buffer, reply.Clock), uint64(reply.Epoch))
+	if flags&replyHasAssignment != 0 {
+		buffer = AppendAssignment(buffer, reply.Assignment)
+	}
+	if reply.Status != protocol.StatusOK {
+		return buffer
+	}
+	buffer = AppendConfirmed(AppendState(buffer, &reply.State), &reply.Confirmed, &reply.State.ID)
+	buffer = AppendSlotSet(append(buffer, byte(reply.ReplicaState)), reply.Held)
+	if flags&replyHasReclaimed != 0 {
+		buffer = AppendDataTimestamp(buffer, reply.Reclaimed)
+	}
+	if flags&replyHasInventory != 0 {
+		buffer = appendInventory(buffer, reply.Inventory)
+	}
+	if flags&replyHasFragments != 0 {
+		buffer = appendRelativeVersion(buffer, reply.FragmentVersion, reply.State.ID.Version.ID)
+		buffer = AppendUvarint(buffer, uint64(len(reply.Fragments)))
+		for _, fragment := range reply.Fragments {
+			buffer = AppendBytes(append(buffer, byte(fragment.Index)), fragment.Data)
+		}
+	}
+	return buffer
+}
+
+// DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
+// aliases payload. It allocates only for a marker, register values and an assignment.
+func DecodeReply(payload []byte, reply *protocol.Reply) error {
+	return DecodeSimilarReply(payload, reply, &protocol.State{})
+}
+
+// DecodeSimilarReply is DecodeReply that allocates nothing for the marker and the values that
+// previous already has, as another server's reply about the same key mostly does.
+func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protocol.State) error {
+	r := NewMessageReader(payload, MessageReply)
+	*reply = protocol.Reply{Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
+	reply.Status = r.ReadStatus()
+	flags := r.readEnum("reply_flags", replyAllFlags)
+	reply.Clock, reply.Epoch = r.ReadInstant(), protocol.Epoch(r.ReadUvarint32())
+	if flags&replyHasAssignment != 0 {
+		reply.Assignment = new(r.ReadAssignment())
+	}
+	if reply.Status != protocol.StatusOK {
+		return r.Finish()
+	}
+	reply.State = r.readState(previous)
+	reply.Confirmed = r.ReadConfirmed(&reply.State.ID)
+	reply.ReplicaState, reply.Held = r.ReadReplicaState(), r.ReadSlotSet()
+	reply.IsRecent, reply.IsVerified = flags&replyIsRecent != 0, flags&replyIsVerified != 0
+	if flags&replyHasReclaimed != 0 {
+		reply.Reclaimed = r.ReadDataTimestamp()
+	}
+	if flags&replyHasInventory != 0 {
+		reply.Inventory = r.readInventory(reply.Inventory)
+	}
+	if flags&replyHasFragments != 0 {
+		reply.FragmentVersion = r.readRelativeVersion(reply.State.ID.Version.ID)
+		for range r.ReadCount("fragment_count", protocol.SlotCount) {
+			reply.Fragments = append(reply.Fragments, protocol.FragmentData{Index: r.ReadSlot(), Data: r.ReadBytes(MaxInlineFragment)})
+		}
+		if len(reply.Fragments) == 0 {
+			r.Fail("fragment_count=0 in a reply with fragments")
+		}
+	}
+	return r.Finish()
+}
+
+func appendInventory(buffer []byte, inventory []protocol.InventoryEntry) []byte {
+	buffer = AppendUvarint(buffer, uint64(len(inventory)))
+	for _, entry := range inventory {
+		buffer = append(AppendVersionID(buffer, entry.Version), byte(entry.Index))
+	}
+	return buffer
+}
+
+// readInventory reverses appendInventory, and appends the entries to inventory.
+func (r *Reader) readInventory(inventory []protocol.InventoryEntry) []protocol.InventoryEntry {
+	for range r.ReadCount("inventory_count", protocol.MaxInventory) {
+		inventory = append(inventory, protocol.InventoryEntry{Version: r.ReadVersionID(), Index: r.ReadSlot()})
+	}
+	return inventory
+}

@@ -1,0 +1,166 @@
+package wire
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// ReadSlot reads one byte that is a slot or a fragment index.
+func (r *Reader) ReadSlot() protocol.Slot {
+	return protocol.Slot(r.readEnum("slot", protocol.SlotCount-1))
+}
+
+// AppendSlotSet appends slots as a varint.
+func AppendSlotSet(buffer []byte, slots protocol.SlotSet) []byte {
+	return AppendUvarint(buffer, uint64(slots))
+}
+
+// ReadSlotSet reverses AppendSlotSet.
+func (r *Reader) ReadSlotSet() protocol.SlotSet {
+	return protocol.SlotSet(r.ReadBounded("slot_set", uint64(protocol.AllSlots)))
+}
+
+// ReadStatus reads one byte that is a status.
+func (r *Reader) ReadStatus() protocol.Status {
+	return protocol.Status(r.readEnum("status", uint8(protocol.StatusFailed)))
+}
+
+// ReadReplicaState reads one byte that is a replica state.
+func (r *Reader) ReadReplicaState() protocol.ReplicaState {
+	return protocol.ReplicaState(r.readEnum("replica state", uint8(protocol.ReplicaJoining)))
+}
+
+// AppendVersionID appends the 16 bytes of id.
+func AppendVersionID(buffer []byte, id protocol.VersionID) []byte { return append(buffer, id[:]...) }
+
+// ReadVersionID reverses AppendVersionID.
+func (r *Reader) ReadVersionID() (id protocol.VersionID) {
+	copy(id[:], r.ReadRaw(len(id)))
+	return id
+}
+
+// AppendDataTimestamp appends 8 bytes.
+func AppendDataTimestamp(buffer []byte, timestamp protocol.DataTimestamp) []byte {
+	return AppendUint64(buffer, timestamp.Nanos())
+}
+
+// ReadDataTimestamp reverses AppendDataTimestamp.
+func (r *Reader) ReadDataTimestamp() protocol.DataTimestamp {
+	return protocol.NewDataTimestamp(r.ReadUint64())
+}
+
+// AppendInstant appends 16 bytes.
+func AppendInstant(buffer []byte, instant protocol.Instant) []byte {
+	return AppendUint64(AppendUint64(buffer, uint64(instant.Boot)), uint64(instant.Uptime))
+}
+
+// ReadInstant reverses AppendInstant.
+func (r *Reader) ReadInstant() protocol.Instant {
+	return protocol.Instant{Boot: protocol.BootID(r.ReadUint64()), Uptime: time.Duration(r.ReadUint64())}
+}
+
+// AppendAssignment appends the membership of a partition.
+func AppendAssignment(buffer []byte, assignment *protocol.Assignment) []byte {
+	buffer = AppendUvarint(buffer, uint64(assignment.Epoch))
+	for _, node := range assignment.Nodes {
+		buffer = AppendUvarint(buffer, uint64(node))
+	}
+	return AppendSlotSet(buffer, assignment.Joining)
+}
+
+// ReadAssignment reverses AppendAssignment.
+func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
+	assignment.Epoch = protocol.Epoch(r.ReadUvarint32())
+	for slot := range assignment.Nodes {
+		assignment.Nodes[slot] = protocol.NodeID(r.ReadUvarint32())
+	}
+	assignment.Joining = r.ReadSlotSet()
+	return assignment
+}
+
+// A StateID starts with one presence bit for the version and one for each register.
+const (
+	idHasVersion = 1 << iota
+	idHasFirstRegister
+	idAllFlags = idHasFirstRegister<<protocol.RegisterCount - 1
+)
+
+// AppendStateID appends the non-zero components of id.
+func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
+	flagsOffset := len(buffer)
+	buffer = append(buffer, 0)
+	if id.Version != (protocol.Version{}) {
+		buffer[flagsOffset] |= idHasVersion
+		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
+	}
+	for register, timestamp := range id.Metadata {
+		if nanos, writer := timestamp.Parts(); nanos|writer != 0 {
+			buffer[flagsOffset] |= idHasFirstRegister << register
+			buffer = AppendUint64(AppendUint64(buffer, nanos), writer)
+		}
+	}
+	return buffer
+}
+
+// ReadStateID reverses AppendStateID.
+func (r *Reader) ReadStateID() (id protocol.StateID) {
+	flags := r.readEnum("state_id_flags", idAllFlags)
+	if flags&idHasVersion != 0 {
+		id.Version = protocol.Version{Timestamp: r.ReadDataTimestamp(), ID: r.ReadVersionID()}
+	}
+	for register := range id.Metadata {
+		if flags&(idHasFirstRegister<<register) != 0 {
+			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+		}
+	}
+	return id
+}
+
+// AppendState appends state, whose marker and values may be absent.
+func AppendState(buffer []byte, state *protocol.State) []byte {
+	buffer = appendMarker(AppendStateID(buffer, &state.ID), state.Marker)
+	for _, value := range state.Values {
+		buffer = AppendString(buffer, value)
+	}
+	return buffer
+}
+
+// ReadState reverses AppendState. The result shares no memory with the buffer.
+func (r *Reader) ReadState() protocol.State { return r.readState(&protocol.State{}) }
+
+// readState reuses the marker and the values of previous where they are equal to those read.
+func (r *Reader) readState(previous *protocol.State) (state protocol.State) {
+	state.ID = r.ReadStateID()
+	state.Marker = r.readMarker(previous.Marker)
+	for register, known := range previous.Values {
+		if value := r.ReadBytes(MaxValueLength); string(value) == known {
+			state.Values[register] = known
+		} else {
+			state.Values[register] = string(value)
+		}
+	}
+	return state
+}
+
+// How a confirmed ID relates to the state ID beside it.
+const (
+	confirmedEqual = iota
+	confirmedExplicit
+)
+
+// AppendConfirmed appends confirmed, in one byte if it equals reference.
+func AppendConfirmed(buffer []byte, confirmed, reference *protocol.StateID) []byte {
+	if *confirmed == *reference {
+		return append(buffer, confirmedEqual)
+	}
+	return AppendStateID(append(buffer, confirmedExplicit), confirmed)
+}
+
+// ReadConfirmed reverses AppendConfirmed.
+func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
+	if r.readEnum("confirmed_form", confirmedExplicit) == confirmedEqual {
+		return *reference
+	}
+	return r.ReadStateID()
+}

@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// applyOperation applies a prepared operation whose record is durable, in a commit and in a replay
+// alike. It sets o.err, and returns the state for the completion.
+func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeyState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case o.kind == recordMutation:
+		s.applyMutation(o.entry, o.partition, &o.mutation, now)
+	case o.kind == recordFragment:
+		// The original of a moved fragment is usually gone when the index is rebuilt.
+		if !o.isMove() || (!s.moveFragment(o, now) && s.isRebuilding) {
+			s.addLiveRecord(o.location)
+			s.landFragment(o, o.location, int64(len(o.data)), now)
+		}
+	case o.kind == recordPiece && o.isMove():
+		s.movePiece(o, now)
+	case o.kind == recordPiece:
+		o.err = s.appendPiece(o, now)
+	case o.kind == recordComposition:
+		o.err = s.composeBlob(o, now)
+	case o.kind == recordPurge:
+		s.purgeKey(o.entry, now)
+	case o.kind == recordNamed:
+		s.setNamedRecord(o.key, o.data)
+	}
+	if o.entry == nil || o.err != nil || o.completion == nil {
+		return nil
+	}
+	copyKeyState(&s.completedState, &o.entry.state)
+	return &s.completedState
+}
+
+// applyMutation is the only function that changes the protocol state of a key. e must be pinned. It
+// requires s.mutex, as do the other functions of this file.
+func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) (isChanged bool) {
+	s.captureEntry(e)
+	before := e.summary
+	e.shard.mutex.Lock()
+	retired, changed := e.state.Apply(mutation, s.retiredBuffer[:0])
+	if !changed {
+		e.shard.mutex.Unlock()
+		return false
+	}
+	if e.state.IsEmpty() {
+		e.state = protocol.KeyState{}
+	}
+	e.compactFragments()
+	e.addresses.update(&e.state.State)
+	s.sequence++
+	e.summary = summarizeState(&e.state, partition, s.sequence)
+	growth := e.updateCost()
+	// A reader finds each fragment either in the state or in the retired table.
+	if len(retired) != 0 && !s.isReplaying {
+		s.retired.add(e.key, e.state.State.ID.Version, retired, now, now+s.options.GracePeriod)
+	}
+	e.shard.mutex.Unlock()
+
+	for index := range retired {
+		if location := retired[index].Location; isBlobLocation(location) {
+			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)
+		} else {
+			s.removeLiveRecord(location, now)
+		}
+	}
+	s.retiredBuffer = retired
+	s.recordChange(e, before)
+	s.markEntryDirty(e, growth)
+	return true
+}
+
+func (s *Store) landFragment(o *operation, location protocol.Location, size int64, now time.Duration) {
+	o.mutation.Fragment.Location, o.mutation.Fragment.Size = location, size
+	s.applyMutation(o.entry, o.partition, &o.mutation, now)
+}
+
+// moveFragment points the fragment at its copy, unless it was retired while being copied. A move is
+// not a change of the key, and gets no sequence number.
+func (s *Store) moveFragment(o *operation, now time.Duration) bool {
+	e := o.entry
+	index := findFragmentAt(&e.state, o.movedFrom)
+	if index < 0 {
+		return false
+	}
+	s.captureEntry(e)
+	e.shard.mutex.Lock()
+	e.state.Fragments[index].Location = o.location
+	e.shard.mutex.Unlock()
+	s.addLiveRecord(o.location)
+	s.removeLiveRecord(o.movedFrom, now)
+	s.markEntryDirty(e, 0)
+	return true
+}
+
+func findFragmentAt(state *protocol.KeyState, location protocol.Location) int {
+	return slices.IndexFunc(state.Fragments, func(f protocol.Fragment) bool { return f.Location == location })
+}
+
+func (s *Store) purgeKey(e *entry, now time.Duration) {
+	mutations := []protocol.Mutation{
+		{Kind: protocol.MutationForget, State: e.state.State},
+		{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaVoter},
+	}
+	for _, fragment := range e.state.Fragments {
+		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment})
+	}
+	for index := range mutations {
+		s.applyMutation(e, e.summary.partition, &mutations[index], now)
+	}
+}

@@ -1,0 +1,229 @@
+//go:build unix
+
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// The peak load of one server among 14, per millisecond.
+const (
+	overwritesPerTick = 12
+	tagUpdatesPerTick = 20
+	viewsPerTick      = 45
+	peakKeyCount      = 20_000
+	peakFragmentBytes = 2300
+
+	loadPartitionCount = 256
+)
+
+// loadDriver offers the load open-loop. Completions submit the next step of a write themselves.
+type loadDriver struct {
+	target   *Store
+	keyCount int
+	keys     []string
+	data     []byte
+	holders  [protocol.SlotCount]protocol.Holder
+	clock    uint64
+	inFlight atomic.Int64
+	failure  atomic.Pointer[error]
+	// latency is recorded only for lands, whose completions all run on the committer.
+	latency *hdrhistogram.Histogram
+	buffer  []byte
+}
+
+type loadWrite struct {
+	driver   *loadDriver
+	keyIndex int
+	started  time.Time
+	state    protocol.State
+	isLanded bool
+}
+
+func newLoadDriver(target *Store, keyCount, fragmentBytes int) *loadDriver {
+	d := &loadDriver{
+		target: target, keyCount: keyCount, latency: hdrhistogram.New(1, 60e6, 2),
+		data: generateBytes(protocol.VersionID{}, 0, int64(fragmentBytes)),
+	}
+	for slot := range d.holders {
+		d.holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: protocol.BootID(rand.Uint64())}
+	}
+	for index := range min(keyCount, peakKeyCount) {
+		d.keys = append(d.keys, d.getKey(index))
+	}
+	return d
+}
+
+// getKey keeps only the first keys in memory, so that the heap of a large fill is that of the store.
+func (d *loadDriver) getKey(index int) string {
+	if index < len(d.keys) {
+		return d.keys[index]
+	}
+	return fmt.Sprintf("tiles/satellite/17/%05d/%03d.jpg", index/1000, index%1000)
+}
+
+func (d *loadDriver) submit(keyIndex int, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) {
+	d.noteError(d.target.Submit(d.getKey(keyIndex), protocol.PartitionID(keyIndex%loadPartitionCount), mutation, upload, completion))
+}
+
+func (d *loadDriver) noteError(err error) {
+	if err != nil {
+		failure := err
+		d.failure.Store(&failure)
+	}
+}
+
+func (d *loadDriver) newState(number uint64) protocol.State {
+	return protocol.State{
+		ID:     newStateID(number),
+		Marker: &protocol.Marker{Size: 23_000, Checksum: rand.Uint64(), Seed: rand.Uint64(), Attributes: "0123456789abcdef", Holders: d.holders},
+		Values: [protocol.RegisterCount]string{"content-type:image/jpeg", "layer=satellite"},
+	}
+}
+
+func (d *loadDriver) startOverwrite(keyIndex int) {
+	d.clock++
+	d.inFlight.Add(1)
+	write := &loadWrite{driver: d, keyIndex: keyIndex, started: time.Now(), state: d.newState(d.clock)}
+	d.submit(keyIndex, newLand(d.clock, 0), &protocol.Upload{Data: d.data}, write)
+}
+
+func (d *loadDriver) startTagUpdate(keyIndex int) {
+	d.clock++
+	d.inFlight.Add(1)
+	write := &loadWrite{driver: d, keyIndex: keyIndex, isLanded: true}
+	d.noteError(d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { write.state = state.State }))
+	write.state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
+	d.submit(keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: write.state}, nil, write)
+}
+
+func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
+	d := w.driver
+	if d.noteError(err); !w.isLanded {
+		w.isLanded = true
+		d.noteError(d.latency.RecordValue(time.Since(w.started).Microseconds()))
+		d.submit(w.keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: w.state}, nil, w)
+		return nil
+	}
+	d.submit(w.keyIndex, &protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: w.state.ID, Complete: true}, nil, nil)
+	d.inFlight.Add(-1)
+	return nil
+}
+
+// read looks a key up, and with shouldFetch also reads and checks its fragment.
+func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
+	var fragment protocol.Fragment
+	err := d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { fragment = state.Fragments[0] })
+	if err == nil && shouldFetch {
+		if d.buffer, err = d.target.ReadFragment(d.buffer[:0], d.getKey(keyIndex), &fragment); err == nil && string(d.buffer) != string(d.data) {
+			err = errors.New("the fragment has the wrong bytes")
+		}
+	}
+	d.noteError(err)
+}
+
+func (d *loadDriver) waitForInFlight(b *testing.B, limit int64) {
+	for d.inFlight.Load() > limit && d.failure.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if failure := d.failure.Load(); failure != nil {
+		b.Fatal(*failure)
+	}
+}
+
+func (d *loadDriver) fill(b *testing.B) {
+	for index := range d.keyCount {
+		d.waitForInFlight(b, 4000)
+		d.startOverwrite(index * 7919 % d.keyCount)
+	}
+	d.waitForInFlight(b, 0)
+	d.latency.Reset()
+}
+
+func getResourceUsage(b *testing.B) (cpu time.Duration, writtenBytes int64) {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
+}
+
+// runPeakLoad offers one millisecond of load per iteration, to keys with a Zipf distribution.
+func runPeakLoad(b *testing.B, target *Store) {
+	d := newLoadDriver(target, peakKeyCount, peakFragmentBytes)
+	d.fill(b)
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, peakKeyCount-1)
+	startCPU, startWritten := getResourceUsage(b)
+	start, startStats, peakDiskBytes := time.Now(), target.GetStats(), int64(0)
+	for tick := 0; b.Loop(); tick++ {
+		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
+		d.waitForInFlight(b, 10_000)
+		for range overwritesPerTick {
+			d.startOverwrite(int(zipf.Uint64()))
+		}
+		for range tagUpdatesPerTick {
+			d.startTagUpdate(int(zipf.Uint64()))
+		}
+		for index := range viewsPerTick - tagUpdatesPerTick {
+			d.read(int(zipf.Uint64()), index%2 == 0)
+		}
+		if tick%1000 == 999 {
+			peakDiskBytes = max(peakDiskBytes, target.GetStats().DiskBytes)
+		}
+	}
+	d.waitForInFlight(b, 0)
+	endCPU, endWritten := getResourceUsage(b)
+	seconds := time.Since(start).Seconds()
+	b.ReportMetric((endCPU-startCPU).Seconds()/seconds, "cores")
+	b.ReportMetric(float64(target.GetStats().CommitCount-startStats.CommitCount)/seconds, "syncs/s")
+	b.ReportMetric(float64(endWritten-startWritten)/1e6/seconds, "written-MB/s")
+	b.ReportMetric(float64(target.GetStats().CommitBytes-startStats.CommitBytes)/1e6/seconds, "log-MB/s")
+	b.ReportMetric(float64(peakDiskBytes)/1e6, "peak-disk-MB")
+	b.ReportMetric(float64(d.latency.ValueAtQuantile(50)), "land-p50-us")
+	b.ReportMetric(float64(d.latency.ValueAtQuantile(99)), "land-p99-us")
+}
+
+// BenchmarkPeakLoad needs a fixed duration, such as -benchtime 30000x for 30 seconds.
+func BenchmarkPeakLoad(b *testing.B) {
+	runPeakLoad(b, openStore(b, Options{Directory: b.TempDir()}))
+}
+
+// BenchmarkLargePieces lands pieces of 1 MiB, 16 at a time. Compare it with BenchmarkRawDisk.
+func BenchmarkLargePieces(b *testing.B) {
+	s := openStore(b, Options{Directory: b.TempDir()})
+	upload := protocol.Upload{Data: generateBytes(protocol.VersionID{}, 0, 1<<20)}
+	b.SetBytes(int64(len(upload.Data)))
+	results := make(Waiter, 16)
+	for range cap(results) {
+		results <- nil
+	}
+	for piece := 0; b.Loop(); piece++ {
+		upload.Offset, upload.More = int64(piece%64)<<20, piece%64 != 63
+		require.NoError(b, errors.Join(<-results, s.Submit(fmt.Sprint("key", piece/64), 0, newLand(1, 0), &upload, results)))
+	}
+}
+
+// BenchmarkRawDisk appends 16 MiB per fsync.
+func BenchmarkRawDisk(b *testing.B) {
+	file, err := os.Create(b.TempDir() + "/file")
+	require.NoError(b, err)
+	defer file.Close()
+	data := generateBytes(protocol.VersionID{}, 0, 1<<20)
+	b.SetBytes(int64(len(data)))
+	for piece := 0; b.Loop(); piece++ {
+		if _, err = file.Write(data); err == nil && piece%16 == 15 {
+			err = file.Sync()
+		}
+		require.NoError(b, err)
+	}
+}

@@ -1,0 +1,262 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// maxExtentCount bounds the piece table of a blob: 2 TiB in pieces of 1 MiB.
+const maxExtentCount = 1 << 21
+
+// blobID identifies a blob. IDs count up from a random value in each boot.
+type blobID uint64
+
+// extent is one piece of a blob, or one child of a composed blob.
+type extent struct {
+	// end is the offset in the blob after the extent.
+	end      int64
+	location protocol.Location
+}
+
+func (e *extent) getBlobID() blobID { return blobID(e.location.Segment) }
+
+// A Location with a length is a log record. One without is a blob, whose ID is in Segment.
+func isBlobLocation(location protocol.Location) bool { return location.Length == 0 }
+
+func (id blobID) getLocation() protocol.Location { return protocol.Location{Segment: uint64(id)} }
+
+// blob holds the bytes of a fragment that arrived in pieces, is a part, or is composed of parts. It
+// has its own index record, so that its extents stay out of the key record and can outlive the key.
+// It is in memory while pinned or dirty, and guarded by Store.mutex.
+type blob struct {
+	id blobID
+	// referenceCount counts the upload or the fragment, and the compositions. At 0 the blob is deleted.
+	referenceCount uint64
+	isFinished     bool
+	extents        []extent
+
+	pinCount   int
+	generation generation
+}
+
+func (b *blob) getSize() int64 { return b.getStart(len(b.extents)) }
+
+// getStart returns the offset of the extent with the given index.
+func (b *blob) getStart(index int) int64 {
+	if index == 0 {
+		return 0
+	}
+	return b.extents[index-1].end
+}
+
+// findExtent returns the index of the extent that contains offset, or len(b.extents).
+func (b *blob) findExtent(offset int64) int {
+	return sort.Search(len(b.extents), func(index int) bool { return b.extents[index].end > offset })
+}
+
+// release is a deferred decrement of the reference count of a blob. Deferring it implements the
+// grace period and the upload timeout, and lets a mutation retire a blob without loading it.
+type release struct {
+	count uint64
+	due   time.Duration
+}
+
+func (s *Store) newBlobID() blobID { return blobID(s.lastBlobID.Add(1)) }
+
+// pinBlob loads a blob and prevents its deletion. See loadEntry for why the index value is current.
+func (s *Store) pinBlob(id blobID) (*blob, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	b := s.blobs[id]
+	for b == nil {
+		durable := s.getDurableGeneration()
+		s.mutex.Unlock()
+		loaded, err := s.index.getBlob(id)
+		s.mutex.Lock()
+		if err != nil {
+			return nil, err
+		}
+		if b = s.blobs[id]; b == nil && durable == s.getDurableGeneration() {
+			b = loaded
+		}
+	}
+	if b.referenceCount == 0 {
+		return nil, fmt.Errorf("%w: blob=%016x", ErrNotFound, uint64(id))
+	}
+	s.blobs[id] = b
+	b.pinCount++
+	return b, nil
+}
+
+func (s *Store) unpinBlob(b *blob) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	b.pinCount--
+	s.evictBlob(b)
+}
+
+// evictBlob requires s.mutex, as do the functions below up to releaseBlobs.
+func (s *Store) evictBlob(b *blob) {
+	if b.pinCount == 0 && b.generation <= s.getDurableGeneration() && s.blobs[b.id] == b {
+		delete(s.blobs, b.id)
+	}
+}
+
+func (s *Store) markBlobDirty(b *blob) {
+	if b.generation != s.dirty.generation {
+		const blobBytes, extentBytes = 128, 24
+		b.generation = s.dirty.generation
+		s.blobs[b.id] = b
+		s.dirty.blobs = append(s.dirty.blobs, b)
+		s.dirty.memoryBytes += blobBytes + extentBytes*int64(len(b.extents))
+		s.scheduleCheckpoint()
+	}
+}
+
+func (s *Store) setRelease(id blobID, r release) {
+	if s.releases[id] = r; r.count == 0 {
+		delete(s.releases, id)
+	}
+	s.dirty.releases[id] = struct{}{}
+	s.scheduleCheckpoint()
+}
+
+func (s *Store) scheduleRelease(id blobID, due time.Duration) {
+	pending := s.releases[id]
+	s.setRelease(id, release{pending.count + 1, max(pending.due, due)})
+}
+
+// appendPiece keeps a release pending for an unfinished blob, which frees it if the upload stops.
+func (s *Store) appendPiece(o *operation, now time.Duration) error {
+	b := s.blobs[o.blobID]
+	if b == nil && o.pieceOffset == 0 {
+		b = &blob{id: o.blobID, referenceCount: 1}
+	}
+	if b == nil || b.referenceCount == 0 || b.isFinished || b.getSize() != o.pieceOffset {
+		return fmt.Errorf("%w: piece_offset=%d does not follow the stored pieces", ErrMissingPiece, o.pieceOffset)
+	}
+	if len(b.extents) == maxExtentCount {
+		return fmt.Errorf("%w: piece_count exceeds limit=%d", ErrInvalid, maxExtentCount)
+	}
+	if len(o.data) != 0 {
+		b.extents = append(b.extents, extent{o.pieceOffset + int64(len(o.data)), o.location})
+		s.addLiveRecord(o.location)
+	}
+	s.markBlobDirty(b)
+	switch {
+	case o.hasMore && s.isReplaying:
+		s.setRelease(b.id, release{count: 1})
+	case o.hasMore:
+		s.setRelease(b.id, release{1, now + s.options.UploadTimeout})
+	default:
+		if o.pieceOffset != 0 || s.releases[b.id].count != 0 {
+			s.setRelease(b.id, release{})
+		}
+		b.isFinished = true
+		s.uploads.finish(&o.record)
+		s.landFragment(o, b.id.getLocation(), b.getSize(), now)
+	}
+	return nil
+}
+
+// findPiece returns the extent of b that refers to the piece record at location, or nil.
+func (b *blob) findPiece(pieceOffset int64, location protocol.Location) *extent {
+	if index := b.findExtent(pieceOffset); index < len(b.extents) && b.extents[index].location == location {
+		return &b.extents[index]
+	}
+	return nil
+}
+
+func (s *Store) movePiece(o *operation, now time.Duration) {
+	b := s.blobs[o.blobID]
+	if b == nil {
+		return
+	}
+	if piece := b.findPiece(o.pieceOffset, o.movedFrom); piece != nil {
+		piece.location = o.location
+		s.addLiveRecord(o.location)
+		s.removeLiveRecord(o.movedFrom, now)
+		s.markBlobDirty(b)
+	}
+}
+
+// composeBlob takes a reference to each child, all of which o has pinned.
+func (s *Store) composeBlob(o *operation, now time.Duration) error {
+	for _, child := range o.blobs {
+		if len(child.extents) != 0 && isBlobLocation(child.extents[0].location) {
+			return fmt.Errorf("%w: source blob=%016x is itself composed", ErrInvalid, uint64(child.id))
+		}
+	}
+	for _, child := range o.blobs {
+		child.referenceCount++
+		s.markBlobDirty(child)
+	}
+	b := &blob{id: o.blobID, referenceCount: 1, isFinished: true, extents: o.children}
+	s.markBlobDirty(b)
+	s.landFragment(o, b.id.getLocation(), b.getSize(), now)
+	return nil
+}
+
+// applyRelease frees the extents of b if the pending release drops its last reference.
+func (s *Store) applyRelease(b *blob, now time.Duration) {
+	b.referenceCount -= min(b.referenceCount, s.releases[b.id].count)
+	s.setRelease(b.id, release{})
+	s.markBlobDirty(b)
+	if b.referenceCount != 0 {
+		return
+	}
+	for _, e := range b.extents {
+		if isBlobLocation(e.location) {
+			s.scheduleRelease(e.getBlobID(), now)
+		} else {
+			// The grace period has already passed, and no reader has the blob pinned.
+			s.adjustLiveBytes(s.segments.byID[e.location.Segment], -int64(e.location.Length))
+		}
+	}
+	b.extents = nil
+}
+
+// releaseBlobs applies the releases that are due, and reports whether others remain. It needs no log
+// record, because a checkpoint holds either the pending release or its effect.
+func (s *Store) releaseBlobs(now time.Duration) bool {
+	var due []blobID
+	s.mutex.Lock()
+	for id, pending := range s.releases {
+		if pending.due <= now {
+			due = append(due, id)
+		}
+	}
+	s.mutex.Unlock()
+	for _, id := range due {
+		if s.isClosed.Load() || s.isBacklogged.Load() {
+			break
+		}
+		if err := s.releaseBlob(id, now); err != nil {
+			s.logFailure("cannot release a blob", err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.releases) != 0
+}
+
+func (s *Store) releaseBlob(id blobID, now time.Duration) error {
+	b, err := s.pinBlob(id)
+	if err == nil {
+		defer s.unpinBlob(b)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch pending, isPending := s.releases[id]; {
+	case errors.Is(err, ErrNotFound):
+		s.setRelease(id, release{})
+		return nil
+	case err == nil && isPending && pending.due <= now && b.pinCount == 1:
+		s.applyRelease(b, now)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+// bulkGroupLength is the number of objects in one log group and one index batch of BulkLoad.
+const bulkGroupLength = 20_000
+
+// BulkObject is one complete object as one server holds it.
+type BulkObject struct {
+	Partition protocol.PartitionID
+	State     protocol.State
+	// Data is the fragment of the server's slot, Home. It need only be valid until the next object.
+	Home protocol.Slot
+	Data []byte
+}
+
+// BulkSource generates the objects with the indexes from 0 to Count-1, in ascending order of key.
+type BulkSource struct {
+	Count     int
+	GetKey    func(index int) string
+	GetObject func(index int, key string) BulkObject
+}
+
+// BulkLoad creates a store with the segments and the index that complete writes of the objects of
+// source would leave, for measurements at scale. It bypasses the committer and writes the index in
+// key order, which is many times faster. After a failure the directory must be deleted.
+func BulkLoad(options Options, source BulkSource) (err error) {
+	s, err := Open(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	if !s.recovery.IsNew {
+		return fmt.Errorf("%w: directory=%q already holds a store", ErrInvalid, options.Directory)
+	}
+	indexes := make(map[protocol.PartitionID][]int)
+	for first := 0; first < source.Count; first += bulkGroupLength {
+		if err := s.loadGroup(&source, first, indexes); err != nil {
+			return err
+		}
+	}
+	for _, partition := range slices.Sorted(maps.Keys(indexes)) {
+		var c checkpoint
+		for _, index := range indexes[partition] {
+			c.key = appendFeedKey(c.key[:0], FilterAll, partition, Sequence(index+1))
+			c.put(c.key, []byte(source.GetKey(index)))
+		}
+		if err := s.index.write(&c.indexBatch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadGroup writes the fragments and key states from index first, and adds each index to its partition.
+func (s *Store) loadGroup(source *BulkSource, first int, indexes map[protocol.PartitionID][]int) error {
+	var operations []*operation
+	for index := first; index < min(first+bulkGroupLength, source.Count); index++ {
+		key := source.GetKey(index)
+		object, o := source.GetObject(index, key), newOperation(0)
+		fragment := protocol.Fragment{Version: object.State.ID.Version.ID, Index: object.Home, Size: int64(len(object.Data))}
+		o.record = record{kind: recordFragment, key: key, partition: object.Partition, data: object.Data}
+		o.mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
+		o.encoded, operations = o.encode(o.encoded), append(operations, o)
+		indexes[o.partition] = append(indexes[o.partition], index)
+	}
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if err := s.appendGroup(operations); err != nil {
+		return err
+	}
+	var c checkpoint
+	s.mutex.Lock()
+	for _, o := range operations {
+		s.sequence++
+		s.addLiveRecord(o.location)
+		land := &o.mutation
+		land.Fragment.Location = o.location
+		var state protocol.KeyState
+		state.Apply(land, nil)
+		state.Apply(&protocol.Mutation{Kind: protocol.MutationCommit, State: land.State}, nil)
+		state.Apply(&protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: land.State.ID, Complete: true, Home: land.Fragment.Index}, nil)
+		summary, p := summarizeState(&state, o.partition, s.sequence), s.getPartition(o.partition)
+		s.countKey(p, &summary, 1)
+		p.lastSequence = s.sequence
+		c.key, c.value = appendStateKey(c.key[:0], getStateTable(&summary), o.key), appendKeyState(c.value[:0], s.index.boots, &state, &summary)
+		c.put(c.key, c.value)
+		s.releaseOperation(o)
+	}
+	s.mutex.Unlock()
+	if s.advancePosition(logPosition{s.log.active.id, s.log.offset}); int64(s.log.offset) >= s.options.SegmentBytes {
+		s.sealSegment()
+	}
+	return s.index.write(&c.indexBatch)
+}

@@ -1,0 +1,289 @@
+package engine
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/protocol"
+)
+
+const (
+	shardCount = 64
+	// maxEvictionProbes bounds the work of one insertion when most entries are pinned.
+	maxEvictionProbes = 32
+	// heapFactor accounts for the garbage collector, which lets the heap grow to twice the live data.
+	heapFactor     = 2
+	inlineKeyBytes = 64
+)
+
+// keySummary is what the scans and the counters need to know about a state.
+type keySummary struct {
+	sequence  Sequence
+	partition protocol.PartitionID
+	// matches is indexed by Filter, and all false for an absent key.
+	matches    [filterCount]bool
+	isListable bool
+}
+
+func (k *keySummary) exists() bool { return k.matches[FilterAll] }
+
+func summarizeState(state *protocol.KeyState, partition protocol.PartitionID, sequence Sequence) keySummary {
+	return keySummary{
+		sequence:   sequence,
+		partition:  partition,
+		matches:    [filterCount]bool{!state.IsEmpty(), state.NeedsRepair(), state.IsReclaimable()},
+		isListable: state.IsListed(),
+	}
+}
+
+// entry is the cached state of one key, which may be absent.
+type entry struct {
+	key   string
+	hash  uint64
+	shard *cacheShard
+	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
+	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
+	pinCount atomic.Int32
+	// queuedCount counts the operations that hold the entry and are not yet applied.
+	queuedCount atomic.Int32
+	// addresses is what state points to, for prefetching without a lock.
+	addresses stateAddresses
+
+	// state and summary change under both Store.mutex and shard.mutex, so either permits reading.
+	state   protocol.KeyState
+	summary keySummary
+
+	// Guarded by shard.mutex.
+	cost         int64
+	isReferenced bool
+
+	// Guarded by Store.mutex.
+	// indexed describes the state in the index, or in the checkpoint that is being written.
+	indexed keySummary
+	// generation is that of the latest change, and capturedGeneration that of indexed.
+	generation, capturedGeneration generation
+	// changeList is the partition that has the entry at changes[changeIndex], or nil.
+	changeList  *partitionState
+	changeIndex int
+	isUnindexed bool
+
+	// These arrays back key and state.Fragments if they fit, which saves two dependent cache misses.
+	inlineKey       [inlineKeyBytes]byte
+	inlineFragments [2]protocol.Fragment
+}
+
+// compactFragments returns the fragments to the inline array once they fit. It requires shard.mutex.
+func (e *entry) compactFragments() {
+	if fragments := e.state.Fragments; cap(fragments) != len(e.inlineFragments) && len(fragments) < len(e.inlineFragments) {
+		e.state.Fragments = append(e.inlineFragments[:0], fragments...)
+	}
+}
+
+func (e *entry) unpin() { e.pinCount.Add(-1) }
+
+// updateCost returns the growth of the memory estimate. It requires shard.mutex.
+func (e *entry) updateCost() int64 {
+	const slotsPerEntry = 3
+	size := int(unsafe.Sizeof(*e)+slotsPerEntry*unsafe.Sizeof(tableSlot{})) + getStateBytes(&e.state.State)
+	if len(e.key) > inlineKeyBytes {
+		size += len(e.key)
+	}
+	if capacity := cap(e.state.Fragments); capacity > len(e.inlineFragments) {
+		size += capacity * int(unsafe.Sizeof(protocol.Fragment{}))
+	}
+	cost := heapFactor * int64(size)
+	growth := cost - e.cost
+	e.cost = cost
+	if growth != 0 {
+		e.shard.cost += growth
+	}
+	return growth
+}
+
+// getStateBytes returns the memory that state points to, which also bounds its encoding.
+func getStateBytes(state *protocol.State) int {
+	size := len(state.Values[protocol.RegisterHeaders]) + len(state.Values[protocol.RegisterTags])
+	if marker := state.Marker; marker != nil {
+		size += int(unsafe.Sizeof(*marker)) + len(marker.Attributes) + len(marker.Parts)*int(unsafe.Sizeof(protocol.PartRun{}))
+	}
+	return size
+}
+
+// copyKeyState overwrites destination, and reuses the capacity of its fragments.
+func copyKeyState(destination, source *protocol.KeyState) {
+	fragments := append(destination.Fragments[:0], source.Fragments...)
+	*destination = *source
+	destination.Fragments = fragments
+}
+
+type cacheShard struct {
+	mutex sync.Mutex
+	cost  int64
+	// evictionIndex is the slot that eviction examines next.
+	evictionIndex int
+	// encoded is current for every key that is not in table, because each eviction updates it.
+	encoded encodedCache
+	buffer  []byte
+	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
+	_     [64]byte
+	table entryTable
+	_     [72]byte
+}
+
+// keyCache is not a general-purpose cache, because entries are pinned and updated in place. A change
+// decodes the state of its key into an entry. A read of an encoded state leaves it encoded.
+type keyCache struct {
+	seed       maphash.Seed
+	boots      *bootTable
+	shardLimit int64
+	// memory backs the encoded caches. It is outside the Go heap, where it would raise the garbage
+	// collector's goal by its size. The next three fields locate a bucket in it without a lock.
+	memory                 []byte
+	address                uintptr
+	shardBytes, tableBytes int
+	// hasEncoded says that prefetching a bucket can be of use.
+	hasEncoded atomic.Bool
+	_          [64]byte
+	shards     [shardCount]cacheShard
+}
+
+func newKeyCache(entryBytes, encodedBytes int64, boots *bootTable) *keyCache {
+	c := &keyCache{seed: maphash.MakeSeed(), boots: boots, shardLimit: entryBytes / shardCount}
+	c.memory = mapAnonymous(int(encodedBytes))
+	c.address, c.shardBytes = uintptr(unsafe.Pointer(unsafe.SliceData(c.memory))), len(c.memory)/shardCount/bucketBytes*bucketBytes
+	for index := range c.shards {
+		c.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
+		c.shards[index].encoded = newEncodedCache(c.memory[index*c.shardBytes:][:c.shardBytes])
+	}
+	c.tableBytes = len(c.shards[0].encoded.buckets)
+	return c
+}
+
+// findShard also returns the hash of key.
+func (c *keyCache) findShard(key string) (*cacheShard, uint64) {
+	hash := maphash.String(c.seed, key)
+	return &c.shards[hash%shardCount], hash
+}
+
+// pin returns nil if key is not cached.
+func (c *keyCache) pin(key string) *entry {
+	shard, hash := c.findShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	e := c.findEntry(shard, hash, key, true)
+	if e != nil {
+		e.pinCount.Add(1)
+	}
+	return e
+}
+
+// findEntry returns nil if the state of key is only in the index. It requires shard.mutex.
+func (c *keyCache) findEntry(shard *cacheShard, hash uint64, key string, shouldCache bool) *entry {
+	if e := shard.table.find(hash, key); e != nil {
+		return e
+	}
+	if value := shard.encoded.get(hash, key); value != nil {
+		if state, summary, err := decodeKeyState(value, c.boots); err == nil {
+			return c.newEntry(shard, hash, key, &state, summary, shouldCache)
+		}
+	}
+	return nil
+}
+
+// newEntry requires shard.mutex.
+func (c *keyCache) newEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, summary keySummary, shouldCache bool) *entry {
+	if !shouldCache {
+		return &entry{key: key, state: *state, summary: summary}
+	}
+	c.evict(shard)
+	e := &entry{hash: hash, shard: shard, state: *state, summary: summary, indexed: summary}
+	e.key = buffer.AliasString(append(e.inlineKey[:0], key...))
+	e.compactFragments()
+	e.updateCost()
+	e.addresses.update(&e.state.State)
+	shard.table.insert(hash, e)
+	return e
+}
+
+// evict is the second-chance algorithm. It steps through the table with an odd stride, because
+// emptying consecutive slots would leave the others densely clustered.
+func (c *keyCache) evict(shard *cacheShard) {
+	const stride = 0x9e3779b1
+	slots := shard.table.getSlots()
+	for probeCount := 0; shard.cost > c.shardLimit && probeCount < maxEvictionProbes; {
+		shard.evictionIndex = int((uint64(shard.evictionIndex) + stride) & uint64(len(slots)-1))
+		switch e := slots[shard.evictionIndex].entry.Load(); {
+		case e == nil:
+		case e.isReferenced || e.pinCount.Load() != 0:
+			e.isReferenced = false
+			probeCount++
+		default:
+			c.removeEntry(shard.evictionIndex, e)
+		}
+	}
+}
+
+// evictEntries evicts those of entries that are still cached, unpinned and not recently read. It
+// overlaps their cache misses, which evict cannot.
+func (c *keyCache) evictEntries(entries []*entry) {
+	for _, e := range entries {
+		c.prefetchSlots(e.hash)
+	}
+	for _, e := range entries {
+		e.shard.prefetchEncoded(e.hash)
+	}
+	for _, e := range entries {
+		e.shard.mutex.Lock()
+		if index := e.shard.table.findIndex(e); index >= 0 && !e.isReferenced && e.pinCount.Load() == 0 {
+			c.removeEntry(index, e)
+		}
+		e.isReferenced = false
+		e.shard.mutex.Unlock()
+	}
+}
+
+// removeEntry requires shard.mutex, and that e is at slotIndex and not pinned.
+func (c *keyCache) removeEntry(slotIndex int, e *entry) {
+	shard := e.shard
+	shard.table.removeAt(slotIndex)
+	shard.cost -= e.cost
+	if e.generation == 0 && shard.encoded.get(e.hash, e.key) != nil {
+		return // The entry has not changed since it was decoded.
+	}
+	const maxBufferBytes = 4 << 10
+	value := appendKeyState(shard.buffer[:0], c.boots, &e.state, &e.summary)
+	if c.putEncoded(shard, e.hash, e.key, value); cap(value) <= maxBufferBytes {
+		shard.buffer = value
+	}
+}
+
+// putEncoded requires shard.mutex.
+func (c *keyCache) putEncoded(shard *cacheShard, hash uint64, key string, value []byte) {
+	if !c.hasEncoded.Load() {
+		c.hasEncoded.Store(true)
+	}
+	shard.encoded.put(hash, key, value)
+}
+
+func (c *keyCache) close() {
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		shard.encoded = encodedCache{}
+		shard.mutex.Unlock()
+	}
+	unmapAnonymous(c.memory)
+}
+
+func (c *keyCache) getCost() (cost int64) {
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		cost += shard.cost + int64(shard.encoded.liveBytes)
+		shard.mutex.Unlock()
+	}
+	return cost
+}

@@ -1,0 +1,279 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"ecstore/internal/rpc/wire"
+)
+
+const (
+	// checkpointLogBytes starts a checkpoint early, which bounds the replay after a crash.
+	checkpointLogBytes = 256 << 20
+	// busyLogBytes per CheckpointInterval put a checkpoint off until it is due by size: under load, it
+	// rewrites the same hot keys however soon it follows the last one.
+	busyLogBytes = 8 << 20
+	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
+	backlogFactor = 2
+	// entriesPerLock bounds the time for which a checkpoint delays a change.
+	entriesPerLock = 32
+)
+
+// generation numbers the checkpoints of one boot, from 1.
+type generation uint64
+
+func (s *Store) getDurableGeneration() generation { return generation(s.durableGeneration.Load()) }
+
+// dirtySet is what has changed since the last checkpoint began. It is guarded by Store.mutex.
+type dirtySet struct {
+	generation generation
+	entries    []*entry
+	partitions []*partitionState
+	segments   []*segment
+	blobs      []*blob
+	releases   map[blobID]struct{}
+	named      map[string]struct{}
+
+	memoryBytes, logBytes int64
+	// The thresholds are random, so that the servers of a partition do not all checkpoint at once.
+	dueMemoryBytes, dueLogBytes int64
+	// isScheduled and isDue say that the checkpointer has been told so.
+	isScheduled, isDue bool
+}
+
+func (s *Store) newDirtySet(g generation) dirtySet {
+	return dirtySet{
+		generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
+		dueMemoryBytes: s.checkpointMemoryBytes*3/4 + rand.Int64N(s.checkpointMemoryBytes/2),
+		dueLogBytes:    checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
+	}
+}
+
+// checkpoint is the state of the store at one log position, on its way into the index. Key states
+// are copied on write: each is encoded by the checkpointer or by its next change, whichever is first.
+type checkpoint struct {
+	dirtySet
+	indexBatch
+	key, value []byte
+}
+
+func (c *checkpoint) putCount(table byte, id, count uint64) {
+	if c.value = c.value[:0]; count != 0 {
+		c.value = wire.AppendUvarint(c.value, count)
+	}
+	c.put(formatNumericKey(table, id), c.value)
+}
+
+// scheduleCheckpoint is called after every change. It requires s.mutex, as do the next two functions.
+func (s *Store) scheduleCheckpoint() {
+	d := &s.dirty
+	if !d.isScheduled {
+		d.isScheduled = true
+		s.checkpointScheduled.notify()
+		s.maintenanceWakeup.notify()
+	}
+	if d.memoryBytes < d.dueMemoryBytes && d.logBytes < d.dueLogBytes {
+		return
+	}
+	if !d.isDue {
+		d.isDue = true
+		s.checkpointDue.notify()
+	}
+	if d.memoryBytes >= backlogFactor*s.checkpointMemoryBytes || d.logBytes >= backlogFactor*checkpointLogBytes {
+		s.isBacklogged.Store(true)
+	}
+}
+
+// markEntryDirty pins e until the next checkpoint is durable.
+func (s *Store) markEntryDirty(e *entry, growth int64) {
+	if e.generation != s.dirty.generation {
+		e.generation, growth = s.dirty.generation, e.cost
+		e.pinCount.Add(1)
+		s.dirty.entries = append(s.dirty.entries, e)
+	}
+	s.dirty.memoryBytes += growth
+	s.scheduleCheckpoint()
+}
+
+// captureEntry encodes e into the unfinished checkpoint, if it belongs there and is not yet in it.
+func (s *Store) captureEntry(e *entry) {
+	c := s.unfinished
+	if c == nil || e.generation != c.generation || e.capturedGeneration == c.generation {
+		return
+	}
+	before, after := &e.indexed, &e.summary
+	if table := getStateTable(before); table != 0 && table != getStateTable(after) {
+		c.key = appendStateKey(c.key[:0], table, e.key)
+		c.put(c.key, nil)
+	}
+	if after.exists() {
+		c.key, c.value = appendStateKey(c.key[:0], getStateTable(after), e.key), appendKeyState(c.value[:0], s.index.boots, &e.state, after)
+		c.put(c.key, c.value)
+	}
+	for filter := range filterCount {
+		if before.sequence != after.sequence && before.matches[filter] {
+			c.key = appendFeedKey(c.key[:0], filter, before.partition, before.sequence)
+			c.put(c.key, nil)
+		}
+		if before.sequence != after.sequence && after.matches[filter] {
+			c.key, c.value = appendFeedKey(c.key[:0], filter, after.partition, after.sequence), append(c.value[:0], e.key...)
+			c.set(c.key, c.value)
+		}
+	}
+	e.indexed, e.capturedGeneration = e.summary, c.generation
+}
+
+func (s *Store) runCheckpointer() {
+	// The first checkpoint records this boot, so that its positions can be resolved after a crash.
+	for isDue := s.getDurableGeneration() == 0; isDue || s.waitUntilCheckpointDue(); isDue = false {
+		err := s.writeCheckpoint()
+		if s.isCheckpointFailing.Store(err != nil); err != nil {
+			s.logFailure("checkpoint failed", err)
+		}
+	}
+}
+
+// waitUntilCheckpointDue returns false when the store is closing.
+func (s *Store) waitUntilCheckpointDue() bool {
+	delay, due := min(time.Second, s.options.CheckpointInterval), signal(nil)
+	if !s.isCheckpointFailing.Load() {
+		delay, due = s.options.CheckpointInterval, s.checkpointDue
+		select {
+		case <-s.checkpointScheduled:
+		case <-s.committerStopped:
+			return false
+		}
+	}
+	for previousLogBytes := int64(0); ; {
+		select {
+		case <-time.After(delay):
+		case <-due:
+			return true
+		case <-s.committerStopped:
+			return false
+		}
+		s.mutex.Lock()
+		logBytes := s.dirty.logBytes
+		s.mutex.Unlock()
+		if due == nil || logBytes-previousLogBytes < busyLogBytes || s.isLowOnSpace.Load() {
+			return true
+		}
+		previousLogBytes = logBytes
+	}
+}
+
+// writeCheckpoint makes every applied change durable in the index. One goroutine calls it at a time.
+func (s *Store) writeCheckpoint() error {
+	if s.unfinished != nil {
+		if err := s.finishCheckpoint(); err != nil {
+			return err
+		}
+	}
+	s.beginCheckpoint()
+	s.captureEntries()
+	return s.finishCheckpoint()
+}
+
+// beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
+func (s *Store) beginCheckpoint() {
+	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state and
+	// its feed keys take about a fifth of the cost of an entry.
+	const costPerBatchByte, recordsPerEntry = 5, 4
+	s.mutex.Lock()
+	byteCount, recordCount := s.dirty.memoryBytes/costPerBatchByte, recordsPerEntry*len(s.dirty.entries)
+	s.mutex.Unlock()
+	c := &checkpoint{indexBatch: indexBatch{make([]byte, 0, byteCount), make([]batchRecord, 0, recordCount)}}
+
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.dirtySet, s.dirty, s.unfinished = s.dirty, s.newDirtySet(s.dirty.generation+1), c
+	s.isBacklogged.Store(false)
+	s.checkpointScheduled.clear()
+	s.checkpointDue.clear()
+
+	header := checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence})}
+	c.put([]byte{tableCheckpoint}, header.encode())
+	for _, p := range c.partitions {
+		c.value = appendPartition(c.value[:0], p)
+		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
+	}
+	for _, g := range c.segments {
+		c.putCount(tableSegment, g.id, uint64(g.liveBytes))
+	}
+	for _, b := range c.blobs {
+		if c.value = c.value[:0]; b.referenceCount != 0 {
+			c.value = appendBlob(c.value, b)
+		}
+		c.put(formatNumericKey(tableBlob, uint64(b.id)), c.value)
+	}
+	for id := range c.releases {
+		c.putCount(tableRelease, uint64(id), s.releases[id].count)
+	}
+	for name := range c.named {
+		c.put(appendStateKey(nil, tableNamed, name), s.named[name])
+	}
+}
+
+// finishCheckpoint writes s.unfinished, and then lets the cache forget what the index has.
+func (s *Store) finishCheckpoint() error {
+	c := s.unfinished
+	s.index.setBusy(c.isDue)
+	if err := s.index.write(&c.indexBatch); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.durableGeneration.Store(uint64(c.generation))
+	s.unfinished = nil
+	for _, b := range c.blobs {
+		s.evictBlob(b)
+	}
+	s.mutex.Unlock()
+	visitInChunks(c.entries, func(chunk []*entry) {
+		s.releaseEntries(chunk, c.generation)
+		// The next checkpoint will probably need the memory for as many other keys.
+		if c.memoryBytes >= c.dueMemoryBytes {
+			s.cache.evictEntries(chunk)
+		}
+	})
+	s.counters.indexBytes.Store(s.index.getDiskBytes())
+	s.maintenanceWakeup.notify()
+	return nil
+}
+
+func (s *Store) captureEntries() {
+	visitInChunks(s.unfinished.entries, func(chunk []*entry) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, e := range chunk {
+			s.captureEntry(e)
+		}
+	})
+}
+
+// releaseEntries unpins the entries of a durable checkpoint.
+func (s *Store) releaseEntries(entries []*entry, durable generation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range entries {
+		if e.generation == durable {
+			e.unlinkChange()
+			if e.isUnindexed {
+				e.isUnindexed = false
+				s.unindexed.Delete(e.key)
+			}
+		}
+		e.unpin()
+	}
+}
+
+func visitInChunks(entries []*entry, visit func(chunk []*entry)) {
+	for chunk := range slices.Chunk(entries, entriesPerLock) {
+		prefetchEntries(chunk)
+		visit(chunk)
+		runtime.Gosched() // Requests would otherwise wait out a whole time slice.
+	}
+}

@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+const (
+	// lazyCommitDelay is how long confirms wait for another record to share an fsync with.
+	lazyCommitDelay = 50 * time.Millisecond
+	// failedCommitDelay bounds the rate at which a failing disk consumes segments.
+	failedCommitDelay = 5 * time.Millisecond
+	backlogPollDelay  = time.Millisecond
+
+	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
+	// per second, so that only a server short of CPU adds much latency. Below minPacedRate there is
+	// none. readsPerChange fragment reads count as one change.
+	readsPerChange = 2
+	fullLoadRate   = 40_000
+	minPacedRate   = 5_000
+	rateWindow     = 100 * time.Millisecond
+)
+
+// commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records.
+type commitPacer struct {
+	// rate is an exponential moving average of the load, in changes per second.
+	rate      float64
+	lastStart time.Duration
+	lastCount int
+}
+
+func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
+	decay := math.Exp(-float64(start-p.lastStart) / float64(rateWindow))
+	// The reads are spread over the time since the last group, which may be long.
+	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
+	p.rate = p.rate*decay + load/rateWindow.Seconds()
+	p.lastStart, p.lastCount = start, changeCount
+}
+
+// getNextStart returns the earliest start of the next group. A single sequential writer never waits.
+func (p *commitPacer) getNextStart(maxInterval time.Duration) time.Duration {
+	if p.rate < minPacedRate || p.lastCount <= 1 {
+		return p.lastStart
+	}
+	return p.lastStart + time.Duration(float64(maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3))
+}
+
+// runCommitter is the only goroutine that appends to the log and calls deferred completions.
+func (s *Store) runCommitter() {
+	var pacer commitPacer
+	var operations []*operation
+	for {
+		status := s.waitForOperations()
+		if status.isEmpty {
+			s.applyMutex.Lock()
+			s.sealSegment()
+			s.applyMutex.Unlock()
+			return
+		}
+		if status.byteCount < eagerQueueBytes {
+			time.Sleep(max(pacer.getNextStart(s.options.MaxCommitInterval), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
+		}
+		operations = s.queue.take(operations)
+		start, urgentCount := s.getUptime(), 0
+		for _, o := range operations {
+			if !o.isLazy && !o.isMove() && o.kind != 0 {
+				urgentCount++
+			}
+		}
+		pacer.observe(start, urgentCount, s.segments.pinnedCount.Swap(0))
+		for remaining := operations; len(remaining) != 0; {
+			length := getGroupLength(remaining)
+			s.commitGroup(remaining[:length])
+			remaining = remaining[length:]
+		}
+		clear(operations)
+	}
+}
+
+// waitForOperations returns an empty status only when the queue is closed.
+func (s *Store) waitForOperations() queueStatus {
+	var lazyDeadline <-chan time.Time
+	for {
+		status := s.queue.getStatus()
+		if status.isUrgent || status.isClosed {
+			return status
+		}
+		if !status.isEmpty && lazyDeadline == nil {
+			s.lazyTimer.Reset(lazyCommitDelay)
+			defer s.lazyTimer.Stop()
+			lazyDeadline = s.lazyTimer.C
+		}
+		select {
+		case <-s.queue.wakeup:
+		case <-lazyDeadline:
+			return status
+		}
+	}
+}
+
+func getGroupLength(operations []*operation) int {
+	byteCount := 0
+	for index, o := range operations {
+		// A composition looks up its sources before its group is written, so it begins a group.
+		if byteCount >= targetGroupBytes || (o.kind == recordComposition && index != 0) {
+			return index
+		}
+		byteCount += len(o.encoded)
+	}
+	return len(operations)
+}
+
+func (s *Store) commitGroup(operations []*operation) {
+	err := s.waitForCheckpoint()
+	if err == nil {
+		s.prepareOperations(operations)
+		err = s.writeGroup(operations)
+	}
+	s.applyMutex.Lock()
+	flushers, shouldSeal := s.applyGroup(operations, err)
+	if shouldSeal || int64(s.log.offset) >= s.options.SegmentBytes {
+		s.sealSegment()
+	}
+	s.applyMutex.Unlock()
+	for _, flusher := range flushers {
+		flusher.Flush()
+	}
+	clear(flushers)
+	s.flushers = flushers[:0]
+	if err != nil {
+		s.counters.failedCommitCount.Add(1)
+		s.logFailure("group commit failed", err)
+		s.maintenanceWakeup.notify()
+		time.Sleep(failedCommitDelay)
+	}
+}
+
+// waitForCheckpoint bounds the dirty state and the log tail. It fails if no checkpoint can be written.
+func (s *Store) waitForCheckpoint() error {
+	for s.isBacklogged.Load() {
+		if s.isCheckpointFailing.Load() {
+			return fmt.Errorf("%w: checkpoints are failing", ErrOverloaded)
+		}
+		time.Sleep(backlogPollDelay)
+	}
+	return nil
+}
+
+func (s *Store) writeGroup(operations []*operation) error {
+	recordCount := 0
+	for _, o := range operations {
+		if o.needsRecord() {
+			recordCount++
+		}
+	}
+	if recordCount == 0 {
+		return nil
+	}
+	start := s.getUptime()
+	if err := s.appendGroup(operations); err != nil {
+		return err
+	}
+	s.counters.commitCount.Add(1)
+	s.counters.commitRecordCount.Add(int64(recordCount))
+	s.counters.commitNanos.Add(int64(s.getUptime() - start))
+	return nil
+}
+
+// applyGroup applies, completes and releases operations. It requires s.applyMutex.
+func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []Flusher, shouldSeal bool) {
+	flushers = s.flushers
+	now := s.getUptime()
+	var queuedBytes int64
+	for _, o := range operations {
+		queuedBytes += o.queuedBytes
+	}
+	s.queue.discharge(queuedBytes)
+	for index, o := range operations {
+		prefetchOperations(operations[index:])
+		var state *protocol.KeyState
+		if o.needsRecord() && !o.isApplied {
+			if o.err = writeErr; writeErr == nil {
+				state = s.applyOperation(o, now)
+			}
+		}
+		if o.completion != nil {
+			if flusher := o.completion.Complete(state, o.err); flusher != nil && !slices.Contains(flushers, flusher) {
+				flushers = append(flushers, flusher)
+			}
+		}
+		shouldSeal = shouldSeal || o.shouldSeal
+		s.releaseOperation(o)
+	}
+	if s.log.active != nil && s.log.offset != 0 {
+		s.advancePosition(logPosition{s.log.active.id, s.log.offset})
+	}
+	return flushers, shouldSeal
+}
+
+// advancePosition records that the log is applied up to end. It requires s.applyMutex.
+func (s *Store) advancePosition(end logPosition) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if end == s.applied.logPosition {
+		return
+	}
+	s.dirty.logBytes += int64(end.offset)
+	if end.segment == s.applied.segment {
+		s.dirty.logBytes -= int64(s.applied.offset)
+	}
+	s.applied = appliedPosition{logPosition: end}
+	s.scheduleCheckpoint()
+}

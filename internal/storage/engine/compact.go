@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+const (
+	// Compaction runs while the garbage exceeds a share of the live bytes plus an allowance. The idle
+	// share leaves room for the index within 1.3 times the size of the fragments (journal/fault-runs.md).
+	busyGarbageShare = 0.2
+	idleGarbageShare = 0.1
+	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
+	victimShareFactor = 0.88
+	// A busy store is also allowed its recent writes as garbage, up to its live bytes and this
+	// fraction of the free disk space. Otherwise uniform overwrites are copied twice (journal/cold-keys.md).
+	freeSpaceDivisor    = 32
+	busyAllowanceFactor = 4
+	idleAllowanceBytes  = 1 << 20
+	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
+	minVictimGarbageBytes = 3 * blockBytes
+	victimSampleCount     = 1024
+	// compactionBatchBytes bounds the bytes that a client's change can queue behind.
+	compactionBatchBytes = 512 << 10
+	// damagedSegmentDelay postpones a segment with unreadable live records, which only repair removes.
+	damagedSegmentDelay = 10 * time.Minute
+)
+
+// chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage.
+// isPostponed says that a segment was passed over because its compaction has failed.
+func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segment, isPostponed bool) {
+	churnBytes := min(s.activity.getRecentBytes(), s.freeDiskBytes.Load()/freeSpaceDivisor)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+min(churnBytes, s.space.liveBytes)
+	if shouldShrink {
+		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
+	}
+	garbageBytes := s.space.fileBytes - s.space.liveBytes
+	for g := range s.space.empty {
+		garbageBytes -= g.fileBytes
+	}
+	if garbageBytes <= int64(share*float64(s.space.liveBytes))+allowance {
+		return nil, false
+	}
+	lowest, sampleCount := 1/(1+victimShareFactor*share), 0
+	for _, g := range s.segments.byID {
+		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
+			break
+		}
+		utilization := float64(g.liveBytes) / float64(g.fileBytes)
+		switch {
+		case g.isActive && !shouldShrink, !g.isActive && g.liveBytes == 0:
+		case g.fileBytes-g.liveBytes < minVictimGarbageBytes || utilization >= lowest:
+		case g.nextCompaction > now:
+			isPostponed = true
+		default:
+			victim, lowest = g, utilization
+		}
+	}
+	return victim, isPostponed
+}
+
+// compactSegment copies the live records of g to the end of the log, after which g is empty.
+func (s *Store) compactSegment(g *segment) error {
+	s.mutex.Lock()
+	isActive := g.isActive
+	s.mutex.Unlock()
+	c := compaction{store: s}
+	if isActive {
+		o := newOperation(0)
+		o.shouldSeal = true
+		c.batch.submit(s, o)
+		return c.batch.wait()
+	}
+	err := errors.Join(c.copyLiveRecords(g), c.batch.wait())
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if g.liveBytes != 0 {
+		g.nextCompaction = s.getUptime() + damagedSegmentDelay
+		return errors.Join(err, fmt.Errorf("%w: segment=%016x has unreadable live_bytes=%d", ErrCorrupt, g.id, g.liveBytes))
+	}
+	return nil
+}
+
+type compaction struct {
+	store      *Store
+	batch      operationBatch
+	batchBytes int
+	viewBuffer ViewBuffer
+}
+
+func (c *compaction) copyLiveRecords(g *segment) error {
+	// Only this goroutine frees segments, so g is still in the table.
+	if _, err := c.store.segments.pin(g.id); err != nil {
+		return err
+	}
+	defer g.unpin()
+	file, err := c.store.segments.getFile(g)
+	if err != nil {
+		return err
+	}
+	reader := groupReader{file: file, segment: g.id}
+	for offset := uint32(0); c.hasLiveRecords(g); {
+		header, isFound, err := reader.findHeader(offset)
+		if !isFound {
+			return err
+		}
+		group, err := reader.read(header.start.offset, header.length)
+		if err != nil {
+			return err
+		}
+		for location, encoded := range splitRecords(&header, group) {
+			if err := c.copyIfLive(location, encoded); err != nil {
+				return err
+			}
+		}
+		offset = header.getEnd()
+	}
+	return nil
+}
+
+func (c *compaction) hasLiveRecords(g *segment) bool {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return g.liveBytes != 0
+}
+
+// copyIfLive verifies only the records that it copies, and leaves damaged ones where they are.
+func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
+	var r record
+	if len(encoded) <= recordHeaderBytes {
+		return nil
+	}
+	if r.kind = recordKind(encoded[recordHeaderBytes]); !r.hasFragmentBytes() || r.decode(encoded) != nil {
+		return nil
+	}
+	isLive, err := c.isRecordLive(&r, location)
+	if !isLive || verifyChecksum(encoded, location) != nil {
+		return err
+	}
+	o := newOperation(len(r.key) + len(r.data))
+	o.record, o.movedFrom = r, location
+	c.batch.submit(c.store, o)
+	c.store.counters.compactedBytes.Add(int64(len(encoded)))
+	if c.batchBytes += len(encoded) + operationOverheadBytes; c.batchBytes < compactionBatchBytes {
+		return nil
+	}
+	c.batchBytes = 0
+	return c.batch.wait()
+}
+
+func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
+	s := c.store
+	if r.kind == recordFragment {
+		visit := func(state *protocol.KeyState) { isLive = findFragmentAt(state, location) >= 0 }
+		if !s.TryView(r.key, &c.viewBuffer, visit) {
+			err = s.loadEntry(r.key, false, func(e *entry) { visit(&e.state) })
+		}
+		return isLive, err
+	}
+	b, err := s.pinBlob(r.blobID)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer s.unpinBlob(b)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return b.findPiece(r.pieceOffset, location) != nil, nil
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdleStoreCompactsToATenthOfGarbage(t *testing.T) {
+	const keyCount, fragmentBytes = 1000, 44 << 10
+	options := newTestOptions(vfs.NewMem())
+	options.SegmentBytes = 1 << 20
+	s := openStore(t, options)
+	// Each commit pads one block, so the segments begin with 10% to 20% of garbage.
+	for number := range uint64(keyCount) {
+		writeVersion(t, s, fmt.Sprint("key", number), number+1, fragmentBytes)
+	}
+	require.GreaterOrEqual(t, s.GetStats().LiveBytes, int64(keyCount*fragmentBytes))
+	waitUntil(t, "compaction", func() bool {
+		stats := s.GetStats()
+		return stats.DiskBytes-s.counters.indexBytes.Load() <= stats.LiveBytes*11/10+options.SegmentBytes
+	})
+}
+
+// fixedUsageFS reports a constant amount of free space.
+type fixedUsageFS struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (f fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.freeBytes}, nil
+}
+
+func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
+	const keyCount, fragmentBytes = 400, 44 << 10
+	for _, test := range []struct {
+		freeBytes      uint64
+		overwriteCount int
+		shouldCompact  bool
+	}{{1 << 40, 1, false}, {1 << 40, 3, true}, {16 << 20, 1, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			options := newManualOptions(fixedUsageFS{vfs.NewMem(), test.freeBytes})
+			options.SegmentBytes, options.GracePeriod = 256<<10, 10*time.Millisecond
+			s, number := openStore(t, options), uint64(0)
+			// Every segment keeps a live fragment, so only compaction can empty it.
+			for index := range keyCount {
+				for range 1 + index%2*test.overwriteCount {
+					number++
+					writeVersion(t, s, fmt.Sprint("key", index), number, fragmentBytes)
+				}
+			}
+			if test.shouldCompact {
+				waitUntil(t, "compaction", func() bool { return s.GetStats().CompactedBytes > 0 })
+				return
+			}
+			waitUntil(t, "maintenance", func() bool { return s.activity.getRecentBytes() > keyCount*fragmentBytes })
+			victim, _ := s.chooseVictim(s.getUptime(), false)
+			require.Nil(t, victim)
+			require.Zero(t, s.GetStats().CompactedBytes)
+		})
+	}
+}
+
+func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
+	s := openStore(t, newManualOptions(vfs.NewMem()))
+	requestCheckpoint(t, s)
+	getSublevelCount := func() int32 { return s.index.current.db.Metrics().Levels[0].Sublevels }
+	writeBatches := func(count int) {
+		for range count {
+			var batch indexBatch
+			batch.put(appendStateKey(nil, tableNamed, "name"), []byte("value"))
+			s.index.setBusy(true)
+			require.NoError(t, s.index.write(&batch))
+		}
+	}
+	writeBatches(minBusySublevelCount - 2)
+	require.GreaterOrEqual(t, getSublevelCount(), int32(minBusySublevelCount-2))
+	s.index.setBusy(false)
+	waitUntil(t, "compaction when idle", func() bool { return getSublevelCount() <= 1 })
+	// Without a compaction these writes would wait forever.
+	writeBatches(2 * maxSublevelCount)
+	require.LessOrEqual(t, getSublevelCount(), int32(maxSublevelCount))
+}

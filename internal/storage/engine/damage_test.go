@@ -1,0 +1,281 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+func flipBit(t testing.TB, fileSystem vfs.FS, path string, offset int64, bit int) {
+	t.Helper()
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	var data [1]byte
+	_, err = file.ReadAt(data[:], offset)
+	require.NoError(t, err)
+	data[0] ^= 1 << bit
+	_, err = file.WriteAt(data[:], offset)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+// damageRecord flips a bit in the last byte of the record at location.
+func damageRecord(t testing.TB, fileSystem vfs.FS, s *Store, location protocol.Location) {
+	t.Helper()
+	flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset+location.Length-1), 0)
+}
+
+func listFiles(t testing.TB, fileSystem vfs.FS, directoryName string) (paths []string) {
+	t.Helper()
+	names, err := fileSystem.List(fileSystem.PathJoin(testDirectory, directoryName))
+	require.NoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		paths = append(paths, fileSystem.PathJoin(testDirectory, directoryName, name))
+	}
+	return paths
+}
+
+func cloneSynced(fileSystem *vfs.MemFS) *vfs.MemFS { return fileSystem.CrashClone(vfs.CrashCloneCfg{}) }
+
+func scrubAll(t testing.TB, s *Store) (damagedKeys []string) {
+	t.Helper()
+	require.NoError(t, s.Scrub(context.Background(), ScrubOptions{
+		OnDamage: func(key string, _ protocol.PartitionID, _ protocol.Fragment, _ error) {
+			damagedKeys = append(damagedKeys, key)
+		},
+	}))
+	return damagedKeys
+}
+
+// TestBitFlipIsDetected requires that a flipped bit in any file either changes nothing, makes Open
+// report damage, or makes a read fail.
+func TestBitFlipIsDetected(t *testing.T) {
+	t.Parallel()
+	random, fileSystem := rand.New(rand.NewPCG(4, 4)), vfs.NewCrashableMem()
+	s, expected := openStore(t, newManualOptions(fileSystem)), newModel()
+	var clock uint64
+	for stepIndex := range 150 {
+		next := expected.generateStep(random, &clock)
+		expected.apply(next)
+		require.NoError(t, runStep(s, next))
+		if waitForBarrier(t, s); stepIndex == 50 || stepIndex == 100 {
+			requestCheckpoint(t, s)
+		}
+	}
+	// Damage to the last group cannot be told from a torn write, so nothing depends on it.
+	require.NoError(t, putRecord(s, "last", "1"))
+	intact := cloneSynced(fileSystem)
+	paths := append(listFiles(t, intact, indexDirectoryName), listFiles(t, intact, segmentDirectoryName)...)
+	outcomes := make(map[string]int)
+	for attempt := range 15 * len(paths) {
+		path := paths[attempt%len(paths)]
+		info, err := intact.Stat(path)
+		require.NoError(t, err)
+		if info.Size() == 0 {
+			continue
+		}
+		damaged, offset := cloneSynced(intact), random.Int64N(info.Size())
+		if strings.HasSuffix(path, segmentSuffix) && random.IntN(2) == 0 {
+			offset = offset/blockBytes*blockBytes + random.Int64N(2*groupHeaderBytes)
+		}
+		flipBit(t, damaged, path, offset, random.IntN(8))
+		outcomes[classifyDamage(t, damaged, expected, fmt.Sprintf("path=%s offset=%d", path, offset))]++
+	}
+	for _, outcome := range []string{"intact", "reported by Open", "reported by a read"} {
+		require.NotZero(t, outcomes[outcome], outcome)
+	}
+}
+
+func classifyDamage(t *testing.T, fileSystem vfs.FS, expected *model, description string) (outcome string) {
+	s, err := Open(newManualOptions(fileSystem))
+	require.NoError(t, err, description)
+	defer s.Close()
+	isReported := s.GetRecovery().Damage != nil
+	outcome = "intact"
+	for number := range modelKeyCount {
+		key := formatModelKey(number)
+		state, err := s.GetState(key)
+		if err != nil {
+			outcome = "reported by a read"
+			continue
+		}
+		if expectedState := expected.states[key]; !isReported && (expectedState != nil || !state.IsEmpty()) {
+			require.NotNil(t, expectedState, description)
+			require.Equal(t, normalizeState(*expectedState), normalizeState(state), description)
+		}
+		for _, fragment := range state.Fragments {
+			if data, err := readCurrentFragment(s, key, fragment); err != nil {
+				outcome = "reported by a read"
+			} else {
+				require.Equal(t, generateBytes(fragment.Version, fragment.Index, fragment.Size), data, description)
+			}
+		}
+	}
+	if !isReported {
+		for name, value := range expected.named {
+			require.Equal(t, value, string(s.GetRecord(name)), description)
+		}
+		return outcome
+	}
+	require.Empty(t, s.named, description)
+	writeVersion(t, s, "after", 1000, 100)
+	requireVersion(t, s, "after", 1000, 100)
+	return "reported by Open"
+}
+
+func TestTornTailIsToldFromDamage(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, putRecord(s, "cursor", "1"))
+	for number, key := range []string{"first", "second", "third"} {
+		require.NoError(t, landInPieces(s, key, uint64(number+1), 100, 100))
+	}
+	reopenWithDamage := func(key string) (*Store, *vfs.MemFS) {
+		damaged := cloneSynced(fileSystem)
+		damageRecord(t, damaged, s, getState(t, s, key).Fragments[0].Location)
+		return openStore(t, newManualOptions(damaged)), damaged
+	}
+
+	torn, _ := reopenWithDamage("third")
+	require.NoError(t, torn.GetRecovery().Damage)
+	require.Equal(t, "1", string(torn.GetRecord("cursor")))
+	require.Empty(t, getState(t, torn, "third").Fragments)
+
+	damaged, damagedFiles := reopenWithDamage("second")
+	require.ErrorIs(t, damaged.GetRecovery().Damage, ErrCorrupt)
+	require.Nil(t, damaged.GetRecord("cursor"))
+	requireVersion(t, damaged, "first", 1, 100)
+	requireVersion(t, damaged, "third", 3, 100)
+	require.Nil(t, openStore(t, newManualOptions(cloneSynced(damagedFiles))).GetRecord("cursor"))
+}
+
+func TestMissingTailSegmentIsReported(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	for number := range uint64(3) {
+		require.NoError(t, landInPieces(s, fmt.Sprint("key", number), number+1, 100<<10, MaxPieceBytes))
+	}
+	for _, path := range listFiles(t, fileSystem, segmentDirectoryName)[:2] {
+		damaged := cloneSynced(fileSystem)
+		require.NoError(t, damaged.Remove(path))
+		reopened := openStore(t, newManualOptions(damaged))
+		require.ErrorIs(t, reopened.GetRecovery().Damage, ErrCorrupt)
+		require.EqualValues(t, 2, reopened.GetStats().KeyCount)
+	}
+}
+
+func TestLostIndexIsRebuiltFromSegments(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	for number := range uint64(200) {
+		writeVersion(t, s, fmt.Sprint("key", number), number+1, 1000)
+	}
+	require.NoError(t, putRecord(s, "cursor", "1"))
+	position := s.GetPosition()
+	require.NoError(t, s.Close())
+	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
+
+	// The small cache forces checkpoints during the rebuild.
+	s = openStore(t, newTestOptions(fileSystem))
+	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
+	require.Nil(t, s.GetRecord("cursor"))
+	require.Zero(t, s.ResolvePosition(position))
+	for number := range uint64(200) {
+		requireVersion(t, s, fmt.Sprint("key", number), number+1, 1000)
+	}
+	require.NoError(t, s.Close())
+	require.NoError(t, openStore(t, newTestOptions(fileSystem)).GetRecovery().Damage)
+}
+
+func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	for number := range uint64(500) {
+		writeVersion(t, s, fmt.Sprint("key", number), number+1, 10)
+	}
+	require.NoError(t, s.Close())
+	options, notifications := newManualOptions(fileSystem), make(chan error, 1)
+	options.OnIndexDamage = func(cause error) { notifications <- cause }
+	// A log compaction would load the block into the cache before it is damaged. Large segments prevent it.
+	options.SegmentBytes = 8 << 20
+	s = openStore(t, options)
+	// With everything in one table, no compaction can replace the damaged block.
+	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
+	require.NoError(t, s.index.current.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+	levels, err := s.index.current.db.SSTables()
+	require.NoError(t, err)
+	tables := slices.Concat(levels...)
+	require.Len(t, tables, 1)
+	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
+	var unreadableKey string
+	for number := range uint64(500) {
+		key := fmt.Sprint("key", number)
+		if state, err := s.GetState(key); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+			unreadableKey = key
+		} else {
+			require.Equal(t, newStateID(number+1), state.State.ID)
+		}
+	}
+	require.NotEmpty(t, unreadableKey)
+	require.ErrorIs(t, s.Apply(unreadableKey, testPartition, newDelete(1000), nil), ErrCorrupt)
+	require.Error(t, <-notifications)
+	_ = s.Close()
+
+	s = openStore(t, options)
+	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
+	require.NotNil(t, getState(t, s, unreadableKey).State.Marker)
+}
+
+func TestScrubReportsDamagedFragments(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, landInPieces(s, "missing", 1000, 100<<10, MaxPieceBytes))
+	for number := range uint64(300) {
+		writeVersion(t, s, fmt.Sprint("key", number), number+1, 1000)
+	}
+	require.NoError(t, landInPieces(s, "pieces", 1001, 10<<10, 1<<10))
+	require.Empty(t, scrubAll(t, s))
+
+	pieces, err := s.pinBlob(blobID(getState(t, s, "pieces").Fragments[0].Location.Segment))
+	require.NoError(t, err)
+	small, missing := getState(t, s, "key99").Fragments[0].Location, getState(t, s, "missing").Fragments[0].Location
+	require.NoError(t, s.Close())
+	damageRecord(t, fileSystem, s, pieces.extents[4].location)
+	damageRecord(t, fileSystem, s, small)
+	require.NoError(t, fileSystem.Remove(s.segments.getPath(missing.Segment)))
+
+	s = openStore(t, newManualOptions(fileSystem))
+	require.Equal(t, []string{"key99", "missing", "pieces"}, scrubAll(t, s))
+	_, err = readVersion(t, s, "key99", 100)
+	require.ErrorIs(t, err, ErrCorrupt)
+	errStop := errors.New("stop")
+	require.ErrorIs(t, s.Scrub(context.Background(), ScrubOptions{Pace: func(string, int) error { return errStop }}), errStop)
+}
+
+func TestCompactionDoesNotCopyDamagedRecord(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	for number := range uint64(12) {
+		writeVersion(t, s, fmt.Sprint("key", number), number+1, 100)
+	}
+	damaged := getState(t, s, "key1").Fragments[0].Location
+	require.NoError(t, s.Close())
+	damageRecord(t, fileSystem, s, damaged)
+	s = openStore(t, newTestOptions(fileSystem))
+	s.mutex.Lock()
+	g := s.segments.byID[damaged.Segment]
+	s.mutex.Unlock()
+	require.ErrorIs(t, s.compactSegment(g), ErrCorrupt)
+	require.NotEqual(t, damaged.Segment, getState(t, s, "key2").Fragments[0].Location.Segment)
+	require.Equal(t, []string{"key1"}, scrubAll(t, s))
+	requireNoLeak(t, s)
+}

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	lockFileName   = "LOCK"
+	formatFileName = "FORMAT"
+	// rebuildFileName exists from when the index is found corrupt until it has been rebuilt.
+	rebuildFileName      = "REBUILD"
+	indexDirectoryName   = "index"
+	segmentDirectoryName = "segments"
+
+	formatVersion = "ecstore store format 1\n"
+)
+
+// directory is the top level of the files of a store.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// createDirectory makes path and its missing parents, durably.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	_, err := fileSystem.Stat(path)
+	if parent := fileSystem.PathDir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err = createDirectory(fileSystem, parent); err == nil {
+			err = fileSystem.MkdirAll(path, 0o700)
+		}
+		if err == nil {
+			err = syncDirectory(fileSystem, parent)
+		}
+	}
+	return err
+}
+
+// readFile returns the first bytes of a file, and false if it does not exist.
+func (d directory) readFile(name string) (content string, exists bool, err error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", false, nil
+	}
+	if err != nil {
+		return "", false, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, 256))
+	return string(data), true, errors.Join(err, file.Close())
+}
+
+// writeFile replaces a file atomically and durably.
+func (d directory) writeFile(name, content string) error {
+	temporaryPath := d.getPath(name + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(content))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporaryPath, d.getPath(name)); err != nil {
+		return err
+	}
+	return syncDirectory(d.fs, d.path)
+}
+
+func (d directory) removeFile(name string) error {
+	if err := d.fs.Remove(d.getPath(name)); err != nil {
+		return err
+	}
+	return syncDirectory(d.fs, d.path)
+}
+
+// checkFormat reports whether the directory holds no store yet.
+func (d directory) checkFormat() (isNew bool, err error) {
+	content, exists, err := d.readFile(formatFileName)
+	if err != nil || content == formatVersion {
+		return false, err
+	}
+	if exists {
+		return false, fmt.Errorf("%w: %s has %q, expected %q", ErrUnknownFormat, formatFileName, content, formatVersion)
+	}
+	names, err := d.fs.List(d.getPath(segmentDirectoryName))
+	if len(names) != 0 {
+		return false, fmt.Errorf("%w: there are segments but no %s file", ErrUnknownFormat, formatFileName)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return true, err
+}
+
+// injectedError marks the errors of Options.InjectFault as failures of the disk, not of its contents.
+type injectedError struct{ error }
+
+func (e injectedError) Unwrap() error { return e.error }
+
+func wrapWithFaults(fileSystem vfs.FS, injectFault func(FileOperation) error) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) (err error) {
+		switch operation.Kind {
+		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			err = injectFault(FileWrite)
+		case errorfs.OpFileSync, errorfs.OpFileSyncData:
+			err = injectFault(FileSync)
+		}
+		if err != nil {
+			return injectedError{err}
+		}
+		return nil
+	}))
+}

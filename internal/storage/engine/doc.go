@@ -1,0 +1,12 @@
+// Package engine keeps the data of one storage server: one protocol.KeyState per key, the bytes of
+// the fragments, and small named records.
+//
+// Every change is appended to a segment log, which also is the permanent location of fragment
+// bytes. Changes are synced in groups and then applied, in log order, to a cache of key states.
+// Checkpoints write the changed states to a Pebble index, so a restart replays only the log after
+// the last checkpoint. A segment is recycled once a checkpoint has recorded that nothing refers to
+// it. docs/disk-format.md describes the files.
+//
+// All methods are safe for concurrent use. No method retains a key, a name or a byte slice of its
+// caller.
+package engine

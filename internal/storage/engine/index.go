@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// index is the Pebble database that holds the last checkpoint. After a failed write the instance
+// keeps serving reads, and the next write replaces it with a newly opened one.
+type index struct {
+	fs         vfs.FS
+	directory  string
+	cacheBytes int64
+	boots      *bootTable
+	logger     *slog.Logger
+	onDamage   func(error)
+
+	// mutex guards current, which is nil after close. Only the checkpointer replaces it.
+	mutex   sync.RWMutex
+	current *indexInstance
+	// replaced waits for the instances that are being closed.
+	replaced sync.WaitGroup
+}
+
+func (x *index) acquire() (*indexInstance, error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.current == nil {
+		return nil, ErrClosed
+	}
+	x.current.users.Add(1)
+	return x.current, nil
+}
+
+// replace makes next, which may be nil, the current instance.
+func (x *index) replace(next *indexInstance) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if previous := x.current; previous != nil {
+		x.replaced.Go(previous.close)
+	}
+	x.current = next
+}
+
+func (x *index) open() error {
+	instance, err := openIndexInstance(x)
+	if err != nil {
+		return fmt.Errorf("open the index: %w", err)
+	}
+	x.replace(instance)
+	return nil
+}
+
+// close waits for open iterators.
+func (x *index) close() {
+	x.replace(nil)
+	x.replaced.Wait()
+}
+
+// write applies batch and the new boot codes atomically and durably. After an error they may or may
+// not be on disk, so the caller must write the same batch again before any other.
+func (x *index) write(batch *indexBatch) error {
+	if x.current.getFailure() != nil {
+		if err := x.open(); err != nil {
+			return err
+		}
+	}
+	boots := x.boots.getBoots()
+	for index := x.boots.indexedCount; index < len(boots); index++ {
+		batch.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
+	}
+	if err := x.current.write(batch); err != nil {
+		return err
+	}
+	x.boots.indexedCount = len(boots)
+	return nil
+}
+
+// setBusy is indexInstance.setBusy.
+func (x *index) setBusy(isBusy bool) {
+	if instance, err := x.acquire(); err == nil {
+		defer instance.users.Done()
+		instance.setBusy(isBusy)
+	}
+}
+
+// get calls decode with the value of key, if it has one.
+func (x *index) get(key []byte, decode func(value []byte) error) (isFound bool, err error) {
+	instance, err := x.acquire()
+	if err != nil {
+		return false, err
+	}
+	defer instance.users.Done()
+	value, closer, err := instance.db.Get(key)
+	if err == pebble.ErrNotFound {
+		return false, nil
+	}
+	if err == nil {
+		err = errors.Join(decode(value), closer.Close())
+	}
+	return err == nil, instance.classifyError(err)
+}
+
+// getKeyState returns the zero state for an absent key.
+func (x *index) getKeyState(key string) (state protocol.KeyState, summary keySummary, err error) {
+	indexKey := appendStateKey(make([]byte, 0, 1+len(key)), tableListable, key)
+	decode := func(value []byte) (err error) {
+		state, summary, err = decodeKeyState(value, x.boots)
+		return err
+	}
+	isFound, err := x.get(indexKey, decode)
+	if !isFound && err == nil {
+		indexKey[0] = tableUnlisted
+		_, err = x.get(indexKey, decode)
+	}
+	if err != nil {
+		err = fmt.Errorf("read key=%q from the index: %w", key, err)
+	}
+	return state, summary, err
+}
+
+// getBlob returns a blob without references if there is none.
+func (x *index) getBlob(id blobID) (*blob, error) {
+	b := &blob{id: id}
+	_, err := x.get(formatNumericKey(tableBlob, uint64(id)), func(value []byte) error { return decodeBlob(value, b) })
+	return b, err
+}
+
+// visitTable calls visit with each key of table, less its first byte, and its value.
+func (x *index) visitTable(table byte, visit func(key, value []byte) error) error {
+	iterator, err := x.newIterator([]byte{table}, []byte{table + 1})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = visit(iterator.Key()[1:], iterator.Value())
+	}
+	return errors.Join(err, iterator.close())
+}
+
+func (x *index) getDiskBytes() int64 {
+	instance, err := x.acquire()
+	if err != nil {
+		return 0
+	}
+	defer instance.users.Done()
+	return int64(instance.db.Metrics().DiskSpaceUsage())
+}
+
+// indexIterator is a snapshot of a key range. Creating it does no I/O.
+type indexIterator struct {
+	*pebble.Iterator
+	instance *indexInstance
+	table    byte
+}
+
+func (x *index) newIterator(lowerBound, upperBound []byte) (*indexIterator, error) {
+	instance, err := x.acquire()
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := instance.db.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
+	if err != nil {
+		instance.users.Done()
+		return nil, err
+	}
+	return &indexIterator{Iterator: iterator, instance: instance}, nil
+}
+
+func (i *indexIterator) getError() error { return i.instance.classifyError(i.Error()) }
+
+// close returns the error that ended the iteration, if any.
+func (i *indexIterator) close() error {
+	defer i.instance.users.Done()
+	return i.instance.classifyError(i.Close())
+}

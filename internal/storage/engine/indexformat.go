@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"encoding/binary"
+	"math"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// The first byte of an index key selects a table. The values are part of the format.
+const (
+	tableBlob       = 'b'
+	tableCheckpoint = 'c'
+	tableBootCode   = 'd'
+	tableFeed       = 'f'
+	// A key state is in one of two tables, so that a listing does not step over tombstones.
+	tableListable  = 'k'
+	tableUnlisted  = 'u'
+	tableNamed     = 'n'
+	tablePartition = 'p'
+	tableRelease   = 'r'
+	tableSegment   = 's'
+)
+
+// maxBootCount bounds the earlier boots whose positions can be resolved.
+const maxBootCount = 256
+
+// getStateTable returns 0 for an absent key.
+func getStateTable(summary *keySummary) byte {
+	switch {
+	case !summary.exists():
+		return 0
+	case summary.isListable:
+		return tableListable
+	}
+	return tableUnlisted
+}
+
+func appendStateKey(buffer []byte, table byte, key string) []byte {
+	return append(append(buffer, table), key...)
+}
+
+func appendFeedKey(buffer []byte, filter Filter, partition protocol.PartitionID, sequence Sequence) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, tableFeed, byte(filter)), uint32(partition))
+	return binary.BigEndian.AppendUint64(buffer, uint64(sequence))
+}
+
+func formatNumericKey(table byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table}, id)
+}
+
+func appendExtents(buffer []byte, extents []extent) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(extents)))
+	var start int64
+	for _, e := range extents {
+		buffer = appendLocation(wire.AppendUvarint(buffer, uint64(e.end-start)), e.location)
+		start = e.end
+	}
+	return buffer
+}
+
+func readExtents(reader *wire.Reader) []extent {
+	extents := make([]extent, reader.ReadCount("extent_count", maxExtentCount))
+	var end int64
+	for index := range extents {
+		end += int64(reader.ReadBounded("extent_size", uint64(math.MaxInt64-end)))
+		extents[index] = extent{end, readLocation(reader)}
+	}
+	return extents
+}
+
+func appendBlob(buffer []byte, b *blob) []byte {
+	return appendExtents(wire.AppendBool(wire.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
+}
+
+func decodeBlob(value []byte, b *blob) error {
+	reader := wire.NewReader(value)
+	b.referenceCount, b.isFinished, b.extents = reader.ReadUvarint(), reader.ReadBool(), readExtents(&reader)
+	return finishDecoding(&reader, "blob")
+}
+
+func appendPartition(buffer []byte, p *partitionState) []byte {
+	for _, count := range p.keyCounts {
+		buffer = wire.AppendUvarint(buffer, uint64(count))
+	}
+	return wire.AppendUvarint(buffer, uint64(p.lastSequence))
+}
+
+func readPartition(reader *wire.Reader, p *partitionState) {
+	for filter := range p.keyCounts {
+		p.keyCounts[filter] = reader.ReadSize()
+	}
+	p.lastSequence = Sequence(reader.ReadUvarint())
+}
+
+// appliedPosition is how far the log has been applied.
+type appliedPosition struct {
+	logPosition
+	// isSealed says that nothing after the position in its segment counts, and that the segment may be gone.
+	isSealed bool
+}
+
+// checkpointRecord ties the contents of the index to the log.
+type checkpointRecord struct {
+	position appliedPosition
+	// boots has the last checkpointed sequence of each boot, ending with the boot that wrote the record.
+	boots []Position
+}
+
+func (c *checkpointRecord) encode() []byte {
+	buffer := wire.AppendUvarint(wire.AppendUint64(nil, c.position.segment), uint64(c.position.offset))
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, c.position.isSealed), uint64(len(c.boots)))
+	for _, end := range c.boots {
+		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, uint64(end.Boot)), uint64(end.Sequence))
+	}
+	return buffer
+}
+
+func (c *checkpointRecord) decode(value []byte) error {
+	reader := wire.NewReader(value)
+	c.position = appliedPosition{logPosition{reader.ReadUint64(), reader.ReadUvarint32()}, reader.ReadBool()}
+	if c.boots = make([]Position, reader.ReadCount("boot_count", maxBootCount+1)); len(c.boots) == 0 {
+		reader.Fail("boot_count=0")
+	}
+	for index := range c.boots {
+		c.boots[index] = Position{protocol.BootID(reader.ReadUint64()), Sequence(reader.ReadUvarint())}
+	}
+	return finishDecoding(&reader, "checkpoint record")
+}

@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// The flags of an encoded key state. The values are part of the format.
+const (
+	stateHasMarker = 1 << iota
+	stateIsDeleted
+	stateIsComplete
+)
+
+// appendKeyState appends the encoding that the index and the encoded cache share. The strings come
+// last, so that a decoder copies them in one piece.
+func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, summary *keySummary) []byte {
+	id, marker, attributes := &state.State.ID, state.State.Marker, ""
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
+	flags := packFlag(marker != nil, stateHasMarker) | packFlag(marker != nil && marker.Deleted, stateIsDeleted) | packFlag(state.Complete, stateIsComplete)
+	buffer = wire.AppendConfirmed(wire.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
+	if state.State.IsLive() {
+		buffer, attributes = appendLiveMarker(buffer, boots, marker), marker.Attributes
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(state.Fragments)))
+	for index := range state.Fragments {
+		fragment := &state.Fragments[index]
+		isOtherVersion := id.Version != protocol.Version{Timestamp: fragment.Timestamp, ID: fragment.Version}
+		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
+			buffer = wire.AppendDataTimestamp(wire.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
+		}
+		buffer = wire.AppendUvarint(append(buffer, byte(fragment.Index)), uint64(fragment.Landed.Uptime))
+		buffer = appendLocation(wire.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
+	}
+	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(len(headers))), uint64(len(tags)))
+	return append(append(append(buffer, headers...), tags...), attributes...)
+}
+
+func appendLiveMarker(buffer []byte, boots *bootTable, marker *protocol.Marker) []byte {
+	buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUvarint(buffer, uint64(marker.Size)), marker.Checksum), marker.Seed)
+	buffer = wire.AppendUvarint(buffer, uint64(len(marker.Parts)))
+	for _, run := range marker.Parts {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(run.FirstNumber)), uint64(run.Count))
+		buffer = wire.AppendUvarint(buffer, uint64(run.Size))
+	}
+	var present protocol.SlotSet
+	for index := range protocol.Slot(protocol.SlotCount) {
+		if marker.Holders[index] != (protocol.Holder{}) {
+			present.Add(index)
+		}
+	}
+	buffer = wire.AppendSlotSet(buffer, present)
+	for index := range present.All() {
+		holder := marker.Holders[index]
+		if buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index); holder.Slot != index {
+			buffer = append(buffer, byte(holder.Slot))
+		}
+	}
+	return buffer
+}
+
+// ViewBuffer is the memory for a key state that is cached only in its encoding. The marker and the
+// strings of such a state are valid until the buffer is used again. The zero value is ready for use.
+type ViewBuffer struct {
+	state  protocol.KeyState
+	marker *protocol.Marker
+	text   []byte
+}
+
+// decodeKeyState returns a state that owns its memory.
+func decodeKeyState(value []byte, boots *bootTable) (protocol.KeyState, keySummary, error) {
+	var b ViewBuffer
+	summary, err := b.decode(value, boots)
+	return b.state, summary, err
+}
+
+// decode overwrites b.state, which shares no memory with value.
+func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) {
+	reader, boots, state := wire.NewReader(value), table.getBoots(), &b.state
+	id := &state.State.ID
+	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
+	flags := reader.ReadUint8()
+	state.Complete, state.Abstention, *id = flags&stateIsComplete != 0, reader.ReadReplicaState(), reader.ReadStateID()
+	state.Confirmed, state.State.Marker = reader.ReadConfirmed(id), nil
+	if flags&stateHasMarker != 0 {
+		if b.marker == nil {
+			b.marker = new(protocol.Marker)
+		}
+		*b.marker, state.State.Marker = protocol.Marker{Deleted: flags&stateIsDeleted != 0}, b.marker
+	}
+	if state.State.IsLive() {
+		readLiveMarker(&reader, boots, b.marker)
+	}
+	count := reader.ReadCount("fragment_count", math.MaxInt32)
+	state.Fragments = slices.Grow(state.Fragments[:0], count)[:count]
+	for index := range state.Fragments {
+		readFragment(&reader, boots, id.Version, &state.Fragments[index])
+	}
+	headersEnd := reader.ReadCount("headers_length", wire.MaxValueLength)
+	tagsEnd := headersEnd + reader.ReadCount("tags_length", wire.MaxValueLength)
+	textLength := tagsEnd
+	if state.State.IsLive() {
+		textLength = max(tagsEnd, reader.Len())
+	}
+	b.text = append(b.text[:0], reader.ReadRaw(textLength)...)
+	if err := finishDecoding(&reader, "key state"); err != nil {
+		return keySummary{}, err
+	}
+	text := buffer.AliasString(b.text)
+	state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags] = text[:headersEnd], text[headersEnd:tagsEnd]
+	if state.State.IsLive() {
+		b.marker.Attributes = text[tagsEnd:]
+	}
+	return summarizeState(state, partition, sequence), nil
+}
+
+func readLiveMarker(reader *wire.Reader, boots []protocol.BootID, marker *protocol.Marker) {
+	marker.Size, marker.Checksum, marker.Seed = reader.ReadSize(), reader.ReadUint64(), reader.ReadUint64()
+	for range reader.ReadCount("part_run_count", wire.MaxParts) {
+		marker.Parts = append(marker.Parts, protocol.PartRun{FirstNumber: reader.ReadUvarint32(), Count: reader.ReadUvarint32(), Size: reader.ReadSize()})
+	}
+	for index := range reader.ReadSlotSet().All() {
+		boot, isHandedOff := readBoot(reader, boots)
+		if marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot}); isHandedOff {
+			marker.Holders[index].Slot = reader.ReadSlot()
+		}
+	}
+}
+
+func readFragment(reader *wire.Reader, boots []protocol.BootID, version protocol.Version, fragment *protocol.Fragment) {
+	boot, isOtherVersion := readBoot(reader, boots)
+	if isOtherVersion {
+		version.ID, version.Timestamp = reader.ReadVersionID(), reader.ReadDataTimestamp()
+	}
+	fragment.Version, fragment.Timestamp, fragment.Index = version.ID, version.Timestamp, reader.ReadSlot()
+	fragment.Landed = protocol.Instant{Boot: boot, Uptime: time.Duration(reader.ReadUvarint())}
+	fragment.Size, fragment.Location = reader.ReadSize(), readLocation(reader)
+}

@@ -1,0 +1,297 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+const (
+	modelKeyCount       = 60
+	modelPartitionCount = 3
+)
+
+// model is the specification of the store: a map of key states, changed by KeyState.Apply.
+type model struct {
+	states map[string]*protocol.KeyState
+	named  map[string]string
+}
+
+func newModel() *model {
+	return &model{make(map[string]*protocol.KeyState), make(map[string]string)}
+}
+
+func (m *model) clone() *model {
+	clone := &model{make(map[string]*protocol.KeyState), maps.Clone(m.named)}
+	for key, state := range m.states {
+		clone.states[key] = new(protocol.KeyState)
+		copyKeyState(clone.states[key], state)
+	}
+	return clone
+}
+
+// step is one random change: a mutation, or without one a named record.
+type step struct {
+	key        string
+	mutation   *protocol.Mutation
+	pieceBytes int64
+	value      string
+}
+
+func formatModelKey(number int) string {
+	if number%10 == 0 {
+		return fmt.Sprintf("%s%02d", object.PartNamespace, number)
+	}
+	return fmt.Sprintf("bucket/%02d", number)
+}
+
+func getModelPartition(key string) protocol.PartitionID {
+	return protocol.PartitionID(key[len(key)-1] % modelPartitionCount)
+}
+
+// generateStep mostly advances the write protocol of a key, so that fragments become garbage.
+func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
+	*clock++
+	key := formatModelKey(min(random.IntN(modelKeyCount), random.IntN(modelKeyCount)))
+	state := m.states[key]
+	if state == nil {
+		state = new(protocol.KeyState)
+	}
+	var newest protocol.Fragment
+	if len(state.Fragments) != 0 {
+		newest = state.Fragments[len(state.Fragments)-1]
+	}
+	switch choice := random.IntN(100); {
+	case choice < 5:
+		return step{key: fmt.Sprint("record/", random.IntN(4)), value: []string{"", fmt.Sprint(*clock)}[min(1, random.IntN(4))]}
+	case choice < 12:
+		return step{key: key, mutation: newDelete(*clock)}
+	case choice < 18:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationForget, State: protocol.State{ID: state.State.ID}}}
+	case choice < 22:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: newest}}
+	case choice < 25:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaState(random.IntN(3) / 2)}}
+	case choice < 30 && state.State.IsLive():
+		update := state.State
+		update.ID.Metadata[protocol.RegisterTags], update.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(*clock, 1), fmt.Sprint("tag=", *clock)
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationCommit, State: update}}
+	case choice < 80 && len(state.Fragments) != 0 && newest.Timestamp.IsZero():
+		return step{key: key, mutation: newCommit(uint64(newest.Landed.Uptime))}
+	case choice < 80 && state.State.Marker != nil && state.Confirmed != state.State.ID:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: state.State.ID, Complete: random.IntN(4) != 0}}
+	}
+	land := newLand(*clock, protocol.Slot(random.IntN(8)/7))
+	land.Fragment.Size = random.Int64N(12 << 10)
+	return step{key: key, mutation: land, pieceBytes: []int64{3 << 10, MaxPieceBytes}[min(1, random.IntN(4))]}
+}
+
+func (m *model) apply(next step) {
+	if next.mutation == nil {
+		if m.named[next.key] = next.value; next.value == "" {
+			delete(m.named, next.key)
+		}
+		return
+	}
+	if m.states[next.key] == nil {
+		m.states[next.key] = new(protocol.KeyState)
+	}
+	if m.states[next.key].Apply(next.mutation, nil); m.states[next.key].IsEmpty() {
+		delete(m.states, next.key)
+	}
+}
+
+// submit does not wait for the step. It adds one waiter to batch for each submitted piece.
+func (next step) submit(s *Store, batch *operationBatch) {
+	add := func(submit func(Completion) error) {
+		waiter := NewWaiter()
+		if err := submit(waiter); err != nil {
+			batch.err = err
+		} else {
+			batch.waiters = append(batch.waiters, waiter)
+		}
+	}
+	if next.mutation == nil {
+		add(func(c Completion) error { return s.PutRecord(next.key, []byte(next.value), c) })
+		return
+	}
+	fragment := next.mutation.Fragment
+	var data []byte
+	if next.mutation.Kind == protocol.MutationLand {
+		data = generateBytes(fragment.Version, fragment.Index, fragment.Size)
+	}
+	for upload := (protocol.Upload{More: true}); upload.More; upload.Offset += next.pieceBytes {
+		end := min(upload.Offset+next.pieceBytes, int64(len(data)))
+		upload.Data, upload.More = data[upload.Offset:end], end < int64(len(data))
+		add(func(c Completion) error {
+			return s.Submit(next.key, getModelPartition(next.key), next.mutation, &upload, c)
+		})
+	}
+}
+
+func (next step) isConfirm() bool {
+	return next.mutation != nil && next.mutation.Kind == protocol.MutationConfirm
+}
+
+// normalizeState removes what only the store knows.
+func normalizeState(state protocol.KeyState) *protocol.KeyState {
+	state.Fragments = append([]protocol.Fragment{}, state.Fragments...)
+	for index := range state.Fragments {
+		state.Fragments[index].Location = protocol.Location{}
+	}
+	return &state
+}
+
+func (m *model) normalize() *model {
+	normalized := m.clone()
+	for key, state := range normalized.states {
+		normalized.states[key] = normalizeState(*state)
+	}
+	return normalized
+}
+
+// readModel returns the contents of s, and verifies the bytes of every fragment.
+func readModel(t testing.TB, s *Store) *model {
+	t.Helper()
+	actual := newModel()
+	for number := range modelKeyCount {
+		key := formatModelKey(number)
+		state := getState(t, s, key)
+		if state.IsEmpty() {
+			continue
+		}
+		actual.states[key] = normalizeState(state)
+		for _, fragment := range state.Fragments {
+			data, err := readCurrentFragment(s, key, fragment)
+			require.NoError(t, err, "key=%q", key)
+			require.Equal(t, generateBytes(fragment.Version, fragment.Index, fragment.Size), data, "key=%q", key)
+		}
+	}
+	for name, value := range s.ListRecords("record/") {
+		actual.named[name] = string(value)
+	}
+	return actual
+}
+
+func (m *model) selectKeys(isSelected func(key string, summary keySummary) bool) (keys []string) {
+	for _, key := range slices.Sorted(maps.Keys(m.states)) {
+		if isSelected(key, summarizeState(m.states[key], 0, 0)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// requireScans compares every scan and counter of s with m.
+func (m *model) requireScans(t testing.TB, s *Store) {
+	t.Helper()
+	iterator, err := s.NewKeyIterator("")
+	require.Equal(t, m.selectKeys(func(string, keySummary) bool { return true }), collectKeys(t, iterator, err))
+	iterator, err = s.NewListingIterator("bucket/1")
+	require.Equal(t, m.selectKeys(func(key string, summary keySummary) bool { return summary.isListable && key >= "bucket/1" }),
+		collectKeys(t, iterator, err))
+	for partition := range protocol.PartitionID(modelPartitionCount) {
+		stats := s.GetPartitionStats(partition)
+		for filter, count := range []int64{stats.KeyCount, stats.NeedsRepairCount, stats.ReclaimableCount} {
+			expected := m.selectKeys(func(key string, summary keySummary) bool {
+				return getModelPartition(key) == partition && summary.matches[filter]
+			})
+			actual, _ := scanKeys(t, s, partition, Filter(filter), Position{}, 4)
+			require.ElementsMatch(t, expected, actual, "partition=%d filter=%d", partition, filter)
+			require.EqualValues(t, len(expected), count)
+			require.Equal(t, count != 0, slices.Contains(s.ListPartitions(Filter(filter)), partition))
+		}
+	}
+}
+
+// requireNoLeak drops every key, and requires all disk space and all memory to be released.
+func requireNoLeak(t testing.TB, s *Store) {
+	t.Helper()
+	for _, partition := range s.ListPartitions(FilterAll) {
+		require.NoError(t, s.DropPartition(context.Background(), partition, func(submit func() error) error { return submit() }))
+	}
+	require.Zero(t, s.GetStats().KeyCount)
+	waitUntil(t, "release of all segments and blobs", func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.space.liveBytes == 0 && s.space.fileBytes <= s.options.SegmentBytes && len(s.space.free) == 0 &&
+			len(s.blobs) == 0 && len(s.releases) == 0 && s.unindexed.Len() == 0 && !s.dirty.isScheduled && s.unfinished == nil
+	})
+	for _, table := range []byte{tableBlob, tableFeed, tableListable, tableUnlisted, tableRelease, tableSegment} {
+		require.NoError(t, s.index.visitTable(table, func(key, _ []byte) error { return fmt.Errorf("table=%c still has key=%q", table, key) }))
+	}
+}
+
+func TestStoreMatchesModel(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runModel(t, rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func runModel(t *testing.T, random *rand.Rand) {
+	fileSystem := vfs.NewCrashableMem()
+	s, expected := openStore(t, newTestOptions(fileSystem)), newModel()
+	var clock uint64
+	// follower is kept current through the change feed alone, across restarts.
+	follower, positions := make(map[string]*protocol.KeyState), make([]Position, modelPartitionCount)
+	for range 60 {
+		var batch operationBatch
+		for range random.IntN(60) {
+			next := expected.generateStep(random, &clock)
+			if next.isConfirm() {
+				// A confirm overtakes the queue, which the sequential model does not describe.
+				require.NoError(t, batch.wait())
+			}
+			expected.apply(next)
+			if next.submit(s, &batch); next.isConfirm() {
+				waitForBarrier(t, s)
+			}
+		}
+		require.NoError(t, batch.wait())
+		waitForBarrier(t, s)
+		switch random.IntN(8) {
+		case 0:
+			require.NoError(t, s.Close())
+			s = openStore(t, newTestOptions(fileSystem))
+			require.Zero(t, s.GetRecovery().ReplayedRecordCount)
+		case 1:
+			fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+			require.NoError(t, s.Close())
+			s = openStore(t, newTestOptions(fileSystem))
+		}
+		require.NoError(t, s.GetRecovery().Damage)
+		expected.requireScans(t, s)
+		require.Equal(t, expected.normalize(), readModel(t, s))
+		followChanges(t, s, follower, positions)
+		for key, state := range expected.states {
+			require.Equal(t, normalizeState(*state), follower[key], "key=%q", key)
+		}
+	}
+	requireNoLeak(t, s)
+}
+
+func followChanges(t testing.TB, s *Store, follower map[string]*protocol.KeyState, positions []Position) {
+	t.Helper()
+	for partition := range positions {
+		for hasMore := true; hasMore; {
+			page, err := s.ScanPartition(protocol.PartitionID(partition), FilterAll, positions[partition], 5)
+			require.NoError(t, err)
+			for _, record := range page.Records {
+				follower[record.Key] = normalizeState(record.KeyState)
+			}
+			positions[partition], hasMore = page.Next, page.HasMore
+		}
+	}
+}

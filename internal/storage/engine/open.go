@@ -1,0 +1,228 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// Recovery describes what Open found.
+type Recovery struct {
+	// IsNew is true if the directory held no store.
+	IsNew bool
+	// Damage is not nil if acknowledged changes may have been lost. The store then holds what could
+	// be salvaged, and no named records.
+	Damage error
+	// ReplayedRecordCount is the number of log records after the last checkpoint.
+	ReplayedRecordCount int
+}
+
+// errIndexDamaged makes Open start again and rebuild the index.
+var errIndexDamaged = errors.New("the index is damaged")
+
+// Open opens or creates the store in options.Directory. Damage is not an error: see GetRecovery.
+func Open(options Options) (*Store, error) {
+	options.setDefaults()
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if options.InjectFault != nil {
+		options.FS = wrapWithFaults(options.FS, options.InjectFault)
+	}
+	root := directory{options.FS, options.Directory}
+	if err := createDirectory(root.fs, root.path); err != nil {
+		return nil, fmt.Errorf("create directory=%q: %w", root.path, err)
+	}
+	lock, err := root.fs.Lock(root.getPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.path, err)
+	}
+	s, err := recoverStore(options, root)
+	if errors.Is(err, errIndexDamaged) {
+		if err = root.writeFile(rebuildFileName, err.Error()); err == nil {
+			s, err = recoverStore(options, root)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.path, err), lock.Close())
+	}
+	s.lock = lock
+	s.start()
+	return s, nil
+}
+
+// GetRecovery returns what Open found.
+func (s *Store) GetRecovery() Recovery { return s.recovery }
+
+func recoverStore(options Options, root directory) (_ *Store, err error) {
+	s := newStore(options, root)
+	defer func() {
+		if err != nil {
+			s.closeFiles()
+		}
+	}()
+	if s.recovery.IsNew, err = root.checkFormat(); err != nil {
+		return nil, err
+	}
+	var rebuildCause string
+	if rebuildCause, s.isRebuilding, err = root.readFile(rebuildFileName); err != nil {
+		return nil, err
+	}
+	if s.isRebuilding {
+		s.noteDamage("rebuilt from the segments: %s", rebuildCause)
+	}
+	if err := s.prepareDirectories(); err != nil {
+		return nil, err
+	}
+	if err := s.loadState(); err != nil {
+		if isDiskFailure(err) {
+			return nil, err
+		}
+		return nil, fmt.Errorf("%w: %v", errIndexDamaged, err)
+	}
+	return s, s.finishRecovery()
+}
+
+// isDiskFailure reports whether err is a failed system call, which says nothing about the stored
+// data. Every other failure to load the index is taken as damage.
+func isDiskFailure(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, new(injectedError)) || (errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist))
+}
+
+func (s *Store) prepareDirectories() error {
+	if s.recovery.IsNew || s.isRebuilding {
+		if err := s.fs.RemoveAll(s.index.directory); err != nil {
+			return err
+		}
+	}
+	for _, path := range []string{s.index.directory, s.segments.directory} {
+		if err := createDirectory(s.fs, path); err != nil {
+			return err
+		}
+	}
+	// A process crash may have left entries that are not yet durable.
+	return errors.Join(syncDirectory(s.fs, s.root.path), syncDirectory(s.fs, s.segments.directory))
+}
+
+func (s *Store) loadState() error {
+	if err := s.index.open(); err != nil {
+		return err
+	}
+	var header checkpointRecord
+	isFound, err := s.index.get([]byte{tableCheckpoint}, header.decode)
+	switch {
+	case err != nil:
+		return err
+	case isFound:
+		s.applied, s.sequence = header.position, header.boots[len(header.boots)-1].Sequence
+		s.earlierBoots = header.boots[max(0, len(header.boots)-maxBootCount):]
+	case !s.recovery.IsNew && !s.isRebuilding:
+		return errors.New("it has no checkpoint record")
+	}
+	if err := errors.Join(s.loadSegments(), s.loadTables()); err != nil {
+		return err
+	}
+	return s.replayLog()
+}
+
+func (s *Store) loadSegments() error {
+	liveBytes := make(map[uint64]int64)
+	if err := s.visitNumericTable(tableSegment, func(id uint64, value *wire.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.segments.directory)
+	if err != nil {
+		return err
+	}
+	s.log.lastCounter = s.applied.segment >> 32
+	for _, name := range names {
+		id, isSegment := parseSegmentName(name)
+		if !isSegment {
+			continue
+		}
+		info, err := s.fs.Stat(s.segments.getPath(id))
+		if err != nil {
+			return err
+		}
+		// Generation 1 keeps every file until the first checkpoint of this boot.
+		g := &segment{id: id, fileBytes: info.Size(), liveBytes: liveBytes[id]}
+		s.registerSegment(g)
+		if g.liveBytes == 0 {
+			s.adjustLiveBytes(g, 0)
+		}
+		s.log.lastCounter = max(s.log.lastCounter, id>>32)
+		delete(liveBytes, id)
+	}
+	for id, byteCount := range liveBytes {
+		s.options.Logger.Error("a segment is missing; its fragments are unreadable", "path", s.segments.getPath(id))
+		s.registerSegment(&segment{id: id, fileBytes: byteCount, liveBytes: byteCount})
+	}
+	return nil
+}
+
+func (s *Store) loadTables() error {
+	return errors.Join(
+		s.visitNumericTable(tableBootCode, func(code uint64, value *wire.Reader) {
+			boots := s.index.boots
+			if boots.indexedCount++; uint64(boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
+				value.Fail("boot_code=%d is out of sequence", code)
+			}
+		}),
+		s.visitNumericTable(tablePartition, func(id uint64, value *wire.Reader) {
+			p := s.getPartition(protocol.PartitionID(id))
+			readPartition(value, p)
+			for filter, count := range p.keyCounts {
+				s.keyCounts[filter] += count
+			}
+		}),
+		s.visitNumericTable(tableRelease, func(id uint64, value *wire.Reader) {
+			s.releases[blobID(id)] = release{count: value.ReadUvarint()}
+		}),
+		s.index.visitTable(tableNamed, func(name, value []byte) error {
+			s.named[string(name)] = append([]byte(nil), value...)
+			return nil
+		}))
+}
+
+func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *wire.Reader)) error {
+	return s.index.visitTable(table, func(key, value []byte) error {
+		reader := wire.NewReader(value)
+		if len(key) != 8 {
+			reader.Fail("key_length=%d", len(key))
+		} else {
+			visit(binary.BigEndian.Uint64(key), &reader)
+		}
+		return finishDecoding(&reader, "index table "+string(table))
+	})
+}
+
+// finishRecovery makes the creation of the store, or the loss of its named records, durable before
+// anybody can act on it. Otherwise the first checkpoint is left to the background.
+func (s *Store) finishRecovery() error {
+	if s.recovery.Damage != nil {
+		for name := range s.named {
+			s.setNamedRecord(name, nil)
+		}
+	} else if !s.recovery.IsNew {
+		return nil
+	}
+	if err := s.writeCheckpoint(); err != nil {
+		return err
+	}
+	if s.isRebuilding {
+		if err := s.root.removeFile(rebuildFileName); err != nil {
+			return err
+		}
+		s.isRebuilding = false
+	}
+	if s.recovery.IsNew {
+		return s.root.writeFile(formatFileName, formatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ecstore/internal/protocol"
+)
+
+// Limits on arguments.
+const (
+	// MaxPieceBytes bounds Upload.Data.
+	MaxPieceBytes = 2 << 20
+	// MaxSourceCount bounds Upload.Sources.
+	MaxSourceCount = 10_000
+	// MaxRecordBytes bounds the value of a named record.
+	MaxRecordBytes = 1 << 20
+	// MaxSegmentBytes bounds Options.SegmentBytes.
+	MaxSegmentBytes = 1 << 30
+
+	minCacheBytes = 16 << 10
+)
+
+// FileOperation is a kind of file system call that Options.InjectFault can fail.
+type FileOperation uint8
+
+const (
+	// FileWrite creates a file or writes to one.
+	FileWrite FileOperation = iota + 1
+	// FileSync syncs a file or a directory.
+	FileSync
+)
+
+// Options configures a Store. Only Directory is required.
+type Options struct {
+	// Directory is created if it does not exist, and locked while the store is open.
+	Directory string
+	// FS defaults to the file system of the operating system.
+	FS vfs.FS
+	// Boot identifies this start in a Position, and must differ at every Open. Default: random.
+	Boot protocol.BootID
+	// CacheBytes bounds the memory of cached key states and index blocks. Default: 256 MiB.
+	CacheBytes int64
+	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Default: 32 MiB.
+	SegmentBytes int64
+	// ReserveBytes of free disk space are kept for deletes, checkpoints and compaction: with less,
+	// fragments are refused with ErrNoSpace. Default: 8 segments.
+	ReserveBytes int64
+	// GracePeriod is how long a retired fragment stays readable. Default: that of protocol.DefaultTiming.
+	GracePeriod time.Duration
+	// UploadTimeout is how long the pieces of an unfinished upload are kept after the latest one.
+	// Default: 15 minutes.
+	UploadTimeout time.Duration
+	// CheckpointInterval is the time from a change to the start of its checkpoint, unless the store
+	// is busy. Default: 5 s.
+	CheckpointInterval time.Duration
+	// MaxCommitInterval is the longest time between group commits, reached under heavy load. An idle
+	// store syncs at once. Default: 12 ms.
+	MaxCommitInterval time.Duration
+	// MinCommitInterval is the shortest time between group commits at any load. It bounds the sync
+	// rate of stores that share a disk, and adds up to that much latency, so the default is 0.
+	// journal/scale.md has the gain.
+	MinCommitInterval time.Duration
+	// InjectFault, if set, is called before every write and sync. An error fails that call.
+	InjectFault func(FileOperation) error
+	// OnIndexDamage, if set, is called once, on a new goroutine, when the open store finds its index
+	// corrupt. The affected keys return ErrCorrupt until the next Open, which rebuilds the index.
+	OnIndexDamage func(error)
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+func (o *Options) setDefaults() {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.Boot = cmp.Or(o.Boot, protocol.BootID(rand.Uint64()|1))
+	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
+	o.ReserveBytes = cmp.Or(o.ReserveBytes, 8*o.SegmentBytes)
+	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
+	o.UploadTimeout = cmp.Or(o.UploadTimeout, 15*time.Minute)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
+	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 12*time.Millisecond)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.Directory == "":
+		return fmt.Errorf("%w: the directory is empty", ErrInvalid)
+	case o.SegmentBytes < blockBytes || o.SegmentBytes > MaxSegmentBytes:
+		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, blockBytes, MaxSegmentBytes)
+	case o.CacheBytes < minCacheBytes:
+		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
+	case o.ReserveBytes < 0:
+		return fmt.Errorf("%w: reserve_bytes=%d is negative", ErrInvalid, o.ReserveBytes)
+	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval) < 0:
+		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v min_commit_interval=%v max_commit_interval=%v",
+			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"unsafe"
+
+	"ecstore/internal/protocol"
+)
+
+// partitionState is guarded by Store.mutex.
+type partitionState struct {
+	id protocol.PartitionID
+	// keyCounts is indexed by Filter.
+	keyCounts    [filterCount]int64
+	lastSequence Sequence
+	generation   generation
+	// changes holds, in no order, the entries whose latest change the index may lack.
+	changes []recentChange
+}
+
+// recentChange repeats a part of the summary of entry, so that a scan reads consecutive memory.
+type recentChange struct {
+	entry    *entry
+	sequence Sequence
+	matches  [filterCount]bool
+}
+
+// getPartition requires s.mutex, as do the functions below up to PartitionStats.
+func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
+	p := s.partitions[id]
+	if p == nil {
+		p = &partitionState{id: id}
+		s.partitions[id] = p
+	}
+	return p
+}
+
+// recordChange updates what the scans use after the summary of e has changed from before.
+func (s *Store) recordChange(e *entry, before keySummary) {
+	p := e.changeList
+	if p == nil || p.id != e.summary.partition {
+		e.unlinkChange()
+		p = s.getPartition(e.summary.partition)
+		e.changeList, e.changeIndex, p.changes = p, len(p.changes), append(p.changes, recentChange{entry: e})
+	}
+	if before.exists() && before.partition != p.id {
+		s.countKey(s.getPartition(before.partition), &before, -1)
+	} else {
+		s.countKey(p, &before, -1)
+	}
+	s.countKey(p, &e.summary, 1)
+	change := &p.changes[e.changeIndex]
+	storeAddress(&e.addresses.partition, unsafe.Pointer(p))
+	storeAddress(&e.addresses.recentChange, unsafe.Pointer(change))
+	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
+	if !e.isUnindexed && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
+		e.isUnindexed = true
+		s.unindexed.ReplaceOrInsert(e.key)
+	}
+}
+
+func (s *Store) countKey(p *partitionState, summary *keySummary, delta int64) {
+	for filter, isMatch := range summary.matches {
+		if isMatch {
+			p.keyCounts[filter] += delta
+			s.keyCounts[filter] += delta
+		}
+	}
+	if p.generation != s.dirty.generation {
+		p.generation = s.dirty.generation
+		s.dirty.partitions = append(s.dirty.partitions, p)
+	}
+}
+
+func (e *entry) unlinkChange() {
+	p := e.changeList
+	if p == nil {
+		return
+	}
+	last := len(p.changes) - 1
+	p.changes[last].entry.changeIndex = e.changeIndex
+	p.changes[e.changeIndex], p.changes[last] = p.changes[last], recentChange{}
+	if p.changes, e.changeList = p.changes[:last], nil; last == 0 {
+		p.changes = nil
+	}
+}
+
+// PartitionStats describes one partition.
+type PartitionStats struct {
+	KeyCount, NeedsRepairCount, ReclaimableCount int64
+}
+
+// GetPartitionStats does no I/O.
+func (s *Store) GetPartitionStats(partition protocol.PartitionID) PartitionStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.partitions[partition]
+	if p == nil {
+		return PartitionStats{}
+	}
+	return PartitionStats{p.keyCounts[FilterAll], p.keyCounts[FilterNeedsRepair], p.keyCounts[FilterReclaimable]}
+}
+
+// ListPartitions returns, in ascending order and without I/O, the partitions in which a key matches filter.
+func (s *Store) ListPartitions(filter Filter) (ids []protocol.PartitionID) {
+	s.mutex.Lock()
+	for id, p := range s.partitions {
+		if p.keyCounts[filter] != 0 {
+			ids = append(ids, id)
+		}
+	}
+	s.mutex.Unlock()
+	slices.Sort(ids)
+	return ids
+}
+
+// DropPartition removes every key of partition, and blocks until that is durable. It is not atomic,
+// and the caller must have stopped submitting changes to the partition. For each page of keys, guard either
+// returns the result of submit, which does not wait for the disk, or ends the drop with an error.
+func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionID, guard func(submit func() error) error) error {
+	const pageLength = 512
+	waiter := NewWaiter()
+	if err := waiter.Wait(s.Barrier(waiter)); err != nil {
+		return err
+	}
+	for page := (Page{HasMore: true}); page.HasMore; {
+		err := ctx.Err()
+		if err == nil {
+			page, err = s.ScanPartition(partition, FilterAll, page.Next, pageLength)
+		}
+		if err != nil {
+			return err
+		}
+		var batch operationBatch
+		err = guard(func() error {
+			for _, record := range page.Records {
+				o := newOperation(len(record.Key))
+				o.kind, o.key, o.partition = recordPurge, record.Key, partition
+				batch.submit(s, o)
+			}
+			return batch.err
+		})
+		if err := cmp.Or(batch.wait(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// operationBatch submits operations of the store itself, and waits for all of them.
+type operationBatch struct {
+	waiters []Waiter
+	err     error
+}
+
+func (b *operationBatch) submit(s *Store, o *operation) {
+	waiter := NewWaiter()
+	o.completion = waiter
+	if err := s.enqueue(o, controlQueueBytes); err != nil {
+		b.err = err
+		return
+	}
+	b.waiters = append(b.waiters, waiter)
+}
+
+// wait returns one of the errors, and resets the batch.
+func (b *operationBatch) wait() error {
+	err := b.err
+	for _, waiter := range b.waiters {
+		if outcome := <-waiter; err == nil {
+			err = outcome
+		}
+	}
+	*b = operationBatch{}
+	return err
+}

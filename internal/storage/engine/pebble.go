@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// memtableBytes is small because Pebble sorts and flushes a large batch without a memtable.
+	memtableBytes   = 256 << 10
+	bloomBitsPerKey = 10
+	// maxSublevelCount bounds the tables of level 0 that a lookup probes.
+	maxSublevelCount = 28
+	// A busy store compacts a random number of checkpoints in this range together. Each compaction
+	// rewrites the whole base level, and should not coincide with those of other servers (journal/cold-keys.md).
+	minBusySublevelCount, maxBusySublevelCount = 8, 22
+	// baseLevelBytes keeps the index of two million keys in one level.
+	baseLevelBytes = 256 << 20
+	// backgroundRetryDelay slows Pebble, which retries a failed flush or compaction at once.
+	backgroundRetryDelay = 20 * time.Millisecond
+)
+
+// indexInstance is one opening of the Pebble database.
+//
+// Pebble expects the process to exit after a failed manifest write. Instead the instance is fenced:
+// from its first failure on, its file system refuses every change. The directory then looks as after
+// a crash at that moment, and a new instance recovers it.
+type indexInstance struct {
+	owner     *index
+	db        *pebble.DB
+	users     sync.WaitGroup
+	scheduler compactionScheduler
+	isBusy    atomic.Bool
+	// dueSublevelCount is guarded by scheduler.mutex.
+	dueSublevelCount int32
+	// fenced is cancelled with the first failure.
+	fenced context.Context
+	fence  context.CancelCauseFunc
+}
+
+func openIndexInstance(owner *index) (_ *indexInstance, err error) {
+	instance := &indexInstance{owner: owner}
+	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
+	instance.scheduler.fenced, instance.scheduler.shouldPostpone = instance.fenced, instance.shouldPostponeCompactions
+	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
+	instance.scheduler.isRunning.Store(true)
+	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
+		return nil, errors.Join(err, instance.getFailure())
+	}
+	if err := instance.getFailure(); err != nil {
+		instance.close()
+		return nil, err
+	}
+	instance.scheduler.Done()
+	return instance, nil
+}
+
+func (i *indexInstance) buildOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          newFencedFS(i),
+		Logger:                      i,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   i.owner.cacheBytes,
+		MemTableSize:                memtableBytes,
+		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                4096,
+		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               baseLevelBytes,
+		L0StopWritesThreshold:       math.MaxInt32,
+		MemTableStopWritesThreshold: 1 << 16,
+		EventListener: &pebble.EventListener{
+			BackgroundError: i.handleBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { i.reportDamage(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.CompactionScheduler = &i.scheduler
+	return options
+}
+
+func (i *indexInstance) getFailure() error { return context.Cause(i.fenced) }
+
+func (i *indexInstance) write(batch *indexBatch) error {
+	if err := i.waitForCompactions(); err != nil {
+		return err
+	}
+	if err := batch.buildPebbleBatch(i.db).Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	flushed, err := i.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-i.fenced.Done():
+	}
+	return i.getFailure()
+}
+
+// setBusy says whether checkpoints follow each other so quickly that compactions should wait for several.
+func (i *indexInstance) setBusy(isBusy bool) {
+	if i.isBusy.Swap(isBusy) || isBusy {
+		i.scheduler.reschedule(false)
+	}
+}
+
+func (i *indexInstance) shouldPostponeCompactions() bool {
+	if !i.isBusy.Load() {
+		return false
+	}
+	levels := i.db.Metrics().Levels
+	if levels[0].Sublevels < minBusySublevelCount {
+		i.dueSublevelCount = minBusySublevelCount + rand.Int32N(maxBusySublevelCount-minBusySublevelCount+1)
+	}
+	isOverfull := func(level pebble.LevelMetrics) bool { return level.Score > 0 && level.FillFactor > 1 }
+	return levels[0].Sublevels < i.dueSublevelCount && !slices.ContainsFunc(levels[1:len(levels)-1], isOverfull)
+}
+
+// waitForCompactions replaces the write stalls of Pebble, which a fenced instance would never leave.
+func (i *indexInstance) waitForCompactions() error {
+	for i.getFailure() == nil && i.db.Metrics().Levels[0].Sublevels >= maxSublevelCount {
+		time.Sleep(backgroundRetryDelay)
+	}
+	return i.getFailure()
+}
+
+func (i *indexInstance) close() {
+	i.users.Wait()
+	if err := i.db.Close(); err != nil && i.getFailure() == nil {
+		i.owner.logger.Warn("cannot close the index", "error", err)
+	}
+	i.fence(ErrClosed)
+}
+
+// classifyError makes a corruption match ErrCorrupt, and reports it.
+func (i *indexInstance) classifyError(err error) error {
+	if err == nil || (!pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt)) {
+		return err
+	}
+	if !i.reportDamage(err) {
+		return fmt.Errorf("the index is being reopened: %v", err)
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// reportDamage returns false for a file that the successor of a fenced instance may have deleted.
+func (i *indexInstance) reportDamage(err error) bool {
+	if i.getFailure() != nil && errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	i.owner.onDamage(err)
+	return true
+}
+
+func (i *indexInstance) handleBackgroundError(err error) {
+	if !errors.Is(err, vfs.ErrUnsupported) {
+		i.fence(err)
+		time.Sleep(backgroundRetryDelay)
+	}
+}
+
+// Infof implements pebble.Logger.
+func (i *indexInstance) Infof(string, ...any) {}
+
+// Errorf implements pebble.Logger.
+func (i *indexInstance) Errorf(format string, arguments ...any) {
+	if i.getFailure() == nil {
+		i.owner.logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Fatalf implements pebble.Logger. No I/O error reaches it, so it reports a bug.
+func (i *indexInstance) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

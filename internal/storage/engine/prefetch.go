@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"ecstore/internal/base/prefetch"
+	"ecstore/internal/protocol"
+)
+
+// MaxPrefetchCount keys fit in the first-level cache together.
+const MaxPrefetchCount = 32
+
+// stateAddresses holds the addresses that an entry points to. They may be stale.
+type stateAddresses struct {
+	marker  atomic.Uintptr
+	strings [1 + protocol.RegisterCount]atomic.Uintptr
+	// partition and recentChange are what the next change will write.
+	partition, recentChange atomic.Uintptr
+}
+
+func (a *stateAddresses) update(state *protocol.State) {
+	if storeAddress(&a.marker, unsafe.Pointer(state.Marker)) && state.Marker != nil {
+		storeAddress(&a.strings[protocol.RegisterCount], unsafe.Pointer(unsafe.StringData(state.Marker.Attributes)))
+	}
+	for register, value := range state.Values {
+		storeAddress(&a.strings[register], unsafe.Pointer(unsafe.StringData(value)))
+	}
+}
+
+func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged bool) {
+	if isChanged = target.Load() != uintptr(pointer); isChanged {
+		target.Store(uintptr(pointer))
+	}
+	return isChanged
+}
+
+// PrefetchHint names a key that is about to be viewed or changed.
+type PrefetchHint struct {
+	Key string
+	// IsConfirm says that the change is applied on arrival.
+	IsChange, IsConfirm bool
+	// NeedsValues says that the whole marker and the register values will be read.
+	NeedsValues bool
+}
+
+// Prefetch starts loading the cached states of keys into the processor cache. It never waits. Each
+// loop follows one pointer for all keys, so that a batch waits for memory three times in total.
+func (s *Store) Prefetch(hints []PrefetchHint) {
+	var hashes [MaxPrefetchCount]uint64
+	var entries [MaxPrefetchCount]*entry
+	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
+		for index, hint := range chunk {
+			_, hashes[index] = s.cache.findShard(hint.Key)
+			s.cache.prefetchSlots(hashes[index])
+		}
+		for index, hash := range hashes[:len(chunk)] {
+			shard := &s.cache.shards[hash%shardCount]
+			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
+				shard.prefetchEncoded(hash)
+			} else if chunk[index].IsChange {
+				prefetch.OwnValue(entries[index])
+			} else {
+				prefetch.LoadValue(entries[index])
+			}
+		}
+		for index, e := range entries[:len(chunk)] {
+			if e != nil {
+				e.addresses.prefetchState(chunk[index].NeedsValues)
+				if chunk[index].IsConfirm {
+					e.addresses.prefetchChange()
+				}
+			}
+		}
+	}
+}
+
+// prefetchSlots loads what a lookup of hash reads first.
+func (c *keyCache) prefetchSlots(hash uint64) {
+	shardIndex := int(hash % shardCount)
+	slots := c.shards[shardIndex].table.getSlots()
+	prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
+	prefetch.OwnValue(&c.shards[shardIndex].mutex)
+	if c.hasEncoded.Load() {
+		prefetch.LoadRange(c.address+uintptr(shardIndex*c.shardBytes+getBucketOffset(hash, c.tableBytes)), 1)
+	}
+}
+
+func (shard *cacheShard) prefetchEncoded(hash uint64) {
+	if shard.mutex.TryLock() {
+		shard.encoded.prefetchRecord(hash)
+		shard.mutex.Unlock()
+	}
+}
+
+func (a *stateAddresses) prefetchState(needsValues bool) {
+	if !needsValues {
+		prefetch.LoadRange(a.marker.Load(), unsafe.Offsetof(protocol.Marker{}.Holders))
+		return
+	}
+	prefetch.LoadRange(a.marker.Load(), unsafe.Sizeof(protocol.Marker{}))
+	for index := range a.strings {
+		prefetch.LoadRange(a.strings[index].Load(), 1)
+	}
+}
+
+func (a *stateAddresses) prefetchChange() {
+	prefetch.OwnRange(a.partition.Load(), unsafe.Sizeof(partitionState{}))
+	prefetch.OwnRange(a.recentChange.Load(), unsafe.Sizeof(recentChange{}))
+}
+
+// prefetchEntries loads entries with everything that encoding them reads.
+func prefetchEntries(entries []*entry) {
+	for _, e := range entries {
+		prefetch.LoadValue(e)
+	}
+	for _, e := range entries {
+		e.addresses.prefetchState(true)
+	}
+}
+
+// prefetchDistance is how many operations the committer prefetches ahead, per pointer.
+const prefetchDistance = 3
+
+// prefetchOperations prepares for applying the operations that follow operations[0].
+func prefetchOperations(operations []*operation) {
+	if len(operations) > 3*prefetchDistance {
+		prefetch.OwnValue(operations[3*prefetchDistance])
+	}
+	if len(operations) > 2*prefetchDistance {
+		o := operations[2*prefetchDistance]
+		prefetch.OwnValue(o.entry)
+		if prefetcher, isPrefetcher := o.completion.(Prefetcher); isPrefetcher {
+			prefetcher.Prefetch()
+		}
+	}
+	if len(operations) > prefetchDistance {
+		if o := operations[prefetchDistance]; o.entry != nil {
+			o.entry.addresses.prefetchState(false)
+			o.entry.addresses.prefetchChange()
+			prefetch.OwnValue(&o.entry.shard.mutex)
+			prefetch.LoadValue(o.mutation.State.Marker)
+		}
+	}
+}

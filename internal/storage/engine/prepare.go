@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"ecstore/internal/protocol"
+)
+
+const (
+	maxLoadConcurrency = 16
+	// loadsPerGoroutine keeps a few lookups, which the block cache usually serves, on one goroutine.
+	loadsPerGoroutine = 4
+)
+
+// prepareOperations pins everything that applying operations needs. An operation for which that
+// fails gets an error and no record, so the log holds only changes that memory has too.
+func (s *Store) prepareOperations(operations []*operation) {
+	var misses []*operation
+	for _, o := range operations {
+		if o.entry == nil && o.hasKeyState() {
+			o.entry = s.cache.pin(o.key)
+		}
+		if (o.entry == nil && o.hasKeyState()) || o.kind == recordPiece || o.kind == recordComposition {
+			misses = append(misses, o)
+		}
+	}
+	if len(misses) != 0 {
+		runConcurrently(len(misses), func(index int) { misses[index].err = s.loadDependencies(misses[index]) })
+	}
+}
+
+func (s *Store) loadDependencies(o *operation) (err error) {
+	if o.entry == nil && o.hasKeyState() {
+		if o.entry, err = s.pinEntry(o.key); err != nil {
+			return err
+		}
+	}
+	switch {
+	case o.kind == recordPiece && (o.pieceOffset != 0 || o.isMove()):
+		// A blob that does not exist yet may be begun by an earlier piece of the same group.
+		if _, err = s.pinBlobFor(o, o.blobID); errors.Is(err, ErrNotFound) {
+			return nil
+		}
+	case o.kind == recordComposition:
+		if o.sources != nil {
+			if err = s.resolveSources(o); err != nil {
+				return err
+			}
+		}
+		for _, child := range o.children {
+			if _, err = s.pinBlobFor(o, child.getBlobID()); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func (s *Store) pinBlobFor(o *operation, id blobID) (*blob, error) {
+	b, err := s.pinBlob(id)
+	if err == nil {
+		o.blobs = append(o.blobs, b)
+	}
+	return b, err
+}
+
+// resolveSources encodes the composition o with the blobs of its sources, so that a replay does not
+// depend on the source keys.
+func (s *Store) resolveSources(o *operation) error {
+	fragments, errs := make([]protocol.Fragment, len(o.sources)), make([]error, len(o.sources))
+	runConcurrently(len(o.sources), func(index int) {
+		fragments[index], errs[index] = s.findSource(o.sources[index], o.mutation.Fragment.Index)
+	})
+	var size int64
+	for index, fragment := range fragments {
+		if errs[index] != nil {
+			return errs[index]
+		}
+		size += fragment.Size
+		o.children = append(o.children, extent{size, fragment.Location})
+	}
+	// o.key aliases o.encoded, so the new encoding needs another buffer.
+	o.encoded = o.encode(make([]byte, 0, cap(o.encoded)))
+	return nil
+}
+
+func (s *Store) findSource(source protocol.Source, index protocol.Slot) (protocol.Fragment, error) {
+	state, err := s.GetState(source.Key)
+	if err != nil {
+		return protocol.Fragment{}, err
+	}
+	fragments := s.AppendFragments(nil, source.Key, &state, source.Version)
+	position := slices.IndexFunc(fragments, func(f protocol.Fragment) bool { return f.Index == index })
+	if position < 0 {
+		return protocol.Fragment{}, fmt.Errorf("%w: source_key=%q version=%x index=%d", ErrNotFound, source.Key, source.Version, index)
+	}
+	return fragments[position], nil
+}
+
+// runConcurrently calls run for each index below count, and returns when all calls have.
+func runConcurrently(count int, run func(index int)) {
+	var next atomic.Int64
+	runRemaining := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	var group sync.WaitGroup
+	for range min(count/loadsPerGoroutine, maxLoadConcurrency) - 1 {
+		group.Go(runRemaining)
+	}
+	runRemaining()
+	group.Wait()
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+
+	"ecstore/internal/protocol"
+)
+
+// ReadOverheadBytes bounds the bytes of a log record other than its key and its fragment bytes.
+const ReadOverheadBytes = 96
+
+// ReadFragment appends the verified bytes of a whole fragment of key to buffer. It does not
+// allocate if buffer has a spare capacity of fragment.Size + len(key) + ReadOverheadBytes. With an
+// error it returns buffer at its original length.
+func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
+	if !isBlobLocation(fragment.Location) {
+		return s.readSingleRecord(buffer, key, fragment, true)
+	}
+	originalLength := len(buffer)
+	err := s.visitPieces(blobID(fragment.Location.Segment), func(data []byte) error {
+		buffer = append(buffer, data...)
+		return nil
+	})
+	if err != nil {
+		return buffer[:originalLength], err
+	}
+	return buffer, nil
+}
+
+// VerifyFragment is ReadFragment without the bytes, in bounded memory.
+func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
+	if isBlobLocation(fragment.Location) {
+		return s.visitPieces(blobID(fragment.Location.Segment), func([]byte) error { return nil })
+	}
+	_, err := s.readSingleRecord(nil, key, fragment, true)
+	return err
+}
+
+// TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk.
+func (s *Store) TryReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
+	if isBlobLocation(fragment.Location) {
+		return buffer, ErrWouldBlock
+	}
+	return s.readSingleRecord(buffer, key, fragment, false)
+}
+
+func (s *Store) readSingleRecord(buffer []byte, key string, fragment *protocol.Fragment, mayBlock bool) ([]byte, error) {
+	g, err := s.segments.pin(fragment.Location.Segment)
+	if err != nil {
+		return buffer, err
+	}
+	defer g.unpin()
+	buffer = slices.Grow(buffer, int(fragment.Location.Length))
+	var r record
+	if err := s.readRecord(&r, buffer[len(buffer):], g, fragment.Location, mayBlock); err != nil {
+		return buffer, err
+	}
+	stored := &r.mutation.Fragment
+	if r.kind != recordFragment || r.key != key || stored.Version != fragment.Version || stored.Index != fragment.Index {
+		return buffer, fmt.Errorf("%w: the record in segment=%016x at offset=%d belongs to another fragment",
+			ErrCorrupt, g.id, fragment.Location.Offset)
+	}
+	return append(buffer, r.data...), nil
+}
+
+// readRecord reads, verifies and decodes a record of the pinned segment g, in the capacity of buffer.
+func (s *Store) readRecord(r *record, buffer []byte, g *segment, location protocol.Location, mayBlock bool) error {
+	buffer = buffer[:location.Length]
+	if mayBlock {
+		if err := s.readSegment(g, buffer, int64(location.Offset)); err != nil {
+			return err
+		}
+	} else if file := g.file.Load(); file == nil || !tryReadCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) {
+		return ErrWouldBlock
+	}
+	if err := verifyChecksum(buffer, location); err != nil {
+		return err
+	}
+	return r.decode(buffer)
+}
+
+// readSegment fills buffer from the pinned segment g. A truncated file and a media error are ErrCorrupt.
+func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
+	file, err := s.segments.getFile(g)
+	if err != nil {
+		return err
+	}
+	count, err := file.ReadAt(buffer, offset)
+	if count == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: read segment=%016x at offset=%d: %v", ErrCorrupt, g.id, offset, err)
+	}
+	return fmt.Errorf("read segment=%016x at offset=%d: %w", g.id, offset, err)
+}
+
+// pinnedExtent is an extent of a blob. If it is a piece, segment is pinned.
+type pinnedExtent struct {
+	extent
+	start   int64
+	segment *segment
+}
+
+// pinExtent returns the extent of the pinned blob b that contains offset, or io.EOF. Looking it up
+// and pinning its segment is atomic, so compaction cannot come in between.
+func (s *Store) pinExtent(b *blob, offset int64) (pinned pinnedExtent, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := b.findExtent(offset)
+	if index == len(b.extents) {
+		return pinned, io.EOF
+	}
+	pinned.extent, pinned.start = b.extents[index], b.getStart(index)
+	if !isBlobLocation(pinned.location) {
+		pinned.segment, err = s.segments.pin(pinned.location.Segment)
+	}
+	return pinned, err
+}
+
+// visitPieces calls visit with the verified bytes of each piece of a blob, in order.
+func (s *Store) visitPieces(id blobID, visit func(data []byte) error) error {
+	b, err := s.pinBlob(id)
+	if err != nil {
+		return err
+	}
+	defer s.unpinBlob(b)
+	for offset := int64(0); ; {
+		pinned, err := s.pinExtent(b, offset)
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+		case pinned.segment == nil:
+			err = s.visitPieces(pinned.getBlobID(), visit)
+		default:
+			err = s.visitPiece(id, pinned, visit)
+		}
+		if err != nil {
+			return err
+		}
+		offset = pinned.end
+	}
+}
+
+func (s *Store) visitPiece(id blobID, piece pinnedExtent, visit func(data []byte) error) error {
+	scratch := newOperation(int(piece.location.Length))
+	defer s.releaseOperation(scratch)
+	r := &scratch.record
+	err := s.readRecord(r, scratch.encoded, piece.segment, piece.location, true)
+	piece.segment.unpin()
+	if err != nil {
+		return err
+	}
+	if r.kind != recordPiece || r.blobID != id || r.pieceOffset != piece.start {
+		return fmt.Errorf("%w: the record in segment=%016x at offset=%d belongs to another blob",
+			ErrCorrupt, piece.location.Segment, piece.location.Offset)
+	}
+	return visit(r.data)
+}

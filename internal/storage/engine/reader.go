@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	"ecstore/internal/protocol"
+)
+
+// FragmentReader reads byte ranges of one fragment, which stays readable until Close.
+type FragmentReader struct {
+	store *Store
+	size  int64
+
+	// mutex is held for reading by each ReadAt, so Close waits for them.
+	mutex sync.RWMutex
+	// Either record or blob is set, until Close.
+	record pinnedExtent
+	blob   *blob
+}
+
+// OpenFragment pins a fragment of key. It may read the index.
+func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
+	reader := &FragmentReader{store: s, size: fragment.Size}
+	var err error
+	if location := fragment.Location; isBlobLocation(location) {
+		reader.blob, err = s.pinBlob(blobID(location.Segment))
+	} else {
+		reader.record.extent = extent{fragment.Size, location}
+		reader.record.segment, err = s.segments.pin(location.Segment)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open a fragment of key=%q: %w", key, err)
+	}
+	return reader, nil
+}
+
+// Size returns the length of the fragment.
+func (r *FragmentReader) Size() int64 { return r.size }
+
+// ReadAt implements io.ReaderAt. It does not verify the bytes, which carry their own checksums.
+func (r *FragmentReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	switch {
+	case offset < 0:
+		return 0, fmt.Errorf("%w: offset=%d is negative", ErrInvalid, offset)
+	case r.blob != nil:
+		return r.store.readBlobRange(r.blob, buffer, offset)
+	case r.record.segment == nil:
+		return 0, fmt.Errorf("%w: the fragment reader is closed", ErrInvalid)
+	case offset < r.size:
+		count, err = r.store.readRecordRange(r.record, buffer[:min(int64(len(buffer)), r.size-offset)], offset)
+	}
+	if err == nil && count < len(buffer) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+// Close unpins the fragment. It can be called more than once.
+func (r *FragmentReader) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.blob != nil {
+		r.store.unpinBlob(r.blob)
+	}
+	if r.record.segment != nil {
+		r.record.segment.unpin()
+	}
+	r.blob, r.record.segment = nil, nil
+	return nil
+}
+
+func (s *Store) readBlobRange(b *blob, buffer []byte, offset int64) (total int, err error) {
+	for total < len(buffer) {
+		pinned, err := s.pinExtent(b, offset)
+		if err != nil {
+			return total, err
+		}
+		window := buffer[total:][:min(int64(len(buffer)-total), pinned.end-offset)]
+		var count int
+		if pinned.segment == nil {
+			count, err = s.readChildRange(pinned.getBlobID(), window, offset-pinned.start)
+		} else {
+			count, err = s.readRecordRange(pinned, window, offset)
+			pinned.segment.unpin()
+		}
+		if total, offset = total+count, offset+int64(count); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (s *Store) readChildRange(id blobID, buffer []byte, offset int64) (int, error) {
+	child, err := s.pinBlob(id)
+	if err != nil {
+		return 0, err
+	}
+	defer s.unpinBlob(child)
+	return s.readBlobRange(child, buffer, offset)
+}
+
+// readRecordRange relies on the fragment bytes being the last bytes of their record.
+func (s *Store) readRecordRange(piece pinnedExtent, buffer []byte, offset int64) (int, error) {
+	recordEnd := int64(piece.location.Offset) + int64(piece.location.Length)
+	if err := s.readSegment(piece.segment, buffer, recordEnd-(piece.end-offset)); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
+}

@@ -1,0 +1,230 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// recordKind selects the body of a log record. The values are part of the format.
+type recordKind uint8
+
+const (
+	// recordMutation is any mutation but a land.
+	recordMutation recordKind = iota + 1
+	// recordFragment lands a fragment whose bytes are all in the record.
+	recordFragment
+	// recordPiece extends a blob, and lands it unless hasMore is set.
+	recordPiece
+	// recordComposition lands a blob that is the concatenation of other blobs.
+	recordComposition
+	// recordPurge removes a key.
+	recordPurge
+	// recordNamed sets or deletes a named record.
+	recordNamed
+)
+
+const (
+	// recordHeaderBytes holds the checksum and the length of a record.
+	recordHeaderBytes = 8
+	maxRecordBytes    = 4 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// record is the decoded form of a log record. key and data alias the encoding.
+type record struct {
+	kind recordKind
+	// key is the name of a named record.
+	key       string
+	partition protocol.PartitionID
+	mutation  protocol.Mutation
+
+	blobID      blobID
+	pieceOffset int64
+	hasMore     bool
+	children    []extent
+
+	// movedFrom is set in the copy that compaction makes of a fragment or a piece.
+	movedFrom protocol.Location
+	data      []byte
+}
+
+func (r *record) isMove() bool { return r.movedFrom.Length != 0 }
+
+func (r *record) hasFragmentBytes() bool { return r.kind == recordFragment || r.kind == recordPiece }
+
+// hasKeyState reports whether applying r needs the state of its key.
+func (r *record) hasKeyState() bool {
+	if r.kind == recordPiece {
+		return !r.hasMore && !r.isMove()
+	}
+	return r.kind != 0 && r.kind != recordNamed
+}
+
+// encode overwrites buffer with the encoding of r, and makes r.key and r.data alias it. The
+// checksum is not yet bound to a location.
+func (r *record) encode(destination []byte) []byte {
+	destination = append(destination[:0], make([]byte, recordHeaderBytes)...)
+	destination = wire.AppendString(append(destination, byte(r.kind)), r.key)
+	keyEnd := len(destination)
+	destination = wire.AppendUvarint(destination, uint64(r.partition))
+	switch r.kind {
+	case recordMutation:
+		destination = appendMutation(destination, &r.mutation)
+	case recordFragment, recordPiece, recordComposition:
+		destination = r.appendLand(destination)
+	}
+	destination = append(destination, r.data...)
+	r.key = buffer.AliasString(destination[keyEnd-len(r.key) : keyEnd])
+	r.data = destination[len(destination)-len(r.data):]
+	binary.LittleEndian.PutUint32(destination[4:], uint32(len(destination)))
+	binary.LittleEndian.PutUint32(destination, crc32.Checksum(destination[4:], castagnoli))
+	return destination
+}
+
+func (r *record) appendLand(buffer []byte) []byte {
+	fragment := &r.mutation.Fragment
+	buffer = wire.AppendInstant(appendFragmentID(buffer, fragment), fragment.Landed)
+	if r.kind != recordFragment {
+		buffer = wire.AppendUint64(buffer, uint64(r.blobID))
+	}
+	if r.kind == recordComposition {
+		return appendExtents(buffer, r.children)
+	}
+	if r.kind == recordPiece {
+		buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(r.pieceOffset)), r.hasMore)
+	}
+	if buffer = wire.AppendBool(buffer, r.isMove()); r.isMove() {
+		buffer = appendLocation(buffer, r.movedFrom)
+	}
+	return buffer
+}
+
+// decode overwrites r with a record whose checksum has been verified.
+func (r *record) decode(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	reader.ReadRaw(recordHeaderBytes)
+	*r = record{kind: recordKind(reader.ReadUint8())}
+	r.key = buffer.AliasString(reader.ReadBytes(wire.MaxKeyLength))
+	r.partition = protocol.PartitionID(reader.ReadUvarint32())
+	switch r.kind {
+	case recordMutation:
+		readMutation(&reader, &r.mutation)
+	case recordFragment, recordPiece, recordComposition:
+		r.readLand(&reader)
+	case recordPurge, recordNamed:
+	default:
+		reader.Fail("unknown record_kind=%d", r.kind)
+	}
+	if r.hasFragmentBytes() || r.kind == recordNamed {
+		r.data = reader.ReadRaw(reader.Len())
+	}
+	return finishDecoding(&reader, "log record")
+}
+
+func (r *record) readLand(reader *wire.Reader) {
+	r.mutation.Kind = protocol.MutationLand
+	readFragmentID(reader, &r.mutation.Fragment)
+	r.mutation.Fragment.Landed = reader.ReadInstant()
+	if r.kind != recordFragment {
+		r.blobID = blobID(reader.ReadUint64())
+	}
+	if r.kind == recordComposition {
+		r.children = readExtents(reader)
+		return
+	}
+	if r.kind == recordPiece {
+		r.pieceOffset, r.hasMore = reader.ReadSize(), reader.ReadBool()
+	}
+	if reader.ReadBool() {
+		r.movedFrom = readLocation(reader)
+	}
+}
+
+func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
+	buffer = append(buffer, byte(m.Kind))
+	switch m.Kind {
+	case protocol.MutationCommit:
+		return wire.AppendConfirmed(wire.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID)
+	case protocol.MutationConfirm:
+		return append(wire.AppendBool(wire.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
+	case protocol.MutationDropFragment:
+		return appendFragmentID(buffer, &m.Fragment)
+	case protocol.MutationAbstain:
+		return append(buffer, byte(m.Abstention))
+	case protocol.MutationForget:
+		return wire.AppendStateID(buffer, &m.State.ID)
+	}
+	return buffer
+}
+
+func readMutation(reader *wire.Reader, m *protocol.Mutation) {
+	switch m.Kind = protocol.MutationKind(reader.ReadUint8()); m.Kind {
+	case protocol.MutationCommit:
+		m.State = reader.ReadState()
+		m.Confirmed = reader.ReadConfirmed(&m.State.ID)
+	case protocol.MutationConfirm:
+		m.Confirmed, m.Complete, m.Home = reader.ReadStateID(), reader.ReadBool(), reader.ReadSlot()
+	case protocol.MutationDropFragment:
+		readFragmentID(reader, &m.Fragment)
+	case protocol.MutationAbstain:
+		m.Abstention = reader.ReadReplicaState()
+	case protocol.MutationForget:
+		m.State.ID = reader.ReadStateID()
+	default:
+		reader.Fail("unknown mutation_kind=%d", m.Kind)
+	}
+}
+
+func appendFragmentID(buffer []byte, fragment *protocol.Fragment) []byte {
+	return append(wire.AppendVersionID(buffer, fragment.Version), byte(fragment.Index))
+}
+
+func readFragmentID(reader *wire.Reader, fragment *protocol.Fragment) {
+	fragment.Version, fragment.Index = reader.ReadVersionID(), reader.ReadSlot()
+}
+
+func appendLocation(buffer []byte, location protocol.Location) []byte {
+	buffer = wire.AppendUint64(buffer, location.Segment)
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(location.Offset)), uint64(location.Length))
+}
+
+func readLocation(reader *wire.Reader) protocol.Location {
+	return protocol.Location{
+		Segment: reader.ReadUint64(),
+		Offset:  reader.ReadUvarint32(),
+		Length:  uint32(reader.ReadBounded("record_length", maxRecordBytes)),
+	}
+}
+
+func finishDecoding(reader *wire.Reader, subject string) error {
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrCorrupt, subject, err)
+	}
+	return nil
+}
+
+// getLocationMask returns the value that binds a checksum to a location, so that a misdirected
+// read and the stale contents of a recycled segment fail verification.
+func getLocationMask(location protocol.Location) uint32 {
+	return uint32(location.Segment) ^ uint32(location.Segment>>32)*0x9e3779b1 ^ location.Offset
+}
+
+func getRecordLength(encoded []byte) uint32 { return binary.LittleEndian.Uint32(encoded[4:]) }
+
+func bindChecksum(encoded []byte, location protocol.Location) {
+	binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)^getLocationMask(location))
+}
+
+func verifyChecksum(encoded []byte, location protocol.Location) error {
+	if len(encoded) < recordHeaderBytes ||
+		binary.LittleEndian.Uint32(encoded) != crc32.Checksum(encoded[4:], castagnoli)^getLocationMask(location) {
+		return fmt.Errorf("%w: checksum mismatch in segment=%016x at offset=%d", ErrCorrupt, location.Segment, location.Offset)
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// unknownEnd is the end of a segment that has no successor to tell it.
+const unknownEnd = math.MaxUint32
+
+// replaySpan is the part of one segment that follows the checkpoint.
+type replaySpan struct {
+	segment    uint64
+	start, end uint32
+}
+
+// noteDamage keeps the first evidence that acknowledged changes may be lost.
+func (s *Store) noteDamage(format string, arguments ...any) {
+	if s.recovery.Damage == nil {
+		s.recovery.Damage = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// replayLog applies the groups after s.applied. No other goroutine is running yet.
+func (s *Store) replayLog() error {
+	s.isReplaying = true
+	defer func() { s.isReplaying = false }()
+	spans, err := s.findReplaySpans()
+	if err != nil {
+		return err
+	}
+	for _, span := range spans {
+		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
+		if err != nil {
+			return err
+		}
+	}
+	s.applied.isSealed = true
+	return nil
+}
+
+// withGroupReader syncs the segment first: after a process crash the page cache can hold a group
+// that the disk does not, and the replay is about to report it as durable.
+func (s *Store) withGroupReader(id uint64, use func(*groupReader) error) error {
+	g, err := s.segments.pin(id)
+	if err == nil {
+		defer g.unpin()
+		reader := groupReader{segment: id}
+		file, openErr := s.segments.getFile(g)
+		if err = openErr; err == nil {
+			if err := file.SyncData(); err != nil {
+				return fmt.Errorf("sync segment=%016x: %w", id, err)
+			}
+			reader.file = file
+			return use(&reader)
+		}
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {
+		s.noteDamage("segment=%016x of the log tail is missing", id)
+		return nil
+	}
+	return err
+}
+
+// findReplaySpans follows the links from the newest segment back to the checkpoint. They give the
+// exact end of every segment but the newest, and bypass segments whose only write failed.
+func (s *Store) findReplaySpans() (spans []replaySpan, err error) {
+	checkpoint := s.applied
+	expected, isLinked := logPosition{}, false
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.segments.byID))) {
+		if id <= checkpoint.segment {
+			break
+		}
+		if isLinked && id > expected.segment {
+			continue
+		}
+		var header groupHeader
+		var isFound bool
+		if err := s.withGroupReader(id, func(reader *groupReader) (err error) {
+			header, isFound, err = reader.findHeader(0)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		end := uint32(unknownEnd)
+		if isLinked && id == expected.segment && isFound {
+			end = expected.offset
+		} else if isLinked {
+			s.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.segment)
+		}
+		if isLinked = isFound; isFound {
+			spans, expected = append(spans, replaySpan{id, 0, end}), header.previous
+		}
+	}
+	last := replaySpan{checkpoint.segment, checkpoint.offset, unknownEnd}
+	if isLinked && expected.segment == checkpoint.segment {
+		last.end = expected.offset
+	} else if isLinked {
+		s.noteDamage("segment=%016x of the log tail is missing", expected.segment)
+	}
+	if !checkpoint.isSealed {
+		spans = append(spans, last)
+	}
+	slices.Reverse(spans)
+	return spans, nil
+}
+
+func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
+	g := s.segments.byID[span.segment]
+	if g.fileBytes < int64(span.start) {
+		s.noteDamage("segment=%016x is truncated to size=%d, before the checkpoint", g.id, g.fileBytes)
+	}
+	// The segment must stay until a checkpoint is past it, even if it has no live record.
+	s.adjustLiveBytes(g, 0)
+	s.applied = appliedPosition{logPosition: logPosition{span.segment, span.start}}
+	for offset := span.start; offset < span.end; {
+		header, isFound, err := reader.findHeader(offset)
+		if err != nil {
+			return err
+		}
+		isFound = isFound && header.start.offset < span.end
+		if (isFound && header.start.offset != offset) || (!isFound && span.end != unknownEnd) {
+			s.noteDamage("segment=%016x has no valid group at offset=%d", span.segment, offset)
+		}
+		if !isFound {
+			return nil
+		}
+		if err := s.replayGroup(reader, &header, span.end != unknownEnd); err != nil {
+			return err
+		}
+		offset = header.getEnd()
+	}
+	return nil
+}
+
+// replayGroup discards a group with an invalid record if it is the last of the log, because then it
+// is a torn write. Any other group was synced, so its valid records are salvaged.
+func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSynced bool) error {
+	operations, cause, err := decodeGroup(reader, header)
+	defer func() {
+		for _, o := range operations {
+			s.releaseOperation(o)
+		}
+	}()
+	if err == nil && cause != nil && !isKnownSynced {
+		if _, isKnownSynced, err = reader.findHeader(header.getEnd()); !isKnownSynced {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if cause != nil {
+		s.noteDamage("a synced group is damaged: %v", cause)
+	}
+	// A composition begins a group, so its children exist before the group is prepared.
+	s.prepareOperations(operations)
+	for _, o := range operations {
+		if o.err == nil {
+			s.applyOperation(o, 0)
+		} else if !errors.Is(o.err, ErrNotFound) {
+			return o.err
+		}
+	}
+	s.recovery.ReplayedRecordCount += len(operations)
+	s.advancePosition(logPosition{header.start.segment, header.getEnd()})
+	if s.isRebuilding && s.dirty.isDue {
+		return s.writeCheckpoint()
+	}
+	return nil
+}
+
+// decodeGroup returns the valid records of a group, and in cause what is wrong with the others.
+func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operation, cause, err error) {
+	group, err := reader.read(header.start.offset, header.length)
+	if err != nil {
+		return nil, nil, err
+	}
+	for location, encoded := range splitRecords(header, group) {
+		invalid := verifyChecksum(encoded, location)
+		if invalid == nil {
+			o := newOperation(len(encoded))
+			o.encoded, o.location = append(o.encoded, encoded...), location
+			if invalid = o.decode(o.encoded); invalid == nil {
+				operations = append(operations, o)
+			}
+		}
+		if cause == nil {
+			cause = invalid
+		}
+	}
+	return operations, cause, nil
+}

@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix       = ".segment"
+	maxOpenSegmentCount = 1024
+)
+
+// segment is one file of the log. Its ID has a counter in the upper half, which orders the log, and
+// a random lower half, so that the bytes of a fragment cannot imitate a group of a later segment.
+type segment struct {
+	id uint64
+	// pinCount keeps the file open and prevents recycling. It rises from 0 only under segmentTable.mutex.
+	pinCount atomic.Int32
+	file     atomic.Pointer[vfs.File]
+	// descriptor is that of file. Asking the file would cost each read three cache misses.
+	descriptor atomic.Uintptr
+
+	// The remaining fields are guarded by Store.mutex.
+	fileBytes int64
+	// liveBytes is the length of the records that a key state or a blob refers to.
+	liveBytes int64
+	isActive  bool
+	// generation is that of the checkpoint that records the latest change.
+	generation generation
+	// readableUntil is the end of the grace period of the last record that died.
+	readableUntil time.Duration
+	// nextCompaction postpones another attempt after compaction has left live records behind.
+	nextCompaction time.Duration
+}
+
+func (g *segment) unpin() { g.pinCount.Add(-1) }
+
+// segmentTable finds segments by ID for readers, and bounds the number of open files.
+type segmentTable struct {
+	fs        vfs.FS
+	directory string
+
+	// mutex guards both maps. byID changes only under Store.mutex too, so either one permits reading it.
+	mutex sync.RWMutex
+	// pinnedCount counts the reads since the last group. It shares a cache line with mutex.
+	pinnedCount atomic.Int64
+	byID        map[uint64]*segment
+	open        map[*segment]struct{}
+	isClosed    bool
+}
+
+func (t *segmentTable) getPath(id uint64) string {
+	return t.fs.PathJoin(t.directory, fmt.Sprintf("%016x%s", id, segmentSuffix))
+}
+
+func parseSegmentName(name string) (id uint64, isSegment bool) {
+	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
+	id, err := strconv.ParseUint(digits, 16, 64)
+	return id, hasSuffix && len(digits) == 16 && err == nil
+}
+
+func (t *segmentTable) add(g *segment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byID[g.id] = g
+}
+
+// pin returns ErrNotFound if the segment has been recycled.
+func (t *segmentTable) pin(id uint64) (*segment, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.isClosed {
+		return nil, ErrClosed
+	}
+	g := t.byID[id]
+	if g == nil {
+		return nil, fmt.Errorf("%w: segment=%016x has been recycled", ErrNotFound, id)
+	}
+	g.pinCount.Add(1)
+	t.pinnedCount.Add(1)
+	return g, nil
+}
+
+// getFile returns the file of a pinned segment, and opens it if necessary.
+func (t *segmentTable) getFile(g *segment) (vfs.File, error) {
+	if file := g.file.Load(); file != nil {
+		return *file, nil
+	}
+	file, err := t.fs.Open(t.getPath(g.id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.attachFile(g, file)
+}
+
+// attachFile makes file that of the pinned segment g, unless it has one, and returns the one in use.
+func (t *segmentTable) attachFile(g *segment, file vfs.File) (vfs.File, error) {
+	disableAccessTimes(file)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return nil, errors.Join(ErrClosed, file.Close())
+	}
+	if attached := g.file.Load(); attached != nil {
+		_ = file.Close()
+		return *attached, nil
+	}
+	g.descriptor.Store(file.Fd())
+	g.file.Store(&file)
+	t.open[g] = struct{}{}
+	for other := range t.open {
+		if len(t.open) <= maxOpenSegmentCount {
+			break
+		}
+		if other.pinCount.Load() == 0 {
+			t.closeFile(other)
+		}
+	}
+	return file, nil
+}
+
+// closeFile ignores the result of Close, because every acknowledged write has been synced.
+func (t *segmentTable) closeFile(g *segment) {
+	if file := g.file.Swap(nil); file != nil {
+		_ = (*file).Close()
+		delete(t.open, g)
+	}
+}
+
+// tryRemove makes g unreachable for readers, unless it is pinned.
+func (t *segmentTable) tryRemove(g *segment) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if g.pinCount.Load() != 0 {
+		return false
+	}
+	t.closeFile(g)
+	delete(t.byID, g.id)
+	return true
+}
+
+func (t *segmentTable) close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isClosed = true
+	for g := range t.open {
+		t.closeFile(g)
+	}
+}

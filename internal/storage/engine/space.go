@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// spaceAccount totals the segments. It is guarded by Store.mutex.
+type spaceAccount struct {
+	// fileBytes and liveBytes are sums over the segment table.
+	fileBytes, liveBytes int64
+	// empty holds the sealed segments without live records, which wait for a checkpoint, for the
+	// grace period or for readers.
+	empty map[*segment]struct{}
+	// free holds files that nothing refers to, oldest first. They keep their names until reuse.
+	free []freeFile
+}
+
+type freeFile struct {
+	id        uint64
+	fileBytes int64
+	freed     time.Duration
+}
+
+// registerSegment requires s.mutex.
+func (s *Store) registerSegment(g *segment) {
+	s.segments.add(g)
+	s.space.fileBytes += g.fileBytes
+	s.space.liveBytes += g.liveBytes
+	if g.liveBytes == 0 && !g.isActive {
+		s.space.empty[g] = struct{}{}
+	}
+}
+
+// addLiveRecord requires s.mutex.
+func (s *Store) addLiveRecord(location protocol.Location) {
+	s.adjustLiveBytes(s.segments.byID[location.Segment], int64(location.Length))
+}
+
+// removeLiveRecord keeps the record readable for the grace period. It requires s.mutex.
+func (s *Store) removeLiveRecord(location protocol.Location, now time.Duration) {
+	if g := s.segments.byID[location.Segment]; g != nil {
+		g.readableUntil = now + s.options.GracePeriod
+		s.adjustLiveBytes(g, -int64(location.Length))
+	}
+}
+
+// adjustLiveBytes requires s.mutex.
+func (s *Store) adjustLiveBytes(g *segment, delta int64) {
+	if g.liveBytes == 0 {
+		delete(s.space.empty, g)
+	}
+	g.liveBytes += delta
+	s.space.liveBytes += delta
+	if g.liveBytes == 0 && !g.isActive {
+		s.space.empty[g] = struct{}{}
+	}
+	if g.generation != s.dirty.generation {
+		g.generation = s.dirty.generation
+		s.dirty.segments = append(s.dirty.segments, g)
+		s.scheduleCheckpoint()
+	}
+}
+
+// freeEmptySegments moves to the free list the segments that neither a reader nor a restart can need.
+func (s *Store) freeEmptySegments(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	durable := s.getDurableGeneration()
+	for g := range s.space.empty {
+		if g.generation <= durable && g.readableUntil <= now && s.segments.tryRemove(g) {
+			delete(s.space.empty, g)
+			s.space.fileBytes -= g.fileBytes
+			s.space.free = append(s.space.free, freeFile{g.id, g.fileBytes, now})
+		}
+	}
+}
+
+// takeFreeFile returns the newest free file, so that a surplus grows old and is deleted.
+func (s *Store) takeFreeFile() (file freeFile, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := len(s.space.free) - 1
+	if last < 0 {
+		return freeFile{}, false
+	}
+	file, s.space.free = s.space.free[last], s.space.free[:last]
+	return file, true
+}
+
+// deleteFreeFiles deletes the files that were freed no later than freedBy.
+func (s *Store) deleteFreeFiles(freedBy time.Duration) {
+	for {
+		s.mutex.Lock()
+		if len(s.space.free) == 0 || s.space.free[0].freed > freedBy {
+			s.mutex.Unlock()
+			return
+		}
+		id := s.space.free[0].id
+		s.space.free = s.space.free[1:]
+		s.mutex.Unlock()
+		s.deleteSegmentFile(id)
+	}
+}
+
+// deleteSegmentFile leaves a file that it cannot delete to the next Open.
+func (s *Store) deleteSegmentFile(id uint64) {
+	if err := s.fs.Remove(s.segments.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logFailure("cannot delete a free segment", err)
+	}
+}
+
+// checkFreeSpace updates s.isLowOnSpace. A file system that reports no usage counts as having
+// space, but none for additional garbage.
+func (s *Store) checkFreeSpace() {
+	usage, err := s.fs.GetDiskUsage(s.options.Directory)
+	s.freeDiskBytes.Store(int64(usage.AvailBytes))
+	s.isLowOnSpace.Store(err == nil && usage.AvailBytes < uint64(s.options.ReserveBytes))
+}

@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"errors"
+	"hash/maphash"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/btree"
+	"golang.org/x/time/rate"
+
+	"ecstore/internal/protocol"
+)
+
+// Store is an open data directory.
+//
+// Lock order: applyMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
+// held during completions, and none during I/O. Reading a cached key or a single-record fragment
+// takes neither applyMutex nor mutex.
+type Store struct {
+	options  Options
+	fs       vfs.FS
+	root     directory
+	lock     io.Closer
+	opened   time.Time
+	recovery Recovery
+	// earlierBoots has the last checkpointed sequence of each. It is immutable after Open.
+	earlierBoots []Position
+	// isReplaying and isRebuilding are true only during Open.
+	isReplaying, isRebuilding bool
+	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
+	checkpointMemoryBytes int64
+
+	cache    *keyCache
+	index    *index
+	segments segmentTable
+	retired  retiredTable
+	uploads  uploadTable
+	queue    operationQueue
+
+	// Owned by the committer.
+	log       logWriter
+	lazyTimer *time.Timer
+	flushers  []Flusher
+	// completedState is the copy that the current completion receives.
+	completedState protocol.KeyState
+
+	activity activityMeter
+
+	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
+	applyMutex sync.Mutex
+
+	// mutex serializes all changes of the in-memory state, and guards the fields of this block.
+	mutex      sync.Mutex
+	sequence   Sequence
+	applied    appliedPosition
+	partitions map[protocol.PartitionID]*partitionState
+	keyCounts  [filterCount]int64
+	// unindexed holds the dirty keys that the index lacks, or has in the other state table.
+	unindexed *btree.BTreeG[string]
+	named     map[string][]byte
+	blobs     map[blobID]*blob
+	releases  map[blobID]release
+	space     spaceAccount
+	dirty     dirtySet
+	// unfinished is the checkpoint that has begun and is not yet durable. Only the checkpointer sets it.
+	unfinished    *checkpoint
+	retiredBuffer []protocol.Fragment
+	confirmBuffer []byte
+
+	// uncachedQueuedCount is entry.queuedCount for the keys that were not cached at submission.
+	uncachedQueuedCount atomic.Int32
+
+	durableGeneration                               atomic.Uint64
+	freeDiskBytes                                   atomic.Int64
+	lastBlobID                                      atomic.Uint64
+	isClosed                                        atomic.Bool
+	isLowOnSpace, isBacklogged, isCheckpointFailing atomic.Bool
+	counters                                        counters
+
+	checkpointScheduled, checkpointDue, maintenanceWakeup signal
+	closing, committerStopped                             chan struct{}
+	background                                            sync.WaitGroup
+	damageOnce                                            sync.Once
+	indexDamage                                           chan error
+	failureLog                                            rate.Sometimes
+}
+
+// GetOffHeapBytes returns the part of Options.CacheBytes that the Go memory limit does not count.
+func GetOffHeapBytes(cacheBytes int64) int64 { return cacheBytes * 9 / 16 }
+
+func newStore(options Options, root directory) *Store {
+	const btreeDegree = 16
+	indexCacheBytes, encodedBytes := options.CacheBytes/8, GetOffHeapBytes(options.CacheBytes)
+	entryBytes := options.CacheBytes - indexCacheBytes - encodedBytes
+	boots := newBootTable()
+	s := &Store{
+		options: options, fs: options.FS, root: root, opened: time.Now(),
+		checkpointMemoryBytes: entryBytes * 5 / 8,
+
+		cache: newKeyCache(entryBytes, encodedBytes, boots),
+		segments: segmentTable{
+			fs: options.FS, directory: root.getPath(segmentDirectoryName),
+			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
+		},
+		retired: retiredTable{seed: maphash.MakeSeed()},
+		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
+		queue:   operationQueue{wakeup: newSignal()},
+
+		applied:    appliedPosition{isSealed: true},
+		partitions: make(map[protocol.PartitionID]*partitionState),
+		unindexed:  btree.NewOrderedG[string](btreeDegree),
+		named:      make(map[string][]byte),
+		blobs:      make(map[blobID]*blob),
+		releases:   make(map[blobID]release),
+		space:      spaceAccount{empty: make(map[*segment]struct{})},
+
+		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(),
+		closing: make(chan struct{}), committerStopped: make(chan struct{}),
+		indexDamage: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
+	}
+	s.index = &index{
+		fs: options.FS, directory: root.getPath(indexDirectoryName),
+		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger, onDamage: s.handleIndexDamage,
+	}
+	s.dirty = s.newDirtySet(1)
+	s.lastBlobID.Store(rand.Uint64())
+	return s
+}
+
+func (s *Store) start() {
+	s.checkFreeSpace()
+	s.lazyTimer = time.NewTimer(lazyCommitDelay)
+	s.lazyTimer.Stop()
+	s.background.Go(func() {
+		s.runCommitter()
+		close(s.committerStopped)
+	})
+	s.background.Go(s.runCheckpointer)
+	s.background.Go(s.runMaintenance)
+	s.background.Go(s.warmCache)
+	if s.options.OnIndexDamage != nil {
+		go s.forwardIndexDamage()
+	}
+}
+
+// Close completes the submitted changes, writes a checkpoint and unlocks the directory. It waits for
+// open key iterators. Acknowledged changes are durable even if it returns an error.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return ErrClosed
+	}
+	close(s.closing)
+	s.queue.close()
+	s.background.Wait()
+	err := s.writeCheckpoint()
+	s.closeFiles()
+	return errors.Join(err, s.lock.Close())
+}
+
+func (s *Store) closeFiles() {
+	s.cache.close()
+	s.index.close()
+	s.segments.close()
+}
+
+// getUptime returns the monotonic time on which every expiry is based.
+func (s *Store) getUptime() time.Duration { return time.Since(s.opened) }
+
+// logFailure is rate limited, because a failing disk fails every retry.
+func (s *Store) logFailure(message string, err error) {
+	s.failureLog.Do(func() { s.options.Logger.Error(message, "directory", s.options.Directory, "error", err.Error()) })
+}
+
+// handleIndexDamage makes the next Open rebuild the index.
+func (s *Store) handleIndexDamage(cause error) {
+	s.damageOnce.Do(func() {
+		err := s.root.writeFile(rebuildFileName, cause.Error())
+		s.options.Logger.Error("the index is corrupt, and is rebuilt at the next start",
+			"directory", s.options.Directory, "error", errors.Join(cause, err))
+		s.indexDamage <- cause
+	})
+}
+
+// forwardIndexDamage is not in s.background, so that the callback can call Close.
+func (s *Store) forwardIndexDamage() {
+	select {
+	case cause := <-s.indexDamage:
+		s.options.OnIndexDamage(cause)
+	case <-s.closing:
+	}
+}

@@ -1,0 +1,226 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+// controlQueueBytes admits barriers, named records and compaction when client changes fill the queue.
+const controlQueueBytes = maxQueuedBytes + maxQueuedBytes/2
+
+// statePool holds the copies for the completions that Submit calls. A copy is not part of its
+// operation, because the state of a hot key can have thousands of fragments while the queue is long.
+var statePool = sync.Pool{New: func() any { return new(protocol.KeyState) }}
+
+// Submit orders a change of key after everything submitted before, without I/O. If it returns an
+// error, completion is not called. Otherwise completion, which may be nil, is called once the change
+// is synced and applied. For a confirm of a cached key, and for a commit that changes nothing,
+// Submit itself calls completion before it returns.
+//
+// upload is required for MutationLand and ignored otherwise; the version and the index are those of
+// mutation.Fragment. Every piece is submitted with a MutationLand, which is applied with the last.
+// The keys of upload.Sources must be in object.PartNamespace.
+//
+// Submit copies its arguments, except the immutable marker and values of mutation.State.
+func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
+	if err := validateChange(key, mutation, upload); err != nil {
+		return err
+	}
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	if mutation.Kind == protocol.MutationLand {
+		return s.submitLand(key, partition, mutation, upload, completion)
+	}
+	e := s.cache.pin(key)
+	state := statePool.Get().(*protocol.KeyState)
+	defer statePool.Put(state)
+	isAnswered, needsRecord := false, true
+	switch {
+	case e == nil:
+	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load():
+		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
+		if completion != nil {
+			e.copyState(state)
+		}
+	case mutation.Kind == protocol.MutationCommit:
+		isAnswered, needsRecord = e.checkRedundantCommit(mutation, state)
+	}
+	if isAnswered && completion != nil {
+		if flusher := completion.Complete(state, nil); flusher != nil {
+			flusher.Flush()
+		}
+	}
+	if !needsRecord {
+		e.unpin()
+		return nil
+	}
+	o := newOperation(len(key) + getStateBytes(&mutation.State))
+	o.kind, o.key, o.partition, o.mutation, o.entry = recordMutation, key, partition, *mutation, e
+	if isAnswered {
+		// The answer does not depend on the record, so a full queue may drop it.
+		o.isLazy = true
+		_ = s.enqueue(o, maxQueuedBytes)
+		return nil
+	}
+	o.completion, o.isLazy = completion, completion == nil && mutation.Kind == protocol.MutationConfirm
+	return s.enqueue(o, maxQueuedBytes)
+}
+
+// Apply is Submit for callers that block until the change is applied.
+func (s *Store) Apply(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload) error {
+	waiter := NewWaiter()
+	return waiter.Wait(s.Submit(key, partition, mutation, upload, waiter))
+}
+
+// Barrier calls completion once everything submitted earlier has been applied or has failed.
+func (s *Store) Barrier(completion Completion) error {
+	o := newOperation(0)
+	o.completion = completion
+	return s.enqueue(o, controlQueueBytes)
+}
+
+// enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
+func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
+	if o.hasKeyState() {
+		if o.entry == nil {
+			o.entry = s.cache.pin(o.key)
+		}
+		if o.queuedCount = &s.uncachedQueuedCount; o.entry != nil {
+			o.queuedCount = &o.entry.queuedCount
+		}
+		o.queuedCount.Add(1)
+	}
+	if o.kind != 0 {
+		o.encoded = o.encode(o.encoded)
+	}
+	if len(o.encoded) > maxRecordBytes {
+		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), maxRecordBytes)
+	} else {
+		err = s.queue.push(o, byteLimit)
+	}
+	if err != nil {
+		s.releaseOperation(o)
+	}
+	return err
+}
+
+// applyConfirm applies a confirm ahead of the log. If no change of its key is queued, that is also
+// log order, so it queues only the bytes of the record and returns true. Otherwise the caller must
+// queue an operation, which applies it again like a duplicated message: that covers a commit that
+// it has overtaken here, and keeps the result equal to that of a replay.
+func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) (isLogged bool) {
+	now := s.getUptime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isChanged := s.applyMutation(e, partition, confirm, now)
+	// A change that is queued from here on is applied after this confirm, because that takes
+	// s.mutex. pushApplied checks the counts again under the lock that orders the log.
+	isFirst := func() bool { return e.queuedCount.Load() == 0 && s.uncachedQueuedCount.Load() == 0 }
+	if !isChanged {
+		return isFirst()
+	}
+	r := record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}
+	s.confirmBuffer = r.encode(s.confirmBuffer)
+	return s.queue.pushApplied(s.confirmBuffer, isFirst)
+}
+
+func (e *entry) copyState(destination *protocol.KeyState) {
+	e.shard.mutex.Lock()
+	defer e.shard.mutex.Unlock()
+	copyKeyState(destination, &e.state)
+}
+
+// checkRedundantCommit reports whether commit changes nothing, and then sets result. It still needs
+// a record if a fragment of its version may be in the queue, to give that its timestamp.
+func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol.KeyState) (isRedundant, needsRecord bool) {
+	committed := &commit.State
+	e.shard.mutex.Lock()
+	if isRedundant = e.state.State.ID.Covers(&committed.ID); isRedundant {
+		copyKeyState(result, &e.state)
+	}
+	e.shard.mutex.Unlock()
+	if !isRedundant {
+		return false, true
+	}
+	if _, changed := result.Apply(commit, nil); changed {
+		return false, true
+	}
+	isSuperseded := result.State.ID.Version != committed.ID.Version
+	return true, isSuperseded && committed.IsLive() && result.GetHeld(committed.ID.Version.ID) == 0
+}
+
+func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
+	if s.isLowOnSpace.Load() {
+		return fmt.Errorf("%w: reserve_bytes=%d", ErrNoSpace, s.options.ReserveBytes)
+	}
+	o := newOperation(len(key) + len(upload.Data))
+	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
+	landed := &mutation.Fragment
+	o.mutation.Kind = protocol.MutationLand
+	o.mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, Landed: landed.Landed}
+	switch {
+	case len(upload.Sources) != 0:
+		o.kind, o.blobID = recordComposition, s.newBlobID()
+		for _, source := range upload.Sources {
+			o.sources = append(o.sources, protocol.Source{Key: strings.Clone(source.Key), Version: source.Version})
+		}
+	case upload.More || upload.Offset != 0 || strings.HasPrefix(key, object.PartNamespace):
+		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
+		return s.submitPiece(o)
+	}
+	return s.enqueue(o, maxQueuedBytes)
+}
+
+func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {
+	switch {
+	case len(key) > wire.MaxKeyLength:
+		return fmt.Errorf("%w: key_length=%d exceeds limit=%d", ErrInvalid, len(key), wire.MaxKeyLength)
+	case mutation.Kind < protocol.MutationLand || mutation.Kind > protocol.MutationForget:
+		return fmt.Errorf("%w: unknown mutation_kind=%d", ErrInvalid, mutation.Kind)
+	case mutation.Fragment.Index >= protocol.SlotCount || mutation.Home >= protocol.SlotCount:
+		return fmt.Errorf("%w: fragment_index=%d or home=%d is not a slot", ErrInvalid, mutation.Fragment.Index, mutation.Home)
+	case mutation.Abstention > protocol.ReplicaJoining:
+		return fmt.Errorf("%w: unknown abstention=%d", ErrInvalid, mutation.Abstention)
+	case mutation.Kind == protocol.MutationLand:
+		return validateUpload(upload)
+	}
+	return validateState(&mutation.State)
+}
+
+func validateState(state *protocol.State) error {
+	longest := max(len(state.Values[protocol.RegisterHeaders]), len(state.Values[protocol.RegisterTags]))
+	if state.Marker != nil {
+		longest = max(longest, len(state.Marker.Attributes))
+	}
+	if longest > wire.MaxValueLength {
+		return fmt.Errorf("%w: value_length=%d exceeds limit=%d", ErrInvalid, longest, wire.MaxValueLength)
+	}
+	return nil
+}
+
+func validateUpload(upload *protocol.Upload) error {
+	switch {
+	case upload == nil:
+		return fmt.Errorf("%w: a land needs an upload", ErrInvalid)
+	case len(upload.Data) > MaxPieceBytes:
+		return fmt.Errorf("%w: piece_bytes=%d exceeds limit=%d", ErrInvalid, len(upload.Data), MaxPieceBytes)
+	case upload.Offset < 0:
+		return fmt.Errorf("%w: piece_offset=%d is negative", ErrInvalid, upload.Offset)
+	case len(upload.Sources) > MaxSourceCount:
+		return fmt.Errorf("%w: source_count=%d exceeds limit=%d", ErrInvalid, len(upload.Sources), MaxSourceCount)
+	case len(upload.Sources) != 0 && (len(upload.Data) != 0 || upload.More || upload.Offset != 0):
+		return fmt.Errorf("%w: an upload with sources cannot have data, an offset or more pieces", ErrInvalid)
+	}
+	for _, source := range upload.Sources {
+		if !strings.HasPrefix(source.Key, object.PartNamespace) {
+			return fmt.Errorf("%w: source_key=%q is not in the part namespace", ErrInvalid, source.Key)
+		}
+	}
+	return nil
+}

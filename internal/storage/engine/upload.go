@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+const maxUploadCount = 1 << 16
+
+type uploadKey struct {
+	key     string
+	version protocol.VersionID
+	index   protocol.Slot
+}
+
+type openUpload struct {
+	blobID blobID
+	expiry time.Duration
+}
+
+// uploadTable maps unfinished uploads to their blobs. It is not persisted, so a restart ends them.
+type uploadTable struct {
+	mutex sync.Mutex
+	open  map[uploadKey]openUpload
+}
+
+// submitPiece assigns o to a blob. Offset 0 begins a new one, and leaves an earlier attempt to expire.
+func (s *Store) submitPiece(o *operation) error {
+	key := uploadKey{strings.Clone(o.key), o.mutation.Fragment.Version, o.mutation.Fragment.Index}
+	s.uploads.mutex.Lock()
+	upload, isOpen := s.uploads.open[key]
+	var err error
+	switch {
+	case o.pieceOffset != 0 && !isOpen:
+		err = fmt.Errorf("%w: piece_offset=%d belongs to no open upload", ErrMissingPiece, o.pieceOffset)
+	case !isOpen && len(s.uploads.open) >= maxUploadCount:
+		err = fmt.Errorf("%w: upload_count=%d", ErrOverloaded, maxUploadCount)
+	default:
+		if o.pieceOffset == 0 {
+			upload.blobID = s.newBlobID()
+		}
+		s.uploads.open[key] = openUpload{upload.blobID, s.getUptime() + s.options.UploadTimeout}
+	}
+	s.uploads.mutex.Unlock()
+	if err != nil {
+		s.releaseOperation(o)
+		return err
+	}
+	o.blobID = upload.blobID
+	return s.enqueue(o, maxQueuedBytes)
+}
+
+// finish removes the upload of the last piece r, unless a newer attempt has replaced it.
+func (t *uploadTable) finish(r *record) {
+	key := uploadKey{r.key, r.mutation.Fragment.Version, r.mutation.Fragment.Index}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.open[key].blobID == r.blobID {
+		delete(t.open, key)
+	}
+}
+
+// expire reports whether uploads remain.
+func (t *uploadTable) expire(now time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.open, func(_ uploadKey, upload openUpload) bool { return upload.expiry <= now })
+	return len(t.open) != 0
+}

@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+// typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
+const typicalEntryBytes = 512
+
+// handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine if it can block.
+func (s *Service) handleScan(call rpc.Call, payload []byte) {
+	request, err := wire.DecodeScanRequest(payload)
+	if err == nil && int(request.Partition) >= len(s.workers) {
+		err = fmt.Errorf("partition=%d exceeds partition_count=%d", request.Partition, len(s.workers))
+	}
+	sendReply := func(reply *protocol.ScanReply) {
+		encoded := wire.AppendScanReply(buffer.Get((len(reply.Entries) + 1) * typicalEntryBytes)[:0], reply)
+		call.Reply(rpc.Bytes(encoded))
+		buffer.Put(encoded)
+	}
+	if err != nil {
+		s.recordFailure("a scan by "+call.ClientName(), err)
+		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})
+		return
+	}
+	w := s.getWorker(request.Partition)
+	if view := w.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
+		sendReply(protocol.AnswerScan(w, request))
+		return
+	}
+	if !s.acceptedScans.TryAcquire(1) {
+		sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
+		return
+	}
+	s.startTask(func() {
+		defer s.acceptedScans.Release(1)
+		if s.runningScans.Acquire(s.ctx, 1) == nil {
+			defer s.runningScans.Release(1)
+			sendReply(protocol.AnswerScan(w, request))
+		}
+	})
+}
+
+// Scan implements protocol.Host.
+func (w *worker) Scan(calls []protocol.ScanCall) {
+	s := w.service
+	outcomes := make(chan scanOutcome, len(calls))
+	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
+	receiver := rpc.ReceiverFunc(func(index uint32, payload []byte, err error) {
+		outcomes <- scanOutcome{index, decodeScanReply(payload, err), time.Since(start)}
+	})
+	outstandingCount := 0
+	for i := range calls {
+		if calls[i].Node == s.Node {
+			continue
+		}
+		if node, err := s.findPeer(calls[i].Node); err == nil && node.Peer.Call(rpc.LaneRepair, (*scanEncoder)(&calls[i].Request), receiver, uint32(i)) == nil {
+			outstanding[i] = node
+			outstandingCount++
+		}
+	}
+	for i := range calls {
+		if calls[i].Node == s.Node {
+			calls[i].Reply = protocol.AnswerScan(w, &calls[i].Request)
+		}
+	}
+	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
+	timeout := time.After(s.Timing.GetReplyTimeout())
+	latencies := make([]time.Duration, 0, protocol.SlotCount)
+	for outstandingCount > 0 {
+		select {
+		case outcome := <-outcomes:
+			calls[outcome.index].Reply, outstanding[outcome.index] = outcome.reply, nil
+			if outstandingCount--; outcome.reply != nil {
+				latencies = append(latencies, outcome.latency)
+			}
+		case <-timeout:
+			for _, node := range outstanding {
+				if node != nil {
+					node.MarkDown()
+				}
+			}
+			outstandingCount = 0
+		case <-s.ctx.Done():
+			return
+		}
+	}
+	// Peers that are down or paused say nothing about congestion.
+	if len(latencies) > 0 {
+		s.recordLatencies(&calls[0].Request, latencies)
+	}
+}
+
+// recordLatencies takes the median reply of one scan, which a lagging minority does not move.
+func (s *Service) recordLatencies(request *protocol.ScanRequest, latencies []time.Duration) {
+	slices.Sort(latencies)
+	median, now := latencies[(len(latencies)-1)/2], time.Now()
+	s.congestion.recordScan(median, now)
+	if request.IsProbe() {
+		s.queueing.recordProbe(median, now)
+	}
+}
+
+// scanOutcome is the result of the call with the given index.
+type scanOutcome struct {
+	index   uint32
+	reply   *protocol.ScanReply
+	latency time.Duration
+}
+
+// scanEncoder is a request as its own rpc.Encoder.
+type scanEncoder protocol.ScanRequest
+
+// AppendTo implements rpc.Encoder.
+func (e *scanEncoder) AppendTo(destination []byte) []byte {
+	return wire.AppendScanRequest(destination, (*protocol.ScanRequest)(e))
+}
+
+// decodeScanReply returns nil unless the call has a valid reply.
+func decodeScanReply(payload []byte, callErr error) *protocol.ScanReply {
+	if callErr != nil {
+		return nil
+	}
+	reply, err := wire.DecodeScanReply(payload)
+	if err != nil || reply.Assignment.Epoch == 0 {
+		return nil
+	}
+	return reply
+}
+
+// findPeer fails for a silent peer, so a paused server or a dead machine delays one step and not
+// every step of every partition. A call that times out must be followed by MarkDown: the age of the
+// calls starts again with each new connection, so it cannot show a dead machine.
+func (s *Service) findPeer(id protocol.NodeID) (*coordinator.Node, error) {
+	node := s.cluster.GetNode(id)
+	if node == nil {
+		return nil, fmt.Errorf("node %d is not in the cluster map", id)
+	}
+	if node.IsSilent(rpc.LaneRepair) {
+		return nil, fmt.Errorf("node %d is down or silent", id)
+	}
+	return node, nil
+}
+
+// callPeer sends one message on the repair lane, and waits for the reply.
+func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time.Duration) ([]byte, error) {
+	node, err := s.findPeer(id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	payload, err := node.Peer.Exchange(ctx, rpc.LaneRepair, message)
+	if errors.Is(err, context.DeadlineExceeded) {
+		node.MarkDown()
+	}
+	return payload, err
+}
+
+// RunReads implements protocol.Host. The reads are routed by the newest known assignment.
+func (w *worker) RunReads(_ *protocol.Assignment, keys []string, reads []protocol.Read) {
+	var pending sync.WaitGroup
+	for i, key := range keys {
+		pending.Go(func() {
+			var run coordinator.Run
+			reads[i].Init(run.Prepare(w.service.cluster, key, rpc.LaneRepair, coordinator.PurposeRead), protocol.ReadOptions{SpareVotes: 1})
+			_ = run.Execute(&reads[i]) // The Read keeps its error.
+		})
+	}
+	pending.Wait()
+}

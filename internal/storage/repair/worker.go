@@ -1,0 +1,193 @@
+package repair
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// inventoryQueryCost is what one queried key is charged to the pacer: about its bytes from every slot.
+const inventoryQueryCost = protocol.SlotCount * 256
+
+// catchUpPrecedenceDeadlines is the uptime until which repair waits for catch-up.
+const catchUpPrecedenceDeadlines = 4
+
+// worker steps the protocol.Recovery of one partition, and is its protocol.Host. It has a goroutine
+// only while the Recovery is not idle.
+type worker struct {
+	service  *Service
+	id       protocol.PartitionID
+	recovery *protocol.Recovery
+	changed  chan struct{}
+	// updateMutex serializes UpdatePartition and submitInEpoch.
+	updateMutex sync.Mutex
+	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
+	defectExpiry atomic.Int64
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	isRunning bool
+	progress  protocol.Progress
+}
+
+// getWorker returns the worker of a partition of the map.
+func (s *Service) getWorker(id protocol.PartitionID) *worker {
+	if w := s.workers[id].Load(); w != nil {
+		return w
+	}
+	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: protocol.Progress{Rebuilding: true}}
+	w.recovery = protocol.NewRecovery(w, s.Timing, id)
+	s.workers[id].CompareAndSwap(nil, w)
+	return s.workers[id].Load()
+}
+
+// wake makes the worker take a step that begins after the call.
+func (w *worker) wake() {
+	signal(w.changed)
+	w.start(0)
+}
+
+// start gives an idle worker a goroutine, whose first step is after delay or a wake.
+func (w *worker) start(delay time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isRunning {
+		w.isRunning = true
+		w.service.startTask(func() { w.run(delay) })
+	}
+}
+
+// getOffset returns the partition's point in a period over which a server with clients spreads the
+// work of all its partitions, and 0 without clients. Done at once, that work occupies every processor,
+// and the requests in progress wait for it (journal/restart-latency.md).
+func (w *worker) getOffset(period time.Duration) time.Duration {
+	if !w.service.pacer.hasClients() {
+		return 0
+	}
+	// Multiples of the golden ratio are evenly spaced, and the node shifts them apart between servers.
+	_, fraction := math.Modf(float64(w.id)*math.Phi + float64(w.service.Node)*math.Sqrt2)
+	return time.Duration(fraction * float64(period))
+}
+
+func (w *worker) run(delay time.Duration) {
+	for w.service.waitFor(w.changed, delay) {
+		progress, err := w.takeStep()
+		if err != nil || w.recordProgress(&progress) {
+			return
+		}
+		if w.service.pacer.wait(w.service.ctx, progress.ExaminedKeys*inventoryQueryCost) != nil {
+			return
+		}
+		delay = progress.Wait
+	}
+}
+
+// takeStep fails only when the service closes. Catch-up has a semaphore of its own, so that paced
+// rebuilds never delay a vote.
+func (w *worker) takeStep() (protocol.Progress, error) {
+	s, view := w.service, w.GetPartition()
+	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
+	if view != nil && view.IsHolder && !view.IsVoter() {
+		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, w.getOffset(s.Timing.Deadline)-elapsed) {
+			return protocol.Progress{}, s.ctx.Err()
+		}
+		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
+		if steps, priority = s.catchUpStepSemaphore, 0; w.getProgress().Wait > 0 {
+			priority = 1
+		}
+	} else if !view.IsVoter() {
+		priority = protocol.SlotCount // A planned move adds no redundancy.
+	} else if !s.waitForCatchUpSteps() {
+		return protocol.Progress{}, s.ctx.Err()
+	}
+	return s.runStep(steps, priority, func() protocol.Progress {
+		select {
+		case <-w.changed:
+		default:
+		}
+		return w.finishHandover(w.recovery.Step())
+	})
+}
+
+// runStep calls step under the semaphore steps. A repair step keeps the semaphore for the slowdown
+// times its duration, so that each partition gets fewer and larger passes, which cost less per key.
+// Catch-up does not yield, because clients need its votes.
+func (s *Service) runStep(steps *prioritySemaphore, priority int, step func() protocol.Progress) (protocol.Progress, error) {
+	if err := steps.acquire(s.ctx, priority); err != nil {
+		return protocol.Progress{}, err
+	}
+	var pause time.Duration
+	defer func() { steps.releaseAfter(pause) }()
+	if delay := s.congestion.getDelay(time.Now()); delay > 0 && !s.waitFor(nil, delay) {
+		return protocol.Progress{}, s.ctx.Err()
+	}
+	start := time.Now()
+	progress := step()
+	if steps == s.repairStepSemaphore {
+		pause = min(time.Duration(float64(time.Since(start))*(s.getSlowdown()-1)), s.Timing.GetRecoveryInterval())
+	}
+	return progress, nil
+}
+
+// waitForCatchUpSteps holds repair back while the catch-up of a start runs as many steps as it may,
+// since both then compete for the processors and the disk. A long catch-up, as of an empty disk, loses
+// that precedence. It returns false if the service closes.
+func (s *Service) waitForCatchUpSteps() bool {
+	for s.Server.Now().Uptime < catchUpPrecedenceDeadlines*s.Timing.Deadline && s.catchUpStepSemaphore.isExhausted() {
+		if !s.waitFor(nil, s.Timing.GetRecoveryInterval()) {
+			return false
+		}
+	}
+	return true
+}
+
+// recordProgress publishes the outcome of a step, and reports whether the goroutine ends.
+func (w *worker) recordProgress(progress *protocol.Progress) (isIdle bool) {
+	s := w.service
+	s.metrics.countProgress(progress)
+	if progress.Err != nil {
+		s.recordFailure(fmt.Sprintf("recovery of partition %d", w.id), progress.Err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previous := &w.progress
+	if progress.Joined != previous.Joined || progress.Copied != previous.Copied || progress.Epoch != previous.Epoch {
+		defer signal(s.reportsDue)
+	}
+	w.progress = *progress
+	w.isRunning = !progress.Idle || len(w.changed) > 0
+	return !w.isRunning
+}
+
+// observeChange notices at once that a write-back has left the server without its fragment, so that
+// the other servers hold back their queries before this one has made a pass.
+func (w *worker) observeChange(state *protocol.KeyState) {
+	if state.IsDefective(w.GetPartition().Slot) {
+		w.defectExpiry.Store(int64(w.Now().Uptime + 3*w.service.Timing.GetRecoveryInterval()))
+		signal(w.service.storeChanged)
+	}
+}
+
+// IsRebuilding implements protocol.LocalHost.
+func (w *worker) IsRebuilding() bool {
+	return w.getProgress().Rebuilding || int64(w.Now().Uptime) < w.defectExpiry.Load()
+}
+
+func (w *worker) getProgress() protocol.Progress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.progress
+}
+
+// listProgress yields the latest progress of every partition that has a worker.
+func (s *Service) listProgress(yield func(protocol.PartitionID, protocol.Progress) bool) {
+	for id := range s.workers {
+		if w := s.workers[id].Load(); w != nil && !yield(w.id, w.getProgress()) {
+			return
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"bufio"
+	"crypto/md5"
+	"errors"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"ecstore/internal/tools/bench/eventloop"
+	"ecstore/internal/tools/bench/history"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
+)
+
+const (
+	readBufferSize = 64 << 10
+	// progressQuantum is the number of body bytes that restarts the timeout.
+	progressQuantum = 1 << 20
+)
+
+// Session performs one request at a time and owns the buffers for it.
+type Session struct {
+	client  *Client
+	task    *eventloop.Task
+	dialect dialect
+
+	connection *connection
+	reusable   bool // the response was read to its end
+	request    objectRequest
+	content    workload.Content
+	message    message
+	segments   [][]byte
+	digest     [md5.Size]byte
+	verifier   bodyVerifier
+	// responseParser is nil except from a response's first byte to its last.
+	*responseParser
+}
+
+// responseParser holds the memory that reading one response takes.
+type responseParser struct {
+	reader *bufio.Reader
+	header fasthttp.ResponseHeader
+}
+
+// NewSession returns a session for use by task.
+func (c *Client) NewSession(task *eventloop.Task) *Session {
+	session := &Session{client: c, task: task}
+	if c.cluster.API == clusterfile.APISwift {
+		session.dialect = swiftDialect{c.cluster.AuthToken}
+	} else {
+		session.dialect = &s3Dialect{region: c.cluster.Region, accessKey: c.cluster.AccessKey, secretKey: c.cluster.SecretKey}
+	}
+	return session
+}
+
+// Execute performs request once, on the endpoint at preferredEndpoint modulo
+// the endpoint count if that accepts a connection. It overwrites operation with
+// the result, and returns the body bytes moved and the cause of any outcome
+// other than OK and NotFound.
+func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, operation *history.Operation) (int64, error) {
+	log := s.client.log
+	*operation = history.Operation{Start: log.Now(), Key: request.Key, Kind: request.Kind}
+	endpointIndex, connection, err := s.client.connect(s.task, preferredEndpoint, operation.Start)
+	operation.Endpoint = uint8(endpointIndex)
+	if err != nil {
+		operation.Outcome, operation.End = history.Unreachable, log.Now()
+		return 0, err
+	}
+	endpoint := s.client.endpoints[endpointIndex]
+	s.begin(connection)
+	s.encodeRequest(request, endpoint, operation)
+	bodySize, err := s.exchange(operation)
+	operation.End = log.Now()
+	if err != nil {
+		operation.Outcome = classifyError(err)
+	}
+	if s.reusable && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
+		connection.idleSince, endpoint.idle = operation.End, append(endpoint.idle, connection)
+	} else {
+		connection.socket.Close()
+	}
+	s.releaseParser()
+	return bodySize, err
+}
+
+func (s *Session) begin(connection *connection) {
+	s.connection, s.reusable, s.message = connection, false, s.message[:0]
+	s.extendDeadline()
+}
+
+// readHeader waits for the response, and only then takes a parser for it.
+func (s *Session) readHeader() error {
+	if err := s.connection.socket.AwaitReadable(); err != nil {
+		return err
+	}
+	if c, last := s.client, len(s.client.idleParsers)-1; last >= 0 {
+		s.responseParser, c.idleParsers = c.idleParsers[last], c.idleParsers[:last]
+	} else {
+		s.responseParser = &responseParser{reader: bufio.NewReaderSize(nil, readBufferSize)}
+	}
+	s.reader.Reset(s.connection.stream)
+	return s.header.Read(s.reader)
+}
+
+func (s *Session) releaseParser() {
+	if s.responseParser != nil {
+		s.client.idleParsers, s.responseParser = append(s.client.idleParsers, s.responseParser), nil
+	}
+}
+
+func (s *Session) extendDeadline() {
+	_ = s.connection.socket.SetDeadline(time.Now().Add(s.client.timeout)) // never fails
+}
+
+func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, operation *history.Operation) {
+	dataset := s.client.dataset
+	path := message(s.request.path[:0])
+	path.append(endpoint.basePath, "/", dataset.Bucket, "/")
+	s.request = objectRequest{Request: request, host: endpoint.host, path: dataset.AppendKeyName(path, request.Key)}
+	if request.Kind == history.Put || request.Kind == history.UpdateTags {
+		operation.TagID = s.client.log.NewWriteID()
+		s.request.writeID = operation.TagID
+	}
+	if request.Kind == history.Put {
+		operation.DataID = operation.TagID
+		s.content = dataset.GetContent(request.Key, operation.DataID)
+		s.request.size = s.content.Size
+	}
+	s.dialect.appendObjectRequest(&s.message, &s.request)
+}
+
+func (s *Session) exchange(operation *history.Operation) (int64, error) {
+	var sendErr error
+	if operation.Kind == history.Put {
+		sendErr = s.sendPut()
+	} else {
+		_, sendErr = s.connection.stream.Write(s.message)
+	}
+	// A server that refuses an upload can answer and close before the body is sent.
+	if err := s.readHeader(); err != nil {
+		return 0, errors.Join(sendErr, err)
+	}
+	bodySize, err := s.readResponse(operation)
+	s.reusable = s.reusable && sendErr == nil
+	return bodySize, err
+}
+
+// sendPut streams the head and the body with vectored writes.
+func (s *Session) sendPut() error {
+	s.segments = append(s.segments[:0], s.message)
+	for offset, flushedOffset := int64(0), int64(0); offset < s.content.Size; {
+		segment := s.content.GetSegment(offset)
+		s.segments = append(s.segments, segment)
+		offset += int64(len(segment))
+		if offset-flushedOffset < progressQuantum && offset < s.content.Size {
+			continue
+		}
+		if err := s.connection.writeSegments(s.segments); err != nil {
+			return err
+		}
+		s.segments, flushedOffset = s.segments[:0], offset
+		s.extendDeadline()
+	}
+	return nil
+}
+
+func classifyError(err error) history.Outcome {
+	if status, isStatus := errors.AsType[*StatusError](err); isStatus {
+		if status.StatusCode == http.StatusServiceUnavailable || status.StatusCode == http.StatusTooManyRequests {
+			return history.Refused
+		}
+		return history.UnexpectedStatus
+	}
+	switch {
+	case errors.Is(err, errWrongAnswer):
+		return history.WrongAnswer
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+		return history.Timeout
+	default:
+		return history.ConnectionLost
+	}
+}

@@ -1,0 +1,102 @@
+// Package bench is a load generator that verifies every answer. It preloads a
+// dataset, runs a workload at a fixed rate or in a closed loop, reads every key
+// back, and checks the recorded history.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"ecstore/internal/tools/bench/faults"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
+)
+
+const (
+	maxRate            = 10_000_000
+	maxConnectionCount = 1 << 16
+	maxThreadCount     = 256
+	maxTimelineLength  = 100_000
+	maxTimeout         = 30 * time.Minute
+)
+
+// Config describes one run.
+type Config struct {
+	Cluster *clusterfile.Cluster
+	// ClusterPath is the file that Cluster was read from, or empty for an endpoint list.
+	ClusterPath string
+	Workload    workload.Workload
+
+	// Rate is the open-loop rate in operations per second.
+	Rate float64
+	// ClientCount, if positive, selects a closed loop with that many clients.
+	ClientCount int
+	// MaxConnections bounds the open loop's requests in flight.
+	MaxConnections int
+	// ThreadCount is the number of event loops, or 0 to derive it from the load.
+	ThreadCount int
+	// Warmup is load that is checked but not measured.
+	Warmup, Duration time.Duration
+	Timeout          time.Duration
+	TimelineInterval time.Duration
+	// SearchCapacity replaces the single load phase with a search that starts at
+	// Rate, probes for ProbeDuration and confirms for Duration.
+	SearchCapacity bool
+	ProbeDuration  time.Duration
+	// AllowRefusals lets a run pass with refusals that no fault explains, as in an overload test.
+	AllowRefusals bool
+
+	Faults faults.Options
+	// Audit examines the servers' fragments and disk use after the final read.
+	Audit bool
+
+	// ResumeHistoryPath names a saved history whose dataset replaces the
+	// workload's and whose objects replace the preload.
+	ResumeHistoryPath string
+	SaveHistoryPath   string
+
+	// Progress receives progress bars if it is a terminal, and one line per phase otherwise.
+	Progress io.Writer
+}
+
+// NewDefaultConfig returns a Config that lacks only a cluster and a workload.
+func NewDefaultConfig() Config {
+	return Config{Rate: 1000, MaxConnections: 2048, Warmup: time.Second, Duration: time.Minute, Timeout: 10 * time.Second,
+		TimelineInterval: time.Second, ProbeDuration: 5 * time.Second, Progress: io.Discard,
+		Faults: faults.Options{Seed: 1, RecoveryTimeout: 2 * time.Minute}}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case !(c.Rate >= 1 && c.Rate <= maxRate):
+		return fmt.Errorf("rate=%g must be from 1 to %d", c.Rate, maxRate)
+	case c.ClientCount < 0 || c.ClientCount > maxConnectionCount:
+		return fmt.Errorf("client_count=%d must be from 0 to %d", c.ClientCount, maxConnectionCount)
+	case c.MaxConnections < 1 || c.MaxConnections > maxConnectionCount:
+		return fmt.Errorf("max_connections=%d must be from 1 to %d", c.MaxConnections, maxConnectionCount)
+	case c.ThreadCount < 0 || c.ThreadCount > maxThreadCount:
+		return fmt.Errorf("thread_count=%d must be from 0 to %d", c.ThreadCount, maxThreadCount)
+	case c.Warmup < 0 || c.Duration < 0:
+		return fmt.Errorf("warmup=%s and duration=%s must not be negative", c.Warmup, c.Duration)
+	case c.Timeout <= 0 || c.Timeout > maxTimeout:
+		return fmt.Errorf("timeout=%s must be positive and at most %s", c.Timeout, maxTimeout)
+	case c.TimelineInterval <= 0 || max(c.Duration, c.ProbeDuration)/c.TimelineInterval > maxTimelineLength:
+		return fmt.Errorf("interval=%s must be positive and divide the run into at most %d intervals", c.TimelineInterval, maxTimelineLength)
+	case c.SearchCapacity && c.ClientCount > 0:
+		return errors.New("a capacity search needs an open loop, so client_count must be 0")
+	case c.SearchCapacity && (c.ProbeDuration <= 0 || c.Duration <= 0):
+		return fmt.Errorf("a capacity search needs a positive probe_duration=%s and duration=%s", c.ProbeDuration, c.Duration)
+	case c.Faults.IsEnabled() && (c.SearchCapacity || c.Duration == 0):
+		return errors.New("faults need a positive duration and cannot be combined with a capacity search")
+	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):
+		return errors.New("an audit needs a cluster file that lists the storage servers")
+	}
+	for _, scripted := range c.Faults.Script {
+		if scripted.At >= c.Duration {
+			return fmt.Errorf("%s fault at=%s is not within duration=%s", scripted.Kind, scripted.At, c.Duration)
+		}
+	}
+	return c.Workload.Validate()
+}

@@ -1,0 +1,157 @@
+// Package eventloop runs blocking-style network code as coroutines on one
+// goroutine, over its own epoll instance. It avoids the thread wake-ups that the
+// Go scheduler pays per request; see journal/load-generator.md. Nothing in it is
+// safe for concurrent use.
+package eventloop
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ecstore/internal/base/rawsocket"
+)
+
+// deadlineResolution is the period at which the deadlines of tasks are checked.
+const deadlineResolution = 5 * time.Millisecond
+
+// Loop multiplexes tasks and their connections.
+type Loop struct {
+	epoll       int
+	events      [256]unix.EpollEvent
+	vectors     rawsocket.Vector
+	connections map[int32]*Connection
+	tasks       map[*Task]struct{}
+	// runnable holds the tasks that yielded or whose event has arrived.
+	runnable []*Task
+	// No task's wakeTime precedes earliestWakeTime, so the tasks are rarely scanned.
+	earliestWakeTime, nextDeadlineCheck time.Time
+}
+
+// New returns a loop without tasks.
+func New() (*Loop, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	return &Loop{epoll: epoll, connections: map[int32]*Connection{}, tasks: map[*Task]struct{}{}}, nil
+}
+
+// Close closes the loop and its connections. No task may be running.
+func (l *Loop) Close() error {
+	for _, connection := range l.connections {
+		connection.Close()
+	}
+	return unix.Close(l.epoll)
+}
+
+// Task is a coroutine. It runs until it waits, and the loop resumes it.
+type Task struct {
+	loop    *Loop
+	resume  func() (struct{}, bool)
+	suspend func(struct{}) bool
+	// wakeTime is when the loop resumes the waiting task at the latest. It is zero outside waitUntil.
+	wakeTime time.Time
+}
+
+// StartTask runs body until it first waits.
+func (l *Loop) StartTask(body func(*Task)) {
+	task := &Task{loop: l}
+	l.tasks[task] = struct{}{}
+	task.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
+		task.suspend = suspend
+		body(task)
+		delete(l.tasks, task)
+	})
+	task.resume()
+}
+
+// Suspend returns after the loop's owner has called Resume.
+func (t *Task) Suspend() { t.suspend(struct{}{}) }
+
+// Resume continues a task that called Suspend, until it next waits.
+func (t *Task) Resume() { t.resume() }
+
+// Sleep waits for at least duration.
+func (t *Task) Sleep(duration time.Duration) { t.waitUntil(time.Now().Add(duration)) }
+
+// Yield lets the other tasks run.
+func (t *Task) Yield() {
+	t.loop.runnable = append(t.loop.runnable, t)
+	t.Suspend()
+}
+
+// waitUntil returns false if wakeTime passed, and true if a connection's event came first.
+func (t *Task) waitUntil(wakeTime time.Time) bool {
+	t.wakeTime = wakeTime
+	t.loop.noteWakeTime(wakeTime)
+	t.Suspend()
+	hasEvent := !t.wakeTime.IsZero()
+	t.wakeTime = time.Time{}
+	return hasEvent
+}
+
+// Run resumes tasks until all have returned.
+func (l *Loop) Run() {
+	for timeout := time.Duration(0); len(l.tasks) > 0; {
+		if l.pollWithTimeout(timeout) {
+			timeout = 0
+		} else {
+			timeout = deadlineResolution
+		}
+	}
+}
+
+// Poll resumes the tasks that can continue, without blocking. It reports
+// whether there may be more to do at once.
+func (l *Loop) Poll() bool { return l.pollWithTimeout(0) }
+
+func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
+	events := l.collectEvents(timeout)
+	// All connections are updated before any task runs, because a task can close
+	// one and open another with the same descriptor.
+	for _, event := range events {
+		if connection := l.connections[event.Fd]; connection != nil {
+			connection.recordEvents(event.Events)
+		}
+	}
+	runnableCount := len(l.runnable)
+	for index := range runnableCount {
+		l.runnable[index].resume()
+	}
+	l.runnable = append(l.runnable[:0], l.runnable[runnableCount:]...)
+	if now := time.Now(); now.After(l.nextDeadlineCheck) && now.After(l.earliestWakeTime) && len(events) < len(l.events) {
+		l.nextDeadlineCheck = now.Add(deadlineResolution)
+		l.resumeExpiredTasks(now)
+	}
+	return len(l.runnable) > 0 || len(events) == len(l.events)
+}
+
+func (l *Loop) noteWakeTime(wakeTime time.Time) {
+	if wakeTime.Before(l.earliestWakeTime) {
+		l.earliestWakeTime = wakeTime
+	}
+}
+
+func (l *Loop) resumeExpiredTasks(now time.Time) {
+	l.earliestWakeTime = now.Add(time.Hour)
+	for task := range l.tasks {
+		switch {
+		case task.wakeTime.IsZero():
+		case now.After(task.wakeTime):
+			task.wakeTime = time.Time{}
+			task.resume()
+		default:
+			l.noteWakeTime(task.wakeTime)
+		}
+	}
+}
+
+// WaitForEvent blocks until a connection has an event, a signal arrives or
+// timeout passes. Unlike the runtime's timers, it does not round up to a millisecond.
+func (l *Loop) WaitForEvent(timeout time.Duration) {
+	timespec := unix.NsecToTimespec(min(timeout, deadlineResolution).Nanoseconds())
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}, &timespec, nil)
+}

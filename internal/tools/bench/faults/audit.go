@@ -1,0 +1,156 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/inspect"
+)
+
+const (
+	// maxDiskRatio bounds the disk use of an idle cluster, relative to the coded size of its objects.
+	maxDiskRatio         = 1.3
+	auditConcurrency     = 64
+	auditRetryInterval   = time.Second
+	maxIncompleteSamples = 3
+	// statBlockBytes is the unit of Stat_t.Blocks.
+	statBlockBytes = 512
+)
+
+// Audit is what the servers hold after a run, by their replies and their files.
+type Audit struct {
+	// CompleteKeyCount counts the objects with 14 fragments on 14 servers and no surplus fragment.
+	CompleteKeyCount   int               `json:"complete_key_count"`
+	AbsentKeyCount     int               `json:"absent_key_count"`
+	IncompleteKeyCount int               `json:"incomplete_key_count"`
+	IncompleteSamples  []*inspect.Report `json:"incomplete_samples,omitempty"`
+	// CodedBytes is the size of the complete objects times 14/10.
+	CodedBytes int64 `json:"coded_bytes"`
+	// DiskBytes is the space allocated to the storage servers' directories.
+	DiskBytes int64   `json:"disk_bytes"`
+	Seconds   float64 `json:"seconds"`
+	// Error is empty if and only if the audit passed.
+	Error string `json:"error,omitempty"`
+}
+
+// AuditCluster waits for at most timeout until every key of dataset is complete or absent, and
+// the disk use is within maxDiskRatio.
+func AuditCluster(ctx context.Context, clusterPath string, dataset *workload.Dataset, timeout time.Duration) *Audit {
+	audit, start := new(Audit), time.Now()
+	if err := audit.awaitConvergence(ctx, clusterPath, dataset, start.Add(timeout)); err != nil {
+		audit.Error = err.Error()
+	}
+	audit.Seconds = time.Since(start).Seconds()
+	return audit
+}
+
+func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, dataset *workload.Dataset, deadline time.Time) error {
+	cluster, err := clusterfile.Read(clusterPath)
+	if err != nil {
+		return err
+	}
+	servers := cluster.FilterByRole(clusterfile.RoleStorage)
+	keys := make([]string, dataset.CountKeys())
+	for index := range keys {
+		keys[index] = formatStoreKey(dataset, uint32(index))
+	}
+	for {
+		if keys, err = a.inspectKeys(ctx, servers[0], keys); err != nil {
+			return err
+		}
+		if a.DiskBytes, err = measureDiskUse(servers); err != nil {
+			return err
+		}
+		if err = a.checkLimits(); err == nil || time.Now().After(deadline) || !sleepUnlessCancelled(ctx, auditRetryInterval) {
+			return err
+		}
+	}
+}
+
+func (a *Audit) checkLimits() error {
+	if a.IncompleteKeyCount > 0 {
+		return fmt.Errorf("%d keys are neither complete nor absent, such as %q", a.IncompleteKeyCount, a.IncompleteSamples[0].Key)
+	}
+	if float64(a.DiskBytes) > maxDiskRatio*float64(a.CodedBytes) {
+		return fmt.Errorf("disk_bytes=%d exceeds %g times coded_bytes=%d", a.DiskBytes, maxDiskRatio, a.CodedBytes)
+	}
+	return nil
+}
+
+// inspectKeys counts the complete and absent ones among keys, and returns the others.
+func (a *Audit) inspectKeys(ctx context.Context, server *clusterfile.Process, keys []string) (incomplete []string, err error) {
+	clusterMap, err := readMap(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := loadCredentials(server)
+	if err != nil {
+		return nil, err
+	}
+	client := rpc.NewClient(rpc.ClientConfig{Name: "audit", Credentials: credentials})
+	defer client.Close()
+	a.IncompleteSamples = nil
+	for batch := range slices.Chunk(keys, auditConcurrency) {
+		reports := make([]*inspect.Report, len(batch))
+		var group sync.WaitGroup
+		for index, key := range batch {
+			group.Go(func() { reports[index] = inspect.InspectKey(ctx, client, clusterMap, key) })
+		}
+		group.Wait()
+		for _, report := range reports {
+			if !a.countConvergedKey(report) {
+				incomplete = append(incomplete, report.Key)
+			}
+		}
+	}
+	a.IncompleteKeyCount = len(incomplete)
+	return incomplete, nil
+}
+
+// countConvergedKey returns false for a key that is neither complete nor absent.
+func (a *Audit) countConvergedKey(report *inspect.Report) bool {
+	switch {
+	case report.IsComplete():
+		a.CompleteKeyCount++
+		a.CodedBytes += report.Slots[0].Marker.Size * protocol.SlotCount / protocol.DataFragmentCount
+	case report.IsAbsent():
+		a.AbsentKeyCount++
+	default:
+		if len(a.IncompleteSamples) < maxIncompleteSamples {
+			a.IncompleteSamples = append(a.IncompleteSamples, report)
+		}
+		return false
+	}
+	return true
+}
+
+func measureDiskUse(servers []*clusterfile.Process) (byteCount int64, err error) {
+	addFile := func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // Compaction has just deleted it.
+		}
+		if err == nil {
+			byteCount += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+		}
+		return err
+	}
+	for _, server := range servers {
+		err = errors.Join(err, filepath.WalkDir(server.DataDirectory, addFile))
+	}
+	return byteCount, err
+}

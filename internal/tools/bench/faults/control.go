@@ -1,0 +1,75 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"ecstore/internal/base/security"
+	"ecstore/internal/control"
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
+)
+
+const controlTimeout = 10 * time.Second
+
+func loadCredentials(server *clusterfile.Process) (*security.Credentials, error) {
+	secretFile, _ := server.LookupFlag("--secret-file")
+	return security.LoadCredentials(secretFile)
+}
+
+// callControlPlane connects to the control plane with the flags in a storage server's argv.
+func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, call func(context.Context, *control.Operator) (*T, error)) (*T, error) {
+	endpoints, _ := server.LookupFlag("--control")
+	credentials, err := loadCredentials(server)
+	if err != nil {
+		return nil, err
+	}
+	operator, err := control.NewOperator(control.Access{Endpoints: strings.Split(endpoints, ","), TLS: credentials.NewClientTLSConfig()})
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	return call(ctx, operator)
+}
+
+// requestScrub starts a scrub on every server and returns its generation.
+func requestScrub(ctx context.Context, server *clusterfile.Process) (uint64, error) {
+	settings, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*control.Settings, error) {
+		return operator.UpdateSettings(ctx, func(settings *control.Settings) { settings.ScrubGeneration++ })
+	})
+	if err != nil {
+		return 0, fmt.Errorf("request scrub: %w", err)
+	}
+	return settings.ScrubGeneration, nil
+}
+
+func readMap(ctx context.Context, server *clusterfile.Process) (*placement.Map, error) {
+	clusterMap, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*placement.Map, error) {
+		return operator.ReadMap(ctx)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read cluster map: %w", err)
+	}
+	return clusterMap, nil
+}
+
+func formatStoreKey(dataset *workload.Dataset, key uint32) string {
+	return object.FormatKey(dataset.Bucket, string(dataset.AppendKeyName(nil, key)))
+}
+
+// readPlacement returns a function that lists the servers of a key in the current cluster map.
+func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+	clusterMap, err := readMap(ctx, server)
+	return func(key uint32) (names []string) {
+		for _, id := range clusterMap.Partitions[clusterMap.GetPartition(formatStoreKey(dataset, key))].Nodes {
+			names = append(names, clusterMap.GetNode(id).Name)
+		}
+		return names
+	}, err
+}

@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/tools/bench/client"
+	"ecstore/internal/tools/bench/eventloop"
+	"ecstore/internal/tools/bench/history"
+)
+
+const (
+	// batchInterval is the shortest sleep of an open loop's thread. It adds to the
+	// measured latency, and saves a wake-up per request; see journal/load-generator.md.
+	batchInterval = 150 * time.Microsecond
+	// maxBatchSize bounds the requests that a thread sends before it reads responses.
+	maxBatchSize = 32
+	// An open loop has at least minOpenLoopThreads. Those that its rate does not need send only requests
+	// that are standbyDelay late: beside a busy cluster, the kernel gives one thread a third of a CPU,
+	// which would limit the load (journal/fault-runs.md).
+	minOpenLoopThreads = 4
+	standbyDelay       = 5 * time.Millisecond
+)
+
+// generateLoad sends the workload for duration and waits for every response.
+func (r *runner) generateLoad(ctx context.Context, name string, rate float64, duration time.Duration) {
+	start := r.log.Now()
+	label := fmt.Sprintf("%s, %.0f operations/s for %s", name, rate, duration)
+	if r.config.ClientCount > 0 {
+		label = fmt.Sprintf("%s, %d clients for %s", name, r.config.ClientCount, duration)
+	}
+	defer r.showProgress(label, func() float64 { return float64(r.log.Now()-start) / float64(duration) })()
+	if r.config.ClientCount > 0 {
+		r.sequenceBase += r.runClosedLoop(ctx, start+duration)
+		return
+	}
+	loop := &openLoop{runner: r, ctx: ctx, start: start, interval: float64(time.Second) / rate,
+		requestCount: uint64(rate * duration.Seconds()), activeThreadCount: r.chooseThreadCount(rate)}
+	r.runThreads(max(loop.activeThreadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
+	r.sequenceBase += loop.requestCount
+}
+
+func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestCount uint64) {
+	var nextIndex atomic.Uint64
+	r.runSessions(r.config.ClientCount, func(task *eventloop.Task, session *client.Session) {
+		for r.log.Now() < end && ctx.Err() == nil {
+			sequence := r.sequenceBase + nextIndex.Add(1) - 1
+			if outcome, _ := r.execute(session, r.sampler.DrawRequest(sequence), sequence, 0); outcome == history.Unreachable {
+				task.Sleep(firstRetryDelay) // a failed dial may not have let the other tasks run
+			}
+		}
+	})
+	return nextIndex.Load()
+}
+
+// openLoop sends request i at start + i × interval, whatever the responses do.
+// The backlog is implicit in nextIndex, so it takes no memory. Whichever thread
+// is awake and has an idle worker takes the requests that are due.
+type openLoop struct {
+	*runner
+	ctx          context.Context
+	start        time.Duration
+	interval     float64
+	requestCount uint64
+	nextIndex    atomic.Uint64
+	// Threads from the index activeThreadCount on are on standby.
+	activeThreadCount int
+}
+
+func (l *openLoop) getScheduledTime(index uint64) time.Duration {
+	return l.start + time.Duration(float64(index)*l.interval)
+}
+
+// claimDueRequest returns the index of the next request if it is due at now.
+func (l *openLoop) claimDueRequest(now time.Duration) (uint64, bool) {
+	for {
+		index := l.nextIndex.Load()
+		if index >= l.requestCount || l.getScheduledTime(index) > now {
+			return 0, false
+		}
+		if l.nextIndex.CompareAndSwap(index, index+1) {
+			return index, true
+		}
+	}
+}
+
+// worker is a task that performs the request at index whenever it is resumed.
+type worker struct {
+	task    *eventloop.Task
+	index   uint64
+	stopped bool
+}
+
+// workerPool holds the workers of one thread.
+type workerPool struct {
+	thread
+	all []*worker
+	// idle is a stack, so that the busy workers' buffers stay in cache.
+	idle []*worker
+}
+
+func (l *openLoop) runThread(thread thread, threadIndex, maxWorkerCount int) {
+	pool := &workerPool{thread: thread}
+	var delay time.Duration
+	if threadIndex >= l.activeThreadCount {
+		delay = standbyDelay
+	}
+	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
+		sentCount := 0
+		for now := l.log.Now(); sentCount < maxBatchSize && len(pool.all)-len(pool.idle) < maxWorkerCount; sentCount++ {
+			index, isDue := l.claimDueRequest(now - delay)
+			if !isDue {
+				break
+			}
+			l.dispatchRequest(pool, index)
+		}
+		if !thread.loop.Poll() && sentCount < maxBatchSize {
+			l.waitForWork(thread.loop, delay)
+		}
+	}
+	for _, worker := range pool.all {
+		worker.stopped = true
+	}
+	for _, worker := range pool.idle {
+		worker.task.Resume()
+	}
+	thread.loop.Run()
+}
+
+// waitForWork returns at the latest about when the next request is delay late.
+func (l *openLoop) waitForWork(loop *eventloop.Loop, delay time.Duration) {
+	untilNext := l.getScheduledTime(l.nextIndex.Load()) + delay - l.log.Now()
+	if untilNext > batchInterval || untilNext > 0 && l.interval > float64(batchInterval) {
+		loop.WaitForEvent(untilNext)
+	} else {
+		eventloop.SleepThread(batchInterval)
+		loop.Poll()
+	}
+}
+
+func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
+	if last := len(pool.idle) - 1; last >= 0 {
+		worker := pool.idle[last]
+		pool.idle, worker.index = pool.idle[:last], index
+		worker.task.Resume()
+		return
+	}
+	pool.loop.StartTask(func(task *eventloop.Task) {
+		worker, session := &worker{task: task, index: index}, pool.client.NewSession(task)
+		pool.all = append(pool.all, worker)
+		for !worker.stopped {
+			l.performRequest(session, worker.index)
+			if !worker.stopped {
+				pool.idle = append(pool.idle, worker)
+				task.Suspend()
+			}
+		}
+	})
+}
+
+func (l *openLoop) performRequest(session *client.Session, index uint64) {
+	sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
+	if request := l.sampler.DrawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
+		l.drop(request, scheduledTime)
+	} else {
+		_, _ = l.execute(session, request, sequence, scheduledTime) // recorded
+	}
+}

@@ -1,0 +1,157 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/tools/clusterfile"
+)
+
+// Offsets from the base port. Each proxy has one port in both proxy ranges, a control member has
+// three consecutive ports (clients, peers, admin), and a storage server two (RPC, admin).
+const (
+	maxProxyCount    = 32
+	proxyAdminOffset = maxProxyCount
+	controlOffset    = 2 * maxProxyCount
+	storageOffset    = 100
+)
+
+const (
+	faultDirectoryName = "faults"
+	storageNameFormat  = "storage-%d"
+	// Above largeNodeCount nodes, the caches of all storage servers share storageBudget bytes, and so
+	// do their active segments.
+	largeNodeCount = 28
+	storageBudget  = 1 << 30
+	// syncBudget is the rate of log syncs per second that the servers of a large cluster share.
+	syncBudget = 10_000
+)
+
+// CountPorts returns how many ports a cluster of nodeCount storage servers uses from its base port.
+func CountPorts(nodeCount int) int { return storageOffset + 2*nodeCount }
+
+func (c *Config) formatAddress(offset int) string {
+	return "127.0.0.1:" + strconv.Itoa(c.BasePort+offset)
+}
+
+func (c *Config) getExecutablePath() string { return filepath.Join(c.Directory, "ecstore") }
+
+// GetControlEndpoints returns the client addresses of the control members.
+func (c *Config) GetControlEndpoints() []string {
+	endpoints := make([]string, c.ControlCount)
+	for index := range endpoints {
+		endpoints[index] = c.formatAddress(controlOffset + 3*index)
+	}
+	return endpoints
+}
+
+// describeNodes returns the map entries of count storage servers, from firstIndex.
+func (c *Config) describeNodes(firstIndex, count int) []placement.Node {
+	var nodes []placement.Node
+	for index := firstIndex; index < firstIndex+count; index++ {
+		nodes = append(nodes, placement.Node{
+			Name:         fmt.Sprintf(storageNameFormat, index),
+			Address:      c.formatAddress(storageOffset + 2*index),
+			AdminAddress: c.formatAddress(storageOffset + 2*index + 1),
+			Rack:         fmt.Sprintf("rack-%d", index%c.RackCount),
+		})
+	}
+	return nodes
+}
+
+// ReadRacks returns the IDs of the storage processes in each rack of a dev cluster.
+func ReadRacks(cluster *clusterfile.Cluster) (map[string][]string, error) {
+	servers := cluster.FilterByRole(clusterfile.RoleStorage)
+	if len(servers) == 0 {
+		return nil, errors.New("the cluster file lists no storage process")
+	}
+	config, err := ReadConfig(filepath.Dir(servers[0].DataDirectory))
+	if err != nil {
+		return nil, err
+	}
+	racks := make(map[string][]string)
+	for _, server := range servers {
+		var index int
+		if _, err := fmt.Sscanf(server.ID, storageNameFormat, &index); err != nil {
+			return nil, fmt.Errorf("process %q is not a storage server of a dev cluster: %w", server.ID, err)
+		}
+		rack := config.describeNodes(index, 1)[0].Rack
+		racks[rack] = append(racks[rack], server.ID)
+	}
+	return racks, nil
+}
+
+func (c *Config) describeProcess(role, name, address, adminAddress string, threadCount int) clusterfile.Process {
+	directory := filepath.Join(c.Directory, name)
+	process := clusterfile.Process{
+		Role: role, ID: name, Address: address, DataDirectory: directory,
+		Argv: []string{
+			c.getExecutablePath(), role, "--name", name, "--dir", directory, "--listen", address,
+			"--admin-address", adminAddress, "--secret-file", c.GetSecretFile(),
+		},
+		Env: map[string]string{"GOMAXPROCS": strconv.Itoa(max(threadCount, 2))},
+	}
+	if role != clusterfile.RoleControl {
+		process.Argv = append(process.Argv, "--control", strings.Join(c.GetControlEndpoints(), ","),
+			"--fault-file", filepath.Join(c.Directory, faultDirectoryName, name+".json"))
+	}
+	return process
+}
+
+func (c *Config) describeControls() []clusterfile.Process {
+	processes := make([]clusterfile.Process, c.ControlCount)
+	members := make([]string, c.ControlCount)
+	for index, address := range c.GetControlEndpoints() {
+		name, peerAddress := fmt.Sprintf("control-%d", index), c.formatAddress(controlOffset+3*index+1)
+		members[index] = name + "=" + peerAddress
+		processes[index] = c.describeProcess(clusterfile.RoleControl, name, address, c.formatAddress(controlOffset+3*index+2), runtime.GOMAXPROCS(0)/8)
+		processes[index].Argv = append(processes[index].Argv, "--peer-address", peerAddress)
+	}
+	for index := range processes {
+		processes[index].Argv = append(processes[index].Argv, "--members", strings.Join(members, ","))
+	}
+	return processes
+}
+
+func (c *Config) describeProxies() []clusterfile.Process {
+	processes := make([]clusterfile.Process, c.ProxyCount)
+	for index := range processes {
+		process := c.describeProcess(clusterfile.RoleProxy, fmt.Sprintf("proxy-%d", index),
+			c.formatAddress(index), c.formatAddress(proxyAdminOffset+index), runtime.GOMAXPROCS(0)/2/c.ProxyCount)
+		process.Argv = append(process.Argv, c.ProxyFlags...)
+		maps.Copy(process.Env, c.ProxyEnvironment)
+		processes[index] = process
+	}
+	return processes
+}
+
+// describeStorageServers returns the processes of the nodes that belong to this launcher and have
+// not been removed.
+func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Process {
+	var processes []clusterfile.Process
+	for _, node := range nodes {
+		if node.State == placement.StateRemoved || node.ID != 0 && node.Address != c.describeNodes(int(node.ID)-1, 1)[0].Address {
+			continue
+		}
+		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, runtime.GOMAXPROCS(0)/c.NodeCount)
+		if c.NodeCount > largeNodeCount {
+			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
+			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,
+				"--commit-interval", (time.Duration(c.NodeCount) * time.Second / syncBudget).String())
+			// With a second processor, the Go runtime polls throughout every sync (journal/scale.md).
+			process.Env["GOMAXPROCS"] = "1"
+		}
+		process.Argv = slices.Concat(process.Argv, c.StorageFlags)
+		maps.Copy(process.Env, c.StorageEnvironment)
+		processes = append(processes, process)
+	}
+	return processes
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// maxImmediateSteps bounds the recovery steps in a row that ask for no wait. A few keys need few.
+const maxImmediateSteps = 200
+
+// runRecovery is the task that drives catch-up, repair, collection and moves during one boot.
+func (s *server) runRecovery(t *task) {
+	c := s.cluster
+	recovery := protocol.NewRecovery(host{s, t}, timing, c.config.partition)
+	for immediateCount := 0; immediateCount < maxImmediateSteps; {
+		if c.isRepairDisabled && s.disk.partition.IsVoter() {
+			s.parkRecovery(t)
+			continue
+		}
+		changeCount := s.changeCount
+		s.stepStarted = c.now
+		progress := recovery.Step()
+		s.recordProgress(&progress)
+		if immediateCount++; progress.Wait > 0 || progress.Idle {
+			immediateCount = 0
+		}
+		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied {
+			s.parkRecovery(t)
+		} else if progress.Idle {
+			t.sleep(&s.process, timing.GetRecoveryInterval())
+		} else {
+			t.sleep(&s.process, progress.Wait+50*time.Microsecond)
+		}
+	}
+	c.fail(CheckProgress, "%v took %d recovery steps without a wait", s, maxImmediateSteps)
+}
+
+// parkRecovery holds Progress.Idle to its word: no step runs until something changes.
+func (s *server) parkRecovery(t *task) {
+	s.parkedTask = t
+	t.block()
+}
+
+// notifyChange wakes the recovery task, and makes sure that the change history gets a sample.
+func (s *server) notifyChange() {
+	if s.changeCount++; s.isTickPending || !s.isUp {
+		return
+	}
+	s.isTickPending = true
+	s.startTimer(s.cluster.drawDuration(0, timing.GetRecoveryInterval()), func() {
+		s.isTickPending = false
+		s.changeHistory.Record(s.sequence, s.getUptime(), timing.ReclaimAge)
+		if t := s.parkedTask; t != nil {
+			s.parkedTask = nil
+			t.resume()
+		}
+	})
+}
+
+func (s *server) hasBacklog() bool {
+	return s.disk.partition.IsVoter() && slices.ContainsFunc(s.records, func(r *record) bool { return r.NeedsRepair() || r.IsReclaimable() })
+}
+
+func (s *server) isCaughtUp() bool {
+	return s.disk.partition.IsVoter() && !slices.ContainsFunc(s.records, func(r *record) bool { return r.Abstention != protocol.ReplicaVoter })
+}
+
+func (s *server) recordProgress(progress *protocol.Progress) {
+	c := s.cluster
+	if progress.Err != nil {
+		c.log("%v recovery step failed: %v", s, progress.Err)
+	}
+	s.isRebuilding = progress.Rebuilding
+	s.hasLostData = s.hasLostData && !s.isCaughtUp()
+	c.counters.addIf(progress.AbandonedFragments > 0, "collection: dropped abandoned fragments")
+	c.counters.addIf(progress.AbandonedMarkers > 0, "collection: dropped abandoned markers")
+	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
+	if progress.Joined || progress.Copied {
+		report := *progress
+		c.schedule(c.drawMapDelay(), func() { c.handleReport(s, &report) })
+	}
+}
+
+// storeCursors records how far the change feeds of the running peers have come.
+func (s *server) storeCursors() {
+	if !s.isUp || s.isDiskFull || !protocol.MayAdvanceCursors(slices.Values([]*protocol.Partition{s.disk.partition})) {
+		return
+	}
+	cursors := s.disk.cursors
+	for _, peer := range s.cluster.servers {
+		if peer.isUp {
+			cursors[peer.node] = peer.getPosition()
+		}
+	}
+	s.appendToLog(logEntry{apply: func() { s.editDisk().cursors = cursors }})
+}
+
+// startScrub drops the corrupt fragments of the server after a while.
+func (s *server) startScrub() {
+	c := s.cluster
+	s.startTimer(c.drawScale(100*time.Millisecond, 16*time.Second), func() {
+		s.appendToLog(logEntry{apply: func() {
+			for _, k := range c.keys {
+				for _, f := range s.records[k.index].Fragments {
+					if isCorrupt(c.payloads[f.Location.Offset]) {
+						s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: f})
+						s.faultAt = c.now
+					}
+				}
+			}
+		}})
+	})
+}

@@ -1,0 +1,387 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts show that a read spends its 28 requests where they lead to an answer.
+
+// addFragment stores fragment index of put on slot.
+func (s *script) addFragment(slot protocol.Slot, put *clientRequest, index protocol.Slot) {
+	holder := s.getHolder(slot)
+	fragment := protocol.Fragment{Version: put.version.ID, Index: index, Landed: holder.getInstant()}
+	holder.storePayload(s.key, &fragment, encodeFragment(fragment.Version, index))
+	holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment})
+}
+
+func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Slots 4-13 have ten indexes. After the probe of slot 12, 13 requests remain for 14 slots.
+		v2 := s.interrupt(requestPut, allSlots, span(4, 11))
+		s.corrupt(v2, span(0, 3))
+		s.waitForScrub(v2, span(0, 3))
+		s.addFragment(13, v2, 4)
+		s.wait(2 * time.Second)
+		s.restart(allSlots &^ only(12))
+		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+	})
+}
+
+func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// One write-back suffices, but only the last of five slots answers it.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.wait(2 * time.Second)
+		s.restart(only(13))
+		s.hold(s.via(1, commitsTo(span(9, 12))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
+func TestSpareProbeReplacesLostOne(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Handoff fragments make seven of 13 probes suffice. They leave at the first reply timeout.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		for slot := range protocol.Slot(3) {
+			s.addFragment(slot, v2, 7+slot)
+		}
+		s.wait(2 * time.Second)
+		lostProbe := func(m *message) bool { return repliesFrom(only(3))(m) && m.call.request.Verify }
+		s.hold(s.via(1, repliesFrom(only(13))), s.via(1, lostProbe))
+		head := s.begin(1, requestHead)
+		s.requireState(head, v2, v2)
+		require.Less(s.t, head.ended-head.started, 3*time.Second)
+	})
+}
+
+func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		s.restart(span(0, 1) | only(10))
+		s.hold(s.via(1, repliesFrom(span(11, 13))), s.via(1, commitsTo(only(6))))
+		lateProbe := s.hold(s.via(1, func(m *message) bool { return repliesFrom(only(9))(m) && m.call.request.Verify }))
+		get := s.begin(1, requestConditionalGet)
+		s.waitUntil("nine slots have V2", func() bool { return s.findMarkers(v2).Count() == 9 })
+		lateProbe.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
+func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Any five consecutive slots suggest V2, and all of them together make V1 current.
+		s.interrupt(requestPut, allSlots, 0b01010101010101)
+		s.wait(2 * time.Second)
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.proxies[1].pause(3 * time.Second)
+		s.requireState(get, s.v1, s.v1)
+		for _, call := range get.driver.calls {
+			require.False(s.t, call.request.Verify)
+		}
+	})
+}
+
+func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Without voters, the delete commits only after the reply timeout.
+		s.restart(allSlots)
+		s.requireData(s.v1)
+		s.hold(s.via(1, repliesFrom(only(13))))
+		s.setLag(allSlots, 205*time.Millisecond)
+		deletion := s.newRequest(requestDelete, s.key)
+		s.proxies[1].startRequest(deletion)
+		s.proxies[1].pause(4500 * time.Millisecond)
+		s.requireOutcome(deletion, outcomeSuccess)
+	})
+}
+
+func TestSlotListOfOldUnconfirmedVersionDoesNotCount(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V2 is committed, and its slot list names a fragment that slot 0 has lost.
+		s.interrupt(requestPut, span(0, 11), allSlots)
+		s.loseFragments(only(0))
+		s.wait(2 * timing.GetGracePeriod())
+		v3 := s.interrupt(requestPut, allSlots, span(0, 4))
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestConditionalGet), v3, v3)
+	})
+}
+
+func TestReadAsksAgainWhenSlotHasJoined(t *testing.T) {
+	runScript(t, func(s *script) {
+		update := s.interrupt(requestUpdateTags, 0, span(0, 5))
+		scans := s.hold(func(m *message) bool { return m.scan != nil })
+		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
+		s.settle()
+		s.hold(s.via(1, repliesFrom(span(9, 12))))
+		head := s.begin(1, requestHead)
+		require.Equal(s.t, protocol.ReplicaJoining, s.servers[14].disk.partition.ReplicaState)
+		scans.release()
+		s.requireState(head, s.v1, update)
+	})
+}
+
+func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten probes stall. With the two that replace them, they leave just the two write-backs that V2 needs.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.wait(2 * time.Second)
+		s.hold(func(m *message) bool { return m.scan != nil })
+		require.True(s.t, s.tryChangeHolder(12, s.servers[14]))
+		require.True(s.t, s.tryChangeHolder(13, s.servers[15]))
+		s.settle()
+		s.requireHeadAfterStalledProbes(v2)
+	})
+}
+
+func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.
+		s.loseFragments(only(10))
+		s.interrupt(requestPut, allSlots, only(0))
+		outdated := s.assignment
+		require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+		s.waitForVoters(only(9))
+		s.addFragment(9, s.v1, 9)
+		require.Equal(s.t, only(9), s.assignment.Joining)
+		s.proxies[1].assignment = outdated
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		s.requireState(s.begin(1, requestGet), s.v1, s.v1)
+	})
+}
+
+func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The new holder of slot 9 is the tenth server. It verifies its fragment unasked, which saves a probe.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 4))
+		s.addFragment(0, v2, 10)
+		s.addFragment(1, v2, 3)
+		s.wait(2 * time.Second)
+		outdated := s.assignment
+		require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+		s.waitUntil("the new holder counts", func() bool {
+			p := s.servers[14].disk.partition
+			return p != nil && p.ReplicaState == protocol.ReplicaEmpty
+		})
+		s.addFragment(9, v2, 9)
+		s.wait(2 * time.Second)
+		s.proxies[1].assignment = outdated
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
+func TestProbesLeaveBudgetForSlotThatHasYetToReply(t *testing.T) {
+	for _, lag := range []time.Duration{0, 400 * time.Millisecond} {
+		runScript(t, func(s *script) {
+			// Eight of nine probes suffice. The former holder of slot 9 costs a request, and the new one is the tenth server.
+			v2 := s.interrupt(requestPut, allSlots, span(0, 4))
+			s.addFragment(0, v2, 10)
+			s.addFragment(1, v2, 11)
+			s.wait(2 * time.Second)
+			outdated := s.assignment
+			require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+			s.wait(time.Second)
+			s.setLag(only(9), lag)
+			s.proxies[1].assignment = outdated
+			s.hold(s.via(1, repliesFrom(span(10, 13))))
+			others := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(0, 8))))
+			get := s.begin(1, requestConditionalGet)
+			others.release()
+			s.requireState(get, v2, v2)
+		})
+	}
+}
+
+// Until the probes return, this run equals one in which V2 is intact and probing it is right.
+func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.interrupt(requestPut, allSlots, only(0))
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(0, 3))
+		s.hold(s.via(1, repliesFrom(only(13))))
+		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonFaultInRead])
+	})
+}
+
+func TestReadTurnsToVersionThatOnlyFollowUpsReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The four write-backs of V2 deliver too few fragments, and find V3.
+		s.isScrubDisabled = true
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.corrupt(v2, span(7, 8))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		writeBacks := s.hold(s.via(1, commitsTo(allSlots)))
+		get := s.begin(1, requestGet)
+		require.Len(s.t, writeBacks.held, 4)
+		v3 := s.put()
+		writeBacks.release()
+		s.requireState(get, v3, v3)
+	})
+}
+
+func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V2 has lost too many fragments for a write-back, and V3 reaches only one slot that lacks V2.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.corrupt(v2, span(0, 1))
+		s.waitForScrub(v2, span(0, 1))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		probes := s.hold(s.via(1, func(m *message) bool { return requestsTo(protocol.RequestRead, allSlots)(m) && m.call.request.Verify }))
+		head := s.begin(1, requestHead)
+		s.waitUntil("the read probes", func() bool { return len(probes.held) > 0 })
+		v3 := s.interrupt(requestPut, allSlots, span(0, 7))
+		probes.release()
+		// The write-back of V3 commits V2 too, and in some orders first.
+		require.Contains(s.t, []int{v2.id, v3.id}, s.requireOutcome(head, outcomeSuccess).observedData)
+	})
+}
+
+func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The confirm of V4 on slot 0 commits V2 and V3, and makes their slot lists count.
+		s.loseFragments(span(5, 9))
+		v2 := s.interrupt(requestPut, allSlots, only(1))
+		s.corrupt(v2, span(5, 9))
+		s.waitForScrub(v2, span(5, 9))
+		v3 := s.interrupt(requestPut, allSlots, only(2))
+		s.wait(2 * timing.GetGracePeriod())
+		late := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(0))))
+		get := s.begin(1, requestConditionalGet)
+		s.hold(s.via(0, commitsTo(only(0))))
+		s.put()
+		late.release()
+		s.requireState(get, v3, v3)
+	})
+}
+
+func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Slots 4-13 have ten indexes, and the slot list names another on slot 0. After the probe of
+		// slot 5, 13 requests remain for 14 slots.
+		v2 := s.interrupt(requestPut, allSlots&^span(2, 3), span(6, 13))
+		s.corrupt(v2, span(0, 1))
+		s.waitForScrub(v2, span(0, 1))
+		s.wait(2 * timing.GetGracePeriod())
+		s.restart(allSlots &^ only(0) &^ only(5))
+		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+	})
+}
+
+func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten of twelve slots are probed at the first reply timeout, which leaves four write-backs. Two suffice.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.wait(2 * time.Second)
+		var probes *rule
+		probes = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(probes.held) < 2 }))
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
+	})
+}
+
+func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Ten probes stall. The four other slots cannot verify V2, and their probes would leave no write-back.
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.corrupt(v2, span(10, 13))
+		s.waitForScrub(v2, span(10, 13))
+		s.wait(2 * time.Second)
+		s.restart(span(12, 13))
+		s.requireHeadAfterStalledProbes(v2)
+	})
+}
+
+func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The fetches of the corrupt V1 leave five requests, and show a second fragment of V2 on five slots.
+		s.loseFragments(span(9, 13))
+		s.addFragment(0, s.v1, 9)
+		s.isScrubDisabled = true
+		s.corrupt(s.v1, only(8))
+		commits := s.hold(s.via(0, commitsTo(allSlots&^0b10101000001010)))
+		v2 := s.begin(0, requestPut)
+		s.setLag(allSlots, 8*time.Millisecond) // The hedge asks all slots before the first reply.
+		fetches := s.hold(s.via(1, fetchesFrom(allSlots)))
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.waitUntil("the read fetches V1", func() bool { return len(fetches.held) > 0 })
+		for slot := range (allSlots &^ only(8)).All() {
+			s.getHolder(slot).lag = 0
+		}
+		for slot := range span(4, 8).All() {
+			s.addFragment(slot, v2, slot+5)
+		}
+		commits.deliver()
+		s.wait(4 * time.Millisecond)
+		fetches.release()
+		s.requireState(get, v2, v2)
+	})
+}
+
+func TestLostProbeLeavesPartOfWriteBackForRetry(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 is lost. Ten probes leave the four write-backs of V2, and one of them is never answered.
+		s.loseFragments(span(0, 4))
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		var lost *rule
+		lost = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(lost.held) == 0 }))
+		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
+		require.Equal(s.t, 9, s.findMarkers(v2).Count())
+		s.requireData(v2)
+	})
+}
+
+func TestSpareFetchesLeaveBudgetForDeferredFetch(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The fetches of the corrupt V1 leave four requests, and V2 has four sources. Slot 9 still owes V1,
+		// and slot 10 only has a duplicate.
+		s.loseFragments(span(10, 13))
+		s.hold(landsTo(only(10)|only(12)), handoffs)
+		commits := s.hold(s.via(0, commitsTo(allSlots&^0b10101000001010)))
+		v2 := s.begin(0, requestPut)
+		s.isScrubDisabled, v2.mayBeLost = true, true
+		s.corrupt(s.v1, only(8))
+		lost := span(0, 5) | span(10, 13)
+		s.corrupt(v2, lost)
+		s.forEachHolder(lost, func(holder *server) {
+			home := protocol.Fragment{Version: v2.version.ID, Index: holder.disk.partition.Slot}
+			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: home})
+		})
+		for index := range span(0, 5).All() {
+			s.addFragment(6+index/2, v2, index)
+		}
+		s.addFragment(10, v2, 0)
+		s.setLag(allSlots, 8*time.Millisecond)
+		late, corrupt, others := s.hold(s.via(1, fetchesFrom(only(9)))), s.hold(s.via(1, fetchesFrom(only(8)))), s.hold(s.via(1, fetchesFrom(allSlots)))
+		get := s.newRequest(requestConditionalGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.waitUntil("the read fetches V1", func() bool { return len(late.held) > 0 })
+		s.setLag(allSlots, 0)
+		for _, held := range []*rule{commits, others, corrupt, late} {
+			held.deliver()
+			s.wait(3 * time.Millisecond) // All four precede the next hedge.
+		}
+		s.requireState(get, v2, v2)
+	})
+}
+
+// requireHeadAfterStalledProbes withholds the probe replies of slots 0-9 for a reply timeout.
+func (s *script) requireHeadAfterStalledProbes(expected *clientRequest) {
+	probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
+	head := s.begin(1, requestHead)
+	s.wait(timing.GetReplyTimeout())
+	probes.release()
+	s.requireState(head, expected, expected)
+}

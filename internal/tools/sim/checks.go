@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// The numbers of the promises. They repeat those of package protocol on purpose.
+const (
+	dataFragmentCount = 10
+	commitQuorum      = 10
+	voteQuorum        = 5
+	maxReadRequests   = 28
+	maxStaleServers   = 5
+	// replyTimeout is two seconds, less the rounding of a drifting clock.
+	replyTimeout = 2*time.Second - time.Microsecond
+	// recentWriteAge is one second on the slowest clock.
+	recentWriteAge = 1010 * time.Millisecond
+)
+
+// Check names a property that every run must have.
+type Check string
+
+// The checks.
+const (
+	CheckLinearizability Check = "linearizability"
+	CheckVotes           Check = "votes"
+	CheckBytes           Check = "bytes"
+	CheckBudget          Check = "budget"
+	CheckDurability      Check = "durability"
+	CheckRefusal         Check = "refusal"
+	CheckProgress        Check = "progress"
+	CheckConvergence     Check = "convergence"
+	CheckPanic           Check = "panic"
+)
+
+// Violation is a failed Check.
+type Violation struct {
+	Check Check
+	// At is the virtual time.
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s check failed at %v: %s", v.Check, v.At, v.Detail)
+}
+
+// recordCommitted notes that a coordinator acts on version as committed. Other checks rely on that, so
+// it requires that 10 servers have held the version or a newer one.
+func (c *cluster) recordCommitted(k *key, version protocol.Version) {
+	if version.Compare(k.committed) <= 0 {
+		return
+	}
+	if count := c.countPastHolders(k, version); count < commitQuorum {
+		c.fail(CheckVotes, "%s v%d is taken as committed with holder_count=%d", k.name, getRequestID(version.ID), count)
+	}
+	k.committed = version
+}
+
+func (c *cluster) countPastHolders(k *key, version protocol.Version) (count int) {
+	for _, s := range c.servers {
+		if s.records[k.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(version) >= 0 }) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// checkBudget counts the requests of a read, and the rare branches that they show.
+func (r *clientRequest) checkBudget(spare protocol.SlotSet) {
+	var requestCounts [protocol.SlotCount]int
+	c := r.cluster
+	for _, call := range r.driver.calls {
+		if !call.isUnsent {
+			requestCounts[call.slot]++
+		}
+	}
+	// A download asks each spare slot once more, and twice if the read has not asked it.
+	totalCount := r.driver.countRequests()
+	for slot := range spare.All() {
+		totalCount += max(1, 2-requestCounts[slot])
+	}
+	if totalCount > maxReadRequests {
+		c.fail(CheckBudget, "%v: request_count=%d, by slot %v, and spare slots %s", r, r.driver.countRequests(), requestCounts, formatSlots(spare))
+	}
+	c.counters.addIf(slices.Max(requestCounts[:]) > 1, "read: sent follow-up requests")
+	c.counters.addIf(slices.Max(requestCounts[:]) > 2 && r.err == nil, "read: succeeded with a third request to a slot")
+	c.counters.addIf(r.isCommitSent, "read: wrote a state back")
+	c.counters.addIf(r.driver.countRequests() == maxReadRequests, "read: used all 28 requests")
+}
+
+// checkTransfers requires that no server sends a read the same fragment twice.
+func (r *clientRequest) checkTransfers(slot protocol.Slot, reply *protocol.Reply) {
+	for _, fragment := range reply.Fragments {
+		t := transfer{getRequestID(reply.FragmentVersion), slot, fragment.Index}
+		if slices.Contains(r.transfers, t) {
+			r.cluster.fail(CheckBudget, "%v: slot %d sent index=%d of v%d twice", r, slot, t.index, t.data)
+		}
+		r.transfers = append(r.transfers, t)
+	}
+}
+
+// checkReadResult records what a read of a live state observed, and requires the marker and the
+// bytes of exactly that version.
+func (r *clientRequest) checkReadResult(state *protocol.State) {
+	c, version := r.cluster, state.ID.Version.ID
+	r.observedData = getRequestID(version)
+	for register, value := range state.Values {
+		var err error
+		if r.observedValues[register], err = strconv.Atoi(value); err != nil {
+			c.fail(CheckBytes, "%v: register %d has value=%q, which nobody wrote", r, register, value)
+		}
+	}
+	if state.Marker.Size != int64(r.observedData) {
+		c.fail(CheckBytes, "%v: v%d has the marker of v%d", r, r.observedData, state.Marker.Size)
+	}
+	if indexes := r.received[version]; r.needsFragments(version) && indexes.Count() < dataFragmentCount {
+		c.fail(CheckBytes, "%v: returned v%d with indexes=%s", r, r.observedData, formatSlots(indexes))
+	}
+	c.counters.addIf(r.kind == requestGet && !r.needsFragments(version), "read: returned cached bytes")
+	c.counters.addIf(len(r.received) > 1, "read: received fragments of several versions")
+}
+
+// checkLanding requires that an acknowledged PUT survives the loss of any two servers.
+func (r *clientRequest) checkLanding() {
+	hasHandoff := false
+	for first, landed := range r.acknowledgedLands {
+		hasHandoff = hasHandoff || landed&^(1<<first) != 0
+		for second := range first {
+			var remaining protocol.SlotSet
+			for slot, indexes := range r.acknowledgedLands {
+				if slot != first && slot != second {
+					remaining |= indexes
+				}
+			}
+			if remaining.Count() < dataFragmentCount {
+				r.cluster.fail(CheckDurability, "%v: the loss of slots %d and %d leaves indexes=%s", r, first, second, formatSlots(remaining))
+			}
+		}
+	}
+	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
+}
+
+// checkPartLanding requires that a multipart part is not committed, before the reply timeout, while a
+// slot has neither acknowledged its home fragment nor failed.
+func (r *clientRequest) checkPartLanding() {
+	c, d := r.cluster, r.driver
+	c.counters.add("write: committed a multipart part")
+	if d.deadline-d.owner.getUptime() <= timing.Deadline-replyTimeout {
+		return
+	}
+	var lastCalls [protocol.SlotCount]*call
+	for _, call := range d.calls {
+		if call.request.Kind == protocol.RequestLand && call.request.Fragment.Index == call.slot && !call.isRerouted {
+			lastCalls[call.slot] = call
+		}
+	}
+	for slot, call := range lastCalls {
+		if call == nil || !call.isResolved {
+			c.fail(CheckDurability, "%v: the part is committed without an answer from slot %d", r, slot)
+		}
+	}
+}
+
+// findStored returns the intact indexes of version on the slot holders.
+func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protocol.SlotSet) {
+	for slot := range protocol.AllSlots.All() {
+		indexes |= c.findIntact(&c.getHolder(slot).records[k.index].KeyState, version)
+	}
+	return indexes
+}
+
+// checkRetirement requires that the protocol itself never makes the newest committed version
+// impossible to rebuild.
+func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment) {
+	dropped := c.findIntact(&protocol.KeyState{Fragments: retired}, k.committed.ID)
+	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || c.getRequest(k.committed.ID).mayBeLost {
+		return
+	}
+	newerCount := 0
+	for slot := range protocol.AllSlots.All() {
+		if c.getHolder(slot).records[k.index].State.ID.Version.Compare(k.committed) > 0 {
+			newerCount++
+		}
+	}
+	if newerCount >= commitQuorum {
+		return
+	}
+	c.counters.add("server: dropped a spare fragment of the committed version")
+	if remaining := c.findStored(k, k.committed.ID); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
+		c.fail(CheckDurability, "%v dropped indexes=%s of committed %s v%d, which leaves indexes=%s",
+			s, formatSlots(dropped), k.name, getRequestID(k.committed.ID), formatSlots(remaining))
+	}
+}
+
+// checkWriteBack requires that sender, which began its work at started, spreads the marker of another's
+// uncommitted version only if 10 of its fragments were intact since then. Only while
+// the write was still landing just before may it count, as the writer does, a fragment that was lost
+// unnoticed.
+func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, started time.Duration) {
+	version := state.ID.Version
+	if !state.IsLive() || version.Compare(k.committed) <= 0 {
+		return
+	}
+	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
+	var indexes protocol.SlotSet
+	for _, s := range c.servers {
+		for r, isOutdated := s.records[k.index], false; r != nil; r, isOutdated = r.previous, isOutdated || r.since < started {
+			for _, f := range r.Fragments {
+				corruptedAt, isCorrupted := c.corruptedAt[f.Location.Offset]
+				isIntact := !isOutdated && (!isCorrupted || corruptedAt >= started)
+				if f.Version == version.ID && (isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot)) {
+					indexes.Add(f.Index)
+				}
+			}
+		}
+	}
+	holderCount := c.countPastHolders(k, version)
+	if holderCount >= commitQuorum {
+		return
+	}
+	c.counters.addIf(!isRecent, "write-back: spread a verified unfinished version")
+	if indexes.Count() < dataFragmentCount {
+		c.fail(CheckDurability, "%s spreads the marker of %s v%d, which has holder_count=%d and intact indexes=%s",
+			sender, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
+	}
+}
+
+// checkVoters requires that no quorum of voters could vote for a state older than one that a client
+// has been given. That fails long before any read happens to ask exactly those voters.
+func (c *cluster) checkVoters(k *key) {
+	for register := range protocol.RegisterCount {
+		returned := protocol.StateID{Version: k.returned.Version}
+		returned.Metadata[register] = k.returned.Metadata[register]
+		var outdated protocol.SlotSet
+		for slot := range protocol.AllSlots.All() {
+			s := c.getHolder(slot)
+			state, partition := s.records[k.index], s.disk.partition
+			isVoter := s.isUp && partition.IsVoter() && partition.Assignment.Epoch >= c.slotEpochs[slot] && state.Abstention == protocol.ReplicaVoter
+			isReclaimed := state.State.Marker == nil && k.reclaimed.Compare(returned.Version) >= 0
+			if isVoter && !isReclaimed && !state.State.ID.Covers(&returned) {
+				outdated.Add(slot)
+			}
+		}
+		if outdated.Count() >= voteQuorum {
+			c.fail(CheckVotes, "voters %s lack %s of key %s, which a client was given", formatSlots(outdated), formatStateID(&returned), k.name)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ecstore/internal/protocol"
+)
+
+// The trace names a version by the ID of the request that wrote it.
+
+func formatSlots(slots protocol.SlotSet) string { return fmt.Sprint(slices.Collect(slots.All())) }
+
+func formatStateID(id *protocol.StateID) string {
+	if id.Version.IsZero() {
+		return "none"
+	}
+	text := fmt.Sprintf("v%d@%.6f", getRequestID(id.Version.ID), (float64(id.Version.Timestamp.Nanos())-float64(wallEpoch))/1e9)
+	for register, timestamp := range id.Metadata {
+		if nanos, writer := timestamp.Parts(); nanos != 0 {
+			text += fmt.Sprintf("+%c%.6f.%02x", "ht"[register], (float64(nanos)-float64(wallEpoch))/1e9, byte(writer))
+		}
+	}
+	return text
+}
+
+func formatReplicaState(replicaState protocol.ReplicaState) string {
+	return [...]string{"voter", "stale", "empty", "joining"}[replicaState]
+}
+
+func formatKeyState(state *protocol.KeyState) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s confirmed=%s", formatStateID(&state.State.ID), formatStateID(&state.Confirmed))
+	if state.State.Marker != nil && state.State.Marker.Deleted {
+		text.WriteString(" tombstone")
+	}
+	if state.Complete {
+		text.WriteString(" complete")
+	}
+	if state.Abstention != protocol.ReplicaVoter {
+		text.WriteString(" abstains=" + formatReplicaState(state.Abstention))
+	}
+	for _, f := range state.Fragments {
+		fmt.Fprintf(&text, " v%d/%d", getRequestID(f.Version), f.Index)
+	}
+	return text.String()
+}
+
+func (call *call) String() string {
+	if call == nil {
+		return "partition message"
+	}
+	request := &call.request
+	text := fmt.Sprintf("%s/%d %s epoch=%d ", call.driver.name, call.tag, request.Key, request.Epoch)
+	switch request.Kind {
+	case protocol.RequestRead:
+		text += "read"
+	case protocol.RequestLand:
+		text += fmt.Sprintf("land v%d/%d", getRequestID(request.Fragment.Version), request.Fragment.Index)
+	case protocol.RequestCommit:
+		text += "commit " + formatStateID(&request.State.ID)
+	case protocol.RequestConfirm:
+		text += fmt.Sprintf("confirm %s complete=%t", formatStateID(&request.Confirmed), request.Complete)
+	}
+	switch request.Fetch.Mode {
+	case protocol.FetchDurable:
+		text += fmt.Sprintf(" fetch durable unless v%d", getRequestID(request.Fetch.Version))
+	case protocol.FetchTarget:
+		text += fmt.Sprintf(" fetch v%d", getRequestID(request.Fetch.Version))
+	}
+	return text
+}
+
+func formatReply(reply *protocol.Reply) string {
+	if reply == nil {
+		return "connection error"
+	}
+	if reply.Status != protocol.StatusOK {
+		return fmt.Sprintf("epoch=%d %s", reply.Epoch, statusCounters[reply.Status])
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "epoch=%d %s %s confirmed=%s held=%s", reply.Epoch, formatReplicaState(reply.ReplicaState),
+		formatStateID(&reply.State.ID), formatStateID(&reply.Confirmed), formatSlots(reply.Held))
+	for _, entry := range reply.Inventory {
+		fmt.Fprintf(&text, " v%d/%d", getRequestID(entry.Version), entry.Index)
+	}
+	for _, fragment := range reply.Fragments {
+		fmt.Fprintf(&text, " bytes=v%d/%d", getRequestID(reply.FragmentVersion), fragment.Index)
+	}
+	return text.String()
+}
+
+func formatScan(request *protocol.ScanRequest, reply *protocol.ScanReply) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "phase=%d cursor=%d change_count=%d => status=%d epoch=%d %s missed_tombstones=%t more=%t", request.Phase,
+		request.Cursor.Sequence, len(request.Changes), reply.Status, reply.Assignment.Epoch, formatReplicaState(reply.ReplicaState), reply.MissedTombstones, reply.More)
+	for _, entry := range reply.Entries {
+		state := protocol.KeyState{State: entry.State, Confirmed: entry.Confirmed, Complete: entry.Complete, Abstention: entry.Abstention}
+		fmt.Fprintf(&text, " {%s: %s held=%s}", entry.Key, formatKeyState(&state), formatSlots(entry.Held))
+	}
+	return text.String()
+}

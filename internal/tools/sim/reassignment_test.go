@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts give a slot to a server that still has records of an earlier assignment period.
+
+func (s *server) getHeld(put *clientRequest) protocol.SlotSet {
+	return s.records[0].GetHeld(put.version.ID)
+}
+
+// removeHolder gives slot to the first spare, which stays joining while repair is off. It returns the
+// former holder, which therefore keeps its records.
+func (s *script) removeHolder(slot protocol.Slot) *server {
+	former := s.getHolder(slot)
+	require.True(s.t, s.tryChangeHolder(slot, s.servers[14]))
+	s.settle()
+	return former
+}
+
+func TestCopyKeepsFragmentOfEarlierAssignmentPeriod(t *testing.T) {
+	for name, mapDelay := range map[string]time.Duration{"prompt map": 100 * time.Microsecond, "late map": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				former := s.removeHolder(1)
+				s.planMove(3, former)
+				s.waitUntil("the fragment is copied", func() bool { return former.getHeld(s.v1).Contains(3) })
+				s.config.maxMapDelay = mapDelay
+				require.True(s.t, s.tryChangeHolder(1, former))
+				s.wait(time.Minute)
+				s.stop(span(10, 13))
+				s.requireData(s.v1)
+			})
+		})
+	}
+}
+
+func TestDropEndsWhenServerGetsSlotAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		former := s.removeHolder(1)
+		s.wait(timing.Deadline)
+		former.isTickPending = true // Its recovery task sleeps until the next epoch is in its log.
+		s.enableRepair()
+		s.waitUntil("the former holder may drop", func() bool { return former.disk.partition.Assignment.Joining == 0 })
+		former.stalledUntil = s.now + 2*time.Second
+		require.True(s.t, s.tryChangeHolder(1, former))
+		s.settle()
+		former.isTickPending = false
+		former.notifyChange()
+		s.wait(3 * time.Second)
+		require.Equal(s.t, only(1), former.getHeld(s.v1))
+		s.requireConvergence()
+	})
+}
+
+func TestConfirmOfNewerEpochKeepsHomeFragment(t *testing.T) {
+	runScript(t, func(s *script) {
+		holder, beforeChanges := s.getHolder(1), s.now
+		s.wait(time.Second)
+		s.replaceHolder(1, s.servers[14])
+		s.replaceHolder(3, holder)
+		// With its old disk the holder of slot 3 believes that it has slot 1, and it gets no map.
+		s.stop(only(3))
+		holder.replaceDisk(beforeChanges)
+		scans := s.hold(func(m *message) bool { return m.scan != nil })
+		holder.start(holder.disk.partition.Restart())
+		confirm := s.hold(confirmsTo(only(3)))
+		v2 := s.put()
+		s.addFragment(3, v2, 1)
+		require.True(s.t, confirm.held[len(confirm.held)-1].call.request.Complete)
+		confirm.release()
+		require.Equal(s.t, allSlots, s.findFragments(v2))
+		scans.release()
+		s.requireConvergence()
+	})
+}
+
+func TestMarkerOfCollectedWriteReturnsWithFormerHolder(t *testing.T) {
+	for name, run := range map[string]func(*testing.T, func(*script)){"overwrite": runScript, "first write": runEmptyScript} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(s *script) {
+				unfinished := s.interrupt(requestPut, allSlots, only(10))
+				former := s.removeHolder(10)
+				former.crash(false)
+				s.enableRepair()
+				s.waitUntil("the fragments are collected", func() bool { return s.findFragments(unfinished) == 0 })
+				require.True(s.t, s.tryChangeHolder(3, former))
+				former.restart()
+				require.Equal(s.t, only(3), s.findMarkers(unfinished))
+				s.requireConvergence()
+				require.Zero(s.t, s.findMarkers(unfinished))
+			})
+		})
+	}
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// maxPromptLatency separates a server that is merely slow, which a request must put up with, from
+// one that counts as unreachable.
+const maxPromptLatency = 400 * time.Millisecond
+
+// The reasons for which a refusal is permitted.
+const (
+	reasonNoQuorum      = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
+	reasonFewServers    = "refusal: fewer than 10 servers are reachable"
+	reasonUnrebuildable = "refusal: no current version can be rebuilt from the reachable servers"
+	reasonFaultInRead   = "refusal: a server failed or the epoch changed during a read, too late for another round"
+	reasonVerifyBudget  = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
+	reasonProxyPaused   = "refusal: the proxy was paused until the deadline"
+)
+
+// slotView is the true state of one reachable slot at one instant.
+type slotView struct {
+	*protocol.KeyState
+	replicaState protocol.ReplicaState
+	slot         protocol.Slot
+}
+
+// checkRefusal requires a reason for refusing r. A fault is no reason by itself: it only removes a
+// server from those that count as reachable, and the request must succeed if the others suffice at
+// every instant of it.
+func (c *cluster) checkRefusal(r *clientRequest) {
+	reachable, hasFailedMidway := c.findReachable(r)
+	reason := ""
+	for _, at := range c.findChangeTimes(r) {
+		if reason = c.findReason(r, c.buildViews(r, reachable, at)); reason != "" {
+			break
+		}
+	}
+	switch {
+	case reason != "":
+	case (hasFailedMidway || c.hasEpochChangedSince(r.started)) && (r.kind.isRead() || r.kind.isUpdate()) && !r.hadAnotherRound():
+		reason = reasonFaultInRead
+	case c.hasSpentBudgetOnVerification(r, reachable):
+		reason = reasonVerifyBudget
+	case r.proxy.pausedUntil > r.started+timing.Deadline-maxPromptLatency && errors.Is(r.err, protocol.ErrDeadline):
+		reason = reasonProxyPaused
+	default:
+		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
+		return
+	}
+	c.log("%v %s", r, reason)
+	c.counters.add(reason)
+}
+
+// findReachable returns the slots that ran throughout r and promptly executed all that it asked.
+// hasFailedMidway says that a connection was lost, or a slot failed after it had answered.
+func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
+	var answered, failed, disconnected protocol.SlotSet
+	for _, call := range r.driver.calls {
+		if call.isRerouted {
+			continue
+		}
+		latency := c.now - call.sentAt
+		if call.isResolved {
+			latency = call.resolvedAt - call.sentAt
+		}
+		if call.isDisconnected && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
+			// One lost connection does not make a server unreachable, but it does cost a request.
+			disconnected.Add(call.slot)
+			hasFailedMidway = true
+			continue
+		}
+		if latency > maxPromptLatency || call.status == protocol.StatusFailed || call.status == protocol.StatusNotHolder {
+			failed.Add(call.slot)
+			hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && (!call.isResolved || call.status != protocol.StatusOK)
+		}
+		hasFailedMidway = hasFailedMidway || answered.Contains(call.slot) && call.isCorrupt
+		if call.isResolved && call.status == protocol.StatusOK {
+			answered.Add(call.slot)
+		}
+	}
+	for slot, node := range r.driver.assignment.Nodes {
+		s := c.getServer(node)
+		switch slot := protocol.Slot(slot); {
+		case s.faultAt >= r.started:
+			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
+		case s.isUp && !failed.Contains(slot) && c.slotEpochs[slot] <= r.driver.assignment.Epoch:
+			reachable.Add(slot)
+		}
+	}
+	return reachable, hasFailedMidway
+}
+
+// findChangeTimes returns the start of r, and each later time at which a server's state changed.
+func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
+	times := []time.Duration{r.started}
+	for _, s := range c.servers {
+		for record := s.records[r.key.index]; record != nil && record.since > r.started; record = record.previous {
+			times = append(times, record.since)
+		}
+		for disk := s.disk; disk.since > r.started; disk = disk.previous {
+			times = append(times, disk.since)
+		}
+	}
+	return times
+}
+
+func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (views []slotView) {
+	for slot := range reachable.All() {
+		s := c.getHolder(slot)
+		partition, state := s.disk.findAt(at).partition, &s.records[r.key.index].findAt(at).KeyState
+		if partition == nil || !partition.IsHolder || partition.ReplicaState == protocol.ReplicaJoining {
+			continue
+		}
+		// Nobody can tell the assignment period of a joining slot from an earlier one without its present epoch.
+		isAssignmentPeriodKnown := partition.Assignment.Epoch == c.assignment.Epoch && r.driver.assignment.Epoch+1 >= c.assignment.Epoch
+		if partition.Assignment.Epoch >= c.slotEpochs[slot] && (isAssignmentPeriodKnown || !r.driver.joining.Contains(slot)) {
+			views = append(views, slotView{state, max(partition.ReplicaState, state.Abstention), slot})
+		}
+	}
+	return views
+}
+
+// findReason returns why r cannot succeed on views, or "" if it can.
+func (c *cluster) findReason(r *clientRequest, views []slotView) string {
+	switch {
+	case len(views) < commitQuorum && (!r.kind.isRead() || !c.canReadConfirmed(r, views)):
+		return reasonFewServers
+	case len(views) < commitQuorum:
+		return ""
+	case !hasVotes(views, func(*slotView) bool { return true }):
+		return reasonNoQuorum
+	case r.kind == requestPut || r.kind == requestDelete:
+		return ""
+	}
+	for i := range views {
+		if c.canReadVersion(r, views, &views[i].State) {
+			return ""
+		}
+	}
+	return reasonUnrebuildable
+}
+
+// hasVotes reports whether the views that satisfy isOlder prove that nothing newer is committed.
+func hasVotes(views []slotView, isOlder func(*slotView) bool) bool {
+	voterCount, diskCount := 0, 0
+	for i := range views {
+		if isOlder(&views[i]) && views[i].replicaState <= protocol.ReplicaStale {
+			if diskCount++; views[i].replicaState == protocol.ReplicaVoter {
+				voterCount++
+			}
+		}
+	}
+	return voterCount >= voteQuorum || diskCount >= commitQuorum
+}
+
+// canReadVersion reports whether a commit quorum of views can serve the version of state.
+func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *protocol.State) bool {
+	version := state.ID.Version
+	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
+		return false
+	}
+	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {
+		// The marker has outlived a tombstone. Only a tombstone that everybody has answered is harmless.
+		return !state.IsLive() && len(views) == protocol.SlotCount
+	}
+	if !state.IsLive() || c.canRebuild(views, version.ID) {
+		return true
+	}
+	isConfirmed := r.known.Version.Compare(version) >= 0
+	for _, v := range views {
+		isConfirmed = isConfirmed || v.Confirmed.Version.Compare(version) >= 0
+	}
+	return !r.needsFragments(version.ID) && (isConfirmed || countHolders(views, version) >= commitQuorum)
+}
+
+func hasVoterWith(views []slotView, version protocol.Version) bool {
+	return slices.ContainsFunc(views, func(v slotView) bool { return v.replicaState == protocol.ReplicaVoter && v.State.ID.Version == version })
+}
+
+// canReadConfirmed reports whether a current state can be served without a commit quorum.
+func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView) bool {
+	confirmed := r.known
+	for _, v := range views {
+		confirmed.Merge(&v.Confirmed)
+	}
+	for _, candidate := range views {
+		state := &candidate.State
+		if confirmed.Covers(&state.ID) && hasVotes(views, func(v *slotView) bool { return state.ID.Covers(&v.State.ID) }) &&
+			(!state.IsLive() || !r.needsFragments(state.ID.Version.ID) || c.canRebuild(views, state.ID.Version.ID)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool {
+	var indexes protocol.SlotSet
+	for _, v := range views {
+		indexes |= c.findIntact(v.KeyState, version)
+	}
+	return indexes.Count() >= dataFragmentCount
+}
+
+// hadAnotherRound reports whether r was left with the requests for 10 fragments, and with no unanswered
+// request that it sent too late to give up on.
+func (r *clientRequest) hadAnotherRound() bool {
+	return r.driver.countRequests()+dataFragmentCount <= maxReadRequests && !slices.ContainsFunc(r.driver.calls, func(call *call) bool {
+		return !call.isResolved && !call.isRerouted && call.sentUptime >= r.driver.deadline-timing.Deadline+replyTimeout
+	})
+}
+
+// hasEpochChangedSince reports whether a slot holder has moved to a new epoch.
+func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
+	return slices.ContainsFunc(c.servers, func(s *server) bool {
+		before, after := s.disk.findAt(at-1).partition, s.disk.partition
+		return before != nil && after != nil && before.Assignment.Epoch < after.Assignment.Epoch
+	})
+}
+
+// hasSpentBudgetOnVerification reports whether r used all its requests, probes among them, while the
+// oldest current version could not be read. Promise 4 covers that: only a write-back of a still newer,
+// unfinished version could have served it.
+func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable protocol.SlotSet) bool {
+	if r.driver.countRequests() < maxReadRequests || !slices.ContainsFunc(r.driver.calls, func(call *call) bool { return call.request.Verify }) {
+		return false
+	}
+	return slices.ContainsFunc(c.findChangeTimes(r), func(at time.Duration) bool {
+		views := c.buildViews(r, reachable, at)
+		slices.SortFunc(views, func(a, b slotView) int { return a.State.ID.Version.Compare(b.State.ID.Version) })
+		isBlocked := false
+		for i := range views {
+			version := views[i].State.ID.Version
+			isCurrent := hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 })
+			if c.canReadVersion(r, views, &views[i].State) && (!isBlocked || countHolders(views, version) >= commitQuorum) {
+				return false
+			}
+			isBlocked = isBlocked || isCurrent
+		}
+		return true
+	})
+}
+
+// countHolders counts the views that hold version or a newer one.
+func countHolders(views []slotView, version protocol.Version) (count int) {
+	for _, v := range views {
+		if v.State.ID.Version.Compare(version) >= 0 {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts show which evidence lets a read or a repair commit the version of a dead writer.
+
+func (s *script) corrupt(put *clientRequest, slots protocol.SlotSet) {
+	s.forEachHolder(slots, func(holder *server) {
+		holder.corruptFragments(s.key, func(f *protocol.Fragment) bool { return f.Version == put.version.ID })
+	})
+}
+
+// waitForScrub returns when slots have dropped their corrupt fragments of put.
+func (s *script) waitForScrub(put *clientRequest, slots protocol.SlotSet) {
+	s.waitUntil("the fragments are dropped", func() bool {
+		return slots&s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.getHeld(put) != 0 }) == 0
+	})
+}
+
+// forEachRead runs body for each kind of request that can write back, with small and large objects.
+func forEachRead(t *testing.T, body func(s *script, kind requestKind)) {
+	for _, kind := range []requestKind{requestGet, requestConditionalGet, requestHead, requestUpdateTags} {
+		for _, isStreamed := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, " streamed=", isStreamed), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					s.config.streamsFragments = isStreamed
+					body(s, kind)
+				})
+			})
+		}
+	}
+}
+
+func TestReadDoesNotCommitCorruptVersion(t *testing.T) {
+	forEachRead(t, func(s *script, kind requestKind) {
+		for _, corrupted := range []protocol.SlotSet{span(0, 2), span(9, 11)} {
+			v2 := s.interrupt(requestPut, span(0, 11), span(0, 7))
+			s.wait(2 * time.Second)
+			s.corrupt(v2, corrupted)
+			missed := s.hold(s.via(1, repliesFrom(span(12, 13))))
+			s.requireOutcome(s.begin(1, kind), outcomeRefused)
+			missed.discard()
+			require.Equal(s.t, span(0, 7), s.findMarkers(v2))
+			s.requireData(s.v1)
+		}
+	})
+}
+
+func TestReadDoesNotCountScrubbedFragments(t *testing.T) {
+	forEachRead(t, func(s *script, kind requestKind) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 7))
+		s.wait(2 * time.Second)
+		s.corrupt(v2, span(9, 11))
+		s.wait(time.Minute)
+		missed := s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireOutcome(s.begin(1, kind), outcomeRefused)
+		require.Equal(s.t, span(0, 7), s.findMarkers(v2))
+		missed.discard()
+		s.requireData(s.v1)
+	})
+}
+
+func TestReadVerifiesAndCommitsIntactVersion(t *testing.T) {
+	for silentCount := range protocol.Slot(4) {
+		forEachRead(t, func(s *script, kind requestKind) {
+			// Four reachable slots lack the marker, and the silent ones use up a request each.
+			lastReachable := 12 - silentCount
+			v2 := s.interrupt(requestPut, allSlots, span(0, lastReachable-4))
+			s.wait(2 * time.Second)
+			s.hold(s.via(1, repliesFrom(span(lastReachable+1, 13))))
+			require.Equal(s.t, v2.id, s.requireOutcome(s.begin(1, kind), outcomeSuccess).observedData)
+		})
+	}
+}
+
+func TestNonVotersVerifyWithoutProbe(t *testing.T) {
+	forEachRead(t, func(s *script, kind requestKind) {
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		s.restart(allSlots)
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		require.Equal(s.t, v2.id, s.requireOutcome(s.begin(1, kind), outcomeSuccess).observedData)
+	})
+}
+
+func TestReadThatOverlapsWriteSendsNoProbe(t *testing.T) {
+	forEachRead(t, func(s *script, kind requestKind) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		r := s.requireOutcome(s.begin(1, kind), outcomeSuccess)
+		require.Equal(s.t, v2.id, r.observedData)
+		require.Less(s.t, r.ended-r.started, timing.GetReplyTimeout())
+		for _, call := range r.driver.calls {
+			require.False(s.t, call.request.Verify)
+		}
+	})
+}
+
+func TestRetiredCopyDoesNotCountForWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// A repeated land retires the first copy on slot 9, which stays readable for the grace period.
+		lands := s.hold(landsTo(only(9)))
+		commits := s.hold(commitsTo(allSlots), handoffs, landsTo(span(12, 13)))
+		v2 := s.begin(0, requestPut)
+		lands.held = append(lands.held, lands.held[0])
+		lands.release()
+		s.proxies[0].crash()
+		s.proxies[0].restart()
+		commits.held = slices.DeleteFunc(commits.held, func(m *message) bool { return !commitsTo(span(0, 7))(m) })
+		commits.release()
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(9, 11))
+		holder := s.getHolder(9)
+		holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: v2.version.ID, Index: 9}})
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Equal(s.t, span(0, 7), s.findMarkers(v2))
+	})
+}
+
+func TestRecentSlotListDoesNotCountWipedDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
+		s.wipeDisks(span(9, 11))
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireOutcome(s.begin(1, requestHead), outcomeRefused)
+		require.Equal(s.t, span(0, 5), s.findMarkers(v2))
+	})
+}
+
+// Ten probes and nine write-backs exceed the budget. V1 is not rebuildable, so promise 4 applies.
+func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseFragments(only(9))
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonVerifyBudget])
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestProbesLeaveBudgetForWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		// V1 has nine reachable fragments. Twelve probes would leave two requests for four write-backs.
+		s.config.streamsFragments = true
+		s.loseFragments(span(9, 11))
+		s.wait(2 * timing.GetGracePeriod())
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(span(12, 13))))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestRepairDoesNotCommitCorruptVersion(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseFragments(only(13))
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(9, 11))
+		s.requireRepairDoesNotSpread(v2)
+		s.requireData(s.v1)
+		require.Equal(s.t, allSlots, s.findFragments(s.v1), "repair must fall back to V1")
+	})
+}
+
+func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), only(0))
+		s.wait(2 * time.Second)
+		s.isScrubDisabled = true
+		s.corrupt(v2, span(10, 11))
+		reads := s.hold(requestsTo(protocol.RequestRead, allSlots))
+		s.enableRepair()
+		s.waitUntil("repair verifies V2", func() bool { return len(reads.held) > 0 })
+		s.getHolder(9).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: v2.version.ID, Index: 9}})
+		reads.release()
+		s.wait(time.Minute)
+		require.Equal(s.t, only(0), s.findMarkers(v2))
+		s.requireData(s.v1)
+	})
+}
+
+func TestMarkersOfUnrebuildableVersionAreCollectedInTurn(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 4))
+		s.corrupt(v2, span(9, 11))
+		s.waitForScrub(v2, span(9, 11))
+		s.wait(3 * timing.Deadline)
+		s.setLag(allSlots, 400*time.Millisecond) // The queries overlap.
+		s.enableRepair()
+		s.waitUntil("no slot has V2", func() bool {
+			abstaining := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.Abstention != protocol.ReplicaVoter })
+			require.LessOrEqual(s.t, abstaining.Count(), 1)
+			return s.findMarkers(v2) == 0
+		})
+		s.requireConvergence()
+		s.requireData(s.v1)
+	})
+}
+
+func TestMarkersOfUnrebuildableCommittedVersionStay(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 9))
+		s.corrupt(v2, span(9, 11))
+		s.waitForScrub(v2, span(9, 11))
+		s.hold(repairChanges(protocol.RequestCommit), repairChanges(protocol.RequestConfirm))
+		s.enableRepair()
+		s.wait(5 * time.Minute)
+		require.Equal(s.t, span(0, 9), s.findMarkers(v2))
+		require.Zero(s.t, s.counters["collection: dropped abandoned markers"])
+	})
+}

@@ -1,0 +1,238 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/admin"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+var (
+	isLongRun       = flag.Bool("long", false, "run every fault scenario, at four times the load")
+	outputDirectory = flag.String("output-directory", "", "directory for the history and the logs of each failed test")
+)
+
+const (
+	bucketName = "audit"
+	proxyCount = 3
+	// uncachedProxy runs without a cache, so each of its GETs decodes fragments.
+	uncachedProxy = 1
+	waitTimeout   = 3 * time.Minute
+	// signalDelay lets a process apply a signal, which it does not acknowledge.
+	signalDelay = 100 * time.Millisecond
+	// dialBackoff is the documented time for which a server that refused a connection counts as unreachable.
+	dialBackoff = 50 * time.Millisecond
+	// healDelay lets the connections that a network fault has stalled time out.
+	healDelay = time.Second
+)
+
+// cluster is a dev cluster with a recording client for each proxy.
+type cluster struct {
+	*devclustertest.Cluster
+	*Recorder
+	load
+	t *testing.T
+	// servers names the storage servers that hold slots, in random order.
+	servers []string
+}
+
+func startCluster(t *testing.T, nodeCount int) *cluster {
+	t.Parallel()
+	c := &cluster{Recorder: NewRecorder(), t: t}
+	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", "32"}})
+	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
+		c.servers = append(c.servers, process.ID)
+	}
+	c.shuffleServers()
+	process := c.GetProcess(formatProxyName(uncachedProxy))
+	process.Argv = append(process.Argv, "--cache-size", "0")
+	c.Kill(process.ID)
+	c.Restart(process.ID)
+	for index := range proxyCount {
+		transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
+		t.Cleanup(transport.CloseIdleConnections)
+		c.clients = append(c.clients, c.newClient(index, bucketName, transport, c.Recorder))
+		_, err := c.clients[index].S3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
+		require.NoError(t, err)
+	}
+	return c
+}
+
+func (c *cluster) newClient(proxyIndex int, bucket string, transport http.RoundTripper, recorder *Recorder) *Client {
+	options := c.NewS3Client(proxyIndex).Options()
+	// The SDK's own validation would turn wrong bytes into a refusal.
+	options.HTTPClient, options.ResponseChecksumValidation = &http.Client{Transport: transport}, aws.ResponseChecksumValidationWhenRequired
+	return &Client{S3: s3.New(options), Bucket: bucket, ProxyIndex: proxyIndex, Recorder: recorder}
+}
+
+// killProxy also closes the idle connections, which would report the crash after its Window has ended.
+func (c *cluster) killProxy(index int) {
+	c.Kill(formatProxyName(index))
+	c.clients[index].S3.Options().HTTPClient.(*http.Client).CloseIdleConnections()
+}
+
+func formatProxyName(index int) string { return fmt.Sprint("proxy-", index) }
+
+func (c *cluster) shuffleServers() {
+	rand.Shuffle(len(c.servers), func(i, j int) { c.servers[i], c.servers[j] = c.servers[j], c.servers[i] })
+}
+
+func (c *cluster) logEvent(format string, arguments ...any) {
+	c.t.Helper()
+	c.t.Logf("%v: %s", c.ReadClock().Round(time.Millisecond), fmt.Sprintf(format, arguments...))
+}
+
+func (c *cluster) sendSignal(signal syscall.Signal, names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.GetProcess(name).SignalGroup(signal))
+	}
+	time.Sleep(signalDelay)
+}
+
+func (c *cluster) setFaults(settings fault.Settings, names ...string) {
+	encoded, err := json.Marshal(settings)
+	require.NoError(c.t, err)
+	c.logEvent("faults %s on %v", encoded, names)
+	for _, name := range names {
+		path, _ := c.GetProcess(name).LookupFlag("--fault-file")
+		require.NoError(c.t, fault.WriteSettings(path, settings))
+	}
+	c.sendSignal(syscall.SIGUSR1, names...)
+}
+
+// replaceDisks gives killed servers the directories that copyDisks saved in backup, or with an
+// empty backup none.
+func (c *cluster) replaceDisks(backup string, names ...string) {
+	c.logEvent("replace the disks of %v by %q", names, backup)
+	for _, name := range names {
+		directory := c.GetProcess(name).DataDirectory
+		require.NoError(c.t, os.RemoveAll(directory))
+		if backup != "" {
+			require.NoError(c.t, os.Rename(filepath.Join(backup, name), directory))
+		}
+	}
+}
+
+func (c *cluster) copyDisks(names ...string) (backup string) {
+	backup = c.t.TempDir()
+	for _, name := range names {
+		require.NoError(c.t, os.CopyFS(filepath.Join(backup, name), os.DirFS(c.GetProcess(name).DataDirectory)))
+	}
+	return backup
+}
+
+// corruptDisks inverts bytes at random offsets of the servers' log segments.
+func (c *cluster) corruptDisks(names ...string) {
+	c.logEvent("corrupt %v", names)
+	for _, name := range names {
+		paths, err := filepath.Glob(filepath.Join(c.GetProcess(name).DataDirectory, "store", "segments", "*"))
+		require.NoError(c.t, err)
+		require.NotEmpty(c.t, paths)
+		for _, path := range paths {
+			if err := invertBytes(path); !errors.Is(err, fs.ErrNotExist) {
+				require.NoError(c.t, err)
+			}
+		}
+	}
+}
+
+func invertBytes(path string) error {
+	const meanDistance = 32 << 10
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for offset, data := int64(0), []byte{0}; err == nil; {
+		offset += 1 + rand.Int64N(2*meanDistance)
+		if _, err = file.ReadAt(data, offset); err == nil {
+			_, err = file.WriteAt([]byte{^data[0]}, offset)
+		}
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+// waitUntilRepaired returns once every server has voted in all partitions, with an empty backlog, in
+// several consecutive polls.
+func (c *cluster) waitUntilRepaired() {
+	pollCount := 0
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		previousCount := pollCount
+		pollCount = 0
+		for _, name := range c.servers {
+			status, err := admin.GetStorageStatus(c.t.Context(), c.GetAdminAddress(name))
+			require.NoError(t, err)
+			require.True(t, status.Partitions == status.VoterPartitions && status.UnsettledKeys == 0, "%s: %+v", name, status)
+		}
+		pollCount = previousCount + 1
+		require.Greater(t, pollCount, 6)
+	}, waitTimeout, 200*time.Millisecond)
+	c.logEvent("repaired")
+}
+
+// readAllKeys lists the bucket and reads every key that a request has named.
+func (c *cluster) readAllKeys(client *Client) {
+	client.ListObjects("", 1000)
+	var keys []string
+	for _, r := range c.GetHistory().Requests {
+		if r.Kind != KindList {
+			keys = append(keys, r.Key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		client.GetObject(key, GetOptions{})
+	}
+}
+
+// checkHistory fails the test for every violation.
+func (c *cluster) checkHistory() Result {
+	history := c.GetHistory()
+	result := Check(history)
+	refusalCounts := map[string]int{}
+	for reason, refusals := range result.Refusals {
+		refusalCounts[reason] = len(refusals)
+	}
+	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch], result.Refusals[reasonHealed]) {
+		c.t.Logf("RESULT permitted refusal: %v", r)
+	}
+	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d max_reported_backend_requests=%d permitted_refusals=%v",
+		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.MaxBackendRequests, refusalCounts)
+	for _, violation := range result.Violations[:min(len(result.Violations), 20)] {
+		c.t.Errorf("%s: %s", violation.Rule, violation.Message)
+	}
+	if c.t.Failed() && *outputDirectory != "" {
+		directory, err := os.MkdirTemp(*outputDirectory, strings.ReplaceAll(c.t.Name(), "/", "-"))
+		require.NoError(c.t, err)
+		encoded, err := json.Marshal(history)
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, "history.json"), encoded, 0o600))
+		require.NoError(c.t, os.CopyFS(filepath.Join(directory, "logs"), os.DirFS(filepath.Join(c.Directory, "logs"))))
+		c.t.Logf("history and logs are in %s; the clock started at %v", directory, c.started)
+	}
+	return result
+}

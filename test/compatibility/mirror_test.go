@@ -1,0 +1,98 @@
+package compatibility
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/rpc"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+const deletedBucket = "deleted"
+
+func connectControl(t *testing.T, cluster *devclustertest.Cluster) *control.Client {
+	arguments := cluster.GetProcess("proxy-0").Argv
+	endpoint := arguments[slices.Index(arguments, "--control")+1]
+	client, err := control.Connect(t.Context(), control.ClientOptions{
+		Access:    control.Access{Endpoints: []string{endpoint}, TLS: loadCredentials(t, cluster.Directory).NewClientTLSConfig()},
+		Directory: t.TempDir(), WithCatalog: true,
+	})
+	require.NoError(t, err)
+	return client
+}
+
+// withdrawAccess leaves a fence and a revocation on the storage servers.
+func (g *generator) withdrawAccess(cluster *devclustertest.Cluster) {
+	_, err := g.client.CreateBucket(g.t.Context(), &s3.CreateBucketInput{Bucket: aws.String(deletedBucket)})
+	require.NoError(g.t, err)
+	client := connectControl(g.t, cluster)
+	created, err := client.GetBucket(g.t.Context(), deletedBucket)
+	require.NoError(g.t, err)
+	require.NoError(g.t, client.Close())
+	g.DeletedBucketCreated = created.Created
+	_, err = g.client.DeleteBucket(g.t.Context(), &s3.DeleteBucketInput{Bucket: aws.String(deletedBucket)})
+	require.NoError(g.t, err)
+
+	var key catalog.AccessKey
+	require.NoError(g.t, json.Unmarshal([]byte(cluster.RunCommand("key", "create", "--json")), &key))
+	cluster.RunCommand("key", "revoke", key.ID)
+	g.RevokedKeyID = key.ID
+}
+
+// staleReplica records the changes of the first poll of mirror.StartFollower.
+type staleReplica struct {
+	buckets      []*catalog.Bucket
+	accessKeyIDs []string
+	changes      []string
+}
+
+func (r *staleReplica) HasLease() bool            { return false }
+func (r *staleReplica) HasStartedFromCache() bool { return true }
+
+func (r *staleReplica) ListEntries() ([]*catalog.Bucket, []string) {
+	return r.buckets, r.accessKeyIDs
+}
+
+func (r *staleReplica) RemoveAccessKey(id string) { r.changes = append(r.changes, "revoke "+id) }
+func (r *staleReplica) RemoveBucket(b *catalog.Bucket) {
+	r.changes = append(r.changes, "remove "+b.Name)
+}
+func (r *staleReplica) ApplyConfiguration(b *catalog.Bucket) {
+	r.changes = append(r.changes, "configure "+b.Policy)
+}
+
+func requireMirror(t *testing.T, cluster *devclustertest.Cluster, expected *manifest) {
+	client := connectControl(t, cluster)
+	defer client.Close()
+	current, err := client.GetBucket(t.Context(), bucket)
+	require.NoError(t, err)
+	transport := rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: loadCredentials(t, cluster.Directory)})
+	defer transport.Close()
+	store := proxy.New(proxy.Config{
+		Cluster: coordinator.NewCluster(coordinator.Config{Client: transport, GetMap: client.GetMap, Timing: protocol.DefaultTiming}),
+		Now:     time.Now, Logger: slog.Default(),
+	})
+
+	ctx, stop := context.WithCancel(t.Context())
+	replica := &staleReplica{
+		buckets:      []*catalog.Bucket{{Name: bucket, Created: current.Created}, {Name: deletedBucket, Created: expected.DeletedBucketCreated}},
+		accessKeyIDs: []string{"other", expected.RevokedKeyID},
+	}
+	mirror.StartFollower(ctx, store, replica, slog.Default())
+	stop()
+	require.Equal(t, []string{"revoke " + expected.RevokedKeyID, "configure " + expected.Policy, "remove " + deletedBucket}, replica.changes)
+}

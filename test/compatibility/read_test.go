@@ -1,0 +1,157 @@
+package compatibility
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine"
+	"ecstore/internal/tools/devcluster"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+func runOnEachArchive(t *testing.T, test func(t *testing.T, path string)) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
+	}
+}
+
+// A running cluster would hide an unreadable index, log tail or control cache, by rebuilding it.
+func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
+	runOnEachArchive(t, func(t *testing.T, path string) {
+		directory := t.TempDir()
+		extractArchive(t, path, directory)
+		storeDirectories, err := filepath.Glob(filepath.Join(directory, "storage-*", "store"))
+		require.NoError(t, err)
+		require.Len(t, storeDirectories, protocol.SlotCount)
+		for _, storeDirectory := range storeDirectories {
+			requireIntactStore(t, storeDirectory)
+		}
+
+		client, err := control.Connect(t.Context(), control.ClientOptions{
+			Access:    control.Access{Endpoints: []string{formatLoopbackAddress(0)}, TLS: loadCredentials(t, directory).NewClientTLSConfig()},
+			Directory: filepath.Join(directory, "proxy-0"), WithCatalog: true,
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		cached, err := client.GetBucket(t.Context(), bucket)
+		require.NoError(t, err)
+		require.Equal(t, readJSON[manifest](t, filepath.Join(directory, manifestFileName)).Policy, cached.Policy)
+	})
+}
+
+func requireIntactStore(t *testing.T, directory string) {
+	disk, err := engine.Open(engine.Options{Directory: directory})
+	require.NoError(t, err)
+	defer disk.Close()
+	recovery := disk.GetRecovery()
+	require.False(t, recovery.IsNew)
+	require.NoError(t, recovery.Damage)
+	require.Positive(t, recovery.ReplayedRecordCount)
+	require.Positive(t, disk.GetStats().LiveBytes)
+	require.NoError(t, disk.Scrub(t.Context(), engine.ScrubOptions{
+		OnDamage: func(key string, _ protocol.PartitionID, _ protocol.Fragment, cause error) {
+			t.Errorf("key=%q: %v", key, cause)
+		},
+	}))
+}
+
+func TestClusterServesEveryObject(t *testing.T) {
+	runOnEachArchive(t, func(t *testing.T, path string) {
+		cluster := startArchivedCluster(t, path)
+		expected, client := readJSON[manifest](t, filepath.Join(cluster.Directory, manifestFileName)), cluster.NewS3Client(0)
+		cluster.RunCommand("repair", "status", "--wait")
+		requireObjects(t, client, &expected)
+		requireMirror(t, cluster, &expected)
+		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
+			response, err := http.Head(cluster.Endpoints[0] + "/" + bucket + "/" + key)
+			require.NoError(t, err)
+			require.Equal(t, status, response.StatusCode, "anonymous read of key=%q", key)
+		}
+
+		upload := expected.OpenUpload
+		completeUpload(t, client, upload.Key, upload.ID, []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: &upload.PartETag}})
+		requireBody(t, client, upload.Key, generateBody(upload.Key, upload.Size))
+		expected.DeletedKeys = append(expected.DeletedKeys, upload.Key)
+		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: aws.String(bucket), Key: &upload.Key})
+		require.NoError(t, err)
+
+		// Without four servers the reads decode parity, which pins the coding matrix.
+		cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3")
+		requireObjects(t, client, &expected)
+	})
+}
+
+func startArchivedCluster(t *testing.T, path string) *devclustertest.Cluster {
+	return devclustertest.Start(t, devclustertest.Options{
+		Arguments: []string{"--proxy-cache-size", "0"},
+		PrepareDirectory: func(directory string, basePort int) {
+			extractArchive(t, path, directory)
+			setJSONField(t, filepath.Join(directory, "dev.json"), "base_port", basePort)
+			relocateNodes(t, directory, func(index int) (string, string) {
+				port := basePort + devcluster.CountPorts(index)
+				return formatLoopbackAddress(port), formatLoopbackAddress(port + 1)
+			})
+		},
+	})
+}
+
+func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {
+	for key, object := range expected.Objects {
+		output := requireBody(t, client, key, generateBody(object.Seed, object.Size))
+		header := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
+		require.Equal(t, object, &expectedObject{
+			Seed: object.Seed, Size: object.Size, ETag: *output.ETag, ContentType: *output.ContentType,
+			Tags: header.Get("X-Ecstore-Tagging"), LastModifiedUnixSeconds: output.LastModified.Unix(),
+			IsDateAmbiguous: isDateAmbiguous(t, client, key, output.LastModified),
+		}, "key=%q", key)
+	}
+	for _, key := range expected.DeletedKeys {
+		_, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String(bucket), Key: &key})
+		require.ErrorAs(t, err, new(*types.NoSuchKey), "key=%q", key)
+	}
+	page, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: aws.String(bucket)})
+	require.NoError(t, err)
+	var listedKeys []string
+	for _, entry := range page.Contents {
+		listedKeys = append(listedKeys, *entry.Key)
+	}
+	require.Equal(t, slices.Sorted(maps.Keys(expected.Objects)), listedKeys)
+}
+
+func isDateAmbiguous(t *testing.T, client *s3.Client, key string, lastModified *time.Time) bool {
+	_, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: &key, IfModifiedSince: lastModified})
+	if err != nil {
+		require.ErrorContains(t, err, "NotModified", "key=%q", key)
+	}
+	return err == nil
+}
+
+// requireBody also makes the client verify the stored checksum.
+func requireBody(t *testing.T, client *s3.Client, key string, expected []byte) *s3.GetObjectOutput {
+	output, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String(bucket), Key: &key, ChecksumMode: types.ChecksumModeEnabled})
+	require.NoError(t, err, "key=%q", key)
+	defer output.Body.Close()
+	actual, err := io.ReadAll(output.Body)
+	require.NoError(t, err, "key=%q", key)
+	require.True(t, bytes.Equal(expected, actual), "key=%q has other bytes", key)
+	return output
+}

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+)
+
+func TestLaggingServersWithUnfinishedFragmentsDoNotFailReads(t *testing.T) {
+	h := startHarness(t)
+	const key = "hot"
+	first := generateBody(1, 20_000)
+	h.putObject(key, first)
+	h.waitUntilComplete(key)
+	for _, slots := range [][]int{{0, 1, 2}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}} {
+		for range 5 {
+			h.landUnfinished(key, generateBody(2, len(first)), slots...)
+		}
+		h.requireObject(key, first, "")
+	}
+
+	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 60_000}, h.getServers(key, 0, 1, 2)...)
+	for seed := range byte(20) {
+		h.requireObject(key, first, "")
+		first = generateBody(10+seed, len(first))
+		h.putObject(key, first)
+	}
+	h.Kill(h.getServers(key, 3)...)
+	h.requireObject(key, first, "")
+}
+
+func TestMetadataNewerThanUnfinishedDataSelectsTheDurableVersion(t *testing.T) {
+	h := startHarness(t)
+	const key = "tagged"
+	first := generateBody(1, 20_000)
+	h.putObject(key, first)
+	h.waitUntilComplete(key)
+
+	h.putTag(0, key, "before")
+	h.landUnfinished(key, generateBody(2, len(first)), 0, 1, 2, 3, 4)
+	h.requireObject(key, first, "state=before")
+
+	missing := h.getServers(key, 0, 5)
+	h.setFaults(fault.Settings{BlockInbound: []string{fault.AllPeers}}, missing...)
+	h.putTag(1, key, "after")
+	h.setFaults(fault.Settings{}, missing...)
+	h.requireObject(key, first, "state=after")
+
+	// The tags of the old version are now newer than the clock of the proxy that overwrites it.
+	h.setFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
+	h.putTag(1, key, "future")
+	h.requireObject(key, first, "state=future")
+	second := generateBody(3, len(first))
+	h.putObject(key, second)
+	h.requireObject(key, second, "")
+}
+
+func TestOperationsAfterAWriteFromTheFutureAreVisible(t *testing.T) {
+	h := startHarnessWithCache(t)
+	const key = "skewed"
+	h.setFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
+	require.NoError(t, h.tryPut(1, key, generateBody(1, 5000)))
+	h.putTag(1, key, "future")
+	h.requireObject(key, generateBody(1, 5000), "state=future")
+	h.putTag(0, key, "present")
+	h.requireObject(key, generateBody(1, 5000), "state=present")
+	h.putObject(key, generateBody(2, 5000))
+	h.requireObject(key, generateBody(2, 5000), "")
+	h.deleteObject(0, key)
+	for proxyIndex := range h.clients {
+		_, _, err := h.tryGet(proxyIndex, key, "")
+		require.Equal(t, http.StatusNotFound, getStatusCode(err))
+	}
+}
