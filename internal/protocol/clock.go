@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
 
 // BootID is random, not 0, and new at every start of a storage server.
 type BootID uint64
@@ -56,7 +60,12 @@ func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Durat
 func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/driftDivisor }
 
 // GetGracePeriod returns how long a server keeps a retired fragment readable.
-func (t Timing) GetGracePeriod() time.Duration { return t.Deadline * 6 / 5 }
+func (t Timing) GetGracePeriod() time.Duration {
+	if mutation.IsDisabled("retired fragments stay readable") {
+		return -1
+	}
+	return t.Deadline * 6 / 5
+}
 
 // GetCacheExpiry returns how long a proxy keeps a cache entry that no read has validated.
 func (t Timing) GetCacheExpiry() time.Duration { return t.ReclaimAge - 2*t.Deadline }

@@ -1,6 +1,10 @@
 package protocol
 
-import "bytes"
+import (
+	"bytes"
+
+	"ecstore/internal/base/mutation"
+)
 
 // VersionID is random, unique per write, and carries no order.
 type VersionID [16]byte
@@ -51,6 +55,10 @@ func (id *StateID) compareRegister(other *StateID, register Register) int {
 // Covers reports whether id is other or newer than other in every respect.
 func (id *StateID) Covers(other *StateID) bool {
 	if order := id.Version.Compare(other.Version); order != 0 {
+		if mutation.IsDisabled("metadata timestamps do not order versions") {
+			return max(id.Version.Timestamp.dataNanos, id.Metadata[RegisterTags].metadataNanos) >
+				max(other.Version.Timestamp.dataNanos, other.Metadata[RegisterTags].metadataNanos)
+		}
 		return order > 0
 	}
 	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&

@@ -1,6 +1,10 @@
 package protocol
 
-import "cmp"
+import (
+	"cmp"
+
+	"ecstore/internal/base/mutation"
+)
 
 // DataTimestamp orders the versions of one key. Its field differs in name from those of
 // MetadataTimestamp, so the compiler rejects a conversion between the two.
@@ -27,6 +31,9 @@ func (t DataTimestamp) Max(other DataTimestamp) DataTimestamp {
 
 // advance returns a timestamp above t, and not below the wall clock.
 func (t DataTimestamp) advance(wallNanos uint64) DataTimestamp {
+	if mutation.IsDisabled("a timestamp exceeds all that were reported") {
+		return DataTimestamp{wallNanos}
+	}
 	return DataTimestamp{max(t.dataNanos+1, wallNanos)}
 }
 
