@@ -9,7 +9,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -27,9 +29,11 @@ const (
 // of the map, so a deposed leader that is still running cannot break an invariant.
 type controller struct {
 	database
-	liveness
+	liveness        health.Liveness
+	probeTime       time.Time
+	probedNodeCount int
 	// observe receives the result of each step.
-	observe func(*placement.Map, *liveness)
+	observe func(*placement.Map, *health.Liveness)
 }
 
 // run returns when ctx ends.
@@ -77,8 +81,7 @@ func getProbeInterval(m *placement.Map) time.Duration {
 // getPollInterval returns the time until the next step if no event arrives.
 func (c *controller) getPollInterval(m *placement.Map, deadServerTimeout time.Duration) time.Duration {
 	isChanging := len(m.Moves) > 0 || slices.ContainsFunc(m.Nodes, func(node placement.Node) bool {
-		_, isDown := c.downSince[node.ID]
-		return node.State == placement.StateDraining || isDown && node.State == placement.StateActive
+		return node.State == placement.StateDraining || c.liveness.IsDown(node.ID) && node.State == placement.StateActive
 	})
 	switch {
 	case isChanging:
@@ -97,7 +100,9 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, time.Duration
 		return nil, 0, err
 	}
 	if time.Since(c.probeTime) >= getProbeInterval(m) || len(m.Nodes) != c.probedNodeCount {
-		c.recordProbe(m, probeNodes(ctx, m), time.Now())
+		versions := probeNodes(ctx, m)
+		c.liveness.Observe(m, func(id protocol.NodeID) bool { return versions[id] != 0 }, time.Since(processStart))
+		c.probeTime, c.probedNodeCount = time.Now(), len(m.Nodes)
 	}
 	settings, err := c.readSettings(ctx)
 	if err != nil || settings.MembershipPaused {
@@ -109,7 +114,7 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, time.Duration
 	}
 	m, err = c.updateMap(ctx, func(m *placement.Map) error {
 		applyReports(m, reports)
-		m.Advance(c.updateNodeStates(m, settings.DeadServerTimeout))
+		m.Advance(c.liveness.UpdateNodeStates(m, settings.DeadServerTimeout))
 		return nil
 	}, deletions...)
 	return m, settings.DeadServerTimeout, err

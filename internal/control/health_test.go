@@ -1,13 +1,25 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
+
+func buildTestMap(t *testing.T, nodeCount int) *placement.Map {
+	nodes := make([]placement.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = placement.Node{Name: fmt.Sprint("storage-", index), Address: fmt.Sprint("storage.invalid:", index)}
+	}
+	m, err := placement.BuildMap(nodes, 64)
+	require.NoError(t, err)
+	return m
+}
 
 func TestCheckStopCountsEveryUnavailableSlot(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"ecstore/internal/base/security"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
 
@@ -178,13 +179,13 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 	}
 }
 
-func (s *Server) recordStatus(m *placement.Map, l *liveness) {
+func (s *Server) recordStatus(m *placement.Map, l *health.Liveness) {
 	status := &ServerStatus{
 		Leader: true, MapVersion: m.Version, JoiningSlots: m.CountJoiningSlots(), PendingMoves: len(m.Moves),
-		ReplacementSuspended: l.suspended, PartitionsBySlots: l.countPartitionsBySlots(m),
+		ReplacementSuspended: l.IsSuspended(), PartitionsBySlots: countPartitionsBySlots(m, l),
 	}
-	for id := range l.downSince {
-		if m.GetNode(id).State != placement.StateRemoved {
+	for _, node := range m.Nodes {
+		if l.IsDown(node.ID) && node.State != placement.StateRemoved {
 			status.DownNodes++
 		}
 	}

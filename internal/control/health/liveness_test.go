@@ -1,4 +1,4 @@
-package control
+package health
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 func buildTestMap(t *testing.T, nodeCount int) *placement.Map {
@@ -41,12 +42,10 @@ func TestLivenessMarksOnlyIsolatedLongOutagesAsDead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := buildTestMap(t, 100)
-			var l liveness
+			var l Liveness
 			for _, p := range test.probes {
-				versions := slices.Repeat([]uint64{1}, len(m.Nodes)+1)
-				clear(versions[:p.downCount+1])
-				l.recordProbe(m, versions, time.Unix(int64(60*p.minute), 0))
-				l.updateNodeStates(m, test.timeout)
+				l.Observe(m, func(id protocol.NodeID) bool { return int(id) > p.downCount }, time.Duration(p.minute)*time.Minute)
+				l.UpdateNodeStates(m, test.timeout)
 			}
 			require.Len(t, slices.DeleteFunc(m.Nodes, func(node placement.Node) bool { return node.State != placement.StateDead }), test.expectedDeadCount)
 		})

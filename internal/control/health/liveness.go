@@ -1,0 +1,76 @@
+// Package health is the cluster's one model of redundancy: which servers work, what each can serve
+// and store, and what follows for every partition. It performs no I/O and reads no clock.
+package health
+
+import (
+	"time"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// getMaxDownCount returns how many slot holders may be down while dead ones are still replaced.
+// More than that is a network or power fault, which rebuilding would only make worse.
+func getMaxDownCount(holderCount int) int { return max(2, holderCount/20) }
+
+// Liveness decides which servers are dead, from what one leader has observed. It is not stored, so
+// every timeout starts again after an election or a restart of the control plane. The zero value has
+// observed nothing.
+type Liveness struct {
+	observedAt        time.Duration
+	observedNodeCount int
+	downSince         map[protocol.NodeID]time.Duration
+	isSuspended       bool
+}
+
+// Observe records one round of probes of the nodes of m, which ended at now on a monotonic clock.
+func (l *Liveness) Observe(m *placement.Map, isWorking func(protocol.NodeID) bool, now time.Duration) {
+	downSince := make(map[protocol.NodeID]time.Duration)
+	slotCounts := m.CountSlots()
+	holderCount, downHolderCount := 0, 0
+	for _, node := range m.Nodes {
+		holdsSlots := min(slotCounts[node.ID], 1)
+		holderCount += holdsSlots
+		if isWorking(node.ID) {
+			continue
+		}
+		downHolderCount += holdsSlots
+		// Time spent in a large outage does not count, or its last servers to return would be replaced.
+		if since, wasDown := l.downSince[node.ID]; wasDown && !l.isSuspended {
+			downSince[node.ID] = since
+		} else {
+			downSince[node.ID] = now
+		}
+	}
+	*l = Liveness{now, len(m.Nodes), downSince, downHolderCount > getMaxDownCount(holderCount)}
+}
+
+// IsSuspended reports whether too many servers are down for automatic replacement.
+func (l *Liveness) IsSuspended() bool { return l.isSuspended }
+
+// IsDown reports whether the node did not work in the last round, or was added after it.
+func (l *Liveness) IsDown(id protocol.NodeID) bool {
+	_, isDown := l.downSince[id]
+	return isDown || int(id) > l.observedNodeCount
+}
+
+// UpdateNodeStates marks the nodes of m as dead after timeout, or never if that is 0, and as active
+// when they work again. It returns the argument of placement.Map.Advance.
+func (l *Liveness) UpdateNodeStates(m *placement.Map, timeout time.Duration) (down map[protocol.NodeID]bool) {
+	down = make(map[protocol.NodeID]bool)
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		down[node.ID] = l.IsDown(node.ID)
+		since, wasObservedDown := l.downSince[node.ID]
+		isExpired := wasObservedDown && !l.isSuspended && timeout > 0 && l.observedAt-since >= timeout
+		switch {
+		case isExpired && node.State == placement.StateActive:
+			node.State = placement.StateDead
+		case isExpired && node.State == placement.StateDraining:
+			node.State = placement.StateRemoved
+		case !down[node.ID] && node.State == placement.StateDead:
+			node.State = placement.StateActive
+		}
+	}
+	return down
+}
