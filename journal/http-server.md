@@ -79,3 +79,9 @@ disk and the cores were shared.
 Weighted by the peak's mix, the front end and the in-memory store take about 30 µs per request. System calls are 60% of a GET.
 Nothing else exceeds 4%: signature check 3.8, head parsing 3.6, copying the head 3.8, deadlines 2.7, the timestamp 1.5.
 A large further gain needs fewer or cheaper system calls, such as io_uring, which was not tried.
+
+## Strings of the request head
+
+For a while the three frequent operations let the next request overwrite the memory of their head. It was only ever measured
+together with four other changes, and a handler that kept one string would have read another request's bytes. The head is
+one new string again.

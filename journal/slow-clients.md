@@ -88,3 +88,20 @@ The seeded schedules stop servers until only 10 indexes are certain, so these ra
 
 No version exceeded two requests for a slot. The price is a later abort: 1 s with five stopped servers, and four transport
 timeouts instead of one with five frozen ones. A healthy download sends the same 10 windows for each stripe.
+
+## Documents
+
+XML bodies and listing pages were outside every budget: 1,000 stalled DeleteObjects took a proxy to 4.1 GiB, and 300 unread
+pages held 1.35 GB. A semaphore around the whole request would bound that, but a dozen stalled clients would then block every
+listing. Documents therefore follow the rule for object bytes. While a client sends or reads one, it is in pinned memory or
+in a spool. Working memory is reserved only between the last byte received and the first byte sent.
+
+Limits on depth and counts are in a token reader between two `xml.Decoder`s. Counting tokens is not enough, because the decoder
+collects all attributes of a tag before it returns: the bytes per token are limited too.
+
+## A reader that slows down
+
+A client that read 16 MiB at once and then 12 KiB/s was disconnected. Linux wakes a writer when a third of its send buffer is
+free, which at 4 MiB takes 110 s. A blocked write now polls `SIOCOUTQ` 16 times per timeout. That alone is marginal: a receiver
+announces no window below a sixteenth of its buffer, which is 384 KiB, or 32 s, of a 6 MiB one. The buffer grows only
+when the client has read quickly, so the timeout grows with the bytes that the connection has delivered.

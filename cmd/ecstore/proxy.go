@@ -58,6 +58,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
 	}
 	config := f.s3
+	config.SpoolDirectory = p.directory
 	if f.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
 		if err != nil {

@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/ratelimit"
+	"golang.org/x/time/rate"
+
 	"ecstore/internal/object"
 )
 
@@ -35,7 +36,7 @@ const (
 // shut out reads. Writes are shed with reads, since they would otherwise take most of the processors.
 type admission struct {
 	sustainedLimit int64
-	minRate        *ratelimit.Limiter
+	minRate        *rate.Limiter
 	// getUptime returns a positive monotonic time.
 	getUptime      func() time.Duration
 	reportOverload func(time.Duration)
@@ -55,7 +56,7 @@ func newAdmission(minRatePeriod time.Duration, reportOverload func(time.Duration
 }
 
 func newAdmissionWithLimit(sustainedLimit int, minRatePeriod time.Duration, getUptime func() time.Duration, reportOverload func(time.Duration)) *admission {
-	minRate := &ratelimit.Limiter{Interval: minRatePeriod / time.Duration(sustainedLimit), Burst: sustainedLimit / 4}
+	minRate := rate.NewLimiter(rate.Every(minRatePeriod/time.Duration(sustainedLimit)), sustainedLimit/4)
 	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime, reportOverload: reportOverload}
 }
 
@@ -69,7 +70,7 @@ func (a *admission) acquire() error {
 	if active > a.sustainedLimit {
 		a.backlogStart.CompareAndSwap(0, int64(now))
 	}
-	if a.shouldShed(active, now) && !a.minRate.AllowEvent(now) {
+	if a.shouldShed(active, now) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
 		a.extendShedding(now)
 	} else if active <= maxActive {
 		return nil
@@ -85,7 +86,7 @@ func (a *admission) shedEarly() bool {
 		return false
 	}
 	now := a.getUptime()
-	isShed := a.shouldShed(active, now) && a.minRate.IsExhausted(now)
+	isShed := a.shouldShed(active, now) && a.minRate.TokensAt(time.Unix(0, int64(now))) < 1
 	if isShed {
 		a.extendShedding(now)
 	}

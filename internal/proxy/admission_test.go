@@ -23,12 +23,12 @@ func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
 	require.EqualValues(t, maxActive, fill())
 	now += 2 * burstDuration
 	drainTo(50)
-	require.EqualValues(t, 100+a.minRate.Burst, fill())
+	require.EqualValues(t, 100+a.minRate.Burst(), fill())
 	drainTo(0)
 	require.EqualValues(t, 100/sheddingDivisor, fill())
 	drainTo(0)
 	now += sheddingDuration
-	require.EqualValues(t, 100+a.minRate.Burst, fill())
+	require.EqualValues(t, 100+a.minRate.Burst(), fill())
 	drainTo(0)
 	now += sheddingDuration + burstCooldown
 	require.EqualValues(t, maxActive, fill())
@@ -73,7 +73,7 @@ func TestWritesAreShedWithReadsButNotReadsWithWrites(t *testing.T) {
 			}
 		}
 		if hasReadBacklog {
-			require.Equal(t, other.minRate.Burst, admittedCount)
+			require.Equal(t, other.minRate.Burst(), admittedCount)
 		} else {
 			require.Equal(t, 1000, admittedCount)
 		}

@@ -1,6 +1,11 @@
 package rawsocket
 
-import "net"
+import (
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
 
 // Stream is a Socket that reads as an io.Reader.
 type Stream struct {
@@ -27,4 +32,10 @@ func (s *Stream) Read(destination []byte) (int, error) {
 func (s *Stream) readDestination() (err error) {
 	s.count, err = s.ReadAvailable(s.destination)
 	return err
+}
+
+// CountUnacknowledged returns the number of written bytes that the peer has yet to acknowledge.
+func (s *Stream) CountUnacknowledged() (count int, err error) {
+	controlError := s.raw.Control(func(descriptor uintptr) { count, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return count, errors.Join(controlError, err)
 }

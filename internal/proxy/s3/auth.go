@@ -32,21 +32,28 @@ func (s *Server) authenticate(r *request) (err error) {
 		}
 		r.accessKey = accessKey
 	}
-	r.copyQueryHeaders()
-	return nil
+	return r.copyQueryHeaders()
 }
 
-// copyQueryHeaders restores the x-amz-* headers that a presigner moved into the query. They go in
-// front, so that they take precedence.
-func (r *request) copyQueryHeaders() {
+// copyQueryHeaders restores the x-amz-* headers that a presigner moved into the query. A client may
+// send such a value as a header too, but not another one.
+func (r *request) copyQueryHeaders() error {
 	const prefix = "x-amz-"
+	sentHeaders := r.Headers
 	for _, parameter := range r.query {
 		// The JavaScript SDK presigns every upload with the CRC32 of an empty body.
 		isPlaceholder := parameter == uri.Parameter{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="}
-		if name := parameter.Name; len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) && !isPlaceholder {
-			r.Headers = slices.Insert(r.Headers, 0, httpserver.Header{Name: strings.ToLower(name), Value: parameter.Value})
+		if len(parameter.Name) <= len(prefix) || !strings.EqualFold(parameter.Name[:len(prefix)], prefix) || isPlaceholder {
+			continue
+		}
+		name := strings.ToLower(parameter.Name)
+		if value, isSent := sentHeaders.Lookup(name); !isSent {
+			r.Headers = append(r.Headers, httpserver.Header{Name: name, Value: parameter.Value})
+		} else if value != strings.TrimSpace(parameter.Value) && name != "x-amz-date" {
+			return s3err.InvalidArgument.Errorf("header %.64q differs from the query parameter of that name", name)
 		}
 	}
+	return nil
 }
 
 // isAuthorized reports whether the caller may perform r.operation.

@@ -75,7 +75,5 @@ func (r *request) addRuleHeaders(rule *cors.Rule, origin string) {
 		r.AddHeader("Access-Control-Allow-Credentials", "true")
 	}
 	r.AddHeader("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethods, ", "))
-	if len(rule.ExposeHeaders) > 0 {
-		r.AddHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposeHeaders, ", "))
-	}
+	r.AddHeader("Access-Control-Expose-Headers", rule.GetExposedHeaders())
 }

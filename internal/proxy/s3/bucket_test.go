@@ -114,7 +114,7 @@ func TestCORS(t *testing.T) {
 	f.requireStatus(403, sendPreflight(origin, "GET", "authorization"))
 	f.requireStatus(403, sendPreflight("https://maps.test", "GET", ""))
 	denied := f.requireStatus(403, f.sendRequest(f.newRequest("GET", "/tiles/a", "", "Origin: "+origin)))
-	require.Equal(t, "ETag, X-Ecstore-Tagging", denied.Header.Get("Access-Control-Expose-Headers"))
+	require.Equal(t, "ETag, X-Ecstore-Tagging, Content-Range", denied.Header.Get("Access-Control-Expose-Headers"))
 	require.Equal(t, "Origin", f.sendSigned("GET", "/tiles/a", "").Header.Get("Vary"))
 	f.requireStatus(204, f.sendSigned("DELETE", "/tiles?cors", ""))
 	f.requireStatus(403, sendPreflight(origin, "GET", ""))

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/metadata"
@@ -89,8 +90,20 @@ func checkModification(v *version, httpDate string) (isModified, isValid bool) {
 	if httpDate == "" {
 		return false, false
 	}
-	date, err := http.ParseTime(httpDate)
-	return v.headers.GetModification().MayBeModifiedSince(date), err == nil
+	date, isValid := parseDate(httpDate)
+	return v.headers.GetModification().MayBeModifiedSince(date), isValid
+}
+
+// dateLayouts has the three forms of HTTP, and those that SDKs send: a one-digit day, a numeric zone and RFC 3339.
+var dateLayouts = []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", time.RFC850, time.ANSIC, time.RFC3339}
+
+func parseDate(text string) (_ time.Time, isValid bool) {
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // byteRange is the part of an object that a response or a copy contains.

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -49,6 +50,7 @@ func TestSelfCopyMovesNoBytes(t *testing.T) {
 		return page.Contents[0]
 	}
 	before := listObject()
+	time.Sleep(time.Until(before.LastModified.Add(time.Second))) // Dates have whole seconds.
 	f.injectError("Put", errors.New("a self-copy must not write a version"))
 	f.requireError(400, "InvalidRequest", f.sendSigned("PUT", "/tiles/a", "", source))
 	f.requireError(412, "PreconditionFailed", f.sendSigned("PUT", "/tiles/a", "", source, replace, `x-amz-copy-source-if-match: "x"`))

@@ -8,9 +8,9 @@ import (
 	"log/slog"
 	"net/http"
 	"sync/atomic"
-	"time"
 
-	"ecstore/internal/base/ratelimit"
+	"golang.org/x/time/rate"
+
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
@@ -94,14 +94,13 @@ func (s *Server) recordError(r *request, err error) {
 // disk. The error counter stays exact.
 type errorLog struct {
 	logger          *slog.Logger
-	limiter         ratelimit.Limiter
-	started         time.Time
+	limiter         *rate.Limiter
 	suppressedCount atomic.Int64
 }
 
 func newErrorLog(logger *slog.Logger) *errorLog {
 	const linesPerSecond, burstLines = 10, 100
-	return &errorLog{logger: logger, started: time.Now(), limiter: ratelimit.Limiter{Interval: time.Second / linesPerSecond, Burst: burstLines}}
+	return &errorLog{logger: logger, limiter: rate.NewLimiter(linesPerSecond, burstLines)}
 }
 
 func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
@@ -115,7 +114,7 @@ func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
 	if !l.logger.Enabled(context.Background(), level) {
 		return
 	}
-	if level > slog.LevelDebug && !l.limiter.AllowEvent(time.Since(l.started)) {
+	if level > slog.LevelDebug && !l.limiter.Allow() {
 		l.suppressedCount.Add(1)
 		return
 	}

@@ -114,10 +114,6 @@ func (r *request) addVersionHeaders(v *version) {
 		lastModified = r.now.UTC()
 	}
 	r.EndHeader(lastModified.AppendFormat(r.BeginHeader("Last-Modified"), http.TimeFormat))
-	r.AddHeader("X-Ecstore-Tagging", v.tags.Query)
-	if v.tags.Count > 0 {
-		r.AddIntegerHeader("x-amz-tagging-count", int64(v.tags.Count))
-	}
 }
 
 // sendNotModified includes the metadata that can change while the entity tag stays, so that a
@@ -128,11 +124,8 @@ func (r *request) sendNotModified(v *version) error {
 		return err
 	}
 	r.addVersionHeaders(v)
-	for line := range strings.Lines(lines) {
-		if !strings.HasPrefix(line, "Content-") {
-			r.AddHeaderLines(line)
-		}
-	}
+	r.AddHeaderLines(lines)
+	r.addTagHeaders(v.tags)
 	return r.sendStatus(http.StatusNotModified)
 }
 
@@ -156,6 +149,7 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 		}
 		r.addChecksumHeaders(&attributes)
 	}
+	r.addTagHeaders(v.tags)
 	switch {
 	case r.Method == "HEAD":
 		r.SendHead(status, selected.length)

@@ -34,9 +34,11 @@ func (r *request) parseListing(markerName, limitName string) (l listing, err err
 	if l.encodingType != "" && l.encodingType != "url" {
 		return l, s3err.InvalidArgument.Errorf("encoding-type %.64q is not url", l.encodingType)
 	}
-	l.limit, err = r.parseCount(limitName, maxPageSize)
+	if l.limit, err = r.parseCount(limitName, maxPageSize); err != nil {
+		return l, err
+	}
 	l.limit = min(l.limit, maxPageSize)
-	return l, err
+	return l, r.reserveMemory(l.limit * listEntrySize)
 }
 
 // parseCount returns the value of a non-negative integer parameter.

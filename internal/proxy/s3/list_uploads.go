@@ -96,6 +96,9 @@ func (s *Server) listParts(r *request) error {
 	}
 	var parts []multipart.Part
 	if document.MaxParts = min(document.MaxParts, maxPageSize); document.MaxParts > 0 {
+		if err := r.reserveMemory(document.MaxParts * listEntrySize); err != nil {
+			return err
+		}
 		if parts, document.IsTruncated, err = upload.ListParts(s.config.Store, document.PartNumberMarker, document.MaxParts); err != nil {
 			return err
 		}

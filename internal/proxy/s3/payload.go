@@ -7,14 +7,13 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/minio/crc64nvme"
-
-	"ecstore/internal/base/buffer"
 	"ecstore/internal/proxy/s3/awschunked"
 	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -58,11 +57,23 @@ func (r *request) openPayload() (*payload, error) {
 	if err := p.selectEncoding(r); err != nil {
 		return nil, err
 	}
+	if p.chunked == nil && r.declaresChunkedEncoding() {
+		return nil, s3err.InvalidRequest.Errorf("an aws-chunked body requires a STREAMING value of x-amz-content-sha256, not %.64q",
+			r.Headers.Get("x-amz-content-sha256"))
+	}
 	// The checksum header of CompleteMultipartUpload describes the object, not the body.
 	if r.operation.route == completeUploadRoute {
 		return p, nil
 	}
 	return p, p.selectChecksum(r)
+}
+
+// declaresChunkedEncoding reports whether any header says that the body has aws-chunked framing.
+func (r *request) declaresChunkedEncoding() bool {
+	return slices.ContainsFunc(r.Headers, func(header httpserver.Header) bool {
+		return header.Name == "content-encoding" && strings.Contains(strings.ToLower(header.Value), "aws-chunked") ||
+			header.Name == "x-amz-decoded-content-length" && header.Value != strconv.FormatInt(r.ContentLength, 10)
+	})
 }
 
 func (p *payload) selectEncoding(r *request) error {
@@ -200,28 +211,4 @@ func (p *payload) verifyChecksum(crc uint64) (actual checksum.Value, err error) 
 		return actual, nil
 	}
 	return actual, actual.Verify(p.expectedChecksum)
-}
-
-// readBody returns the verified body of a request whose body is a document. The handler must not retain it.
-func (r *request) readBody(maxSize int64) ([]byte, error) {
-	p, err := r.openPayload()
-	if err != nil {
-		return nil, err
-	}
-	var body []byte
-	if p.size < 0 {
-		body, err = io.ReadAll(io.LimitReader(p, maxSize+1))
-	} else if p.size <= maxSize {
-		r.document = buffer.Get(int(p.size))
-		body = r.document
-		_, err = io.ReadFull(p, body)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if max(p.size, int64(len(body))) > maxSize {
-		return nil, s3err.MaxMessageLengthExceeded.Errorf("the body of %s exceeds %d bytes", r.operation.name, maxSize)
-	}
-	_, err = p.finish(crc64nvme.Checksum(body))
-	return body, err
 }

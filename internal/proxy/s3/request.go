@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/proxy/transfer"
 )
 
 const (
@@ -45,6 +46,9 @@ type request struct {
 	// payload and document back the results of openPayload and readBody. document is pooled.
 	payload  payload
 	document []byte
+	// memory is the part of budget that the request holds.
+	budget *transfer.Budget
+	memory transfer.Reservation
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

@@ -32,8 +32,7 @@ type operation struct {
 	handle func(*Server, *request) error
 	// action, if not empty, is the permission through which a bucket opens the operation to everyone.
 	action policy.Action
-	// isFrequent marks the operations of the peak load. For them, a successful or shed handle
-	// must retain no string of the request, such as bucketName. See httpserver.Exchange.ReleaseStrings.
+	// isFrequent marks the operations of the peak load.
 	isFrequent bool
 	// index is the position in operations.
 	index int

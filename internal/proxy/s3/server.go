@@ -17,11 +17,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"ecstore/internal/base/buffer"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/proxy/transfer"
 )
 
 // DefaultRegion is the region that clients assume when none is configured.
@@ -37,6 +37,8 @@ type Config struct {
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
 	Domains []string
+	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
+	SpoolDirectory string
 	// TLS, if not nil, makes the server speak HTTPS.
 	TLS *tls.Config
 	// Logger defaults to slog.Default().
@@ -59,12 +61,13 @@ type Config struct {
 
 // Server is the S3 front end of one proxy.
 type Server struct {
-	config   Config
-	http     *httpserver.Server
-	verifier *sigv4.Verifier
-	metrics  *metrics
-	errorLog *errorLog
-	requests sync.Pool
+	config         Config
+	http           *httpserver.Server
+	verifier       *sigv4.Verifier
+	metrics        *metrics
+	errorLog       *errorLog
+	requests       sync.Pool
+	documentBudget *transfer.Budget
 	// rules maps a bucket name to its *bucketRules.
 	rules sync.Map
 }
@@ -80,6 +83,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, verifier: sigv4.NewVerifier(config.Region),
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
+		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
 	}
 	s.requests.New = func() any { return new(request) }
 	s.http = httpserver.NewServer(httpserver.Config{
@@ -98,21 +102,18 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	r := s.requests.Get().(*request)
-	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0]}
+	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	err := s.dispatch(r)
 	if err != nil {
 		s.sendError(r, err)
-	}
-	if r.operation.isFrequent && (err == nil || err == object.ErrOverloaded) {
-		r.ReleaseStrings()
 	}
 	duration := s.config.Now().Sub(r.now)
 	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
-	buffer.Put(r.document)
+	r.releaseMemory()
 	s.requests.Put(r)
 }
 

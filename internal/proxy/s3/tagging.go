@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"strings"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/metadata"
@@ -47,4 +48,23 @@ func (s *Server) getObjectTagging(r *request) error {
 		return err
 	}
 	return r.sendDocument("Tagging", metadata.TaggingDocument{TagSet: tagSet})
+}
+
+// maxTaggedHeadLength bounds a response head with X-Ecstore-Tagging, together with the request target. By default
+// nginx answers 502 unless the head, its cache key and about 400 bytes of its own fit in 4 KiB.
+const maxTaggedHeadLength = 3584
+
+// addTagHeaders must follow the other headers of a response, because it omits the tags unless they fit beside them.
+func (r *request) addTagHeaders(tags metadata.Tags) {
+	if tags.Count > 0 {
+		r.AddIntegerHeader("x-amz-tagging-count", int64(tags.Count))
+		if strings.EqualFold(r.Headers.Get("x-amz-tagging-directive"), "ACCESS") {
+			r.AddHeader("X-Amz-Tagging", tags.Query)
+		}
+	}
+	if tags.Count > 0 && r.GetHeadLength()+len(r.RawPath)+len(r.RawQuery)+len(tags.Query) > maxTaggedHeadLength {
+		r.AddHeaderLines("X-Ecstore-Tagging-Omitted: true\r\n")
+	} else {
+		r.AddHeader("X-Ecstore-Tagging", tags.Query)
+	}
 }

@@ -17,6 +17,9 @@ const (
 	nullVersion = "null"
 )
 
+// acceptedStorageClasses differ from storageClass only in their price, or in promising less.
+var acceptedStorageClasses = []string{storageClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
+
 // unsupportedPrefixes start the names of headers whose features the server does not have.
 var unsupportedPrefixes = []string{
 	"x-amz-server-side-encryption", "x-amz-copy-source-server-side-encryption", "x-amz-object-lock-",
@@ -52,6 +55,10 @@ func checkVersionID(versionID string) error {
 }
 
 func (r *request) checkHeader(header httpserver.Header) error {
+	// Clients send an option that is not configured as an empty header.
+	if header.Value == "" && strings.HasPrefix(header.Name, "x-amz-") {
+		return nil
+	}
 	isSupported := true
 	switch header.Name {
 	case "host", "authorization", "x-amz-date", "x-amz-content-sha256":
@@ -59,10 +66,23 @@ func (r *request) checkHeader(header httpserver.Header) error {
 		if r.isWrite() {
 			return s3err.NotImplemented.Errorf("conditional writes are not supported (header %s)", header.Name)
 		}
+	case "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since":
+		// HTTP makes a read ignore an invalid date or a list of dates. A copy would then overwrite its destination.
+		var dates string
+		for _, other := range r.Headers {
+			if other.Name == header.Name {
+				dates = appendMember(dates, other.Value)
+			}
+		}
+		if _, isValid := parseDate(dates); !isValid {
+			return s3err.InvalidArgument.Errorf("%s %.64q is not one HTTP date", header.Name, dates)
+		}
+	case "x-amz-object-lock-legal-hold":
+		isSupported = header.Value == "OFF"
 	case "content-range":
 		isSupported = !r.isWrite()
 	case "x-amz-storage-class":
-		isSupported = header.Value == storageClass
+		isSupported = slices.Contains(acceptedStorageClasses, header.Value)
 	case "x-amz-bucket-object-lock-enabled":
 		isSupported = strings.EqualFold(header.Value, "false")
 	case "x-amz-object-ownership":

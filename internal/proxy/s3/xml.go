@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/xmlinput"
 )
 
 const (
@@ -18,34 +17,13 @@ const (
 	xmlContentType = "Content-Type: application/xml\r\n"
 )
 
-// sendDocument answers 200 with document as an XML element called rootName.
-func (r *request) sendDocument(rootName string, document any) error {
-	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
-}
-
-func (r *request) sendXML(status int, root xml.Name, document any) error {
-	body := bytes.NewBufferString(xml.Header)
-	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
-		return fmt.Errorf("encode %s: %w", root.Local, err)
-	}
-	if r.stopHeartbeat(); r.IsSendingChunks() {
-		r.SendLastChunk(body.Bytes()[len(xml.Header):])
-		return nil
-	}
-	r.AddHeaderLines(xmlContentType)
-	r.Send(status, body.Bytes())
-	return nil
-}
-
 func decodeXML(body []byte, document any) error {
-	if err := xml.Unmarshal(body, document); err != nil {
-		return s3err.MalformedXML.Errorf("invalid XML document: %.200v", err)
-	}
-	return nil
+	return xmlinput.Decode(bytes.NewReader(body), document)
 }
 
+// formatXMLTime drops the fraction of the second, so that a listing agrees with Last-Modified.
 func formatXMLTime(timestamp time.Time) string {
-	return timestamp.UTC().Format("2006-01-02T15:04:05.000Z")
+	return timestamp.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
 }
 
 // xmlText is the content of an element that holds a key. encoding/xml would replace the control

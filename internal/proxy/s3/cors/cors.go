@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/xmlinput"
 )
 
 const maxRuleCount = 100
@@ -27,21 +28,41 @@ type Rule struct {
 	AllowedHeaders []string `xml:"AllowedHeader"`
 	ExposeHeaders  []string `xml:"ExposeHeader"`
 	MaxAgeSeconds  *uint32
+
+	exposedHeaders string
+}
+
+// versionHeaders are exposed by every rule. Without them a script that reads ranges cannot notice an
+// overwrite, and joins the bytes of two versions.
+var versionHeaders = []string{"ETag", "Content-Range"}
+
+// GetExposedHeaders returns the value of Access-Control-Expose-Headers.
+func (r *Rule) GetExposedHeaders() string { return r.exposedHeaders }
+
+func formatExposedHeaders(configured []string) string {
+	names := slices.Clone(configured)
+	for _, name := range versionHeaders {
+		if !slices.ContainsFunc(configured, func(other string) bool { return strings.EqualFold(name, other) }) {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // Parse decodes and validates document.
 func Parse(document string) (*Configuration, error) {
 	var configuration Configuration
-	if err := xml.Unmarshal([]byte(document), &configuration); err != nil {
-		return nil, s3err.MalformedXML.Errorf("invalid CORSConfiguration: %.200v", err)
+	if err := xmlinput.Decode(strings.NewReader(document), &configuration); err != nil {
+		return nil, err
 	}
 	if count := len(configuration.Rules); count == 0 || count > maxRuleCount {
 		return nil, s3err.MalformedXML.Errorf("CORSRule count %d is not between 1 and %d", count, maxRuleCount)
 	}
-	for _, rule := range configuration.Rules {
+	for index, rule := range configuration.Rules {
 		if err := rule.validateFields(); err != nil {
 			return nil, err
 		}
+		configuration.Rules[index].exposedHeaders = formatExposedHeaders(rule.ExposeHeaders)
 	}
 	return &configuration, nil
 }

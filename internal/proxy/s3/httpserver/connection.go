@@ -32,9 +32,7 @@ type connection struct {
 	body      requestBody
 	keepAlive bool
 	isHTTP11  bool
-	// text backs the strings of exchange. It is nil once a handler may have retained them.
-	text  []byte
-	input input
+	input     input
 }
 
 func newConnection(server *Server, accepted net.Conn, transport transport) *connection {
@@ -89,9 +87,6 @@ func (c *connection) serveRequest() bool {
 	}
 	c.socket.limitEachRead()
 	c.server.config.Handler(&c.exchange)
-	if !c.exchange.hasReleasedStrings {
-		c.text = nil
-	}
 	if c.exchange.Status == 0 || c.exchange.unsentLength != 0 {
 		return false
 	}

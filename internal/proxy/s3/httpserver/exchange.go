@@ -35,8 +35,8 @@ func (h Headers) Get(name string) string {
 	return value
 }
 
-// Exchange is one request and its response. Its strings may outlive the handler, unless that calls
-// ReleaseStrings; the Exchange, its Headers slice and its Body must not.
+// Exchange is one request and its response. Its strings may outlive the handler; the Exchange, its
+// Headers slice and its Body must not.
 // A handler ends with Send, SendHead, Stream or SendLastChunk.
 type Exchange struct {
 	Method string
@@ -58,14 +58,8 @@ type Exchange struct {
 	streamLength int64
 	// unsentLength is the part of the declared body that was not written. Unless it is 0 when the
 	// handler returns, the connection is aborted.
-	unsentLength       int64
-	hasReleasedStrings bool
+	unsentLength int64
 }
-
-// ReleaseStrings declares that no part of the request's strings outlives the handler, so that the
-// next request may overwrite their memory. Frequent operations call it, because those strings would
-// be a third of the process's garbage.
-func (e *Exchange) ReleaseStrings() { e.hasReleasedStrings = true }
 
 // AddHeader adds a response header. Line breaks in value become spaces.
 func (e *Exchange) AddHeader(name, value string) {
@@ -94,6 +88,9 @@ func (e *Exchange) AddHeaderLines(lines string) { e.headerLines = append(e.heade
 
 // MarkHeaders returns an offset for TruncateHeaders.
 func (e *Exchange) MarkHeaders() int { return len(e.headerLines) }
+
+// GetHeadLength returns an upper bound on the length of the response head with the headers added so far.
+func (e *Exchange) GetHeadLength() int { return maxOwnHeadLength + len(e.headerLines) }
 
 // TruncateHeaders removes the response headers that were added after MarkHeaders returned offset.
 func (e *Exchange) TruncateHeaders(offset int) { e.headerLines = e.headerLines[:offset] }

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -9,8 +10,7 @@ import (
 	"sync"
 
 	"github.com/valyala/fasthttp"
-
-	"ecstore/internal/base/buffer"
+	"golang.org/x/net/http/httpguts"
 )
 
 // maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
@@ -36,6 +36,9 @@ func (c *connection) readHead() error {
 	e := &c.exchange
 	*e = Exchange{Headers: e.Headers[:0], headerLines: e.headerLines[:0], Body: &c.body, RemoteAddress: c.remoteAddress, connection: c}
 	c.body, c.keepAlive = requestBody{connection: c}, false
+	if err := checkRequestLine(c.input.getReader()); err != nil {
+		return err
+	}
 	parser := headParsers.Get().(*headParser)
 	defer headParsers.Put(parser)
 	parser.DisableNormalizing()
@@ -48,6 +51,11 @@ func (c *connection) readHead() error {
 	target := c.copyHead(parser)
 	if len(e.Headers) > maxHeaderCount {
 		return errTooManyHeaders
+	}
+	for _, header := range e.Headers {
+		if !httpguts.ValidHeaderFieldName(header.Name) {
+			return errors.New("a header name is not a token")
+		}
 	}
 	// fasthttp accepts "identity", which RFC 9112 section 6.3 forbids.
 	if coding, found := e.Headers.Lookup("transfer-encoding"); found && !strings.EqualFold(coding, "chunked") {
@@ -76,6 +84,28 @@ func (c *connection) readHead() error {
 	return nil
 }
 
+// checkRequestLine waits for the request line, and applies the rule of hasAmbiguousLine to it and to
+// the empty lines before it, which it discards.
+func checkRequestLine(reader *bufio.Reader) error {
+	for searched := 0; ; {
+		buffered, err := reader.Peek(max(reader.Buffered(), searched+1))
+		end := bytes.IndexByte(buffered[searched:], '\n')
+		switch length := searched + end + 1; {
+		case end < 0 && err != nil:
+			return err
+		case end < 0:
+			searched = len(buffered)
+		case hasAmbiguousLine(buffered[:length]):
+			return errors.New("the request line does not end with CRLF")
+		case length > len("\r\n"):
+			return nil
+		default:
+			reader.Discard(length)
+			searched = 0
+		}
+	}
+}
+
 // hasAmbiguousLine finds a bare LF or a folded line. fasthttp tolerates both, but a proxy in front
 // of this server may divide such a stream into other requests (RFC 9112, sections 2.2 and 5.2).
 // It must precede copyHead, which unfolds headerBlock in place.
@@ -88,7 +118,7 @@ func hasAmbiguousLine(headerBlock []byte) bool {
 	return false
 }
 
-// copyHead copies the method, target and headers into c.text, and returns the target.
+// copyHead copies the method, target and headers into one string, and returns the target.
 func (c *connection) copyHead(parser *headParser) string {
 	head := append(append(parser.text[:0], parser.Method()...), parser.RequestURI()...)
 	offsets := append(parser.offsets[:0], len(parser.Method()), len(head))
@@ -104,8 +134,7 @@ func (c *connection) copyHead(parser *headParser) string {
 		head = append(head, value...)
 	}
 	parser.text, parser.offsets = head, offsets
-	c.text = append(c.text[:0], head...)
-	text, e := buffer.AliasString(c.text), &c.exchange
+	text, e := string(head), &c.exchange
 	for field := offsets[1:]; len(field) > 1; field = field[2:] {
 		e.Headers = append(e.Headers, Header{text[field[0]:field[1]], text[field[1]:field[2]]})
 	}

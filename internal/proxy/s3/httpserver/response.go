@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"net/http"
@@ -68,7 +69,7 @@ func getDateLine() string {
 // quotes the request.
 func (c *connection) rejectHead(err error) {
 	status, message := http.StatusBadRequest, "the request line or a header is malformed\n"
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge || err == errTooManyHeaders {
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge || err == bufio.ErrBufferFull || err == errTooManyHeaders {
 		status = http.StatusRequestHeaderFieldsTooLarge
 		message = fmt.Sprintf("the request head exceeds %d bytes or %d headers\n", MaxHeadLength, maxHeaderCount)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {

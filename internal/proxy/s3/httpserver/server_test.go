@@ -74,6 +74,8 @@ func (p pipeTransport) WriteChunks(chunks [][]byte, offset int, timeout time.Dur
 	return 0, err
 }
 
+func (pipeTransport) CountUnacknowledged() (int, error) { return 0, nil }
+
 type client struct {
 	*testing.T
 	server *Server
@@ -130,7 +132,7 @@ func TestPipelinedRequestsKeepTheirFraming(t *testing.T) {
 		c.sendText("PUT //a/../%2F+?x=%20 HTTP/1.1\nHost: h\nX-ECHO: v\nContent-Length: 2\n\nab" +
 			fmt.Sprintf("PUT /refuse HTTP/1.1\nHost: h\nContent-Length: %d\n\n%s", len(innerRequest)+3, innerRequest) +
 			"PUT /chunked HTTP/1.1\nHost: h\nTransfer-Encoding: chunked\n\n1\na\n2;x=y\nbc\n0\nName: value\n\n" +
-			"HEAD /refuse HTTP/1.1\nHost: h\n\n" +
+			"\nHEAD /refuse HTTP/1.1\nHost: h\n\n" +
 			"GET http://h/absolute HTTP/1.0\nHost: h\nConnection: keep-alive\n\n" +
 			"GET /last HTTP/1.0\n\n")
 		first := c.requireResponse(200, "//a/../%2F+?x=%20 ab")
@@ -143,23 +145,6 @@ func TestPipelinedRequestsKeepTheirFraming(t *testing.T) {
 		require.False(c, c.requireResponse(200, "/absolute?").Close)
 		require.True(c, c.requireResponse(200, "/last?").Close)
 		c.requireClosedAfter(0)
-	})
-}
-
-func TestStringsAreOverwrittenOnlyAfterRelease(t *testing.T) {
-	runWithClient(t, func(c *client) {
-		var paths []string
-		c.server.config.Handler = func(e *Exchange) {
-			if paths = append(paths, e.RawPath); e.RawPath == "/release" {
-				e.ReleaseStrings()
-			}
-			e.Send(http.StatusOK, []byte(e.RawPath))
-		}
-		for _, path := range []string{"/keep--1", "/release", "/keep--2", "/keep--3"} {
-			c.sendText("GET " + path + " HTTP/1.1\nHost: h\n\n")
-			c.requireResponse(200, path)
-		}
-		require.Equal(c, []string{"/keep--1", "/keep--2", "/keep--2", "/keep--3"}, paths)
 	})
 }
 
@@ -186,6 +171,7 @@ func TestUnusableFramingClosesTheConnection(t *testing.T) {
 		"PUT / HTTP/1.1\nHost: h\nTransfer-Encoding: chunked\nContent-Length: 1\n\n0\n\n": 200,
 		"PUT /refuse HTTP/1.1\nHost: h\nContent-Length: 9999999\n\n":                      403,
 		"PUT /refuse HTTP/1.1\nHost: h\nTransfer-Encoding: chunked\n\n":                   403,
+		"GET /" + strings.Repeat("a", MaxHeadLength):                                      431,
 		"GET / HTTP/1.1\n\n":                                                        400,
 		"GET http://other/ HTTP/1.1\nHost: h\n\n":                                   400,
 		"GET / HTTP/1.1\nHost: h\nName: a\x00\n\n":                                  400,
@@ -203,14 +189,19 @@ func TestUnusableFramingClosesTheConnection(t *testing.T) {
 // A proxy in front of the server may find other request boundaries in these heads.
 func TestAmbiguousHeadsAreRefused(t *testing.T) {
 	const innerRequest = "GET /inner HTTP/1.1\r\nHost: h\r\n\r\n"
+	const start = "PUT / HTTP/1.1\r\nHost: h\r\n"
 	for _, lines := range []string{
-		"Transfer-Encoding: identity\r\n\r\n",
-		"Name: a\nContent-Length: 0\r\n\r\n",
-		"Name: a\r\n\n",
-		"Name: a\r\n Content-Length: 32\r\n\r\n",
+		start + "Transfer-Encoding: identity\r\n\r\n",
+		start + "Name: a\nContent-Length: 0\r\n\r\n",
+		start + "Name: a\r\n\n",
+		start + "Name: a\r\n Content-Length: 32\r\n\r\n",
+		start + "Content Length: 32\r\n\r\n",
+		start + "Name : a\r\n\r\n",
+		"PUT / HTTP/1.1\nHost: h\r\n\r\n",
+		"\r\n\n" + start + "\r\n",
 	} {
 		runWithClient(t, func(c *client) {
-			go io.WriteString(c.socket, "PUT / HTTP/1.1\r\nHost: h\r\n"+lines+innerRequest)
+			go io.WriteString(c.socket, lines+innerRequest)
 			require.True(c, c.requireResponse(400, "").Close, lines)
 			c.requireClosedAfter(0)
 		})

@@ -1,8 +1,10 @@
 package httpserver
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"time"
 )
 
@@ -10,11 +12,20 @@ import (
 type transport interface {
 	io.Reader
 	WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error)
+	CountUnacknowledged() (int, error)
 }
 
 // deadlineTolerance is the fraction of a timeout by which a read deadline may be early. It lets a busy
 // connection keep its deadline for thousands of requests.
 const deadlineTolerance = 16
+
+// A client that has read quickly has a large receive buffer, and its kernel acknowledges nothing until a sixteenth
+// of that is free again. Each bytesPerExtension that the client has received therefore extends the wait for
+// its next acknowledgement by one stall timeout, up to the 32 MiB that Linux gives a buffer.
+const (
+	bytesPerExtension = 2 << 20
+	maxExtensionCount = 16
+)
 
 // socket applies the timeouts to a TCP connection. It lies below TLS, which cannot continue after
 // a write has timed out.
@@ -27,6 +38,9 @@ type socket struct {
 	pendingTimeout time.Duration
 	renewsTimeout  bool
 	readDeadline   time.Time
+
+	// acknowledgedBytes is the part of writtenBytes that the client had received when a write last blocked.
+	writtenBytes, acknowledgedBytes int64
 
 	vector [2][]byte
 	// batch, if not nil, receives the data of Write.
@@ -75,15 +89,32 @@ func (s *socket) Write(data []byte) (int, error) {
 // writePair writes both buffers with one system call, if the socket has room, and copies neither.
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
-	for len(first)+len(second) > 0 {
+	interval := s.stallTimeout / deadlineTolerance
+	for stall := time.Duration(0); len(first)+len(second) > 0; {
 		s.vector = [2][]byte{first, second}
-		count, err := s.transport.WriteChunks(s.vector[:], 0, s.stallTimeout)
+		count, err := s.transport.WriteChunks(s.vector[:], 0, interval)
 		s.vector = [2][]byte{}
-		if err != nil {
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
+		if stall += interval; err == nil || s.hasNewAcknowledgement() {
+			stall = 0
+		} else if stall >= s.stallTimeout*time.Duration(1+min(s.acknowledgedBytes/bytesPerExtension, maxExtensionCount)) {
+			return err
+		}
+		s.writtenBytes += int64(count)
 		firstCount := min(count, len(first))
 		first, second = first[firstCount:], second[count-firstCount:]
 	}
 	return nil
+}
+
+// hasNewAcknowledgement finds the progress that a blocked write cannot see: the kernel wakes a writer
+// only when a third of the send buffer is free.
+func (s *socket) hasNewAcknowledgement() bool {
+	previous := s.acknowledgedBytes
+	if count, err := s.transport.CountUnacknowledged(); err == nil {
+		s.acknowledgedBytes = s.writtenBytes - int64(count)
+	}
+	return s.acknowledgedBytes > previous
 }

@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"bytes"
 	"encoding/xml"
 	"strings"
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/proxy/s3/xmlinput"
 )
 
 // TaggingDocument is the body of PutObjectTagging and of the response to GetObjectTagging.
@@ -34,8 +36,8 @@ func ParseTaggingDocument(body []byte) (string, error) {
 
 func unmarshalTagging(body []byte) (string, error) {
 	var document TaggingDocument
-	if err := xml.Unmarshal(body, &document); err != nil {
-		return "", s3err.MalformedXML.Errorf("invalid Tagging document: %.200v", err)
+	if err := xmlinput.Decode(bytes.NewReader(body), &document); err != nil {
+		return "", err
 	}
 	if document.TagSet == nil {
 		return "", s3err.MalformedXML.Errorf("the Tagging document has no TagSet")

@@ -131,7 +131,7 @@ func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *
 		if name <= previousName {
 			return false
 		}
-		buffer, previousName = appendHeader(buffer, request.Headers, name), name
+		buffer, previousName = appendHeader(buffer, request, name), name
 	}
 	buffer = append(append(append(buffer, '\n'), signature.signedHeaders...), '\n')
 	buffer = append(buffer, signature.payloadHash...)
@@ -186,19 +186,29 @@ func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool
 }
 
 // appendHeader appends the canonical line of one header: values joined by commas, and each run of
-// whitespace reduced to one space.
-func appendHeader(buffer []byte, headers httpserver.Headers, name string) []byte {
+// whitespace reduced to one space. A header that the request lacks takes its value from the query, where
+// the JavaScript SDK 2 moves the x-amz-* headers that it presigns.
+func appendHeader(buffer []byte, request *Request, name string) []byte {
 	buffer = append(append(buffer, name...), ':')
 	separator := ""
-	for _, header := range headers {
-		if header.Name != name {
-			continue
+	for _, header := range request.Headers {
+		if header.Name == name {
+			buffer, separator = appendValue(append(buffer, separator...), header.Value), ","
 		}
-		value := header.Value
-		if strings.Contains(value, "  ") || strings.IndexByte(value, '\t') >= 0 {
-			value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return c == ' ' || c == '\t' }), " ")
+	}
+	if separator == "" && strings.HasPrefix(name, "x-amz-") {
+		for _, parameter := range request.Query {
+			if strings.EqualFold(parameter.Name, name) {
+				buffer, separator = appendValue(append(buffer, separator...), strings.TrimSpace(parameter.Value)), ","
+			}
 		}
-		buffer, separator = append(append(buffer, separator...), value...), ","
 	}
 	return append(buffer, '\n')
+}
+
+func appendValue(buffer []byte, value string) []byte {
+	if strings.Contains(value, "  ") || strings.IndexByte(value, '\t') >= 0 {
+		value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return c == ' ' || c == '\t' }), " ")
+	}
+	return append(buffer, value...)
 }

@@ -1,0 +1,115 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/minio/crc64nvme"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/transfer"
+)
+
+const (
+	// documentMemory bounds the working memory of listings and of requests with a large document. Another
+	// two thirds of it hold the documents that clients are sending or reading.
+	documentMemory = 48 << 20
+	// A request reserves decodedSizeRatio times the size of its document, and at most maxDecodedSize. Both
+	// follow from the limits of package xmlinput.
+	decodedSizeRatio = 16
+	maxDecodedSize   = 16 << 20
+	// listEntrySize is what a listing reserves for each entry of its page.
+	listEntrySize = 2 << 10
+)
+
+// reserveMemory replaces the request's working memory, which sendXML or the end of the request releases.
+func (r *request) reserveMemory(size int) (err error) {
+	r.memory.Release()
+	r.memory, err = r.budget.NewReservation(size)
+	return err
+}
+
+func (r *request) releaseMemory() {
+	r.memory.Release()
+	buffer.Put(r.document)
+	r.document = nil
+}
+
+// readBody returns the verified body of a request whose body is a document. It is valid until the response starts.
+func (r *request) readBody(maxSize int64) ([]byte, error) {
+	p, err := r.openPayload()
+	switch {
+	case err != nil:
+	case p.size > maxSize:
+		err = r.newLengthError(maxSize)
+	case 0 <= p.size && p.size <= transfer.MaxUnbudgetedDocument:
+		r.document = buffer.Get(int(p.size))
+		_, err = io.ReadFull(p, r.document)
+	default:
+		err = r.receiveLargeBody(p, maxSize)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, err = p.finish(crc64nvme.Checksum(r.document))
+	return r.document, err
+}
+
+// receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.
+func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
+	received, relay := r.budget.NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
+	defer received.Close()
+	defer buffer.Put(relay)
+	size, err := io.CopyBuffer(received, io.LimitReader(p, maxSize+1), relay)
+	if err != nil {
+		return err
+	} else if size > maxSize {
+		return r.newLengthError(maxSize)
+	}
+	if err := r.reserveMemory(min(decodedSizeRatio*int(size), maxDecodedSize)); err != nil {
+		return err
+	}
+	r.document = buffer.Get(int(size))
+	return received.CopyTo(bytes.NewBuffer(r.document[:0]))
+}
+
+func (r *request) newLengthError(maxSize int64) error {
+	return s3err.MaxMessageLengthExceeded.Errorf("the body of %s exceeds %d bytes", r.operation.name, maxSize)
+}
+
+// sendDocument answers 200 with document as an XML element called rootName.
+func (r *request) sendDocument(rootName string, document any) error {
+	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
+}
+
+// sendXML releases the request's working memory before it waits for the client.
+func (r *request) sendXML(status int, root xml.Name, document any) error {
+	r.stopHeartbeat()
+	body := r.budget.NewDocument()
+	defer body.Close()
+	if !r.IsSendingChunks() {
+		io.WriteString(body, xml.Header) // A write within MaxUnbudgetedDocument cannot fail.
+	}
+	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
+		return fmt.Errorf("encode %s: %w", root.Local, err)
+	}
+	r.releaseMemory()
+	if r.IsSendingChunks() {
+		var chunk bytes.Buffer
+		err := body.CopyTo(&chunk)
+		if err == nil {
+			r.SendLastChunk(chunk.Bytes())
+		}
+		return err
+	}
+	r.AddHeaderLines(xmlContentType)
+	if r.Method == "HEAD" {
+		r.SendHead(status, body.GetLength())
+		return nil
+	}
+	return body.CopyTo(r.Stream(status, body.GetLength()))
+}

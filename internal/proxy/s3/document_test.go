@@ -1,0 +1,87 @@
+package s3_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// maxStalledMemory is the budget for pinned documents, with room for the connections.
+const maxStalledMemory = 48 << 20
+
+func measureLiveHeap() int64 {
+	// The second collection empties the pools.
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func (f *fixture) encodeSigned(method, target, body string) []byte {
+	var encoded bytes.Buffer
+	require.NoError(f, signRequest(f, f.newRequest(method, target, body), time.Now()).Write(&encoded))
+	return encoded.Bytes()
+}
+
+func (f *fixture) dialAndSend(data []byte) net.Conn {
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(f, err)
+	f.Cleanup(func() { connection.Close() })
+	_, err = connection.Write(data)
+	require.NoError(f, err)
+	return connection
+}
+
+func TestStalledRequestDocumentsStayInTheBudget(t *testing.T) {
+	f := newFixture(t)
+	element := "<Object><Key>a</Key></Object>" + strings.Repeat(" ", 4100)
+	request := f.encodeSigned("POST", "/tiles?delete", "<Delete><Quiet>true</Quiet>"+strings.Repeat(element, 1000)+"</Delete>")
+	before := measureLiveHeap()
+	connections := make([]net.Conn, 40)
+	for index := range connections {
+		connections[index] = f.dialAndSend(request[:len(request)-1])
+	}
+	require.Less(t, measureLiveHeap()-before, int64(maxStalledMemory))
+
+	// The first body is in memory and the last in a spool.
+	for _, connection := range []net.Conn{connections[len(connections)-1], connections[0]} {
+		f.putObject("a", nil)
+		_, err := connection.Write(request[len(request)-1:])
+		require.NoError(t, err)
+		result, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.Equal(t, 200, result.StatusCode)
+		f.requireStatus(404, f.sendSigned("GET", "/tiles/a", ""))
+	}
+}
+
+func TestUnreadListingPagesStayInTheBudget(t *testing.T) {
+	f := newFixture(t)
+	for index := range 1000 {
+		f.putObject(fmt.Sprint(index, strings.Repeat("&", 1000)), nil)
+	}
+	expected := f.sendSigned("GET", "/tiles", "").body
+	before := measureLiveHeap()
+	results := make([]*http.Response, 10)
+	for index := range results {
+		var err error
+		results[index], err = http.ReadResponse(bufio.NewReader(f.dialAndSend(f.encodeSigned("GET", "/tiles", ""))), nil)
+		require.NoError(t, err)
+	}
+	require.Less(t, measureLiveHeap()-before, int64(maxStalledMemory))
+	for _, result := range results {
+		actual, err := io.ReadAll(result.Body)
+		require.NoError(t, err)
+		require.True(t, expected == string(actual))
+	}
+}
