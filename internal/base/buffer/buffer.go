@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"ecstore/internal/base/invariants"
 )
 
 const (
@@ -46,6 +48,9 @@ func Get(size int) []byte {
 // not come from Get and may be nil. No alias of data may be used afterwards.
 func Put(data []byte) {
 	if cap(data) >= MinSize && cap(data) <= MaxSize {
+		if invariants.Enabled {
+			fillWithPoison(data[:cap(data)])
+		}
 		pools[getFloorClass(cap(data))].Put(unsafe.SliceData(data))
 	}
 }

@@ -1,0 +1,6 @@
+//go:build invariants || race
+
+package invariants
+
+// Enabled is a constant, so that a disabled check costs nothing.
+const Enabled = true
