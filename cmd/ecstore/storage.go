@@ -62,6 +62,7 @@ func serveStorageBoot(parent context.Context, p *process, node placement.Node, o
 	defer endBoot(nil)
 	options.OnIndexDamage = func(cause error) { endBoot(fmt.Errorf("%w: %w", errIndexDamage, cause)) }
 	clusterMap := p.control.GetMap()
+	options.InitialFormat = clusterMap.ClusterVersion
 	server, err := storage.Open(storage.Config{
 		Identity:       storage.Identity{ClusterID: clusterMap.ClusterID, Node: node.ID},
 		PartitionCount: len(clusterMap.Partitions),
@@ -93,7 +94,7 @@ func serveStorageBoot(parent context.Context, p *process, node placement.Node, o
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(node.ID), Name: p.name, Credentials: p.credentials, Faults: p.faults}, server)
+	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(node.ID), Name: p.name, MinVersion: server.GetStore().GetFormat(), Credentials: p.credentials, Faults: p.faults}, server)
 	defer transport.Close()
 	go func() { endBoot(transport.Serve(listener)) }()
 	p.setAdminHandlers(func() error { return nil }, func() any { return service.GetStatus() })

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 )
 
@@ -107,6 +108,9 @@ func (c *Client) Close() error {
 
 // GetMap returns the newest known map, with one atomic load. Its Version never decreases.
 func (c *Client) GetMap() *placement.Map { return c.state.Load().clusterMap }
+
+// GetClusterVersion returns the highest version of the formats that this process may write.
+func (c *Client) GetClusterVersion() format.Version { return c.GetMap().ClusterVersion }
 
 // GetSettings returns the newest known settings.
 func (c *Client) GetSettings() Settings { return c.state.Load().settings }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -35,7 +36,7 @@ func BuildMap(nodes []Node, partitionCount int) (*Map, error) {
 	if partitionCount < 1 || partitionCount > MaxPartitionCount {
 		return nil, fmt.Errorf("partition count %d is outside the range 1 to %d", partitionCount, MaxPartitionCount)
 	}
-	m := &Map{Version: 1, Partitions: make([]protocol.Assignment, partitionCount)}
+	m := &Map{Version: 1, ClusterVersion: format.Latest, Partitions: make([]protocol.Assignment, partitionCount)}
 	if err := m.appendNodes(nodes); err != nil {
 		return nil, err
 	}

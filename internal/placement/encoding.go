@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -15,7 +16,8 @@ import (
 //
 //	format, base version, version, cluster ID, node count, partition count,
 //	count, changed nodes; count, changed partitions; count, all moves; CRC-32 (4 bytes)
-const formatVersion = 1
+//
+// The format is the cluster version.
 
 // ErrBaseMismatch means that a delta was computed from another version than the given base.
 var ErrBaseMismatch = errors.New("map delta does not apply to this base version")
@@ -25,11 +27,11 @@ func (m *Map) Encode() []byte { return m.EncodeDelta(&Map{}) }
 
 // EncodeDelta returns the changes from base, an earlier version of the same map, to m.
 func (m *Map) EncodeDelta(base *Map) []byte {
-	data := appendNumbers(nil, formatVersion, base.Version, m.Version)
+	data := appendNumbers(nil, uint64(m.ClusterVersion), base.Version, m.Version)
 	data = appendStrings(data, m.ClusterID)
 	data = appendNumbers(data, uint64(len(m.Nodes)), uint64(len(m.Partitions)))
-	data = appendChanges(data, base.Nodes, m.Nodes, appendNode)
-	data = appendChanges(data, base.Partitions, m.Partitions, appendAssignment)
+	data = appendChanges(data, base.Nodes, m.Nodes, m.appendNode)
+	data = appendChanges(data, base.Partitions, m.Partitions, m.appendAssignment)
 	data = appendNumbers(data, uint64(len(m.Moves)))
 	for _, move := range m.Moves {
 		var copied uint64
@@ -53,12 +55,12 @@ func appendChanges[T comparable](data []byte, base, current []T, appendItem func
 	return append(appendNumbers(data, count), items...)
 }
 
-func appendNode(data []byte, node Node) []byte {
+func (m *Map) appendNode(data []byte, node Node) []byte {
 	data = appendStrings(data, node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host)
 	return appendNumbers(data, uint64(node.Weight), uint64(node.State), uint64(node.Group))
 }
 
-func appendAssignment(data []byte, assignment protocol.Assignment) []byte {
+func (m *Map) appendAssignment(data []byte, assignment protocol.Assignment) []byte {
 	data = appendNumbers(data, uint64(assignment.Epoch), uint64(assignment.Joining))
 	for _, id := range assignment.Nodes {
 		data = appendNumbers(data, uint64(id))
@@ -90,11 +92,11 @@ func ApplyDelta(base *Map, data []byte) (*Map, error) {
 		return nil, fmt.Errorf("encoded map of %d bytes fails its checksum", len(data))
 	}
 	d := &decoder{data: data[:length]}
-	if format := d.readNumber(math.MaxUint64); format != formatVersion {
-		return nil, fmt.Errorf("map format %d is not supported: expected %d", format, formatVersion)
+	if d.version = format.Version(d.readNumber(math.MaxUint16)); !d.version.IsSupported() {
+		return nil, fmt.Errorf("map format %d is not supported: expected at most %d", d.version, format.Latest)
 	}
 	baseVersion := d.readNumber(math.MaxUint64)
-	m := &Map{Version: d.readNumber(math.MaxUint64), ClusterID: d.readString()}
+	m := &Map{Version: d.readNumber(math.MaxUint64), ClusterID: d.readString(), ClusterVersion: d.version}
 	if baseVersion != base.Version || (baseVersion != 0 && m.ClusterID != base.ClusterID) {
 		return nil, ErrBaseMismatch
 	}
@@ -123,8 +125,9 @@ func ApplyDelta(base *Map, data []byte) (*Map, error) {
 
 // decoder returns zero values after its first failure.
 type decoder struct {
-	data   []byte
-	failed bool
+	data    []byte
+	version format.Version
+	failed  bool
 }
 
 func (d *decoder) fail() { d.data, d.failed = nil, true }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"ecstore/internal/base/format"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -59,7 +61,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestMapOfAnUnknownFormatIsRefused(t *testing.T) {
-	body := []byte{formatVersion + 1}
+	body := []byte{byte(format.Latest + 1)}
 	_, err := Decode(binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
-	require.ErrorContains(t, err, "map format 2 is not supported: expected 1")
+	require.ErrorContains(t, err, "map format 3 is not supported: expected at most 2")
 }

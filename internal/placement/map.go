@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -79,6 +80,8 @@ type Move struct {
 type Map struct {
 	Version   uint64
 	ClusterID string
+	// ClusterVersion is the highest version of the formats that processes may write. It never decreases.
+	ClusterVersion format.Version
 	// Nodes holds every node that was ever added. Nodes[i].ID is i+1.
 	Nodes []Node
 	// Partitions is indexed by protocol.PartitionID. Its length never changes.
@@ -148,18 +151,19 @@ func (m *Map) GetMaxRelativeLoad() float64 {
 // Clone returns a copy that shares no mutable memory with m.
 func (m *Map) Clone() *Map {
 	return &Map{
-		Version:    m.Version,
-		ClusterID:  m.ClusterID,
-		Nodes:      slices.Clone(m.Nodes),
-		Partitions: slices.Clone(m.Partitions),
-		Moves:      slices.Clone(m.Moves),
+		Version:        m.Version,
+		ClusterID:      m.ClusterID,
+		ClusterVersion: m.ClusterVersion,
+		Nodes:          slices.Clone(m.Nodes),
+		Partitions:     slices.Clone(m.Partitions),
+		Moves:          slices.Clone(m.Moves),
 	}
 }
 
-// HasSameContent reports whether the maps have equal nodes, partitions and moves.
+// HasSameContent reports whether the maps have equal cluster versions, nodes, partitions and moves.
 func (m *Map) HasSameContent(other *Map) bool {
 	return slices.Equal(m.Nodes, other.Nodes) && slices.Equal(m.Partitions, other.Partitions) &&
-		slices.Equal(m.Moves, other.Moves)
+		slices.Equal(m.Moves, other.Moves) && m.ClusterVersion == other.ClusterVersion
 }
 
 // Validate checks the invariants on which users of a map rely.

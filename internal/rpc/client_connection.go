@@ -131,7 +131,7 @@ func (c *clientConnection) connectSocket() error {
 		return err
 	}
 	tcp.SetDeadline(time.Now().Add(c.config.StallTimeout))
-	serverName, err := runClientHandshake(socket, c.config.Credentials, hello{c.lane, c.peer.id, c.config.Name})
+	serverName, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.peer.id, name: c.config.Name})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/format"
 )
 
 // shortStallTimeout lets tests reach a timeout, and still allows for a busy machine.
@@ -222,7 +223,7 @@ func TestCorruptFrameClosesTheConnection(t *testing.T) {
 		requireClosed(t, tcp)
 	}
 	address := startMockServer(t, func(tcp net.Conn) {
-		runServerHandshake(&socket{tcp: tcp}, &ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, false)
+		runServerHandshake(&socket{tcp: tcp}, &ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, format.Version1, false)
 		io.ReadFull(tcp, make([]byte, headerSize))
 		tcp.Write(corrupt)
 	})

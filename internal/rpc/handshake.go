@@ -9,11 +9,9 @@ import (
 	"io"
 	"net"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 )
-
-// WireVersion is the version of the handshake and framing.
-const WireVersion = 1
 
 const (
 	maxNameSize      = 255
@@ -26,15 +24,15 @@ var wireMagic = [4]byte{'E', 'C', 'S', 'R'}
 // greeting is the server's first message, always in plaintext.
 type greeting struct {
 	Magic      [4]byte
-	MinVersion uint16
-	MaxVersion uint16
+	MinVersion format.Version
+	MaxVersion format.Version
 	UsesTLS    bool
 	Nonce      [16]byte
 }
 
 // helloHeader starts a hello. NameSize bytes of name and a MAC follow it.
 type helloHeader struct {
-	Version  uint16
+	Version  format.Version
 	Lane     Lane
 	NodeID   uint32
 	Nonce    [16]byte
@@ -44,9 +42,10 @@ type helloHeader struct {
 // hello identifies one side. NodeID is the server's id: the expected one in
 // the client's hello, the actual one in the server's.
 type hello struct {
-	lane   Lane
-	nodeID uint32
-	name   string
+	version format.Version
+	lane    Lane
+	nodeID  uint32
+	name    string
 }
 
 // handshake is one side's state. Each MAC covers the transcript of all earlier
@@ -68,6 +67,7 @@ func runClientHandshake(s *socket, credentials *security.Credentials, local hell
 	if err := offer.validateOffer(s.tcp.RemoteAddr()); err != nil {
 		return "", err
 	}
+	local.version = min(offer.MaxVersion, format.Latest)
 	if offer.UsesTLS {
 		if h.stream, err = s.startTLS(tls.Client, credentials.NewClientTLSConfig()); err != nil {
 			return "", classifyTLSError(err)
@@ -76,7 +76,7 @@ func runClientHandshake(s *socket, credentials *security.Credentials, local hell
 	if err := h.writeHello(local, clientMACPurpose); err != nil {
 		return "", err
 	}
-	remote, err := h.readHello(serverMACPurpose)
+	remote, err := h.readHello(serverMACPurpose, local.version)
 	if err != nil {
 		return "", err
 	}
@@ -87,8 +87,8 @@ func runClientHandshake(s *socket, credentials *security.Credentials, local hell
 }
 
 // runServerHandshake authenticates both sides and returns the client's hello.
-func runServerHandshake(s *socket, config *ServerConfig, usesTLS bool) (hello, error) {
-	offer := greeting{Magic: wireMagic, MinVersion: WireVersion, MaxVersion: WireVersion, UsesTLS: usesTLS}
+func runServerHandshake(s *socket, config *ServerConfig, minVersion format.Version, usesTLS bool) (hello, error) {
+	offer := greeting{Magic: wireMagic, MinVersion: minVersion, MaxVersion: format.Latest, UsesTLS: usesTLS}
 	rand.Read(offer.Nonce[:])
 	h := handshake{stream: s.tcp, credentials: config.Credentials, transcript: appendValue(nil, offer)}
 	_, err := s.tcp.Write(h.transcript)
@@ -98,7 +98,7 @@ func runServerHandshake(s *socket, config *ServerConfig, usesTLS bool) (hello, e
 	if err != nil {
 		return hello{}, err
 	}
-	remote, err := h.readHello(clientMACPurpose)
+	remote, err := h.readHello(clientMACPurpose, minVersion)
 	if err == errSecretMismatch {
 		// An all-zero hello fails the client's MAC check, which tells it the
 		// cause without giving it a MAC under the cluster secret.
@@ -107,7 +107,7 @@ func runServerHandshake(s *socket, config *ServerConfig, usesTLS bool) (hello, e
 	if err != nil {
 		return hello{}, err
 	}
-	if err := h.writeHello(hello{remote.lane, config.NodeID, config.Name}, serverMACPurpose); err != nil {
+	if err := h.writeHello(hello{remote.version, remote.lane, config.NodeID, config.Name}, serverMACPurpose); err != nil {
 		return hello{}, err
 	}
 	if remote.nodeID != config.NodeID {
@@ -120,8 +120,8 @@ func (g greeting) validateOffer(serverAddress net.Addr) error {
 	switch {
 	case g.Magic != wireMagic:
 		return fmt.Errorf("%w: greeting starts with %q, expected %q", ErrProtocol, g.Magic[:], wireMagic[:])
-	case WireVersion < g.MinVersion || WireVersion > g.MaxVersion:
-		return fmt.Errorf("%w: server supports wire versions %d to %d, client requires %d", ErrProtocol, g.MinVersion, g.MaxVersion, WireVersion)
+	case format.Latest < g.MinVersion || format.Version1 > g.MaxVersion:
+		return fmt.Errorf("%w: server supports wire versions %d to %d, client at most %d", ErrProtocol, g.MinVersion, g.MaxVersion, format.Latest)
 	case !g.UsesTLS && !isLoopback(serverAddress):
 		return fmt.Errorf("%w: server offers no TLS on non-loopback address %s", ErrAuthentication, serverAddress)
 	}
@@ -130,7 +130,7 @@ func (g greeting) validateOffer(serverAddress net.Addr) error {
 
 func (h *handshake) writeHello(local hello, purpose string) error {
 	name := local.name[:min(len(local.name), maxNameSize)]
-	header := helloHeader{Version: WireVersion, Lane: local.lane, NodeID: local.nodeID, NameSize: uint8(len(name))}
+	header := helloHeader{Version: local.version, Lane: local.lane, NodeID: local.nodeID, NameSize: uint8(len(name))}
 	rand.Read(header.Nonce[:])
 	start := len(h.transcript)
 	h.transcript = append(appendValue(h.transcript, header), name...)
@@ -141,7 +141,7 @@ func (h *handshake) writeHello(local hello, purpose string) error {
 
 var errSecretMismatch = fmt.Errorf("%w: cluster secrets differ", ErrAuthentication)
 
-func (h *handshake) readHello(purpose string) (hello, error) {
+func (h *handshake) readHello(purpose string, minVersion format.Version) (hello, error) {
 	var header helloHeader
 	if err := h.readValue(&header); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
@@ -153,11 +153,11 @@ func (h *handshake) readHello(purpose string) (hello, error) {
 	if !h.credentials.VerifyMAC(purpose, h.transcript[:len(h.transcript)-security.MACSize], trailer[header.NameSize:]) {
 		return hello{}, errSecretMismatch
 	}
-	if header.Version != WireVersion || header.Lane >= laneCount {
-		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version=%d and lane below %d",
-			ErrProtocol, header.Version, header.Lane, WireVersion, laneCount)
+	if header.Version < minVersion || header.Version > format.Latest || header.Lane >= laneCount {
+		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version from %d to %d and lane below %d",
+			ErrProtocol, header.Version, header.Lane, minVersion, format.Latest, laneCount)
 	}
-	return hello{header.Lane, header.NodeID, string(trailer[:header.NameSize])}, nil
+	return hello{header.Version, header.Lane, header.NodeID, string(trailer[:header.NameSize])}, nil
 }
 
 // readValue reads a fixed-size value and adds its bytes to the transcript.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 )
 
@@ -108,7 +109,7 @@ func TestReplayedHelloIsRefused(t *testing.T) {
 
 func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 	address := startMockServer(t, func(tcp net.Conn) {
-		tcp.Write(appendValue(nil, greeting{Magic: wireMagic, MinVersion: WireVersion, MaxVersion: WireVersion}))
+		tcp.Write(appendValue(nil, greeting{Magic: wireMagic, MinVersion: format.Latest, MaxVersion: format.Latest}))
 		io.Copy(tcp, tcp)
 	})
 	require.ErrorIs(t, awaitCall(t, newTestPeer(t, ClientConfig{}, address), ""), ErrAuthentication)
@@ -116,7 +117,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
-		"wire versions 2 to 3": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 2, MaxVersion: 3}),
+		"wire versions 3 to 4": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 3, MaxVersion: 4}),
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {
 		address := startMockServer(t, func(tcp net.Conn) { tcp.Write(encoded) })
@@ -143,7 +144,7 @@ func TestTLSIsRequiredBeyondLoopback(t *testing.T) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(append(appendValue(nil, helloHeader{Version: WireVersion, NameSize: 3}), make([]byte, 3+security.MACSize)...))
+	f.Add(append(appendValue(nil, helloHeader{Version: format.Latest, NameSize: 3}), make([]byte, 3+security.MACSize)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		local, remote := net.Pipe()
 		defer local.Close()
@@ -151,7 +152,7 @@ func FuzzHello(f *testing.F) {
 			remote.Write(input)
 			remote.Close()
 		}()
-		_, err := (&handshake{stream: local, credentials: testCredentials}).readHello(clientMACPurpose)
+		_, err := (&handshake{stream: local, credentials: testCredentials}).readHello(clientMACPurpose, format.Version1)
 		require.Error(t, err)
 	})
 }

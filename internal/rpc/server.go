@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 )
 
@@ -32,6 +33,8 @@ type ServerConfig struct {
 	// Name identifies this process in the fault settings of clients. It is
 	// truncated to 255 bytes. Default: "storage-" followed by NodeID.
 	Name string
+	// MinVersion is the lowest accepted wire version. Default: format.Version1.
+	MinVersion format.Version
 	// Credentials is required.
 	Credentials *security.Credentials
 	// Faults may be nil.
@@ -59,9 +62,11 @@ type Server struct {
 	handshakeSlots chan struct{}
 	logLimiter     rate.Sometimes
 
-	// mutex orders additions to goroutines before the Wait in Close.
-	mutex      sync.Mutex
-	goroutines sync.WaitGroup
+	// mutex orders additions to goroutines before the Wait in Close. It protects connections and
+	// config.MinVersion.
+	mutex       sync.Mutex
+	connections map[*serverConnection]struct{}
+	goroutines  sync.WaitGroup
 }
 
 // NewServer returns a Server without listeners.
@@ -70,12 +75,14 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 		panic("rpc: ServerConfig.Credentials is nil")
 	}
 	config.Name = cmp.Or(config.Name, fmt.Sprintf("storage-%d", config.NodeID))
+	config.MinVersion = cmp.Or(config.MinVersion, format.Version1)
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 128<<20)
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Server{
 		config:         config,
 		handler:        handler,
+		connections:    map[*serverConnection]struct{}{},
 		flushers:       flusherPool{stop: lifetime.Done(), deferDelay: blockedHandlerFlushDelay},
 		lifetime:       lifetime,
 		endLifetime:    endLifetime,
@@ -140,6 +147,9 @@ func (s *Server) serveConnection(tcp net.Conn, usesTLS bool) {
 		defer context.AfterFunc(s.lifetime, func() { connection.closeLink(ErrClosed) })()
 		err = connection.receiveRequests()
 		connection.closeLink(err)
+		s.mutex.Lock()
+		delete(s.connections, connection)
+		s.mutex.Unlock()
 	}
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrAuthentication) || errors.Is(err, ErrWrongNode) {
 		s.logWarning("RPC connection rejected", tcp.RemoteAddr(), err)
@@ -156,15 +166,42 @@ func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection
 		return nil, fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	tcp.SetDeadline(time.Now().Add(s.config.StallTimeout))
-	client, err := runServerHandshake(socket, &s.config, usesTLS)
+	client, err := runServerHandshake(socket, &s.config, s.getMinVersion(), usesTLS)
 	if err != nil {
 		return nil, err
 	}
-	connection := &serverConnection{server: s, clientName: client.name}
+	connection := &serverConnection{server: s, clientName: client.name, version: client.version}
 	connection.initializeLink(client.lane, s.flushers.assignFlusher(), s.config.StallTimeout)
 	connection.socket = socket
 	connection.blocker.initializeBlocker(&connection.link, s.config.Faults, client.name)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if client.version < s.config.MinVersion {
+		connection.closeLink(errVersionRaised)
+		return nil, errVersionRaised
+	}
+	s.connections[connection] = struct{}{}
 	return connection, nil
+}
+
+var errVersionRaised = fmt.Errorf("%w: the server no longer accepts the connection's wire version", ErrProtocol)
+
+func (s *Server) getMinVersion() format.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.config.MinVersion
+}
+
+// RaiseMinVersion closes the connections with a wire version below version, and refuses new ones.
+func (s *Server) RaiseMinVersion(version format.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.config.MinVersion = max(s.config.MinVersion, version)
+	for connection := range s.connections {
+		if connection.version < version {
+			connection.closeLink(errVersionRaised)
+		}
+	}
 }
 
 func (s *Server) logWarning(message string, address net.Addr, err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/format"
 )
 
 const (
@@ -34,6 +35,9 @@ func (c Call) Lane() Lane { return c.connection.lane }
 
 // IsOneWay reports whether the message was sent with Notify.
 func (c Call) IsOneWay() bool { return c.id == 0 }
+
+// GetVersion returns the wire version of the connection, which the reply must not exceed.
+func (c Call) GetVersion() format.Version { return c.connection.version }
 
 // ClientName returns the sender's ClientConfig.Name.
 func (c Call) ClientName() string { return c.connection.clientName }
@@ -107,6 +111,7 @@ type serverConnection struct {
 	link
 	server     *Server
 	clientName string
+	version    format.Version
 	blocker    blocker
 	delayed    delayQueue
 	// handledCallID is the call inside Handle, or 0. The reader goroutine

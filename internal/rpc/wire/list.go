@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
@@ -12,11 +13,11 @@ const MaxListEntries = 4096
 
 // AppendListRequest appends request.
 func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
-	buffer = AppendString(append(buffer, byte(MessageList)), request.Prefix)
-	buffer = AppendString(AppendString(buffer, request.Delimiter), request.Start)
-	buffer = AppendUvarint(AppendUvarint(buffer, uint64(request.Limit)), uint64(len(request.Partitions)))
+	buffer = codec.AppendString(append(buffer, byte(MessageList)), request.Prefix)
+	buffer = codec.AppendString(codec.AppendString(buffer, request.Delimiter), request.Start)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(request.Limit)), uint64(len(request.Partitions)))
 	for _, requested := range request.Partitions {
-		buffer = AppendUvarint(AppendUvarint(buffer, uint64(requested.Partition)), uint64(requested.Epoch))
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(requested.Partition)), uint64(requested.Epoch))
 	}
 	return buffer
 }
@@ -38,16 +39,16 @@ func DecodeListRequest(payload []byte, request *protocol.ListRequest) error {
 
 // AppendListReply appends reply.
 func AppendListReply(buffer []byte, reply *protocol.ListReply) []byte {
-	buffer = AppendString(append(buffer, byte(MessageListReply), byte(reply.Status)), string(reply.End))
-	buffer = AppendUvarint(buffer, uint64(len(reply.Exceptions)))
+	buffer = codec.AppendString(append(buffer, byte(MessageListReply), byte(reply.Status)), string(reply.End))
+	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Exceptions)))
 	for _, exception := range reply.Exceptions {
-		buffer = AppendUvarint(AppendUvarint(buffer, uint64(exception.Partition)), uint64(exception.Epoch))
-		buffer = AppendBool(append(buffer, byte(exception.Status), byte(exception.ReplicaState)), exception.Assignment != nil)
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(exception.Partition)), uint64(exception.Epoch))
+		buffer = codec.AppendBool(append(buffer, byte(exception.Status), byte(exception.ReplicaState)), exception.Assignment != nil)
 		if exception.Assignment != nil {
 			buffer = AppendAssignment(buffer, exception.Assignment)
 		}
 	}
-	buffer = AppendUvarint(buffer, uint64(len(reply.Entries)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Entries)))
 	for i := range reply.Entries {
 		buffer = appendListEntry(buffer, &reply.Entries[i])
 	}
@@ -55,13 +56,13 @@ func AppendListReply(buffer []byte, reply *protocol.ListReply) []byte {
 }
 
 func appendListEntry(buffer []byte, entry *protocol.ListEntry) []byte {
-	buffer = AppendStateID(AppendString(buffer, entry.Key), &entry.ID)
-	buffer = AppendBool(append(AppendConfirmed(buffer, &entry.Confirmed, &entry.ID), byte(entry.Abstention)), entry.IsLive)
+	buffer = AppendStateID(codec.AppendString(buffer, entry.Key), &entry.ID)
+	buffer = codec.AppendBool(append(AppendConfirmed(buffer, &entry.Confirmed, &entry.ID), byte(entry.Abstention)), entry.IsLive)
 	if !entry.IsLive {
 		return buffer
 	}
-	buffer = AppendUint64(AppendUvarint(buffer, uint64(entry.Size)), entry.Checksum)
-	return AppendString(AppendString(buffer, entry.Attributes), entry.Headers)
+	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, uint64(entry.Size)), entry.Checksum)
+	return codec.AppendString(codec.AppendString(buffer, entry.Attributes), entry.Headers)
 }
 
 // DecodeListReply overwrites reply, and checks that its entries ascend and lie in keys, the range of

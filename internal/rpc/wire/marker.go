@@ -3,6 +3,7 @@ package wire
 import (
 	"slices"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
@@ -24,21 +25,21 @@ func appendMarker(buffer []byte, marker *protocol.Marker) []byte {
 	if marker.Deleted {
 		return append(buffer, markerTombstone)
 	}
-	buffer = AppendUvarint(append(buffer, markerLive), uint64(marker.Size))
-	buffer = AppendUint64(AppendUint64(buffer, marker.Checksum), marker.Seed)
-	buffer = AppendUvarint(buffer, uint64(len(marker.Parts)))
+	buffer = codec.AppendUvarint(append(buffer, markerLive), uint64(marker.Size))
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, marker.Checksum), marker.Seed)
+	buffer = codec.AppendUvarint(buffer, uint64(len(marker.Parts)))
 	for _, run := range marker.Parts {
-		buffer = AppendUvarint(buffer, uint64(run.FirstNumber))
-		buffer = AppendUvarint(buffer, uint64(run.Count))
-		buffer = AppendUvarint(buffer, uint64(run.Size))
+		buffer = codec.AppendUvarint(buffer, uint64(run.FirstNumber))
+		buffer = codec.AppendUvarint(buffer, uint64(run.Count))
+		buffer = codec.AppendUvarint(buffer, uint64(run.Size))
 	}
-	return appendHolders(AppendString(buffer, marker.Attributes), &marker.Holders)
+	return appendHolders(codec.AppendString(buffer, marker.Attributes), &marker.Holders)
 }
 
 // readMarker reverses appendMarker. The sizes of the parts of the result add up to its size. It
 // returns previous, which may be nil, instead of allocating an equal marker.
 func (r *Reader) readMarker(previous *protocol.Marker) *protocol.Marker {
-	switch r.readEnum("marker_form", markerLive) {
+	switch r.ReadEnum("marker_form", markerLive) {
 	case markerAbsent:
 		return nil
 	case markerTombstone:
@@ -96,7 +97,7 @@ func appendHolders(buffer []byte, holders *[protocol.SlotCount]protocol.Holder) 
 		if handedOff.Contains(index) {
 			buffer = append(buffer, byte(holders[index].Slot))
 		}
-		buffer = AppendUint64(buffer, uint64(holders[index].Boot))
+		buffer = codec.AppendUint64(buffer, uint64(holders[index].Boot))
 	}
 	return buffer
 }

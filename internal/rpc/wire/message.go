@@ -1,11 +1,11 @@
-// Package wire is the binary encoding of the messages between proxies and storage servers, and of
-// the protocol values that the store keeps on disk. docs/wire-format.md describes the bytes.
+// Package wire is the binary encoding of the messages between proxies and storage servers.
+// docs/wire-format.md describes the bytes.
 //
 // Append functions extend a buffer and cannot fail. Decoders check every length, count and slot, so
 // a decoded value is safe to pass to package protocol.
 package wire
 
-import "errors"
+import "ecstore/internal/base/codec"
 
 // MessageType is the first byte of every message.
 type MessageType uint8
@@ -38,7 +38,7 @@ const (
 )
 
 // ErrMalformed matches every decoding error.
-var ErrMalformed = errors.New("malformed encoding")
+var ErrMalformed = codec.ErrMalformed
 
 // GetMessageType returns the type of payload, or 0 if payload is empty.
 func GetMessageType(payload []byte) MessageType {
@@ -46,14 +46,4 @@ func GetMessageType(payload []byte) MessageType {
 		return 0
 	}
 	return MessageType(payload[0])
-}
-
-// packFlags sets bit i if flags[i] is true.
-func packFlags(flags ...bool) (packed byte) {
-	for i, flag := range flags {
-		if flag {
-			packed |= 1 << i
-		}
-	}
-	return packed
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "ecstore/internal/protocol"
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+)
 
 // PingReply tells a proxy the clock and the replica state of a server.
 type PingReply struct {
@@ -14,7 +17,7 @@ func AppendPing(buffer []byte) []byte { return append(buffer, byte(MessagePing))
 
 // AppendPingReply appends reply.
 func AppendPingReply(buffer []byte, reply PingReply) []byte {
-	return AppendBool(AppendInstant(append(buffer, byte(MessagePingReply)), reply.Clock), reply.IsVoter)
+	return codec.AppendBool(AppendInstant(append(buffer, byte(MessagePingReply)), reply.Clock), reply.IsVoter)
 }
 
 // DecodePingReply reverses AppendPingReply.

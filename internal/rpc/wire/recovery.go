@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
@@ -14,17 +15,17 @@ const (
 
 // AppendScanRequest appends request.
 func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
-	buffer = AppendUvarint(append(buffer, byte(MessageRecoveryScan)), uint64(request.Partition))
+	buffer = codec.AppendUvarint(append(buffer, byte(MessageRecoveryScan)), uint64(request.Partition))
 	buffer = appendScanResume(AppendAssignment(buffer, &request.Assignment), &request.ScanResume)
-	buffer = AppendUvarint(buffer, uint64(len(request.Keys)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(request.Keys)))
 	for _, key := range request.Keys {
-		buffer = AppendString(buffer, key)
+		buffer = codec.AppendString(buffer, key)
 	}
-	buffer = AppendUvarint(buffer, uint64(len(request.Changes)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(request.Changes)))
 	var change []byte
 	for i := range request.Changes {
 		change = AppendRequest(change[:0], &request.Changes[i])
-		buffer = AppendBytes(buffer, change)
+		buffer = codec.AppendBytes(buffer, change)
 	}
 	return buffer
 }
@@ -59,10 +60,10 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	if buffer = AppendAssignment(buffer, &reply.Assignment); reply.Status != protocol.StatusOK {
 		return buffer
 	}
-	buffer = AppendBool(append(buffer, byte(reply.ReplicaState)), reply.Rebuilding)
+	buffer = codec.AppendBool(append(buffer, byte(reply.ReplicaState)), reply.Rebuilding)
 	buffer = AppendDataTimestamp(AppendPosition(buffer, reply.Position), reply.Reclaimed)
-	buffer = appendScanResume(AppendBool(AppendBool(buffer, reply.MissedTombstones), reply.More), &reply.Next)
-	buffer = AppendUvarint(buffer, uint64(len(reply.Entries)))
+	buffer = appendScanResume(codec.AppendBool(codec.AppendBool(buffer, reply.MissedTombstones), reply.More), &reply.Next)
+	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Entries)))
 	for i := range reply.Entries {
 		buffer = appendScanEntry(buffer, &reply.Entries[i])
 	}
@@ -89,8 +90,8 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 }
 
 func appendScanEntry(buffer []byte, entry *protocol.ScanEntry) []byte {
-	buffer = AppendState(AppendString(buffer, entry.Key), &entry.State)
-	buffer = AppendBool(AppendConfirmed(buffer, &entry.Confirmed, &entry.State.ID), entry.Complete)
+	buffer = AppendState(codec.AppendString(buffer, entry.Key), &entry.State)
+	buffer = codec.AppendBool(AppendConfirmed(buffer, &entry.Confirmed, &entry.State.ID), entry.Complete)
 	buffer = AppendSlotSet(append(buffer, byte(entry.Abstention)), entry.Held)
 	return appendInventory(buffer, entry.Inventory)
 }
@@ -106,12 +107,12 @@ func (r *Reader) readScanEntry(entry *protocol.ScanEntry) {
 }
 
 func appendScanResume(buffer []byte, resume *protocol.ScanResume) []byte {
-	return AppendPosition(AppendUvarint(append(buffer, byte(resume.Phase)), resume.BacklogSequence), resume.Cursor)
+	return AppendPosition(codec.AppendUvarint(append(buffer, byte(resume.Phase)), resume.BacklogSequence), resume.Cursor)
 }
 
 func (r *Reader) readScanResume() protocol.ScanResume {
 	return protocol.ScanResume{
-		Phase:           protocol.ScanPhase(r.readEnum("scan_phase", uint8(protocol.ScanChanges))),
+		Phase:           protocol.ScanPhase(r.ReadEnum("scan_phase", uint8(protocol.ScanChanges))),
 		BacklogSequence: r.ReadUvarint(),
 		Cursor:          r.ReadPosition(),
 	}
@@ -119,7 +120,7 @@ func (r *Reader) readScanResume() protocol.ScanResume {
 
 // AppendPosition appends a point in a change feed.
 func AppendPosition(buffer []byte, position protocol.Position) []byte {
-	return AppendUvarint(AppendUint64(buffer, uint64(position.Boot)), position.Sequence)
+	return codec.AppendUvarint(codec.AppendUint64(buffer, uint64(position.Boot)), position.Sequence)
 }
 
 // ReadPosition reverses AppendPosition.
@@ -129,8 +130,8 @@ func (r *Reader) ReadPosition() protocol.Position {
 
 // AppendPartition appends a server's view of a partition, as its disk keeps it.
 func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
-	buffer = append(AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
-	return AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
+	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
+	return codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
 }
 
 // ReadPartition reverses AppendPartition.

@@ -14,13 +14,13 @@ var (
 )
 
 func FuzzScanRequest(f *testing.F) {
-	codec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
+	messageCodec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
 		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume},
 		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Changes: sampleRequests[4:]})
 }
 
 func FuzzScanReply(f *testing.F) {
-	codec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
+	messageCodec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
 		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,

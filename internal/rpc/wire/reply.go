@@ -1,6 +1,9 @@
 package wire
 
-import "ecstore/internal/protocol"
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+)
 
 // The flags of a reply: its optional sections, in the order of their encoding, and two booleans.
 const (
@@ -15,10 +18,10 @@ const (
 
 // AppendReply appends reply. A refusal ends after its assignment.
 func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
-	flags := packFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0,
+	flags := codec.PackFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0,
 		reply.IsRecent, reply.IsVerified)
 	buffer = append(buffer, byte(MessageReply), byte(reply.Status), flags)
-	buffer = AppendUvarint(AppendInstant(buffer, reply.Clock), uint64(reply.Epoch))
+	buffer = codec.AppendUvarint(AppendInstant(buffer, reply.Clock), uint64(reply.Epoch))
 	if flags&replyHasAssignment != 0 {
 		buffer = AppendAssignment(buffer, reply.Assignment)
 	}
@@ -35,9 +38,9 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 	}
 	if flags&replyHasFragments != 0 {
 		buffer = appendRelativeVersion(buffer, reply.FragmentVersion, reply.State.ID.Version.ID)
-		buffer = AppendUvarint(buffer, uint64(len(reply.Fragments)))
+		buffer = codec.AppendUvarint(buffer, uint64(len(reply.Fragments)))
 		for _, fragment := range reply.Fragments {
-			buffer = AppendBytes(append(buffer, byte(fragment.Index)), fragment.Data)
+			buffer = codec.AppendBytes(append(buffer, byte(fragment.Index)), fragment.Data)
 		}
 	}
 	return buffer
@@ -55,7 +58,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	r := NewMessageReader(payload, MessageReply)
 	*reply = protocol.Reply{Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
 	reply.Status = r.ReadStatus()
-	flags := r.readEnum("reply_flags", replyAllFlags)
+	flags := r.ReadEnum("reply_flags", replyAllFlags)
 	reply.Clock, reply.Epoch = r.ReadInstant(), protocol.Epoch(r.ReadUvarint32())
 	if flags&replyHasAssignment != 0 {
 		reply.Assignment = new(r.ReadAssignment())
@@ -86,7 +89,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 }
 
 func appendInventory(buffer []byte, inventory []protocol.InventoryEntry) []byte {
-	buffer = AppendUvarint(buffer, uint64(len(inventory)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(inventory)))
 	for _, entry := range inventory {
 		buffer = append(AppendVersionID(buffer, entry.Version), byte(entry.Index))
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
@@ -15,12 +16,12 @@ const (
 // AppendRequest appends the fields of request that belong to its kind.
 func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	buffer = append(buffer, byte(MessageRequest), byte(request.Kind))
-	buffer = AppendUvarint(buffer, uint64(request.Partition))
-	buffer = AppendUvarint(buffer, uint64(request.Epoch))
-	buffer = AppendString(buffer, request.Key)
+	buffer = codec.AppendUvarint(buffer, uint64(request.Partition))
+	buffer = codec.AppendUvarint(buffer, uint64(request.Epoch))
+	buffer = codec.AppendString(buffer, request.Key)
 	switch request.Kind {
 	case protocol.RequestRead:
-		buffer = AppendStateID(append(buffer, packFlags(request.Describe, request.Verify)), &request.Known)
+		buffer = AppendStateID(append(buffer, codec.PackFlags(request.Describe, request.Verify)), &request.Known)
 		buffer = appendFetch(buffer, &request.Fetch, request.Known.Version.ID)
 	case protocol.RequestLand:
 		buffer = appendUpload(buffer, &request.Fragment)
@@ -30,7 +31,7 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 		buffer = appendFetch(buffer, &request.Fetch, request.State.ID.Version.ID)
 	case protocol.RequestConfirm:
 		buffer = AppendStateID(AppendInstant(buffer, request.Deadline), &request.Confirmed)
-		buffer = AppendBool(buffer, request.Complete)
+		buffer = codec.AppendBool(buffer, request.Complete)
 	}
 	return buffer
 }
@@ -60,7 +61,7 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 	key = r.ReadBytes(MaxKeyLength)
 	switch request.Kind {
 	case protocol.RequestRead:
-		flags := r.readEnum("read_flags", readDescribes|readVerifies)
+		flags := r.ReadEnum("read_flags", readDescribes|readVerifies)
 		request.Describe, request.Verify, request.Known = flags&readDescribes != 0, flags&readVerifies != 0, r.ReadStateID()
 		request.Fetch = r.readFetch(request.Known.Version.ID)
 	case protocol.RequestLand:
@@ -100,11 +101,11 @@ func appendFetch(buffer []byte, fetch *protocol.Fetch, reference protocol.Versio
 	if fetch.Mode == protocol.FetchNothing {
 		return buffer
 	}
-	return AppendUint64(appendRelativeVersion(buffer, fetch.Version, reference), uint64(fetch.Stream))
+	return codec.AppendUint64(appendRelativeVersion(buffer, fetch.Version, reference), uint64(fetch.Stream))
 }
 
 func (r *Reader) readFetch(reference protocol.VersionID) (fetch protocol.Fetch) {
-	fetch.Mode = protocol.FetchMode(r.readEnum("fetch_mode", uint8(protocol.FetchTarget)))
+	fetch.Mode = protocol.FetchMode(r.ReadEnum("fetch_mode", uint8(protocol.FetchTarget)))
 	if fetch.Mode != protocol.FetchNothing {
 		fetch.Version, fetch.Stream = r.readRelativeVersion(reference), protocol.StreamID(r.ReadUint64())
 	}
@@ -113,9 +114,9 @@ func (r *Reader) readFetch(reference protocol.VersionID) (fetch protocol.Fetch) 
 
 func appendRelativeVersion(buffer []byte, version, reference protocol.VersionID) []byte {
 	if version == reference {
-		return AppendBool(buffer, false)
+		return codec.AppendBool(buffer, false)
 	}
-	return AppendVersionID(AppendBool(buffer, true), version)
+	return AppendVersionID(codec.AppendBool(buffer, true), version)
 }
 
 func (r *Reader) readRelativeVersion(reference protocol.VersionID) protocol.VersionID {
@@ -127,12 +128,12 @@ func (r *Reader) readRelativeVersion(reference protocol.VersionID) protocol.Vers
 
 func appendUpload(buffer []byte, upload *protocol.Upload) []byte {
 	buffer = append(AppendVersionID(buffer, upload.Version), byte(upload.Index))
-	buffer = AppendBool(AppendUvarint(buffer, uint64(upload.Offset)), upload.More)
-	buffer = AppendUvarint(buffer, uint64(len(upload.Sources)))
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(upload.Offset)), upload.More)
+	buffer = codec.AppendUvarint(buffer, uint64(len(upload.Sources)))
 	for _, source := range upload.Sources {
-		buffer = AppendVersionID(AppendString(buffer, source.Key), source.Version)
+		buffer = AppendVersionID(codec.AppendString(buffer, source.Key), source.Version)
 	}
-	return AppendBytes(buffer, upload.Data)
+	return codec.AppendBytes(buffer, upload.Data)
 }
 
 func (r *Reader) readUpload(upload *protocol.Upload) {

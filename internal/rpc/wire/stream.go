@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
@@ -37,9 +38,9 @@ type StreamData struct {
 
 // AppendStreamWindow appends window.
 func AppendStreamWindow(buffer []byte, window StreamWindow) []byte {
-	buffer = AppendUint64(append(buffer, byte(MessageStreamWindow)), uint64(window.Stream))
+	buffer = codec.AppendUint64(append(buffer, byte(MessageStreamWindow)), uint64(window.Stream))
 	buffer = append(AppendVersionID(buffer, window.Version), byte(window.Index))
-	return AppendUvarint(AppendUvarint(buffer, uint64(window.Offset)), uint64(window.Length))
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(window.Offset)), uint64(window.Length))
 }
 
 // DecodeStreamWindow reverses AppendStreamWindow.
@@ -71,7 +72,7 @@ func DecodeStreamData(payload []byte) (StreamData, error) {
 
 // AppendStreamClose appends the one-way message that releases every fragment open under stream.
 func AppendStreamClose(buffer []byte, stream protocol.StreamID) []byte {
-	return AppendUint64(append(buffer, byte(MessageStreamClose)), uint64(stream))
+	return codec.AppendUint64(append(buffer, byte(MessageStreamClose)), uint64(stream))
 }
 
 // DecodeStreamClose reverses AppendStreamClose.

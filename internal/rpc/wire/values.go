@@ -3,17 +3,18 @@ package wire
 import (
 	"time"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
 
 // ReadSlot reads one byte that is a slot or a fragment index.
 func (r *Reader) ReadSlot() protocol.Slot {
-	return protocol.Slot(r.readEnum("slot", protocol.SlotCount-1))
+	return protocol.Slot(r.ReadEnum("slot", protocol.SlotCount-1))
 }
 
 // AppendSlotSet appends slots as a varint.
 func AppendSlotSet(buffer []byte, slots protocol.SlotSet) []byte {
-	return AppendUvarint(buffer, uint64(slots))
+	return codec.AppendUvarint(buffer, uint64(slots))
 }
 
 // ReadSlotSet reverses AppendSlotSet.
@@ -23,12 +24,12 @@ func (r *Reader) ReadSlotSet() protocol.SlotSet {
 
 // ReadStatus reads one byte that is a status.
 func (r *Reader) ReadStatus() protocol.Status {
-	return protocol.Status(r.readEnum("status", uint8(protocol.StatusFailed)))
+	return protocol.Status(r.ReadEnum("status", uint8(protocol.StatusFailed)))
 }
 
 // ReadReplicaState reads one byte that is a replica state.
 func (r *Reader) ReadReplicaState() protocol.ReplicaState {
-	return protocol.ReplicaState(r.readEnum("replica state", uint8(protocol.ReplicaJoining)))
+	return protocol.ReplicaState(r.ReadEnum("replica state", uint8(protocol.ReplicaJoining)))
 }
 
 // AppendVersionID appends the 16 bytes of id.
@@ -42,7 +43,7 @@ func (r *Reader) ReadVersionID() (id protocol.VersionID) {
 
 // AppendDataTimestamp appends 8 bytes.
 func AppendDataTimestamp(buffer []byte, timestamp protocol.DataTimestamp) []byte {
-	return AppendUint64(buffer, timestamp.Nanos())
+	return codec.AppendUint64(buffer, timestamp.Nanos())
 }
 
 // ReadDataTimestamp reverses AppendDataTimestamp.
@@ -52,7 +53,7 @@ func (r *Reader) ReadDataTimestamp() protocol.DataTimestamp {
 
 // AppendInstant appends 16 bytes.
 func AppendInstant(buffer []byte, instant protocol.Instant) []byte {
-	return AppendUint64(AppendUint64(buffer, uint64(instant.Boot)), uint64(instant.Uptime))
+	return codec.AppendUint64(codec.AppendUint64(buffer, uint64(instant.Boot)), uint64(instant.Uptime))
 }
 
 // ReadInstant reverses AppendInstant.
@@ -62,9 +63,9 @@ func (r *Reader) ReadInstant() protocol.Instant {
 
 // AppendAssignment appends the membership of a partition.
 func AppendAssignment(buffer []byte, assignment *protocol.Assignment) []byte {
-	buffer = AppendUvarint(buffer, uint64(assignment.Epoch))
+	buffer = codec.AppendUvarint(buffer, uint64(assignment.Epoch))
 	for _, node := range assignment.Nodes {
-		buffer = AppendUvarint(buffer, uint64(node))
+		buffer = codec.AppendUvarint(buffer, uint64(node))
 	}
 	return AppendSlotSet(buffer, assignment.Joining)
 }
@@ -97,7 +98,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	for register, timestamp := range id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos|writer != 0 {
 			buffer[flagsOffset] |= idHasFirstRegister << register
-			buffer = AppendUint64(AppendUint64(buffer, nanos), writer)
+			buffer = codec.AppendUint64(codec.AppendUint64(buffer, nanos), writer)
 		}
 	}
 	return buffer
@@ -105,7 +106,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.readEnum("state_id_flags", idAllFlags)
+	flags := r.ReadEnum("state_id_flags", idAllFlags)
 	if flags&idHasVersion != 0 {
 		id.Version = protocol.Version{Timestamp: r.ReadDataTimestamp(), ID: r.ReadVersionID()}
 	}
@@ -121,7 +122,7 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 func AppendState(buffer []byte, state *protocol.State) []byte {
 	buffer = appendMarker(AppendStateID(buffer, &state.ID), state.Marker)
 	for _, value := range state.Values {
-		buffer = AppendString(buffer, value)
+		buffer = codec.AppendString(buffer, value)
 	}
 	return buffer
 }
@@ -159,7 +160,7 @@ func AppendConfirmed(buffer []byte, confirmed, reference *protocol.StateID) []by
 
 // ReadConfirmed reverses AppendConfirmed.
 func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
-	if r.readEnum("confirmed_form", confirmedExplicit) == confirmedEqual {
+	if r.ReadEnum("confirmed_form", confirmedExplicit) == confirmedEqual {
 		return *reference
 	}
 	return r.ReadStateID()

@@ -51,21 +51,21 @@ var (
 	}
 )
 
-// codec adapts the functions of one message type to the shared checks.
-type codec[Message any] struct {
+// messageCodec adapts the functions of one message type to the shared checks.
+type messageCodec[Message any] struct {
 	encode func([]byte, Message) []byte
 	decode func([]byte) (Message, error)
 }
 
-func adaptCodec[Message any](encode func([]byte, *Message) []byte, decode func([]byte, *Message) error) codec[Message] {
-	return codec[Message]{
+func adaptCodec[Message any](encode func([]byte, *Message) []byte, decode func([]byte, *Message) error) messageCodec[Message] {
+	return messageCodec[Message]{
 		func(buffer []byte, message Message) []byte { return encode(buffer, &message) },
 		func(payload []byte) (message Message, err error) { err = decode(payload, &message); return },
 	}
 }
 
 // fuzz checks that the samples round-trip, and that every accepted input does.
-func (c codec[Message]) fuzz(f *testing.F, samples ...Message) {
+func (c messageCodec[Message]) fuzz(f *testing.F, samples ...Message) {
 	for _, expected := range samples {
 		payload := c.encode(nil, expected)
 		actual, err := c.decode(payload)
@@ -104,19 +104,19 @@ func FuzzPeekRequest(f *testing.F) {
 func FuzzReply(f *testing.F) { adaptCodec(AppendReply, DecodeReply).fuzz(f, sampleReplies...) }
 
 func FuzzPingReply(f *testing.F) {
-	codec[PingReply]{AppendPingReply, DecodePingReply}.fuzz(f, PingReply{sampleClock, true})
+	messageCodec[PingReply]{AppendPingReply, DecodePingReply}.fuzz(f, PingReply{sampleClock, true})
 }
 
 func FuzzStreamWindow(f *testing.F) {
-	codec[StreamWindow]{AppendStreamWindow, DecodeStreamWindow}.fuzz(f, StreamWindow{1, protocol.VersionID{2}, 3, 1 << 40, MaxWindowLength})
+	messageCodec[StreamWindow]{AppendStreamWindow, DecodeStreamWindow}.fuzz(f, StreamWindow{1, protocol.VersionID{2}, 3, 1 << 40, MaxWindowLength})
 }
 
 func FuzzStreamData(f *testing.F) {
-	codec[StreamData]{AppendStreamData, DecodeStreamData}.fuzz(f, StreamData{protocol.StatusOK, []byte("data")})
+	messageCodec[StreamData]{AppendStreamData, DecodeStreamData}.fuzz(f, StreamData{protocol.StatusOK, []byte("data")})
 }
 
 func FuzzStreamClose(f *testing.F) {
-	codec[protocol.StreamID]{AppendStreamClose, DecodeStreamClose}.fuzz(f, 77)
+	messageCodec[protocol.StreamID]{AppendStreamClose, DecodeStreamClose}.fuzz(f, 77)
 }
 
 func TestTruncatedAndExtendedMessagesAreRejected(t *testing.T) {

@@ -4,8 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // maxBootCodeCount bounds the memory of a bootTable. Later boots are written out in full.
@@ -53,14 +54,14 @@ func (t *bootTable) appendBoot(buffer []byte, boot protocol.BootID, hintIndex in
 		code = t.assignCode(boot)
 		t.hints[hintIndex].Store(code)
 	}
-	if buffer = wire.AppendUvarint(buffer, uint64(code)<<1|uint64(packFlag(flag, 1))); code == 0 {
-		buffer = wire.AppendUint64(buffer, uint64(boot))
+	if buffer = codec.AppendUvarint(buffer, uint64(code)<<1|uint64(packFlag(flag, 1))); code == 0 {
+		buffer = codec.AppendUint64(buffer, uint64(boot))
 	}
 	return buffer
 }
 
 // readBoot reverses appendBoot, given the result of getBoots.
-func readBoot(reader *wire.Reader, boots []protocol.BootID) (boot protocol.BootID, flag bool) {
+func readBoot(reader *diskformat.Reader, boots []protocol.BootID) (boot protocol.BootID, flag bool) {
 	value := reader.ReadUvarint()
 	switch code := value >> 1; {
 	case code == 0:

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/base/codec"
 )
 
 const (
@@ -61,7 +61,7 @@ type checkpoint struct {
 
 func (c *checkpoint) putCount(table byte, id, count uint64) {
 	if c.value = c.value[:0]; count != 0 {
-		c.value = wire.AppendUvarint(c.value, count)
+		c.value = codec.AppendUvarint(c.value, count)
 	}
 	c.put(formatNumericKey(table, id), c.value)
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 
@@ -11,14 +10,11 @@ import (
 )
 
 const (
-	lockFileName   = "LOCK"
-	formatFileName = "FORMAT"
+	lockFileName = "LOCK"
 	// rebuildFileName exists from when the index is found corrupt until it has been rebuilt.
 	rebuildFileName      = "REBUILD"
 	indexDirectoryName   = "index"
 	segmentDirectoryName = "segments"
-
-	formatVersion = "ecstore store format 1\n"
 )
 
 // directory is the top level of the files of a store.
@@ -78,25 +74,6 @@ func (d directory) removeFile(name string) error {
 		return err
 	}
 	return syncDirectory(d.fs, d.path)
-}
-
-// checkFormat reports whether the directory holds no store yet.
-func (d directory) checkFormat() (isNew bool, err error) {
-	content, exists, err := d.readFile(formatFileName)
-	if err != nil || content == formatVersion {
-		return false, err
-	}
-	if exists {
-		return false, fmt.Errorf("%w: %s has %q, expected %q", ErrUnknownFormat, formatFileName, content, formatVersion)
-	}
-	names, err := d.fs.List(d.getPath(segmentDirectoryName))
-	if len(names) != 0 {
-		return false, fmt.Errorf("%w: there are segments but no %s file", ErrUnknownFormat, formatFileName)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return true, err
 }
 
 // injectedError marks the errors of Options.InjectFault as failures of the disk, not of its contents.

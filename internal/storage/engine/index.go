@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
 )
 
 // index is the Pebble database that holds the last checkpoint. After a failed write the instance
@@ -75,7 +75,7 @@ func (x *index) write(batch *indexBatch) error {
 	}
 	boots := x.boots.getBoots()
 	for index := x.boots.indexedCount; index < len(boots); index++ {
-		batch.put(formatNumericKey(tableBootCode, uint64(index+1)), wire.AppendUint64(nil, uint64(boots[index])))
+		batch.put(formatNumericKey(tableBootCode, uint64(index+1)), codec.AppendUint64(nil, uint64(boots[index])))
 	}
 	if err := x.current.write(batch); err != nil {
 		return err

@@ -4,8 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // The first byte of an index key selects a table. The values are part of the format.
@@ -51,16 +52,16 @@ func formatNumericKey(table byte, id uint64) []byte {
 }
 
 func appendExtents(buffer []byte, extents []extent) []byte {
-	buffer = wire.AppendUvarint(buffer, uint64(len(extents)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(extents)))
 	var start int64
 	for _, e := range extents {
-		buffer = appendLocation(wire.AppendUvarint(buffer, uint64(e.end-start)), e.location)
+		buffer = appendLocation(codec.AppendUvarint(buffer, uint64(e.end-start)), e.location)
 		start = e.end
 	}
 	return buffer
 }
 
-func readExtents(reader *wire.Reader) []extent {
+func readExtents(reader *diskformat.Reader) []extent {
 	extents := make([]extent, reader.ReadCount("extent_count", maxExtentCount))
 	var end int64
 	for index := range extents {
@@ -71,23 +72,23 @@ func readExtents(reader *wire.Reader) []extent {
 }
 
 func appendBlob(buffer []byte, b *blob) []byte {
-	return appendExtents(wire.AppendBool(wire.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
+	return appendExtents(codec.AppendBool(codec.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
 }
 
 func decodeBlob(value []byte, b *blob) error {
-	reader := wire.NewReader(value)
+	reader := diskformat.NewReader(value)
 	b.referenceCount, b.isFinished, b.extents = reader.ReadUvarint(), reader.ReadBool(), readExtents(&reader)
 	return finishDecoding(&reader, "blob")
 }
 
 func appendPartition(buffer []byte, p *partitionState) []byte {
 	for _, count := range p.keyCounts {
-		buffer = wire.AppendUvarint(buffer, uint64(count))
+		buffer = codec.AppendUvarint(buffer, uint64(count))
 	}
-	return wire.AppendUvarint(buffer, uint64(p.lastSequence))
+	return codec.AppendUvarint(buffer, uint64(p.lastSequence))
 }
 
-func readPartition(reader *wire.Reader, p *partitionState) {
+func readPartition(reader *diskformat.Reader, p *partitionState) {
 	for filter := range p.keyCounts {
 		p.keyCounts[filter] = reader.ReadSize()
 	}
@@ -109,16 +110,16 @@ type checkpointRecord struct {
 }
 
 func (c *checkpointRecord) encode() []byte {
-	buffer := wire.AppendUvarint(wire.AppendUint64(nil, c.position.segment), uint64(c.position.offset))
-	buffer = wire.AppendUvarint(wire.AppendBool(buffer, c.position.isSealed), uint64(len(c.boots)))
+	buffer := codec.AppendUvarint(codec.AppendUint64(nil, c.position.segment), uint64(c.position.offset))
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, c.position.isSealed), uint64(len(c.boots)))
 	for _, end := range c.boots {
-		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, uint64(end.Boot)), uint64(end.Sequence))
+		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, uint64(end.Boot)), uint64(end.Sequence))
 	}
 	return buffer
 }
 
 func (c *checkpointRecord) decode(value []byte) error {
-	reader := wire.NewReader(value)
+	reader := diskformat.NewReader(value)
 	c.position = appliedPosition{logPosition{reader.ReadUint64(), reader.ReadUvarint32()}, reader.ReadBool()}
 	if c.boots = make([]Position, reader.ReadCount("boot_count", maxBootCount+1)); len(c.boots) == 0 {
 		reader.Fail("boot_count=0")

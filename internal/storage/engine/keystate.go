@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // The flags of an encoded key state. The values are part of the format.
@@ -21,41 +22,36 @@ const (
 // last, so that a decoder copies them in one piece.
 func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, summary *keySummary) []byte {
 	id, marker, attributes := &state.State.ID, state.State.Marker, ""
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
 	flags := packFlag(marker != nil, stateHasMarker) | packFlag(marker != nil && marker.Deleted, stateIsDeleted) | packFlag(state.Complete, stateIsComplete)
-	buffer = wire.AppendConfirmed(wire.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
+	buffer = diskformat.AppendConfirmed(diskformat.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
 	if state.State.IsLive() {
 		buffer, attributes = appendLiveMarker(buffer, boots, marker), marker.Attributes
 	}
-	buffer = wire.AppendUvarint(buffer, uint64(len(state.Fragments)))
+	buffer = codec.AppendUvarint(buffer, uint64(len(state.Fragments)))
 	for index := range state.Fragments {
 		fragment := &state.Fragments[index]
 		isOtherVersion := id.Version != protocol.Version{Timestamp: fragment.Timestamp, ID: fragment.Version}
 		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
-			buffer = wire.AppendDataTimestamp(wire.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
+			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
 		}
-		buffer = wire.AppendUvarint(append(buffer, byte(fragment.Index)), uint64(fragment.Landed.Uptime))
-		buffer = appendLocation(wire.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
+		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)), uint64(fragment.Landed.Uptime))
+		buffer = appendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
 	}
 	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(len(headers))), uint64(len(tags)))
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(len(headers))), uint64(len(tags)))
 	return append(append(append(buffer, headers...), tags...), attributes...)
 }
 
 func appendLiveMarker(buffer []byte, boots *bootTable, marker *protocol.Marker) []byte {
-	buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUvarint(buffer, uint64(marker.Size)), marker.Checksum), marker.Seed)
-	buffer = wire.AppendUvarint(buffer, uint64(len(marker.Parts)))
-	for _, run := range marker.Parts {
-		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(run.FirstNumber)), uint64(run.Count))
-		buffer = wire.AppendUvarint(buffer, uint64(run.Size))
-	}
+	buffer = diskformat.AppendLayout(buffer, marker)
 	var present protocol.SlotSet
 	for index := range protocol.Slot(protocol.SlotCount) {
 		if marker.Holders[index] != (protocol.Holder{}) {
 			present.Add(index)
 		}
 	}
-	buffer = wire.AppendSlotSet(buffer, present)
+	buffer = diskformat.AppendSlotSet(buffer, present)
 	for index := range present.All() {
 		holder := marker.Holders[index]
 		if buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index); holder.Slot != index {
@@ -82,7 +78,7 @@ func decodeKeyState(value []byte, boots *bootTable) (protocol.KeyState, keySumma
 
 // decode overwrites b.state, which shares no memory with value.
 func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) {
-	reader, boots, state := wire.NewReader(value), table.getBoots(), &b.state
+	reader, boots, state := diskformat.NewReader(value), table.getBoots(), &b.state
 	id := &state.State.ID
 	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
 	flags := reader.ReadUint8()
@@ -102,8 +98,8 @@ func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) 
 	for index := range state.Fragments {
 		readFragment(&reader, boots, id.Version, &state.Fragments[index])
 	}
-	headersEnd := reader.ReadCount("headers_length", wire.MaxValueLength)
-	tagsEnd := headersEnd + reader.ReadCount("tags_length", wire.MaxValueLength)
+	headersEnd := reader.ReadCount("headers_length", diskformat.MaxValueLength)
+	tagsEnd := headersEnd + reader.ReadCount("tags_length", diskformat.MaxValueLength)
 	textLength := tagsEnd
 	if state.State.IsLive() {
 		textLength = max(tagsEnd, reader.Len())
@@ -120,11 +116,8 @@ func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) 
 	return summarizeState(state, partition, sequence), nil
 }
 
-func readLiveMarker(reader *wire.Reader, boots []protocol.BootID, marker *protocol.Marker) {
-	marker.Size, marker.Checksum, marker.Seed = reader.ReadSize(), reader.ReadUint64(), reader.ReadUint64()
-	for range reader.ReadCount("part_run_count", wire.MaxParts) {
-		marker.Parts = append(marker.Parts, protocol.PartRun{FirstNumber: reader.ReadUvarint32(), Count: reader.ReadUvarint32(), Size: reader.ReadSize()})
-	}
+func readLiveMarker(reader *diskformat.Reader, boots []protocol.BootID, marker *protocol.Marker) {
+	reader.ReadLayout(marker)
 	for index := range reader.ReadSlotSet().All() {
 		boot, isHandedOff := readBoot(reader, boots)
 		if marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot}); isHandedOff {
@@ -133,7 +126,7 @@ func readLiveMarker(reader *wire.Reader, boots []protocol.BootID, marker *protoc
 	}
 }
 
-func readFragment(reader *wire.Reader, boots []protocol.BootID, version protocol.Version, fragment *protocol.Fragment) {
+func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version protocol.Version, fragment *protocol.Fragment) {
 	boot, isOtherVersion := readBoot(reader, boots)
 	if isOtherVersion {
 		version.ID, version.Timestamp = reader.ReadVersionID(), reader.ReadDataTimestamp()

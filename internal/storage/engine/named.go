@@ -8,15 +8,15 @@ import (
 	"slices"
 	"strings"
 
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // PutRecord sets a named record, in order with mutations, like Submit. An empty value deletes it.
 // All named records are kept in memory.
 func (s *Store) PutRecord(name string, value []byte, completion Completion) error {
-	if len(name) > wire.MaxKeyLength || len(value) > MaxRecordBytes {
+	if len(name) > diskformat.MaxKeyLength || len(value) > MaxRecordBytes {
 		return fmt.Errorf("%w: name_length=%d (limit %d), value_length=%d (limit %d)",
-			ErrInvalid, len(name), wire.MaxKeyLength, len(value), MaxRecordBytes)
+			ErrInvalid, len(name), diskformat.MaxKeyLength, len(value), MaxRecordBytes)
 	}
 	o := newOperation(len(name) + len(value))
 	o.kind, o.key, o.data, o.completion = recordNamed, name, value, completion

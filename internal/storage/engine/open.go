@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // Recovery describes what Open found.
@@ -66,9 +66,12 @@ func recoverStore(options Options, root directory) (_ *Store, err error) {
 			s.closeFiles()
 		}
 	}()
-	if s.recovery.IsNew, err = root.checkFormat(); err != nil {
+	version, err := root.readFormat()
+	if err != nil {
 		return nil, err
 	}
+	s.recovery.IsNew = version == 0
+	s.format.Store(uint32(version))
 	var rebuildCause string
 	if rebuildCause, s.isRebuilding, err = root.readFile(rebuildFileName); err != nil {
 		return nil, err
@@ -133,7 +136,7 @@ func (s *Store) loadState() error {
 
 func (s *Store) loadSegments() error {
 	liveBytes := make(map[uint64]int64)
-	if err := s.visitNumericTable(tableSegment, func(id uint64, value *wire.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
+	if err := s.visitNumericTable(tableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.segments.directory)
@@ -168,20 +171,20 @@ func (s *Store) loadSegments() error {
 
 func (s *Store) loadTables() error {
 	return errors.Join(
-		s.visitNumericTable(tableBootCode, func(code uint64, value *wire.Reader) {
+		s.visitNumericTable(tableBootCode, func(code uint64, value *diskformat.Reader) {
 			boots := s.index.boots
 			if boots.indexedCount++; uint64(boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
 				value.Fail("boot_code=%d is out of sequence", code)
 			}
 		}),
-		s.visitNumericTable(tablePartition, func(id uint64, value *wire.Reader) {
+		s.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)
 			for filter, count := range p.keyCounts {
 				s.keyCounts[filter] += count
 			}
 		}),
-		s.visitNumericTable(tableRelease, func(id uint64, value *wire.Reader) {
+		s.visitNumericTable(tableRelease, func(id uint64, value *diskformat.Reader) {
 			s.releases[blobID(id)] = release{count: value.ReadUvarint()}
 		}),
 		s.index.visitTable(tableNamed, func(name, value []byte) error {
@@ -190,9 +193,9 @@ func (s *Store) loadTables() error {
 		}))
 }
 
-func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *wire.Reader)) error {
+func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *diskformat.Reader)) error {
 	return s.index.visitTable(table, func(key, value []byte) error {
-		reader := wire.NewReader(value)
+		reader := diskformat.NewReader(value)
 		if len(key) != 8 {
 			reader.Fail("key_length=%d", len(key))
 		} else {
@@ -222,7 +225,7 @@ func (s *Store) finishRecovery() error {
 		s.isRebuilding = false
 	}
 	if s.recovery.IsNew {
-		return s.root.writeFile(formatFileName, formatVersion)
+		return s.RaiseFormat(s.options.InitialFormat)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -44,6 +45,8 @@ type Options struct {
 	FS vfs.FS
 	// Boot identifies this start in a Position, and must differ at every Open. Default: random.
 	Boot protocol.BootID
+	// InitialFormat is the format of a store that Open creates. Default: format.Latest.
+	InitialFormat format.Version
 	// CacheBytes bounds the memory of cached key states and index blocks. Default: 256 MiB.
 	CacheBytes int64
 	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Default: 32 MiB.
@@ -80,6 +83,7 @@ func (o *Options) setDefaults() {
 		o.FS = vfs.Default
 	}
 	o.Boot = cmp.Or(o.Boot, protocol.BootID(rand.Uint64()|1))
+	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, 8*o.SegmentBytes)

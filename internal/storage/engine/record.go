@@ -6,8 +6,9 @@ import (
 	"hash/crc32"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // recordKind selects the body of a log record. The values are part of the format.
@@ -70,9 +71,9 @@ func (r *record) hasKeyState() bool {
 // checksum is not yet bound to a location.
 func (r *record) encode(destination []byte) []byte {
 	destination = append(destination[:0], make([]byte, recordHeaderBytes)...)
-	destination = wire.AppendString(append(destination, byte(r.kind)), r.key)
+	destination = codec.AppendString(append(destination, byte(r.kind)), r.key)
 	keyEnd := len(destination)
-	destination = wire.AppendUvarint(destination, uint64(r.partition))
+	destination = codec.AppendUvarint(destination, uint64(r.partition))
 	switch r.kind {
 	case recordMutation:
 		destination = appendMutation(destination, &r.mutation)
@@ -89,17 +90,17 @@ func (r *record) encode(destination []byte) []byte {
 
 func (r *record) appendLand(buffer []byte) []byte {
 	fragment := &r.mutation.Fragment
-	buffer = wire.AppendInstant(appendFragmentID(buffer, fragment), fragment.Landed)
+	buffer = diskformat.AppendInstant(appendFragmentID(buffer, fragment), fragment.Landed)
 	if r.kind != recordFragment {
-		buffer = wire.AppendUint64(buffer, uint64(r.blobID))
+		buffer = codec.AppendUint64(buffer, uint64(r.blobID))
 	}
 	if r.kind == recordComposition {
 		return appendExtents(buffer, r.children)
 	}
 	if r.kind == recordPiece {
-		buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(r.pieceOffset)), r.hasMore)
+		buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(r.pieceOffset)), r.hasMore)
 	}
-	if buffer = wire.AppendBool(buffer, r.isMove()); r.isMove() {
+	if buffer = codec.AppendBool(buffer, r.isMove()); r.isMove() {
 		buffer = appendLocation(buffer, r.movedFrom)
 	}
 	return buffer
@@ -107,10 +108,10 @@ func (r *record) appendLand(buffer []byte) []byte {
 
 // decode overwrites r with a record whose checksum has been verified.
 func (r *record) decode(encoded []byte) error {
-	reader := wire.NewReader(encoded)
+	reader := diskformat.NewReader(encoded)
 	reader.ReadRaw(recordHeaderBytes)
 	*r = record{kind: recordKind(reader.ReadUint8())}
-	r.key = buffer.AliasString(reader.ReadBytes(wire.MaxKeyLength))
+	r.key = buffer.AliasString(reader.ReadBytes(diskformat.MaxKeyLength))
 	r.partition = protocol.PartitionID(reader.ReadUvarint32())
 	switch r.kind {
 	case recordMutation:
@@ -127,7 +128,7 @@ func (r *record) decode(encoded []byte) error {
 	return finishDecoding(&reader, "log record")
 }
 
-func (r *record) readLand(reader *wire.Reader) {
+func (r *record) readLand(reader *diskformat.Reader) {
 	r.mutation.Kind = protocol.MutationLand
 	readFragmentID(reader, &r.mutation.Fragment)
 	r.mutation.Fragment.Landed = reader.ReadInstant()
@@ -150,20 +151,20 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	switch m.Kind {
 	case protocol.MutationCommit:
-		return wire.AppendConfirmed(wire.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID)
+		return diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID)
 	case protocol.MutationConfirm:
-		return append(wire.AppendBool(wire.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
+		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
 	case protocol.MutationDropFragment:
 		return appendFragmentID(buffer, &m.Fragment)
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
-		return wire.AppendStateID(buffer, &m.State.ID)
+		return diskformat.AppendStateID(buffer, &m.State.ID)
 	}
 	return buffer
 }
 
-func readMutation(reader *wire.Reader, m *protocol.Mutation) {
+func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 	switch m.Kind = protocol.MutationKind(reader.ReadUint8()); m.Kind {
 	case protocol.MutationCommit:
 		m.State = reader.ReadState()
@@ -182,19 +183,19 @@ func readMutation(reader *wire.Reader, m *protocol.Mutation) {
 }
 
 func appendFragmentID(buffer []byte, fragment *protocol.Fragment) []byte {
-	return append(wire.AppendVersionID(buffer, fragment.Version), byte(fragment.Index))
+	return append(diskformat.AppendVersionID(buffer, fragment.Version), byte(fragment.Index))
 }
 
-func readFragmentID(reader *wire.Reader, fragment *protocol.Fragment) {
+func readFragmentID(reader *diskformat.Reader, fragment *protocol.Fragment) {
 	fragment.Version, fragment.Index = reader.ReadVersionID(), reader.ReadSlot()
 }
 
 func appendLocation(buffer []byte, location protocol.Location) []byte {
-	buffer = wire.AppendUint64(buffer, location.Segment)
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(location.Offset)), uint64(location.Length))
+	buffer = codec.AppendUint64(buffer, location.Segment)
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(location.Offset)), uint64(location.Length))
 }
 
-func readLocation(reader *wire.Reader) protocol.Location {
+func readLocation(reader *diskformat.Reader) protocol.Location {
 	return protocol.Location{
 		Segment: reader.ReadUint64(),
 		Offset:  reader.ReadUvarint32(),
@@ -202,7 +203,7 @@ func readLocation(reader *wire.Reader) protocol.Location {
 	}
 }
 
-func finishDecoding(reader *wire.Reader, subject string) error {
+func finishDecoding(reader *diskformat.Reader, subject string) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, subject, err)
 	}

@@ -28,6 +28,7 @@ type Store struct {
 	lock     io.Closer
 	opened   time.Time
 	recovery Recovery
+	format   atomic.Uint32
 	// earlierBoots has the last checkpointed sequence of each. It is immutable after Open.
 	earlierBoots []Position
 	// isReplaying and isRebuilding are true only during Open.

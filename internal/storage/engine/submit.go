@@ -7,7 +7,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskformat"
 )
 
 // controlQueueBytes admits barriers, named records and compaction when client changes fill the queue.
@@ -179,8 +179,8 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 
 func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {
 	switch {
-	case len(key) > wire.MaxKeyLength:
-		return fmt.Errorf("%w: key_length=%d exceeds limit=%d", ErrInvalid, len(key), wire.MaxKeyLength)
+	case len(key) > diskformat.MaxKeyLength:
+		return fmt.Errorf("%w: key_length=%d exceeds limit=%d", ErrInvalid, len(key), diskformat.MaxKeyLength)
 	case mutation.Kind < protocol.MutationLand || mutation.Kind > protocol.MutationForget:
 		return fmt.Errorf("%w: unknown mutation_kind=%d", ErrInvalid, mutation.Kind)
 	case mutation.Fragment.Index >= protocol.SlotCount || mutation.Home >= protocol.SlotCount:
@@ -198,8 +198,8 @@ func validateState(state *protocol.State) error {
 	if state.Marker != nil {
 		longest = max(longest, len(state.Marker.Attributes))
 	}
-	if longest > wire.MaxValueLength {
-		return fmt.Errorf("%w: value_length=%d exceeds limit=%d", ErrInvalid, longest, wire.MaxValueLength)
+	if longest > diskformat.MaxValueLength {
+		return fmt.Errorf("%w: value_length=%d exceeds limit=%d", ErrInvalid, longest, diskformat.MaxValueLength)
 	}
 	return nil
 }

@@ -1,0 +1,170 @@
+// Package codec has the integers, strings and bounds checks from which the wire and disk formats are built.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// ErrMalformed matches every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Reader decodes values from a buffer. After the first error every read returns a zero value, so a
+// decoder checks once, with Finish.
+type Reader struct {
+	data []byte
+	err  error
+}
+
+// NewReader returns a Reader at the start of data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// Fail records an error, unless there is one already.
+func (r *Reader) Fail(format string, arguments ...any) {
+	if r.err == nil {
+		r.data, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Err returns the first error.
+func (r *Reader) Err() error { return r.err }
+
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return len(r.data) }
+
+// Finish returns the first error. Unread bytes are an error.
+func (r *Reader) Finish() error {
+	if len(r.data) != 0 {
+		r.Fail("trailing_byte_count=%d", len(r.data))
+	}
+	return r.err
+}
+
+// ReadRaw returns the next length bytes, which alias the buffer, or nil after an error.
+func (r *Reader) ReadRaw(length int) []byte {
+	if uint(length) > uint(len(r.data)) {
+		r.Fail("length=%d exceeds remaining_bytes=%d", length, len(r.data))
+		return nil
+	}
+	raw := r.data[:length:length]
+	r.data = r.data[length:]
+	return raw
+}
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 {
+	if len(r.data) == 0 {
+		r.Fail("input ends before a 1-byte field")
+		return 0
+	}
+	value := r.data[0]
+	r.data = r.data[1:]
+	return value
+}
+
+// ReadEnum reads one byte that must not exceed highest.
+func (r *Reader) ReadEnum(name string, highest uint8) uint8 {
+	value := r.ReadUint8()
+	if value > highest {
+		r.Fail("%s=%d exceeds limit=%d", name, value, highest)
+		return 0
+	}
+	return value
+}
+
+// AppendBool appends 0 or 1.
+func AppendBool(buffer []byte, value bool) []byte { return append(buffer, PackFlags(value)) }
+
+// ReadBool reverses AppendBool.
+func (r *Reader) ReadBool() bool { return r.ReadEnum("boolean", 1) == 1 }
+
+// AppendUint64 appends 8 little-endian bytes.
+func AppendUint64(buffer []byte, value uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, value)
+}
+
+// ReadUint64 reverses AppendUint64.
+func (r *Reader) ReadUint64() uint64 {
+	if len(r.data) < 8 {
+		r.Fail("input ends inside an 8-byte field")
+		return 0
+	}
+	value := binary.LittleEndian.Uint64(r.data)
+	r.data = r.data[8:]
+	return value
+}
+
+// AppendUvarint appends value in 1 to 10 bytes.
+func AppendUvarint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+
+// ReadUvarint reverses AppendUvarint.
+func (r *Reader) ReadUvarint() uint64 {
+	value, length := binary.Uvarint(r.data)
+	if length <= 0 {
+		r.Fail("varint is truncated or exceeds 64 bits")
+		return 0
+	}
+	r.data = r.data[length:]
+	return value
+}
+
+// ReadBounded reads a varint that must not exceed limit. name appears in the error.
+func (r *Reader) ReadBounded(name string, limit uint64) uint64 {
+	value := r.ReadUvarint()
+	if value > limit {
+		r.Fail("%s=%d exceeds limit=%d", name, value, limit)
+		return 0
+	}
+	return value
+}
+
+// ReadUvarint32 reads a varint that fits 32 bits.
+func (r *Reader) ReadUvarint32() uint32 { return uint32(r.ReadBounded("uint32", math.MaxUint32)) }
+
+// ReadSize reads a varint that is a non-negative int64.
+func (r *Reader) ReadSize() int64 { return int64(r.ReadBounded("size", math.MaxInt64)) }
+
+// ReadCount reads the length of a list. Every element takes at least one byte, so the input bounds
+// the memory that a decoder allocates.
+func (r *Reader) ReadCount(name string, limit int) int {
+	return int(r.ReadBounded(name, uint64(min(limit, len(r.data)))))
+}
+
+// AppendBytes appends value with its length.
+func AppendBytes(buffer, value []byte) []byte {
+	return append(AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// ReadBytes reverses AppendBytes and AppendString. The result aliases the buffer.
+func (r *Reader) ReadBytes(limit int) []byte {
+	return r.ReadRaw(int(r.ReadBounded("byte_length", uint64(limit))))
+}
+
+// AppendString appends value with its length.
+func AppendString(buffer []byte, value string) []byte {
+	return append(AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// ReadString reverses AppendString. The result is a copy.
+func (r *Reader) ReadString(limit int) string { return string(r.ReadBytes(limit)) }
+
+// SkipByte consumes the next byte and returns true if it equals value.
+func (r *Reader) SkipByte(value byte) bool {
+	isNext := len(r.data) > 0 && r.data[0] == value
+	if isNext {
+		r.data = r.data[1:]
+	}
+	return isNext
+}
+
+// PackFlags sets bit i if flags[i] is true.
+func PackFlags(flags ...bool) (packed byte) {
+	for i, flag := range flags {
+		if flag {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}

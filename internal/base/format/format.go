@@ -1,0 +1,33 @@
+// Package format numbers the disk, control and wire formats. One number, the cluster version, decides
+// which of them a cluster writes. Each version reads everything that earlier ones wrote.
+package format
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Version identifies one set of formats.
+type Version uint16
+
+// The values are part of the formats.
+const (
+	Version1 Version = iota + 1
+	Version2
+	// Latest is the version of a new cluster.
+	Latest = Version2
+)
+
+// ErrUpgradePending means that a feature is unavailable until every process has been upgraded.
+var ErrUpgradePending = errors.New("the cluster's upgrade has not finished; see `ecstore status`")
+
+// Require returns ErrUpgradePending if v, the cluster version, is below the version that feature needs.
+func (v Version) Require(required Version, feature string) error {
+	if v >= required {
+		return nil
+	}
+	return fmt.Errorf("%s requires cluster_version=%d, got %d: %w", feature, required, v, ErrUpgradePending)
+}
+
+// IsSupported reports whether this program reads and writes v.
+func (v Version) IsSupported() bool { return v >= Version1 && v <= Latest }

@@ -1,0 +1,148 @@
+package diskformat
+
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+)
+
+// The first byte of a state ID says which of its components follow.
+const (
+	idHasVersion = 1 << iota
+	idHasHeaders
+	idHasTags
+)
+
+// The first byte of a marker.
+const (
+	markerAbsent = iota
+	markerTombstone
+	markerLive
+)
+
+// AppendStateID appends the non-zero components of id.
+func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
+	var zero protocol.MetadataTimestamp
+	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
+	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero)); hasVersion {
+		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
+	}
+	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags} {
+		if nanos, writer := timestamp.Parts(); timestamp != zero {
+			buffer = appendPair(buffer, nanos, writer)
+		}
+	}
+	return buffer
+}
+
+// ReadStateID reverses AppendStateID.
+func (r *Reader) ReadStateID() (id protocol.StateID) {
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags)
+	if flags&idHasVersion != 0 {
+		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
+	}
+	if flags&idHasHeaders != 0 {
+		id.Metadata[protocol.RegisterHeaders] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+	}
+	if flags&idHasTags != 0 {
+		id.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+	}
+	return id
+}
+
+// AppendConfirmed appends confirmed, in one byte if it equals reference.
+func AppendConfirmed(buffer []byte, confirmed, reference *protocol.StateID) []byte {
+	isDifferent := *confirmed != *reference
+	if buffer = codec.AppendBool(buffer, isDifferent); isDifferent {
+		buffer = AppendStateID(buffer, confirmed)
+	}
+	return buffer
+}
+
+// ReadConfirmed reverses AppendConfirmed.
+func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
+	if r.ReadBool() {
+		return r.ReadStateID()
+	}
+	return *reference
+}
+
+// AppendState appends state, whose marker and values may be absent.
+func AppendState(buffer []byte, state *protocol.State) []byte {
+	switch buffer = AppendStateID(buffer, &state.ID); {
+	case state.Marker == nil:
+		buffer = append(buffer, markerAbsent)
+	case state.Marker.Deleted:
+		buffer = append(buffer, markerTombstone)
+	default:
+		buffer = appendLiveMarker(append(buffer, markerLive), state.Marker)
+	}
+	return codec.AppendString(codec.AppendString(buffer, state.Values[protocol.RegisterHeaders]), state.Values[protocol.RegisterTags])
+}
+
+// ReadState reverses AppendState. The result shares no memory with the buffer.
+func (r *Reader) ReadState() (state protocol.State) {
+	state.ID = r.ReadStateID()
+	switch r.ReadEnum("marker_form", markerLive) {
+	case markerTombstone:
+		state.Marker = &protocol.Marker{Deleted: true}
+	case markerLive:
+		state.Marker = r.readLiveMarker()
+	}
+	state.Values[protocol.RegisterHeaders], state.Values[protocol.RegisterTags] = r.ReadString(MaxValueLength), r.ReadString(MaxValueLength)
+	return state
+}
+
+// AppendLayout appends the size, checksum, seed and parts of a live marker.
+func AppendLayout(buffer []byte, marker *protocol.Marker) []byte {
+	buffer = appendPair(codec.AppendUvarint(buffer, uint64(marker.Size)), marker.Checksum, marker.Seed)
+	buffer = codec.AppendUvarint(buffer, uint64(len(marker.Parts)))
+	for _, run := range marker.Parts {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(run.FirstNumber)), uint64(run.Count))
+		buffer = codec.AppendUvarint(buffer, uint64(run.Size))
+	}
+	return buffer
+}
+
+// ReadLayout reverses AppendLayout, and appends the parts to marker.Parts.
+func (r *Reader) ReadLayout(marker *protocol.Marker) {
+	marker.Size, marker.Checksum, marker.Seed = r.ReadSize(), r.ReadUint64(), r.ReadUint64()
+	for range r.ReadCount("part_run_count", MaxParts) {
+		marker.Parts = append(marker.Parts, protocol.PartRun{FirstNumber: r.ReadUvarint32(), Count: r.ReadUvarint32(), Size: r.ReadSize()})
+	}
+}
+
+func appendLiveMarker(buffer []byte, marker *protocol.Marker) []byte {
+	var present, handedOff protocol.SlotSet
+	for index, holder := range marker.Holders {
+		if holder == (protocol.Holder{}) {
+			continue
+		}
+		if present.Add(protocol.Slot(index)); holder.Slot != protocol.Slot(index) {
+			handedOff.Add(protocol.Slot(index))
+		}
+	}
+	buffer = AppendSlotSet(AppendSlotSet(codec.AppendString(AppendLayout(buffer, marker), marker.Attributes), present), handedOff)
+	for index := range present.All() {
+		holder := marker.Holders[index]
+		if holder.Slot != index {
+			buffer = append(buffer, byte(holder.Slot))
+		}
+		buffer = codec.AppendUint64(buffer, uint64(holder.Boot))
+	}
+	return buffer
+}
+
+func (r *Reader) readLiveMarker() *protocol.Marker {
+	marker := new(protocol.Marker)
+	r.ReadLayout(marker)
+	marker.Attributes = r.ReadString(MaxValueLength)
+	present, handedOff := r.ReadSlotSet(), r.ReadSlotSet()
+	for index := range present.All() {
+		holder := &marker.Holders[index]
+		if holder.Slot = index; handedOff.Contains(index) {
+			holder.Slot = r.ReadSlot()
+		}
+		holder.Boot = protocol.BootID(r.ReadUint64())
+	}
+	return marker
+}

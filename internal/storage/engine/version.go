@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"ecstore/internal/base/format"
+)
+
+const formatFileName = "FORMAT"
+
+func encodeFormatFile(version format.Version) string {
+	return fmt.Sprintf("ecstore store format %d\n", version)
+}
+
+// readFormat returns the format of the store, or 0 if the directory holds none yet.
+func (d directory) readFormat() (format.Version, error) {
+	content, exists, err := d.readFile(formatFileName)
+	if err != nil {
+		return 0, err
+	}
+	for version := format.Version1; version <= format.Latest; version++ {
+		if content == encodeFormatFile(version) {
+			return version, nil
+		}
+	}
+	if exists {
+		return 0, fmt.Errorf("%w: %s has %q, expected at most %q", ErrUnknownFormat, formatFileName, content, encodeFormatFile(format.Latest))
+	}
+	names, err := d.fs.List(d.getPath(segmentDirectoryName))
+	if len(names) != 0 {
+		return 0, fmt.Errorf("%w: there are segments but no %s file", ErrUnknownFormat, formatFileName)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return 0, err
+}
+
+// GetFormat returns the highest format that may be written to the store's directory.
+func (s *Store) GetFormat() format.Version { return format.Version(s.format.Load()) }
+
+// RaiseFormat durably raises the format to version, unless it is that high already. A program that
+// does not support version can no longer open the store. Calls must not be concurrent.
+func (s *Store) RaiseFormat(version format.Version) error {
+	if version <= s.GetFormat() {
+		return nil
+	}
+	if err := s.root.writeFile(formatFileName, encodeFormatFile(version)); err != nil {
+		return fmt.Errorf("write store_format=%d: %w", version, err)
+	}
+	s.format.Store(uint32(version))
+	return nil
+}
