@@ -123,15 +123,15 @@ func (c *cluster) findServers(key string) (names []string) {
 	return names
 }
 
-func requireLongRun(t *testing.T) {
-	if !*isLongRun {
-		t.Skip("requires -long")
+func requireAllScenarios(t *testing.T) {
+	if !*isLongRun && !*runsAllScenarios {
+		t.Skip("requires -all-scenarios")
 	}
 }
 
-// startLaggingCluster writes key, and then makes 3 of its servers lag. It requires -long.
+// startLaggingCluster writes key, and then makes 3 of its servers lag. It requires -all-scenarios.
 func startLaggingCluster(t *testing.T, key string) *requestMeter {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	m := &requestMeter{cluster: startCluster(t, 14)}
 	m.clients[0].PutObject(key, 1000)
 	m.setFaults(fault.Settings{ReplyDelayMilliseconds: 20}, m.findServers(key)[:3]...)
@@ -202,7 +202,7 @@ func TestProxyCrashBetweenPhases(t *testing.T) {
 	for _, markerCount := range []int{0, 1, 5, 9, 10, 13} {
 		t.Run(fmt.Sprint(markerCount, "Markers"), func(t *testing.T) {
 			if markerCount != 9 {
-				requireLongRun(t)
+				requireAllScenarios(t)
 			}
 			m := &requestMeter{cluster: startCluster(t, 14)}
 			defer m.checkHistory()
@@ -305,7 +305,7 @@ func TestBudgetOfDownloadThatLosesServers(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			if name != "RollingRestart" {
-				requireLongRun(t)
+				requireAllScenarios(t)
 			}
 			m := &requestMeter{startCluster(t, 14), map[string]requestCounts{}}
 			defer m.checkHistory()

@@ -86,7 +86,7 @@ func getStatus(err error) int {
 
 // Each bucket gets one deletion and one PUT, which begins up to maxDelay later. They may not both succeed.
 func TestNoWriteToADeletedBucketIsAcknowledged(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	for _, testCase := range []struct {
 		name        string
 		isCut       bool
@@ -141,7 +141,7 @@ func TestNoWriteToADeletedBucketIsAcknowledged(t *testing.T) {
 
 // Proxy 1 is down during the changes, and restarts from its cache while the control plane is down.
 func TestWithdrawnAccessEndsWithoutTheControlPlane(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	c := startCluster(t, 14)
 	defer c.checkHistory()
 	cut, admin := c.relayControlTraffic(), c.clients[0]

@@ -29,8 +29,9 @@ import (
 )
 
 var (
-	isLongRun       = flag.Bool("long", false, "run every fault scenario, at four times the load")
-	outputDirectory = flag.String("output-directory", "", "directory for the history and the logs of each failed test")
+	runsAllScenarios = flag.Bool("all-scenarios", false, "run every fault scenario")
+	isLongRun        = flag.Bool("long", false, "run every fault scenario, at four times the load")
+	outputDirectory  = flag.String("output-directory", "", "directory for the history and the logs of each failed test")
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 // A delete chooses its timestamp, a proxy with a fast clock dates a self-copy, and then the delete commits.
 func TestDateOfSelfCopyInsideDeleteValidatesNoLaterVersion(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	c := startCluster(t, 14)
 	defer c.checkHistory()
 	const key, replyDelay = "tile", 3 * time.Second

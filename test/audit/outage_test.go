@@ -11,7 +11,7 @@ import (
 
 // With 5 to 9 servers down, only requests that need no fragments succeed. With 10 down, none does.
 func TestRefusalsBeyondFourLosses(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	c := startCluster(t, 14)
 	defer c.checkHistory()
 	const key = "tile"
@@ -54,7 +54,7 @@ func (s stallingTransport) RoundTrip(request *http.Request) (*http.Response, err
 
 // The first pieces of an upload outlast the collection of failed writes, overwrites and two restarts.
 func TestStalledUploadSurvives(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	c := startCluster(t, 14)
 	defer c.checkHistory()
 	const key = "large"

@@ -59,9 +59,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			interval := 10 * time.Millisecond
 			if !*isLongRun {
-				if interval *= 4; !scenario.isShort {
-					t.Skip("requires -long")
-				}
+				interval *= 4
+			}
+			if !scenario.isShort {
+				requireAllScenarios(t)
 			}
 			c := startCluster(t, scenario.nodeCount)
 			stopLoad := c.start(interval)

@@ -57,7 +57,7 @@ func TestChangesThatShareARoundAreLinearizable(t *testing.T) {
 	for name, putPercent := range map[string]int{"Puts": 100, "Tags": 0, "Mixed": 50} {
 		t.Run(name, func(t *testing.T) {
 			if name != "Puts" {
-				requireLongRun(t)
+				requireAllScenarios(t)
 			}
 			c := startCluster(t, 14)
 			defer c.checkHistory()

@@ -44,7 +44,7 @@ func (c *cluster) countSpoolFiles(name string) (count int) {
 // The stalled transfers exceed both buffer budgets of proxy 0. Meanwhile their objects are overwritten,
 // the retention ends and four servers die. No request may be refused.
 func TestSlowClientsTransferTheRightBytes(t *testing.T) {
-	requireLongRun(t)
+	requireAllScenarios(t)
 	c := startCluster(t, 14)
 	defer c.checkHistory()
 	const tileSize, layerSize, stalledCount = 600 << 10, 3 << 20, 200

@@ -28,7 +28,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	defer lock.Close()
 	path := filepath.Join(filepath.Dir(lock.Name()), name)
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ecstore/cmd/ecstore").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", "ecstore_invariants", "-o", path, "ecstore/cmd/ecstore").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
