@@ -169,6 +169,20 @@ func (f *keyInventory) isComplete() bool {
 	return true
 }
 
+// findSources adds the damaged fragments of a live target to its placements. Each stripe may have
+// DataFragmentCount intact chunks although fewer fragments are intact.
+func (f *keyInventory) findSources() Placements {
+	sources := f.placements
+	for slot := range f.replied.All() {
+		for _, entry := range f.getEntry(slot).Inventory {
+			if entry.Version == f.target.ID.Version.ID {
+				sources[slot].Add(entry.Index)
+			}
+		}
+	}
+	return sources
+}
+
 // countFragments returns the number of reachable indexes of a live target.
 func (f *keyInventory) countFragments() int { return f.placements.findUnion(AllSlots).Count() }
 

@@ -14,9 +14,12 @@ type Location struct {
 type Fragment struct {
 	Version VersionID
 	Index   Slot
+	// IsDamaged says that a read of the fragment has failed. It then does not count as held, but stays
+	// a source of its intact chunks until a MutationLand replaces it.
+	IsDamaged bool
 	// Timestamp is the data timestamp of the version, once a commit or a confirm has told it.
 	Timestamp DataTimestamp
-	// Landed is when the last piece arrived.
+	// Landed is when the last piece arrived, and zero in a damaged fragment.
 	Landed   Instant
 	Size     int64
 	Location Location
@@ -57,10 +60,10 @@ func (k *KeyState) IsReclaimable() bool {
 	return k.State.Marker != nil && k.State.Marker.Deleted && !k.NeedsRepair()
 }
 
-// GetHeld returns the indexes of version among Fragments.
+// GetHeld returns the indexes of version among the Fragments that are not damaged.
 func (k *KeyState) GetHeld(version VersionID) (held SlotSet) {
 	for i := range k.Fragments {
-		if k.Fragments[i].Version == version {
+		if k.Fragments[i].Version == version && !k.Fragments[i].IsDamaged {
 			held.Add(k.Fragments[i].Index)
 		}
 	}
@@ -83,6 +86,9 @@ const (
 	MutationAbstain
 	// MutationForget removes the marker and its fragments if the state is still State.ID.
 	MutationForget
+	// MutationMarkDamaged sets IsDamaged in Fragment, unless a later landing has replaced it. It needs no
+	// fsync, because the next read or scrub finds the damage again.
+	MutationMarkDamaged
 )
 
 // Mutation is one change of a KeyState.
@@ -137,6 +143,8 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		if len(retired) > retiredBefore && m.Fragment.Version == k.State.ID.Version.ID {
 			k.Complete = false
 		}
+	case MutationMarkDamaged:
+		changed = k.markDamaged(&m.Fragment)
 	case MutationAbstain:
 		changed = k.Abstention != m.Abstention
 		k.Abstention = m.Abstention
@@ -167,6 +175,16 @@ func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, 
 	// Handoff fragments go only now, when every home slot has its own: the version then survives
 	// four losses that nobody has noticed yet.
 	return k.retire(retired, func(f *Fragment) bool { return k.isDurable(f) && f.Index != m.Home }), changed
+}
+
+func (k *KeyState) markDamaged(damaged *Fragment) (changed bool) {
+	for i := range k.Fragments {
+		if f := &k.Fragments[i]; f.isSameFragment(damaged) && f.Landed == damaged.Landed && !f.IsDamaged {
+			f.IsDamaged, f.Landed, k.Complete = true, Instant{}, k.Complete && !k.isDurable(f)
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Fragment) isSameFragment(other *Fragment) bool {

@@ -109,11 +109,13 @@ const (
 	StatusOverloaded
 	// StatusFailed means that the disk could not execute the request.
 	StatusFailed
+	// StatusNoSpace refuses a fragment because the disk is full.
+	StatusNoSpace
 	// StatusCount is the number of statuses.
 	StatusCount
 )
 
-var statusNames = [StatusCount]string{"ok", "expired", "stale_epoch", "not_holder", "overloaded", "failed"}
+var statusNames = [StatusCount]string{"ok", "expired", "stale_epoch", "not_holder", "overloaded", "failed", "no_space"}
 
 // String returns the name of the status in logs and metrics.
 func (s Status) String() string { return statusNames[s] }
@@ -148,9 +150,10 @@ type Reply struct {
 	ReplicaState ReplicaState
 	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition.
 	Reclaimed DataTimestamp
-	// Held is the set of indexes of the durable version that the server holds.
+	// Held is the set of indexes of the durable version that the server holds. Only the reply to a
+	// read includes damaged fragments.
 	Held SlotSet
-	// Inventory lists non-durable and superseded fragments. Without Describe, the reply to a land or
+	// Inventory lists the fragments that are not in Held. Without Describe, the reply to a land or
 	// to a commit with updated headers lists those of unfinished writes.
 	Inventory []InventoryEntry
 	// IsRecent says that the marker is unconfirmed, and that a fragment of it has only just landed.

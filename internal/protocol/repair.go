@@ -180,7 +180,7 @@ func (r *Recovery) rebuildFragments(p *Partition, inventories []*keyInventory) e
 	rebuilds := make([]Rebuild, len(inventories))
 	for i, f := range inventories {
 		index, _ := r.selectRebuild(p, f)
-		rebuilds[i] = Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.placements}
+		rebuilds[i] = Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.findSources()}
 	}
 	r.repair.summary.LeastFragments = inventories[0].countFragments()
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
@@ -201,7 +201,8 @@ func (r *Recovery) selectRebuild(p *Partition, f *keyInventory) (_ Slot, exists 
 	if !f.target.IsLive() || !f.isTargetCommitted() || !f.replied.Contains(p.Slot) {
 		return 0, false
 	}
-	reachable := f.placements.findUnion(AllSlots)
+	sources := f.findSources()
+	reachable := sources.findUnion(AllSlots)
 	canDecode := reachable.Count() >= DataFragmentCount
 	if !f.placements[p.Slot].Contains(p.Slot) {
 		return p.Slot, canDecode || reachable.Contains(p.Slot)

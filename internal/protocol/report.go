@@ -12,6 +12,14 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.Confirmed = k.Confirmed
 	reply.ReplicaState = max(reply.ReplicaState, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
+	if request.Kind == RequestRead {
+		// A read verifies each chunk, and concludes from Held only where to fetch.
+		for i := range k.Fragments {
+			if f := &k.Fragments[i]; f.IsDamaged && k.isDurable(f) {
+				reply.Held.Add(f.Index)
+			}
+		}
+	}
 	if !request.Describe {
 		if request.needsUnfinished() {
 			k.reportUnfinished(request, reply)
@@ -21,7 +29,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		if f := &k.Fragments[i]; !k.isDurable(f) {
+		if f := &k.Fragments[i]; !k.isDurable(f) || !reply.Held.Contains(f.Index) {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
 	}

@@ -12,7 +12,17 @@ type StorageStatus struct {
 	IncompleteKeys int64 `json:"incomplete_keys"`
 	LiveBytes      int64 `json:"live_bytes"`
 	DiskBytes      int64 `json:"disk_bytes"`
-	// ScrubGeneration is the newest requested scrub that the server has completed.
+	// CapacityBytes and AvailableBytes describe the file system. Both are 0 if it reports no usage.
+	CapacityBytes  int64 `json:"capacity_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
+	// Full says that the server refuses fragments, and NearFull that it will after a tenth more data.
+	NearFull bool `json:"near_full"`
+	Full     bool `json:"full"`
+	// WritesFailing says that the latest write of the log or of the index has failed.
+	WritesFailing bool `json:"writes_failing"`
+	// MissingBytes is the size of the fragments in missing segment files that are not yet rebuilt.
+	MissingBytes int64 `json:"missing_bytes"`
+	// ScrubGeneration is the latest requested scrub that the server has completed.
 	ScrubGeneration uint64       `json:"scrub_generation"`
 	Repair          RepairStatus `json:"repair"`
 }
