@@ -44,3 +44,18 @@ partition, and a group has 8 or 9 servers of a rack: the fullest server is 7.8% 
   tie-break for servers that are not rebuilding yet gave 95.
 - The first search for a better spread tried every slot against every server of the group: 398 ms per idle planning
   step. Trying only each partition's worst slot takes 34 ms.
+
+## Four slots per domain come before the spread over hosts
+
+A shared host used to outweigh any number of shared racks. Four racks of 24 disks on 6, 3, 3 and 2 hosts have exactly 14 hosts, so
+every partition got one slot on each, and 6 in the first rack: the cluster survived four hosts but no rack.
+
+| Option | Result |
+|---|---|
+| Racks always outweigh hosts | With two racks, which can never be survived, it would put 7 slots on the few hosts of a small rack |
+| Penalize a fifth slot at every level | Forces 4 slots of each partition onto a rack of one machine, even where three racks make that useless |
+| **Penalize it only at the widest level at which 4 is attainable** | The example survives 1 rack or 2 hosts. Clusters without such a level are placed as before |
+
+Attainable includes capacity: no domain must need more than 1.5 times its share by weight, or the first machine of a fourth rack
+would receive two slots of every partition and fill. Corrective moves ignore the 3% limit on a destination's load that other
+moves for the spread have. Taking the first eligible destination, as those did, would then overfill one server, so all take the least loaded.

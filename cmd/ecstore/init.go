@@ -24,10 +24,12 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"cluster_id": m.ClusterID, "access_key": key.ID, "secret_key": key.Secret}
+		tolerances := m.GetDomainTolerances()
+		result := map[string]any{"domain_tolerances": tolerances, "cluster_id": m.ClusterID, "access_key": key.ID, "secret_key": key.Secret}
 		return s.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Cluster:\t%s\nNodes:\t%d\nPartitions:\t%d\n", m.ClusterID, len(m.Nodes), len(m.Partitions))
 			fmt.Fprintf(w, "Fullest node:\t%.0f%% of its share by weight\n", 100*m.GetMaxRelativeLoad())
+			fmt.Fprintf(w, "Can lose:\t%s\n", tolerances)
 			fmt.Fprintf(w, "Access key:\t%s\nSecret key:\t%s\n", key.ID, key.Secret)
 		})
 	})

@@ -133,6 +133,7 @@ func addNodeFlags(command *cobra.Command, node *placement.Node) {
 	flags.StringVar(&node.Rack, "rack", "", "rack of the new server")
 	flags.StringVar(&node.Host, "host", "", "host of the new server")
 	flags.Uint32Var(&node.Weight, "weight", placement.DefaultWeight, "relative capacity of the new server")
+	command.PreRunE = func(*cobra.Command, []string) error { return validateWeight(node.Weight) }
 }
 
 func newNodeDrainCommand() *cobra.Command {

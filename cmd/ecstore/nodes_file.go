@@ -42,5 +42,16 @@ func parseNodes(content []byte) ([]placement.Node, error) {
 func parseNode(element []byte, node *placement.Node) error {
 	decoder := json.NewDecoder(bytes.NewReader(element))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(node)
+	node.Weight = placement.DefaultWeight
+	if err := decoder.Decode(node); err != nil {
+		return err
+	}
+	return validateWeight(node.Weight)
+}
+
+func validateWeight(weight uint32) error {
+	if weight == 0 {
+		return errors.New("weight must be at least 1; to empty a server, drain it")
+	}
+	return nil
 }

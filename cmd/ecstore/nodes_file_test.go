@@ -25,6 +25,7 @@ func TestReadNodesFile(t *testing.T) {
 		"[{\"name\": \"a\"}]\n[{\"name\": \"b\"}]": "line 2 is not valid JSON",
 		`{"name": "a"}`:           "expected a JSON array",
 		`[{}, {"weight": "100"}]`: "node 2 of 2: json: cannot unmarshal string",
+		`[{"weight": 0}]`:         "weight must be at least 1",
 		`[{"rak": "r1"}]`:         `unknown field "rak"`,
 	} {
 		_, err := readContent(content)

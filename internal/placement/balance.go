@@ -76,12 +76,20 @@ func (p *planner) improveSpread(g *group, heldSlots [][]heldSlot) {
 		if held.overlap == 0 || p.moving[held.partition] {
 			continue
 		}
-		index := slices.IndexFunc(g.members, func(destination *member) bool {
-			return p.getOverlap(&p.Partitions[held.partition], held.slot, destination) < held.overlap &&
-				p.canReceive(destination) && destination.getLoad(0) < g.getLoad(0)*maxSpreadOverload
-		})
-		if index >= 0 {
-			p.addMove(Move{Partition: held.partition, Slot: held.slot, Destination: g.members[index].ID})
+		var best *member
+		for _, destination := range g.members {
+			overlap := p.getOverlap(&p.Partitions[held.partition], held.slot, destination)
+			isUseful := overlap < held.overlap && destination.getLoad(0) < g.getLoad(0)*maxSpreadOverload
+			if held.overlap >= unsafeOverlap {
+				// selectProtectedLevel has bounded the load that such moves cause.
+				isUseful = overlap < unsafeOverlap
+			}
+			if isUseful && p.canReceive(destination) && (best == nil || destination.getLoad(0.5) < best.getLoad(0.5)) {
+				best = destination
+			}
+		}
+		if best != nil {
+			p.addMove(Move{Partition: held.partition, Slot: held.slot, Destination: best.ID})
 		}
 	}
 }

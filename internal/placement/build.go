@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"unicode"
@@ -69,21 +68,8 @@ func (m *Map) appendNodes(nodes []Node) error {
 	for _, node := range nodes {
 		node.ID, node.State = protocol.NodeID(len(m.Nodes)+1), StateActive
 		node.Weight = cmp.Or(node.Weight, DefaultWeight)
-		if node.Name == "" {
-			return fmt.Errorf("node with address %q has no name", node.Address)
-		}
-		for _, value := range []string{node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host} {
-			if err := validateSpelling(value); err != nil {
-				return fmt.Errorf("node %q: %w", node.Name, err)
-			}
-		}
-		if _, _, err := net.SplitHostPort(node.Address); err != nil {
-			return fmt.Errorf("node %q: address %q is not HOST:PORT", node.Name, node.Address)
-		}
-		for _, other := range m.Nodes {
-			if other.State != StateRemoved && (other.Name == node.Name || other.Address == node.Address) {
-				return fmt.Errorf("node %q at %s repeats the name or address of node %q at %s", node.Name, node.Address, other.Name, other.Address)
-			}
+		if err := m.ValidateNode(&node); err != nil {
+			return err
 		}
 		m.Nodes = append(m.Nodes, node)
 	}
@@ -145,19 +131,19 @@ func divideIntoGroups(members []*member) []*group {
 // selectHolders picks SlotCount candidates, by least overlap and then by least load.
 func selectHolders(candidates []*member, random *rand.Rand) []*member {
 	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	overlaps := make([]overlap, len(candidates))
+	shared := make([]sharedSlots, len(candidates))
 	holders := make([]*member, protocol.SlotCount)
 	for holderIndex := range holders {
-		best := 0
+		best, bestOverlap := 0, nodeOverlap
 		for index, candidate := range candidates {
-			if overlaps[index] < overlaps[best] ||
-				overlaps[index] == overlaps[best] && candidate.getLoad(0.5) < candidates[best].getLoad(0.5) {
-				best = index
+			if overlap := shared[index].getOverlap(candidate.protectedLevel); overlap < bestOverlap ||
+				overlap == bestOverlap && candidate.getLoad(0.5) < candidates[best].getLoad(0.5) {
+				best, bestOverlap = index, overlap
 			}
 		}
 		holders[holderIndex] = candidates[best]
 		for index, candidate := range candidates {
-			overlaps[index] += candidate.getOverlap(candidates[best])
+			shared[index].addHolder(candidate, candidates[best])
 		}
 	}
 	return holders

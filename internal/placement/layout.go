@@ -5,7 +5,9 @@ import "ecstore/internal/protocol"
 // member is the working state of one node while a map is built or changed.
 type member struct {
 	*Node
-	zone, rack, host int
+	domains [levelCount]int
+	// protectedLevel is the same for all members; see selectProtectedLevel.
+	protectedLevel domainLevel
 	// slotCount and parityCount treat pending moves as complete.
 	slotCount, parityCount int
 }
@@ -42,42 +44,77 @@ func newMembers(nodes []Node) []*member {
 	members := make([]*member, len(nodes)+1)
 	for index := range nodes {
 		node := &nodes[index]
-		host := getDomainIndex([3]string{node.Zone, node.Rack, node.Host})
-		if node.Host == "" {
-			host = -int(node.ID)
-		}
-		members[node.ID] = &member{
-			Node: node,
-			zone: getDomainIndex([3]string{node.Zone}),
-			rack: getDomainIndex([3]string{node.Zone, node.Rack}),
-			host: host,
-		}
+		members[node.ID] = &member{Node: node, domains: [levelCount]int{
+			getDomainIndex([3]string{node.Zone}),
+			getDomainIndex([3]string{node.Zone, node.Rack}),
+			getDomainIndex([3]string{node.Zone, node.Rack, node.GetHost()}),
+		}}
+	}
+	level := selectProtectedLevel(members[1:], len(domains))
+	for _, m := range members[1:] {
+		m.protectedLevel = level
 	}
 	return members
 }
 
-// overlap counts the other slots of a partition in the failure domains of one node. Lower is
-// better: a shared host outweighs any number of shared racks, and a rack any number of zones.
+// selectProtectedLevel returns the widest level whose domains can each be kept to MaxUnavailableSlots of
+// a partition, without filling one beyond maxProtectionOverload of its share. It returns levelCount if
+// there is none.
+func selectProtectedLevel(members []*member, domainCount int) domainLevel {
+	for level := range levelCount {
+		counts, weights, totalWeight := make([]float64, domainCount), make([]float64, domainCount), 0.0
+		for _, m := range members {
+			// A dead node counts, so that an outage does not change the goal.
+			if m.State == StateActive || m.State == StateDead {
+				counts[m.domains[level]]++
+				weights[m.domains[level]] += float64(m.Weight)
+				totalWeight += float64(m.Weight)
+			}
+		}
+		capacity := 0.0
+		for domain, weight := range weights {
+			capacity += min(protocol.MaxUnavailableSlots, counts[domain], maxProtectionOverload*protocol.SlotCount*weight/totalWeight)
+		}
+		if capacity >= protocol.SlotCount {
+			return level
+		}
+	}
+	return levelCount
+}
+
+// sharedSlots counts the other slots of a partition in each failure domain of one node, and lastly on the node itself.
+type sharedSlots [levelCount + 1]uint8
+
+func (s *sharedSlots) addHolder(candidate, holder *member) {
+	for level := range levelCount {
+		if candidate.domains[level] != holder.domains[level] {
+			return
+		}
+		s[level]++
+	}
+	if candidate == holder {
+		s[levelCount]++
+	}
+}
+
+// overlap ranks the candidates for a slot. Lower is better: a shared host outweighs any number of shared
+// racks, and a rack any number of zones.
 type overlap int
 
 const (
-	zoneOverlap overlap = 1 << (4 * iota)
-	rackOverlap
-	hostOverlap
-	// nodeOverlap or more means that the node already holds a slot of the partition.
+	// unsafeOverlap or more means that the partition would not survive the loss of one domain of the protected level.
+	unsafeOverlap overlap = 1 << (12 + iota)
+	// nodeOverlap means that the node already holds a slot of the partition.
 	nodeOverlap
 )
 
-func (m *member) getOverlap(other *member) overlap {
-	switch {
-	case m == other:
+func (s *sharedSlots) getOverlap(protectedLevel domainLevel) overlap {
+	if s[levelCount] > 0 {
 		return nodeOverlap
-	case m.host == other.host:
-		return hostOverlap + rackOverlap + zoneOverlap
-	case m.rack == other.rack:
-		return rackOverlap + zoneOverlap
-	case m.zone == other.zone:
-		return zoneOverlap
 	}
-	return 0
+	total := overlap(s[hostLevel])<<8 | overlap(s[rackLevel])<<4 | overlap(s[zoneLevel])
+	if s[protectedLevel] >= protocol.MaxUnavailableSlots {
+		total += unsafeOverlap
+	}
+	return total
 }

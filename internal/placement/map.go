@@ -56,7 +56,7 @@ type Node struct {
 	Name         string          `json:"name"`
 	Address      string          `json:"address"`
 	AdminAddress string          `json:"admin_address"`
-	// Zone, Rack and Host are nested failure domains. An empty Host is a host of its own.
+	// Zone, Rack and Host are nested failure domains. Host has a default; see GetHost.
 	Zone string `json:"zone,omitempty"`
 	Rack string `json:"rack,omitempty"`
 	Host string `json:"host,omitempty"`

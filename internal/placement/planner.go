@@ -14,6 +14,8 @@ const (
 	// maxSpreadOverload bounds the load, relative to its group, that a node accepts in order to
 	// improve the spread. Without it the first node of a new rack would receive every partition.
 	maxSpreadOverload = 1.03
+	// maxProtectionOverload is the load that a domain accepts so that the cluster survives the loss of any one.
+	maxProtectionOverload = 1.5
 )
 
 // planner changes a map. Its slot counts treat pending moves as complete.
@@ -93,13 +95,13 @@ func (p *planner) listMovablePartitions() []protocol.PartitionID {
 
 // getOverlap returns the overlap that candidate would have as the holder of slot.
 func (p *planner) getOverlap(assignment *protocol.Assignment, slot protocol.Slot, candidate *member) overlap {
-	var total overlap
+	var shared sharedSlots
 	for other, id := range assignment.Nodes {
 		if protocol.Slot(other) != slot {
-			total += candidate.getOverlap(p.members[id])
+			shared.addHolder(candidate, p.members[id])
 		}
 	}
-	return total
+	return shared.getOverlap(candidate.protectedLevel)
 }
 
 // selectReplacement returns the least loaded node that keeps the spread of the partition or, if
