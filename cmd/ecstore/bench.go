@@ -79,6 +79,9 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.ThreadCount, "threads", 0, "number of event loops (default: derived from the load)")
 	flags.BoolVar(&config.SearchCapacity, "capacity", false, "search for the highest rate that meets the latency limits for --duration")
 	flags.DurationVar(&config.ProbeDuration, "probe-duration", config.ProbeDuration, "length of each probe of --capacity")
+	flags.IntVar(&config.Group.Count, "generators", 0, "number of generators that share the keys and one checked history")
+	flags.IntVar(&config.Group.Index, "generator-index", 0, "index of this generator among --generators; generator 0 reports for all")
+	flags.StringVar(&config.Group.LeaderAddress, "leader", "", "HOST:PORT on which generator 0 listens for the others")
 	flags.BoolVar(&config.AllowRefusals, "allow-refusals", false, "pass despite refusals that no fault permits, as in an overload test")
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ecstore/internal/tools/bench/faults"
+	"ecstore/internal/tools/bench/group"
 	"ecstore/internal/tools/bench/workload"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -57,6 +58,9 @@ type Config struct {
 	ResumeHistoryPath string
 	SaveHistoryPath   string
 
+	// Group, if enabled, makes this one of several generators that share the keys and one history.
+	Group group.Config
+
 	// Progress receives progress bars if it is a terminal, and one line per phase otherwise.
 	Progress io.Writer
 }
@@ -90,6 +94,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("a capacity search needs a positive probe_duration=%s and duration=%s", c.ProbeDuration, c.Duration)
 	case c.Faults.IsEnabled() && (c.SearchCapacity || c.Duration == 0):
 		return errors.New("faults need a positive duration and cannot be combined with a capacity search")
+	case c.Group.IsEnabled() && (c.SearchCapacity || c.Faults.IsEnabled() || c.Group.Index > 0 && c.ResumeHistoryPath+c.SaveHistoryPath != ""):
+		return errors.New("a group of generators cannot search for the capacity or inject faults, and only generator 0 has the history file")
+	case c.Group.IsEnabled() && c.Group.Validate() != nil:
+		return c.Group.Validate()
 	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):
 		return errors.New("an audit needs a cluster file that lists the storage servers")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/tools/bench/client"
 	"ecstore/internal/tools/bench/faults"
+	"ecstore/internal/tools/bench/group"
 	"ecstore/internal/tools/bench/history"
 	"ecstore/internal/tools/bench/report"
 	"ecstore/internal/tools/bench/usage"
@@ -34,6 +35,11 @@ type runner struct {
 	bodyBytes    atomic.Int64
 	// verifiedCount is the length of the log's prefix that verifyPutETags has covered.
 	verifiedCount int
+	// member is nil for a generator that runs alone.
+	member *group.Member
+	// loadPhase is the latest measured load, whose operations are between the two indexes of the log.
+	loadPhase                    report.Phase
+	loadStartIndex, loadEndIndex int
 }
 
 // Run performs the run that config describes. An error means that the run could
@@ -46,18 +52,31 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.closeThreads()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isPreloaded, err := r.joinGroup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.sampler = workload.NewSampler(&r.config.Workload)
+	if err := r.createThreads(); err != nil {
+		return nil, err
+	}
 	if config.Faults.IsEnabled() {
 		if r.injector, err = faults.NewInjector(ctx, config.Faults, config.ClusterPath, &r.config.Workload.Dataset, r.log); err != nil {
 			return nil, err
 		}
 	}
 	result := &report.Report{System: config.Cluster.System, Workload: r.config.Workload, Hardware: usage.DescribeHardware()}
-	if config.ResumeHistoryPath == "" {
+	if !isPreloaded {
 		if result.Preload, err = r.preload(ctx); err != nil {
 			return nil, err
 		}
 	} else {
 		result.ResumedViolationCount = history.Check(r.log).ViolationCount
+	}
+	if err := r.waitForGroup("load"); err != nil {
+		return nil, err
 	}
 	r.avoidImpairedEndpoints()
 	switch {
@@ -68,7 +87,15 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
 	}
 	r.verifyPutETags()
+	if err := r.waitForGroup("final read"); err != nil {
+		return nil, err
+	}
 	result.FinalRead = r.readAllKeys(ctx)
+	if r.member != nil {
+		if err := r.mergeGroup(result); err != nil {
+			return nil, err
+		}
+	}
 	if config.Audit {
 		fmt.Fprintln(config.Progress, "audit")
 		result.Audit = faults.AuditCluster(ctx, config.ClusterPath, &r.config.Workload.Dataset, config.Faults.RecoveryTimeout)
@@ -77,10 +104,12 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.SaveHistoryPath != "" {
 		err = r.log.Save(config.SaveHistoryPath, &r.config.Workload.Dataset)
 	}
-	fmt.Fprintf(config.Progress, "check: %d operations\n", r.log.Len())
-	checkStart := time.Now()
-	result.Check = history.Check(r.log)
-	result.CheckSeconds = time.Since(checkStart).Seconds()
+	if config.Group.Index == 0 {
+		fmt.Fprintf(config.Progress, "check: %d operations\n", r.log.Len())
+		checkStart := time.Now()
+		result.Check = history.Check(r.log)
+		result.CheckSeconds = time.Since(checkStart).Seconds()
+	}
 	result.Errors = r.errors.ListSamples()
 	result.ListFailures(config.AllowRefusals)
 	return result, err
@@ -97,15 +126,7 @@ func newRunner(config Config) (*runner, error) {
 		}
 	}
 	r.verifiedCount = r.log.Len()
-	if err := r.config.validate(); err != nil {
-		return nil, err
-	}
-	r.sampler = workload.NewSampler(&r.config.Workload)
-	if err := r.createThreads(); err != nil {
-		r.closeThreads()
-		return nil, err
-	}
-	return r, nil
+	return r, r.config.validate()
 }
 
 // avoidImpairedEndpoints stands for the load balancer of a system such as MinIO,
@@ -182,6 +203,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 		phase.Faults = r.injector.Summarize(r.log.IterateFrom(firstIndex), r.config.Timeout)
 	}
 	r.verifyPutETags()
+	r.loadPhase, r.loadStartIndex, r.loadEndIndex = phase, firstIndex, r.log.Len()
 	return report.SummarizeLoad(phase, r.log.IterateFrom(firstIndex))
 }
 

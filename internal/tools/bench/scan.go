@@ -48,8 +48,10 @@ func (r *runner) readAllKeys(ctx context.Context) *report.Scan {
 // gets no answer despite retries, and returns that key's error.
 func (r *runner) scanKeys(ctx context.Context, name string, kind history.Kind) (*report.Scan, error) {
 	dataset := &r.config.Workload.Dataset
-	keyCount, start, firstIndex := int64(dataset.CountKeys()), r.log.Now(), r.log.Len()
-	var nextKey, answeredCount atomic.Int64
+	// The generators of a group take the keys in turn.
+	firstKey, stride := int64(r.config.Group.Index), int64(max(r.config.Group.Count, 1))
+	keyCount, start, firstIndex := (int64(dataset.CountKeys())-firstKey+stride-1)/stride, r.log.Now(), r.log.Len()
+	var nextIndex, answeredCount atomic.Int64
 	defer r.showProgress(fmt.Sprintf("%s, %d keys", name, keyCount),
 		func() float64 { return float64(answeredCount.Load()) / float64(keyCount) })()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -58,7 +60,8 @@ func (r *runner) scanKeys(ctx context.Context, name string, kind history.Kind) (
 	limit := min(max(int64(r.config.Rate/10), baseScanConcurrency), maxScanConcurrency)
 	concurrency := int(min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), limit))
 	r.runSessions(concurrency, func(task *eventloop.Task, session *client.Session) {
-		for key := nextKey.Add(1) - 1; key < keyCount && ctx.Err() == nil; key = nextKey.Add(1) - 1 {
+		for index := nextIndex.Add(1) - 1; index < keyCount && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
+			key := firstKey + index*stride
 			if err := r.executeWithRetries(ctx, task, session, workload.Request{Kind: kind, Key: uint32(key)}); err != nil {
 				cancel(fmt.Errorf("%s %s: %w", kind, dataset.AppendKeyName(nil, uint32(key)), err))
 				return

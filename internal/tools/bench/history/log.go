@@ -14,8 +14,9 @@ type chunk [chunkLength]Operation
 // Log is an append-only list of operations, with the clock and the write ID
 // sequence that they share. It grows by chunks, so an append never copies.
 type Log struct {
-	origin      time.Time
-	lastWriteID atomic.Uint32
+	origin        time.Time
+	lastWriteID   atomic.Uint32
+	writeIDStride uint32
 
 	mutex  sync.Mutex // protects chunks and length
 	chunks []*chunk
@@ -29,7 +30,16 @@ func NewLog() *Log { return &Log{origin: time.Now()} }
 func (l *Log) Now() time.Duration { return time.Since(l.origin) }
 
 // NewWriteID returns a non-zero ID that no other write in this log has.
-func (l *Log) NewWriteID() uint32 { return l.lastWriteID.Add(1) }
+func (l *Log) NewWriteID() uint32 { return l.lastWriteID.Add(max(l.writeIDStride, 1)) }
+
+// GetLastWriteID returns the highest ID of a write in this log.
+func (l *Log) GetLastWriteID() uint32 { return l.lastWriteID.Load() }
+
+// InterleaveWriteIDs makes the next IDs base+stride, base+2×stride and so on. No operation may be in progress.
+func (l *Log) InterleaveWriteIDs(base, stride uint32) {
+	l.lastWriteID.Store(base)
+	l.writeIDStride = stride
+}
 
 // Append records a finished operation. It is safe for concurrent use.
 func (l *Log) Append(operation *Operation) {

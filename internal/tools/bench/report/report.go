@@ -28,6 +28,7 @@ type Report struct {
 	Audit        *faults.Audit     `json:"audit,omitempty"`
 	Check        history.Result    `json:"check"`
 	CheckSeconds float64           `json:"check_seconds"`
+	Group        *Group            `json:"group,omitempty"`
 	// ResumedViolationCount is the number of violations in the resumed history by itself.
 	ResumedViolationCount int `json:"resumed_violation_count,omitempty"`
 	// Errors covers every phase.
@@ -111,4 +112,11 @@ func (r *Report) ListFailures(allowRefusals bool) {
 	if r.Capacity != nil && r.Capacity.Rate == 0 {
 		r.Failures = append(r.Failures, "no rate met the capacity limits")
 	}
+}
+
+// Group describes a run whose load, final read and history are those of several generators.
+type Group struct {
+	GeneratorCount int `json:"generator_count"`
+	// MeanWideningMilliseconds is the uncertainty that the clocks add to the interval of an operation.
+	MeanWideningMilliseconds float64 `json:"mean_widening_ms"`
 }

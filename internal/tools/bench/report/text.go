@@ -124,6 +124,9 @@ func (r *Report) writeVerdict(table io.Writer) {
 		fmt.Fprintf(table, "Violation %s (%d in all): %s\n    %s\n", violation.Rule, r.Check.CountsByRule[violation.Rule],
 			violation.Message, strings.Join(violation.Operations, "\n    "))
 	}
+	if r.Group != nil {
+		fmt.Fprintf(table, "Generators: %d, whose clocks widen an operation by %.2f ms on average\n", r.Group.GeneratorCount, r.Group.MeanWideningMilliseconds)
+	}
 	fmt.Fprintf(table, "History: %d operations checked in %.1f s, %d violations; %d of %d keys read back\n", r.Check.OperationCount,
 		r.CheckSeconds, r.Check.ViolationCount, r.FinalRead.KeyCount-r.FinalRead.UnansweredKeyCount, r.FinalRead.KeyCount)
 	if audit := r.Audit; audit != nil {

@@ -60,7 +60,9 @@ type Workload struct {
 }
 
 // Names lists the predefined workloads.
-var Names = []string{"tiles", "contended", "cold", "layers"}
+var Names = []string{"atlas", "share", "tiles", "contended", "cold", "layers"}
+
+var smallTileSizes = Sizes{Median: 2 << 10, Sigma: 0.8, Min: 100, Max: 128 << 10}
 
 // Lookup returns the predefined workload called name.
 func Lookup(name string) (Workload, error) {
@@ -70,6 +72,11 @@ func Lookup(name string) (Workload, error) {
 			Sizes: Sizes{Median: 16 << 10, Sigma: 0.8, Min: 1 << 10, Max: 256 << 10}},
 	}
 	switch name {
+	case "atlas":
+		workload.KeyCount, workload.Sizes = 3_000_000, smallTileSizes
+		workload.ReadSkew, workload.WriteSkew, workload.TagSkew = 0.9, 0.5, 0.6
+	case "share":
+		workload.KeyCount, workload.Sizes = 47_000_000, smallTileSizes
 	case "tiles":
 		workload.ReadSkew, workload.TagSkew = 0.99, 0.6
 	case "contended":
