@@ -31,7 +31,9 @@ func newRootCommand() *cobra.Command {
 		Short:         "An S3-compatible, erasure-coded object store",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Version:       describeVersion(),
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newControlCommand())
 	root.AddCommand(newDemoCommand())
@@ -52,8 +54,12 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			info, _ := debug.ReadBuildInfo()
-			fmt.Fprintln(command.OutOrStdout(), "ecstore", cmp.Or(version, info.Main.Version), info.GoVersion)
+			fmt.Fprintln(command.OutOrStdout(), describeVersion())
 		},
 	}
+}
+
+func describeVersion() string {
+	info, _ := debug.ReadBuildInfo()
+	return fmt.Sprint("ecstore ", cmp.Or(version, info.Main.Version), " ", info.GoVersion)
 }

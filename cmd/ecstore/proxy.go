@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/heap"
+	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
@@ -31,10 +31,10 @@ const (
 )
 
 type proxyFlags struct {
-	cacheSize                byteSize
-	certificateFile, keyFile string
-	uploadExpiry             time.Duration
-	s3                       s3.Config
+	cacheSize    byteSize
+	certificate  security.CertificateFiles
+	uploadExpiry time.Duration
+	s3           s3.Config
 }
 
 func newProxyCommand() *cobra.Command {
@@ -42,8 +42,8 @@ func newProxyCommand() *cobra.Command {
 	command := newDataPathCommand("proxy", "Run an S3 proxy", true, options.serveProxy)
 	flags := command.Flags()
 	flags.Var(&options.cacheSize, "cache-size", "memory for verified object bytes; 0 turns the cache off")
-	flags.StringVar(&options.certificateFile, "tls-certificate", "", "PEM certificate chain, to serve HTTPS")
-	flags.StringVar(&options.keyFile, "tls-key", "", "PEM private key of --tls-certificate")
+	flags.StringVar(&options.certificate.CertificatePath, "tls-certificate", "", "PEM certificate chain, to serve HTTPS")
+	flags.StringVar(&options.certificate.KeyPath, "tls-key", "", "PEM private key of --tls-certificate")
 	flags.StringVar(&options.s3.Region, "region", s3.DefaultRegion, "region that clients sign for")
 	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
@@ -59,12 +59,9 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	}
 	config := f.s3
 	config.SpoolDirectory = p.directory
-	if f.certificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certificateFile, f.keyFile)
-		if err != nil {
-			return fmt.Errorf("--tls-certificate and --tls-key: %w", err)
-		}
-		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	var err error
+	if config.TLS, err = watchCertificate(&f.certificate, p.metrics); err != nil {
+		return err
 	}
 	listener, err := net.Listen("tcp", p.listenAddress)
 	if err != nil {
