@@ -51,7 +51,8 @@ func TestStalledRequestDocumentsStayInTheBudget(t *testing.T) {
 	for index := range connections {
 		connections[index] = f.dialAndSend(request[:len(request)-1])
 	}
-	require.Less(t, measureLiveHeap()-before, int64(maxStalledMemory))
+	// Buffers that the server releases while it drains the sockets are live until a later collection.
+	require.Eventually(t, func() bool { return measureLiveHeap()-before < maxStalledMemory }, 20*time.Second, 100*time.Millisecond)
 
 	// The first body is in memory and the last in a spool.
 	for _, connection := range []net.Conn{connections[len(connections)-1], connections[0]} {

@@ -9,16 +9,17 @@ import (
 	"ecstore/internal/tools/bench/report"
 )
 
-// joinGroup adopts the leader's dataset, and reports whether its objects exist already.
-func (r *runner) joinGroup(ctx context.Context) (isPreloaded bool, err error) {
+// joinGroup adopts the leader's dataset, if the generator is in a group.
+func (r *runner) joinGroup(ctx context.Context) (err error) {
 	plan := group.Plan{Dataset: r.config.Workload.Dataset, IsPreloaded: r.config.ResumeHistoryPath != "", LastWriteID: r.log.GetLastWriteID()}
 	if r.config.Group.IsEnabled() {
 		if r.member, err = group.Join(ctx, r.config.Group, r.log, &plan); err != nil {
-			return false, err
+			return err
 		}
 		r.config.Workload.Dataset, r.sequenceBase = plan.Dataset, uint64(r.config.Group.Index)<<48
 	}
-	return plan.IsPreloaded, nil
+	r.isPreloaded = plan.IsPreloaded
+	return nil
 }
 
 func (r *runner) waitForGroup(phase string) error {

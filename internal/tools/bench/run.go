@@ -36,7 +36,8 @@ type runner struct {
 	// verifiedCount is the length of the log's prefix that verifyPutETags has covered.
 	verifiedCount int
 	// member is nil for a generator that runs alone.
-	member *group.Member
+	member      *group.Member
+	isPreloaded bool
 	// loadPhase is the latest measured load, whose operations are between the two indexes of the log.
 	loadPhase                    report.Phase
 	loadStartIndex, loadEndIndex int
@@ -47,28 +48,20 @@ type runner struct {
 // Cancelling ctx ends the load early, skips the final read and still checks
 // what was recorded.
 func Run(ctx context.Context, config Config) (*report.Report, error) {
-	r, err := newRunner(config)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, err := newRunner(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer r.closeThreads()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	isPreloaded, err := r.joinGroup(ctx)
-	if err != nil {
-		return nil, err
-	}
-	r.sampler = workload.NewSampler(&r.config.Workload)
-	if err := r.createThreads(); err != nil {
-		return nil, err
-	}
 	if config.Faults.IsEnabled() {
 		if r.injector, err = faults.NewInjector(ctx, config.Faults, config.ClusterPath, &r.config.Workload.Dataset, r.log); err != nil {
 			return nil, err
 		}
 	}
 	result := &report.Report{System: config.Cluster.System, Workload: r.config.Workload, Hardware: usage.DescribeHardware()}
-	if !isPreloaded {
+	if !r.isPreloaded {
 		if result.Preload, err = r.preload(ctx); err != nil {
 			return nil, err
 		}
@@ -115,7 +108,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	return result, err
 }
 
-func newRunner(config Config) (*runner, error) {
+func newRunner(ctx context.Context, config Config) (*runner, error) {
 	r := &runner{config: config, log: history.NewLog(), progress: progressWriter{output: config.Progress}}
 	dataset := &r.config.Workload.Dataset
 	dataset.Nonce = rand.Uint64()
@@ -126,7 +119,18 @@ func newRunner(config Config) (*runner, error) {
 		}
 	}
 	r.verifiedCount = r.log.Len()
-	return r, r.config.validate()
+	if err := r.config.validate(); err != nil {
+		return nil, err
+	}
+	if err := r.joinGroup(ctx); err != nil {
+		return nil, err
+	}
+	r.sampler = workload.NewSampler(&r.config.Workload)
+	if err := r.createThreads(); err != nil {
+		r.closeThreads()
+		return nil, err
+	}
+	return r, nil
 }
 
 // avoidImpairedEndpoints stands for the load balancer of a system such as MinIO,

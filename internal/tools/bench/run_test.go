@@ -130,7 +130,7 @@ func TestRefusedConnectionGoesToAnotherEndpoint(t *testing.T) {
 
 func TestAvoidedEndpointGetsNoRequest(t *testing.T) {
 	config := newTestConfig(t, mockstore.New(""))
-	r, err := newRunner(config)
+	r, err := newRunner(t.Context(), config)
 	require.NoError(t, err)
 	defer r.closeThreads()
 	for _, thread := range r.threads {
@@ -165,7 +165,7 @@ func TestStalledServerCountsFromScheduledTime(t *testing.T) {
 	config := newTestConfig(t, mockstore.New(""))
 	_, stalledEndpoint := listenOnLoopback(t) // never accepts, so no request is answered
 	config.Cluster.Endpoints, config.Timeout, config.MaxConnections = []string{stalledEndpoint}, 50*time.Millisecond, 2
-	r, err := newRunner(config)
+	r, err := newRunner(t.Context(), config)
 	require.NoError(t, err)
 	defer r.closeThreads()
 	load := r.measureLoad(t.Context(), config.Rate, config.Duration)
@@ -180,7 +180,7 @@ func TestStalledServerCountsFromScheduledTime(t *testing.T) {
 func TestStandbyThreadsSendForABlockedThread(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minOpenLoopThreads))
 	config := newTestConfig(t, mockstore.New(""))
-	r, err := newRunner(config)
+	r, err := newRunner(t.Context(), config)
 	require.NoError(t, err)
 	defer r.closeThreads()
 	require.Equal(t, 1, r.chooseThreadCount(config.Rate))
