@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -37,6 +38,10 @@ type ClientOptions struct {
 type Client struct {
 	database
 	options ClientOptions
+	// instanceID names this run of a proxy in etcd keys.
+	instanceID string
+	// mismatches receives errClusterMismatch.
+	mismatches chan error
 	// state is nil only inside Connect. Only the synchronization goroutine and amendState store it.
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}
@@ -58,11 +63,15 @@ type Client struct {
 // Connect returns once the client has a cluster map, from etcd or else from the cache file. With
 // neither, it waits until ctx ends.
 func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
-	db, err := dialDatabase(options.Access)
-	if err != nil {
+	c := &Client{
+		options: options, instanceID: rand.Text(), mismatches: make(chan error, 1),
+		readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
+	}
+	options.getClusterID = c.getClusterID
+	var err error
+	if c.database, err = dialDatabase(options.Access); err != nil {
 		return nil, err
 	}
-	c := &Client{database: db, options: options, readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	var fallback <-chan time.Time
 	cached, err := readSnapshot(c.getCachePath())
@@ -73,15 +82,14 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 		slog.Warn("ignoring the control cache", "error", err)
 	}
 	changes, unsubscribe := c.Subscribe()
-	mismatches := make(chan error, 1)
-	c.goroutines.Go(func() { c.synchronize(mismatches) })
+	c.goroutines.Go(func() { c.synchronize(c.mismatches) })
 	select {
 	case <-changes:
 		c.writeCache()
 	case <-fallback:
 		c.hasStartedFromCache = true
 		slog.Warn("starting from the control cache", "map_version", cached.clusterMap.Version)
-	case err := <-mismatches:
+	case err := <-c.mismatches:
 		return nil, errors.Join(err, c.Close())
 	case <-ctx.Done():
 		return nil, errors.Join(ctx.Err(), c.Close())
@@ -92,8 +100,27 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	})
 	if options.WithCatalog {
 		c.goroutines.Go(c.reportCatalogRevisions)
+		c.goroutines.Go(c.registerProxy)
 	}
 	return c, nil
+}
+
+func (c *Client) getClusterID() string {
+	if current := c.state.Load(); current != nil {
+		return current.clusterMap.ClusterID
+	}
+	return ""
+}
+
+// WaitForMismatch returns an error once the control plane turns out to belong to another cluster than
+// the client's state, or when ctx ends. The process must then stop serving.
+func (c *Client) WaitForMismatch(ctx context.Context) error {
+	select {
+	case err := <-c.mismatches:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // HasStartedFromCache reports whether Connect returned without an answer from etcd.

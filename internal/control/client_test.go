@@ -120,7 +120,7 @@ func TestConnectRefusesAnotherSecretOrCluster(t *testing.T) {
 	withoutCertificate, withForeignCertificate := c.access.TLS.Clone(), c.access.TLS.Clone()
 	withoutCertificate.Certificates, withoutCertificate.GetClientCertificate = nil, nil
 	withForeignCertificate.Certificates, withForeignCertificate.GetClientCertificate = foreign.Certificates, foreign.GetClientCertificate
-	for _, access := range []Access{{c.access.Endpoints, foreign}, {c.access.Endpoints, withoutCertificate}, {c.access.Endpoints, withForeignCertificate}} {
+	for _, access := range []Access{{Endpoints: c.access.Endpoints, TLS: foreign}, {Endpoints: c.access.Endpoints, TLS: withoutCertificate}, {Endpoints: c.access.Endpoints, TLS: withForeignCertificate}} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, err := Connect(ctx, ClientOptions{Access: access, Directory: t.TempDir()})
 		cancel()

@@ -28,6 +28,8 @@ type Access struct {
 	// Endpoints are the HOST:PORT client addresses of the members.
 	Endpoints []string
 	TLS       *tls.Config
+	// getClusterID, if set, returns the cluster that the process belongs to, or "" before it has one.
+	getClusterID func() string
 }
 
 // database holds the etcd operations that Client, Operator and the controller share.
@@ -48,6 +50,7 @@ func dialDatabase(access Access) (database, error) {
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
 			grpc.WithNoProxy(),
+			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders),
 			// gRPC verifies the certificate against the authority, and ignores TLS.ServerName.
 			grpc.WithAuthority(access.TLS.ServerName),
 		},
@@ -139,7 +142,7 @@ func (d database) updateMap(ctx context.Context, change func(*placement.Map) err
 			return extraOperations, nil
 		}
 		next.Version++
-		return append(putMap(current, next), extraOperations...), next.Validate()
+		return append(putMap(current, next), extraOperations...), validateMapChange(current, next)
 	})
 	return next, err
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"strconv"
 	"time"
@@ -35,7 +34,7 @@ func readSystemClocks() clockPair {
 // reportCatalogRevisions keeps this replica's catalog revision under replicaPrefix, and its lease
 // renewed, until Close.
 func (c *Client) reportCatalogRevisions() {
-	key := replicaPrefix + rand.Text()
+	key := replicaPrefix + c.instanceID
 	changes, unsubscribe := c.Subscribe()
 	defer unsubscribe()
 	for reported := int64(-1); c.lifetime.Err() == nil; {

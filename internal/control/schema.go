@@ -4,6 +4,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,11 @@ const (
 	// mapVersionKey holds a mapIdentity, and is written in the same transaction.
 	mapVersionKey = clusterPrefix + "map-version"
 	settingsKey   = clusterPrefix + "settings"
+	// incarnationPrefix holds the newest incarnation of each server, by node ID.
+	incarnationPrefix = clusterPrefix + "server-incarnations/"
+	// versionKey holds the version that every process must support. It is absent in a cluster that
+	// only version 1 has written. The cluster version is the format of the map, and never higher.
+	versionKey = clusterPrefix + "version"
 
 	catalogPrefix   = watchedPrefix + "catalog/"
 	bucketPrefix    = catalogPrefix + "buckets/"
@@ -40,6 +46,8 @@ const (
 	reportPrefix        = "/v1/reports/"
 	// replicaPrefix holds one key per running proxy, with the catalog revision that it has applied.
 	replicaPrefix = "/v1/replicas/"
+	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
+	registrationPrefix = "/v1/registrations/"
 )
 
 // requestTimeout bounds one etcd request.
@@ -47,7 +55,7 @@ const requestTimeout = 5 * time.Second
 
 // Errors about the life cycle of a cluster.
 var (
-	ErrNotInitialized     = errors.New("the control plane has no cluster map: run `ecstore init` or `ecstore control restore`")
+	ErrNotInitialized     = errors.New("the control plane has no cluster map: run `ecstore control restore` if the cluster has ever stored data, and `ecstore init` only for a new one")
 	ErrAlreadyInitialized = errors.New("the control plane already has a cluster map")
 	errClusterMismatch    = errors.New("the directory belongs to another cluster")
 	errMembershipPaused   = errors.New("membership changes are paused after a restore: run `ecstore control resume`")
@@ -95,9 +103,12 @@ func encodeJSON(value any) string {
 	return string(data)
 }
 
+// decodeJSON rejects an unknown field, which a reader would ignore and a writer would erase.
 func decodeJSON[T any](key, data []byte) (*T, error) {
 	value := new(T)
-	if err := json.Unmarshal(data, value); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", key, err)
 	}
 	return value, nil
@@ -109,7 +120,16 @@ func putMap(base, next *placement.Map) []clientv3.Op {
 		clientv3.OpPut(mapKey, string(next.Encode())),
 		clientv3.OpPut(mapDeltaKey, string(next.EncodeDelta(base))),
 		clientv3.OpPut(mapVersionKey, encodeJSON(mapIdentity{next.ClusterID, next.Version})),
+		putMaximum(versionKey, uint64(next.ClusterVersion)),
 	}
+}
+
+// putMaximum returns the operation that stores a positive number, unless key has one at least as high.
+func putMaximum(key string, number uint64) clientv3.Op {
+	// etcd compares values as strings, and a comparison with a missing key is false.
+	const layout = "%020d"
+	isStored := clientv3.Compare(clientv3.Value(key), ">", fmt.Sprintf(layout, number-1))
+	return clientv3.OpTxn([]clientv3.Cmp{isStored}, nil, []clientv3.Op{clientv3.OpPut(key, fmt.Sprintf(layout, number))})
 }
 
 // hasRevision compares the last modification of key. Revision 0 means that key does not exist.

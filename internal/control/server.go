@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/health"
@@ -54,7 +56,9 @@ type ServerStatus struct {
 
 // Server is one etcd member, which also runs the controller while it leads.
 type Server struct {
-	etcd         *embed.Etcd
+	etcd *embed.Etcd
+	// local is a client inside the process.
+	local        database
 	etcdLogLevel zap.AtomicLevel
 	// leaderStatus is nil unless the controller is running.
 	leaderStatus atomic.Pointer[ServerStatus]
@@ -69,11 +73,15 @@ func StartServer(options ServerOptions) (*Server, error) {
 	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	logCore := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, logLevel)
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
+	filter := &clientFilter{started: make(chan struct{})}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest)}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
-	return &Server{etcd: etcd, etcdLogLevel: logLevel}, nil
+	filter.local = database{etcd: v3client.New(etcd.Server)}
+	close(filter.started)
+	return &Server{etcd: etcd, local: filter.local, etcdLogLevel: logLevel}, nil
 }
 
 func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
@@ -131,6 +139,11 @@ func formatInitialCluster(options ServerOptions) (string, error) {
 // Run serves until ctx ends or etcd fails, and then stops the member.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.stop()
+	var upgrade sync.WaitGroup
+	defer upgrade.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	upgrade.Go(func() { s.runUpgrade(ctx) })
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()
 		stopController := func() {}
@@ -159,6 +172,7 @@ func (s *Server) stop() {
 	// member that is stopping too. An election costs a second, off the data path.
 	s.etcd.Server.HardStop()
 	s.etcd.Close()
+	s.local.etcd.Close()
 }
 
 func (s *Server) startController(ctx context.Context) (stop func()) {

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -33,6 +34,10 @@ func (m *Map) hasEpoch(partition protocol.PartitionID, epoch protocol.Epoch) boo
 // dead and removed nodes, and plans moves that drain nodes and even out the load. down holds the
 // nodes that do not respond. Repeated calls reach a map that no longer changes.
 func (m *Map) Advance(down map[protocol.NodeID]bool) {
+	// A server of version 1 drops a whole partition once it has lost its slot.
+	if m.ClusterVersion < format.Version2 {
+		return
+	}
 	p := newPlanner(m, down)
 	p.resolveMoves()
 	p.replaceLostSlots()

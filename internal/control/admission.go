@@ -1,0 +1,95 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	"ecstore/internal/base/format"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// The gRPC headers with which a process identifies itself. Version 1 sends neither.
+const (
+	versionHeader   = "ecstore-version"
+	clusterIDHeader = "ecstore-cluster-id"
+)
+
+// addIdentityHeaders is a grpc.UnaryClientInterceptor.
+func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)))
+	if a.getClusterID != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, clusterIDHeader, a.getClusterID())
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}
+
+// clientFilter keeps two kinds of process away from a member's keys: one that is too old, which would
+// ignore or erase newer fields, and one of another cluster with the same secret.
+type clientFilter struct {
+	// local bypasses the filter. It is set before started is closed.
+	local   database
+	started chan struct{}
+}
+
+// filterRequest is a grpc.UnaryServerInterceptor. A watch needs no filter, because it follows a read.
+func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	isWrite := true
+	switch request := request.(type) {
+	case *etcdserverpb.RangeRequest:
+		isWrite = false
+	case *etcdserverpb.TxnRequest:
+		isWrite = !txn.IsTxnReadonly(request)
+	case *etcdserverpb.PutRequest, *etcdserverpb.DeleteRangeRequest:
+	default:
+		return handle(ctx, request)
+	}
+	<-f.started
+	err := f.checkVersion(ctx)
+	// A process of another cluster may read, which is how it finds that out.
+	if err == nil && isWrite {
+		err = f.checkClusterID(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return handle(ctx, request)
+}
+
+func getHeader(ctx context.Context, name string) string {
+	return cmp.Or(metadata.ValueFromIncomingContext(ctx, name)...)
+}
+
+func (f *clientFilter) checkVersion(ctx context.Context) error {
+	supported, err := decodeVersion([]byte(cmp.Or(getHeader(ctx, versionHeader), "1")))
+	if err != nil || supported >= format.Latest {
+		return err
+	}
+	required, err := f.local.readRequiredVersion(ctx)
+	if err == nil && supported < required {
+		return status.Errorf(codes.FailedPrecondition, "the cluster requires version %d and this ecstore supports only version %d: install the current release", required, supported)
+	}
+	return err
+}
+
+func (f *clientFilter) checkClusterID(ctx context.Context) error {
+	clusterID := getHeader(ctx, clusterIDHeader)
+	if clusterID == "" {
+		return nil
+	}
+	value, _, err := f.local.readValue(ctx, mapVersionKey, ErrNotInitialized)
+	if err != nil {
+		return err
+	}
+	identity, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
+	if err == nil && identity.ClusterID != clusterID {
+		return status.Errorf(codes.FailedPrecondition, "the process has cluster_id=%q and the control plane has %q", clusterID, identity.ClusterID)
+	}
+	return err
+}

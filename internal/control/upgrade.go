@@ -1,0 +1,203 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// An upgrade has two steps. Once every process has registered, the required version rises, and servers
+// and control members refuse older clients. Once every server has made that durable, the cluster
+// version rises, and the new formats may be written.
+
+// UpgradeStatus is the progress towards the newest version that this program supports.
+type UpgradeStatus struct {
+	ClusterVersion format.Version `json:"cluster_version"`
+	// RequiredVersion is the lowest version to which a process can be rolled back.
+	RequiredVersion format.Version `json:"required_version"`
+	// AwaitedProcesses describes the processes that hold the upgrade, because they are old or down.
+	AwaitedProcesses []string `json:"awaited_processes,omitempty"`
+}
+
+// String returns one line for an operator.
+func (s UpgradeStatus) String() string {
+	const maxListedCount = 5
+	if s.ClusterVersion == format.Latest {
+		return fmt.Sprint(s.ClusterVersion)
+	}
+	text := fmt.Sprintf("%d, upgrading to %d, and no slot moves until then", s.ClusterVersion, format.Latest)
+	if count := len(s.AwaitedProcesses); count > 0 {
+		text += fmt.Sprintf("; waiting for %d old or stopped processes: %s", count, strings.Join(s.AwaitedProcesses[:min(count, maxListedCount)], ", "))
+	}
+	return text
+}
+
+// ReadUpgradeStatus returns the cluster version, and what keeps it from rising.
+func (o *Operator) ReadUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
+	status, _, err := o.readUpgradeStatus(ctx)
+	return status, err
+}
+
+// readUpgradeStatus also returns the entries under replicaPrefix of the awaited proxies.
+func (d database) readUpgradeStatus(ctx context.Context) (status UpgradeStatus, oldProxies []*mvccpb.KeyValue, _ error) {
+	m, err := d.readMap(ctx)
+	if err != nil {
+		return status, nil, err
+	}
+	if status.ClusterVersion, status.RequiredVersion = m.ClusterVersion, m.ClusterVersion; m.ClusterVersion == format.Latest {
+		return status, nil, nil
+	}
+	if status.RequiredVersion, err = d.readRequiredVersion(ctx); err != nil {
+		return status, nil, err
+	}
+	response, err := d.commit(ctx, nil, clientv3.OpGet(registrationPrefix, clientv3.WithPrefix()), clientv3.OpGet(replicaPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return status, nil, err
+	}
+	minVersions := map[string]format.Version{}
+	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
+		registered, err := decodeJSON[registration](entry.Key, entry.Value)
+		if err != nil {
+			return status, nil, err
+		} else if registered.MaxVersion >= format.Latest {
+			minVersions[string(entry.Key)] = registered.MinVersion
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	members, err := d.etcd.MemberList(ctx)
+	if err != nil {
+		return status, nil, d.wrapError(err)
+	}
+	for _, member := range members.Members {
+		if minVersions[formatControlKey(member.ID)] == 0 {
+			status.AwaitedProcesses = append(status.AwaitedProcesses, "control member "+member.Name)
+		}
+	}
+	for _, node := range m.Nodes {
+		// The slots of a lost server can move only after the upgrade.
+		if !node.State.IsLost() && minVersions[formatStorageKey(node.ID)] < status.RequiredVersion {
+			status.AwaitedProcesses = append(status.AwaitedProcesses, "server "+node.Name)
+		}
+	}
+	for _, entry := range response.Responses[1].GetResponseRange().Kvs {
+		if minVersions[formatProxyKey(strings.TrimPrefix(string(entry.Key), replicaPrefix))] == 0 {
+			// A proxy of version 1 does not report its name.
+			status.AwaitedProcesses, oldProxies = append(status.AwaitedProcesses, "a proxy"), append(oldProxies, entry)
+		}
+	}
+	return status, oldProxies, nil
+}
+
+func (d database) readRequiredVersion(ctx context.Context) (format.Version, error) {
+	response, err := d.readKeys(ctx, versionKey)
+	if err != nil || len(response.Kvs) == 0 {
+		return format.Version1, err
+	}
+	return decodeVersion(response.Kvs[0].Value)
+}
+
+func decodeVersion(value []byte) (format.Version, error) {
+	version, err := strconv.ParseUint(string(value), 10, 16)
+	if err != nil {
+		return 0, fmt.Errorf("decode %s: %w", versionKey, err)
+	}
+	return format.Version(version), nil
+}
+
+// runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
+// ends or the cluster has format.Latest.
+func (s *Server) runUpgrade(ctx context.Context) {
+	u := upgrader{database: s.local}
+	u.maintainRegistration(ctx, formatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
+		if !s.GetStatus().HasQuorum {
+			return 0, 0
+		}
+		status, oldProxies, err := u.readUpgradeStatus(ctx)
+		if err == nil && status.ClusterVersion < format.Latest && s.GetStatus().Leader {
+			err = u.advanceUpgrade(ctx, status, oldProxies)
+		}
+		if err != nil && !errors.Is(err, ErrNotInitialized) && ctx.Err() == nil {
+			slog.Warn("upgrade step failed", "error", err)
+		}
+		return status.ClusterVersion, format.Version1
+	})
+}
+
+type upgrader struct {
+	database
+	// resetTimes holds when each unanswered reset of a proxy's report was first seen, by its revision.
+	resetTimes map[int64]time.Time
+}
+
+func (u *upgrader) advanceUpgrade(ctx context.Context, status UpgradeStatus, oldProxies []*mvccpb.KeyValue) error {
+	settings, err := u.readSettings(ctx)
+	switch {
+	case err != nil || settings.MembershipPaused || len(status.AwaitedProcesses) > len(oldProxies):
+		return err
+	case len(oldProxies) > 0:
+		return u.removeStoppedProxies(ctx, oldProxies)
+	case status.RequiredVersion < format.Latest:
+		slog.Info("every process is upgraded; refusing older ones", "required_version", format.Latest)
+		_, err = u.commit(ctx, nil, putMaximum(versionKey, uint64(format.Latest)))
+	default:
+		slog.Info("raising the cluster version", "cluster_version", format.Latest)
+		_, err = u.updateMap(ctx, func(m *placement.Map) error {
+			m.ClusterVersion = format.Latest
+			return nil
+		})
+	}
+	return err
+}
+
+// removeStoppedProxies deletes the reports that killed proxies have left. It first resets each one to
+// revision 0, which a running proxy corrects within a second, and which renews no lease.
+func (u *upgrader) removeStoppedProxies(ctx context.Context, reports []*mvccpb.KeyValue) error {
+	resetTimes := map[int64]time.Time{}
+	var operations []clientv3.Op
+	for _, entry := range reports {
+		key := string(entry.Key)
+		operation := clientv3.OpPut(key, "0")
+		if string(entry.Value) == "0" {
+			resetTimes[entry.ModRevision] = cmp.Or(u.resetTimes[entry.ModRevision], time.Now())
+			if time.Since(resetTimes[entry.ModRevision]) < replicaTimeout {
+				continue
+			}
+			operation = clientv3.OpDelete(key)
+		}
+		operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{operation}, nil))
+	}
+	u.resetTimes = resetTimes
+	_, err := u.commit(ctx, nil, operations...)
+	return err
+}
+
+// validateMapChange refuses what the cluster version does not allow. A server of version 1 drops a
+// whole partition once it has lost its slot, so no holder may change.
+func validateMapChange(current, next *placement.Map) error {
+	if err := next.Validate(); err != nil || next.ClusterVersion == format.Latest {
+		return err
+	}
+	hasSameHolders := slices.EqualFunc(current.Partitions, next.Partitions, func(a, b protocol.Assignment) bool { return a.Nodes == b.Nodes })
+	if !hasSameHolders || len(next.Moves) > len(current.Moves) {
+		return next.ClusterVersion.Require(format.Version2, "moving a slot")
+	}
+	decoded, err := placement.Decode(next.Encode())
+	if err == nil && !decoded.HasSameContent(next) {
+		return next.ClusterVersion.Require(format.Latest, "this change of the map")
+	}
+	return err
+}
