@@ -27,8 +27,6 @@ const storageOverhead = 192 << 20
 // dev cluster, whose resident memory matters more than their speed.
 const minTunedCache = 64 << 20
 
-var errIndexDamage = errors.New("the index is damaged")
-
 func newStorageCommand() *cobra.Command {
 	cacheSize, segmentSize := byteSize(256<<20), byteSize(32<<20)
 	var commitInterval time.Duration
@@ -43,11 +41,11 @@ func newStorageCommand() *cobra.Command {
 		options := engine.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
 		options.MinCommitInterval = commitInterval
 		for {
-			if err := serveStorageBoot(ctx, p, node, options); !errors.Is(err, errIndexDamage) {
+			if err := serveStorageBoot(ctx, p, node, options); !errors.Is(err, engine.ErrIndexDamaged) {
 				return err
 			}
 			slog.Error("reopening the store to rebuild its index")
-			p.setAdminHandlers(func() error { return errIndexDamage }, func() any { return nil })
+			p.setAdminHandlers(func() error { return engine.ErrIndexDamaged }, func() any { return nil })
 		}
 	})
 	command.Flags().Var(&cacheSize, "cache-size", "memory for cached key records and index blocks")
@@ -60,7 +58,7 @@ func newStorageCommand() *cobra.Command {
 func serveStorageBoot(parent context.Context, p *process, node placement.Node, options engine.Options) error {
 	ctx, endBoot := context.WithCancelCause(parent)
 	defer endBoot(nil)
-	options.OnIndexDamage = func(cause error) { endBoot(fmt.Errorf("%w: %w", errIndexDamage, cause)) }
+	options.OnFailure = endBoot
 	clusterMap := p.control.GetMap()
 	options.InitialFormat = clusterMap.ClusterVersion
 	server, err := storage.Open(storage.Config{

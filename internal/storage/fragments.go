@@ -61,15 +61,12 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 	return s.store.TryReadFragment(data, key, fragment)
 }
 
-// omitFragment withdraws an unreadable fragment from the report. It drops a corrupt one, which makes
-// the key need repair. If that fails, the next read or scrub finds the fragment again.
+// omitFragment withdraws an unreadable fragment from the report. The store has marked it as damaged.
 func (e *exchange) omitFragment(fragment *protocol.Fragment, cause error) {
 	s := e.server
 	e.reply.OmitFragment(fragment)
-	if errors.Is(cause, engine.ErrCorrupt) {
+	if !errors.Is(cause, engine.ErrNotFound) {
 		s.metrics.corruptFragmentCount.Add(1)
-		drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: *fragment}
-		cause = errors.Join(cause, s.store.Submit(e.request.Key, e.request.Partition, &drop, nil, nil))
 	}
 	s.logWarning("omitted an unreadable fragment", e.request.Key, cause)
 }

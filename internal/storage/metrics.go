@@ -3,7 +3,6 @@ package storage
 import (
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ecstore/internal/base/admin"
@@ -65,7 +64,11 @@ func (s *Server) GetClientRequestCount() (count uint64) {
 // GetStatus returns the /status document, to which the caller adds the fields of package repair.
 func (s *Server) GetStatus() admin.StorageStatus {
 	stats := s.store.GetStats()
-	status := admin.StorageStatus{IncompleteKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes}
+	status := admin.StorageStatus{
+		IncompleteKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes,
+		CapacityBytes: stats.CapacityBytes, AvailableBytes: stats.AvailableBytes, NearFull: stats.IsNearFull, Full: stats.IsFull,
+		WritesFailing: stats.AreWritesFailing, MissingBytes: stats.MissingBytes,
+	}
 	status.Partitions, status.VoterPartitions = s.partitions.getCounts()
 	return status
 }
@@ -101,9 +104,10 @@ func (s *Server) Collect(samples chan<- prometheus.Metric) {
 	emit(counter, "compacted_bytes_total", stats.CompactedBytes, "Bytes copied by compaction.")
 	emit(counter, "cache_misses_total", stats.CacheMissCount, "Key records read from the index.")
 	emit(counter, "corrupt_fragments_total", s.metrics.corruptFragmentCount.Load(), "Reads that found a corrupt fragment.")
-	if usage, err := vfs.Default.GetDiskUsage(s.metrics.directory); err == nil {
-		emit(gauge, "capacity_bytes", int64(usage.TotalBytes), "Size of the file system of the data directory.")
-		emit(gauge, "available_bytes", int64(usage.AvailBytes), "Free space in the file system of the data directory.")
+	emit(gauge, "missing_bytes", stats.MissingBytes, "Bytes of fragments in missing segment files that are not yet rebuilt.")
+	if stats.CapacityBytes != 0 {
+		emit(gauge, "capacity_bytes", stats.CapacityBytes, "Size of the file system of the data directory.")
+		emit(gauge, "available_bytes", stats.AvailableBytes, "Free space in the file system of the data directory.")
 	}
 }
 

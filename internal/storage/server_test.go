@@ -145,7 +145,7 @@ func corruptBytes(t *testing.T, fs vfs.FS, directory string, pattern []byte) (fi
 	return fileCount
 }
 
-func TestCorruptFragmentIsOmittedAndDropped(t *testing.T) {
+func TestCorruptFragmentIsOmittedAndMarked(t *testing.T) {
 	f := newFixture(t)
 	f.writeVersion(1, newFragment(1, 100))
 	f.Stop()
@@ -159,7 +159,7 @@ func TestCorruptFragmentIsOmittedAndDropped(t *testing.T) {
 	require.NoError(t, f.Barrier())
 	state, err := f.GetStore().GetState(testKey)
 	require.NoError(t, err)
-	require.Empty(t, state.Fragments)
+	require.True(t, state.Fragments[0].IsDamaged)
 	require.True(t, state.NeedsRepair())
 }
 

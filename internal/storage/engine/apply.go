@@ -21,8 +21,10 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 			s.addLiveRecord(o.location)
 			s.landFragment(o, o.location, int64(len(o.data)), now)
 		}
-	case o.kind == recordPiece && o.isMove():
-		s.movePiece(o, now)
+	case o.belongsToBlob() && s.isRebuilding:
+		s.salvageRecord(o)
+	case o.belongsToBlob() && o.isMove():
+		s.moveBlobRecord(o)
 	case o.kind == recordPiece:
 		o.err = s.appendPiece(o, now)
 	case o.kind == recordComposition:
@@ -68,7 +70,8 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 		if location := retired[index].Location; isBlobLocation(location) {
 			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)
 		} else {
-			s.removeLiveRecord(location, now)
+			s.keepReadable(location, now+s.options.GracePeriod)
+			s.removeLiveRecord(location)
 		}
 	}
 	s.retiredBuffer = retired
@@ -82,22 +85,35 @@ func (s *Store) landFragment(o *operation, location protocol.Location, size int6
 	s.applyMutation(o.entry, o.partition, &o.mutation, now)
 }
 
-// moveFragment points the fragment at its copy, unless it was retired while being copied. A move is
-// not a change of the key, and gets no sequence number.
+// moveFragment points the fragment at its copy, and reports whether it is live. A move is not a
+// change of the key, and gets no sequence number.
 func (s *Store) moveFragment(o *operation, now time.Duration) bool {
 	e := o.entry
-	index := findFragmentAt(&e.state, o.movedFrom)
-	if index < 0 {
+	index := findSameFragment(e.state.Fragments, &o.mutation.Fragment)
+	if index < 0 || !s.isOriginal(e.state.Fragments[index].Location, o) {
+		if expiry := s.retired.move(o.key, o.mutation.Fragment.Version, o.movedFrom, o.location); expiry > now {
+			s.keepReadable(o.location, expiry)
+		}
 		return false
 	}
 	s.captureEntry(e)
+	s.addLiveRecord(o.location)
+	s.removeLiveRecord(e.state.Fragments[index].Location)
 	e.shard.mutex.Lock()
 	e.state.Fragments[index].Location = o.location
 	e.shard.mutex.Unlock()
-	s.addLiveRecord(o.location)
-	s.removeLiveRecord(o.movedFrom, now)
 	s.markEntryDirty(e, 0)
 	return true
+}
+
+// isOriginal reports whether move replaces the record at location. The replay of a damaged log may
+// have missed the moves in between.
+func (s *Store) isOriginal(location protocol.Location, move *operation) bool {
+	return location == move.movedFrom || s.isReplaying && s.isMissing(location)
+}
+
+func findSameFragment(fragments []protocol.Fragment, fragment *protocol.Fragment) int {
+	return slices.IndexFunc(fragments, func(f protocol.Fragment) bool { return f.Version == fragment.Version && f.Index == fragment.Index })
 }
 
 func findFragmentAt(state *protocol.KeyState, location protocol.Location) int {

@@ -3,14 +3,13 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
-
-// maxExtentCount bounds the piece table of a blob: 2 TiB in pieces of 1 MiB.
-const maxExtentCount = 1 << 21
 
 // blobID identifies a blob. IDs count up from a random value in each boot.
 type blobID uint64
@@ -38,12 +37,29 @@ type blob struct {
 	referenceCount uint64
 	isFinished     bool
 	extents        []extent
+	// composition is the live record of a composed blob, from format 2 on.
+	composition protocol.Location
 
 	pinCount   int
 	generation generation
 }
 
 func (b *blob) getSize() int64 { return b.getStart(len(b.extents)) }
+
+func (b *blob) isComposed() bool {
+	return slices.ContainsFunc(b.extents, func(e extent) bool { return isBlobLocation(e.location) })
+}
+
+// appendGap extends b to end with bytes whose record is lost.
+func (b *blob) appendGap(end int64) {
+	if b.getSize() < end {
+		b.extents = append(b.extents, extent{end, missingLocation})
+	}
+}
+
+func (b *blob) hasGap() bool {
+	return slices.ContainsFunc(b.extents, func(e extent) bool { return e.location == missingLocation })
+}
 
 // getStart returns the offset of the extent with the given index.
 func (b *blob) getStart(index int) int64 {
@@ -132,15 +148,18 @@ func (s *Store) scheduleRelease(id blobID, due time.Duration) {
 
 // appendPiece keeps a release pending for an unfinished blob, which frees it if the upload stops.
 func (s *Store) appendPiece(o *operation, now time.Duration) error {
-	b := s.blobs[o.blobID]
-	if b == nil && o.pieceOffset == 0 {
+	b, mayFollowGap := s.blobs[o.blobID], s.isReplaying && s.recovery.Damage != nil
+	if b == nil && (o.pieceOffset == 0 || mayFollowGap) {
 		b = &blob{id: o.blobID, referenceCount: 1}
+	}
+	if mayFollowGap && !b.isFinished {
+		b.appendGap(o.pieceOffset)
 	}
 	if b == nil || b.referenceCount == 0 || b.isFinished || b.getSize() != o.pieceOffset {
 		return fmt.Errorf("%w: piece_offset=%d does not follow the stored pieces", ErrMissingPiece, o.pieceOffset)
 	}
-	if len(b.extents) == maxExtentCount {
-		return fmt.Errorf("%w: piece_count exceeds limit=%d", ErrInvalid, maxExtentCount)
+	if len(b.extents) == MaxPieceCount {
+		return fmt.Errorf("%w: piece_count exceeds limit=%d", ErrInvalid, MaxPieceCount)
 	}
 	if len(o.data) != 0 {
 		b.extents = append(b.extents, extent{o.pieceOffset + int64(len(o.data)), o.location})
@@ -156,38 +175,49 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 		if o.pieceOffset != 0 || s.releases[b.id].count != 0 {
 			s.setRelease(b.id, release{})
 		}
-		b.isFinished = true
+		b.isFinished, o.mutation.Fragment.IsDamaged = true, b.hasGap()
 		s.uploads.finish(&o.record)
 		s.landFragment(o, b.id.getLocation(), b.getSize(), now)
 	}
 	return nil
 }
 
-// findPiece returns the extent of b that refers to the piece record at location, or nil.
-func (b *blob) findPiece(pieceOffset int64, location protocol.Location) *extent {
-	if index := b.findExtent(pieceOffset); index < len(b.extents) && b.extents[index].location == location {
-		return &b.extents[index]
+// findRecord returns where b keeps the location of the piece or composition r, or nil.
+func (b *blob) findRecord(r *record) *protocol.Location {
+	if r.kind == recordComposition {
+		return &b.composition
+	}
+	if index := b.findExtent(r.pieceOffset); index < len(b.extents) {
+		return &b.extents[index].location
 	}
 	return nil
 }
 
-func (s *Store) movePiece(o *operation, now time.Duration) {
+func (s *Store) moveBlobRecord(o *operation) {
 	b := s.blobs[o.blobID]
-	if b == nil {
+	if b == nil || b.referenceCount == 0 {
 		return
 	}
-	if piece := b.findPiece(o.pieceOffset, o.movedFrom); piece != nil {
-		piece.location = o.location
+	if location := b.findRecord(&o.record); location != nil && (*location == protocol.Location{} || s.isOriginal(*location, o)) {
 		s.addLiveRecord(o.location)
-		s.removeLiveRecord(o.movedFrom, now)
+		s.removeLiveRecord(*location)
+		*location = o.location
 		s.markBlobDirty(b)
+	}
+}
+
+// keepCompositionRecord keeps the record live, because a rebuild of the index needs it. Format 1 cannot move it.
+func (s *Store) keepCompositionRecord(b *blob, location protocol.Location) {
+	if s.GetFormat() >= format.Version2 {
+		b.composition = location
+		s.addLiveRecord(location)
 	}
 }
 
 // composeBlob takes a reference to each child, all of which o has pinned.
 func (s *Store) composeBlob(o *operation, now time.Duration) error {
 	for _, child := range o.blobs {
-		if len(child.extents) != 0 && isBlobLocation(child.extents[0].location) {
+		if child.isComposed() {
 			return fmt.Errorf("%w: source blob=%016x is itself composed", ErrInvalid, uint64(child.id))
 		}
 	}
@@ -196,6 +226,7 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 		s.markBlobDirty(child)
 	}
 	b := &blob{id: o.blobID, referenceCount: 1, isFinished: true, extents: o.children}
+	s.keepCompositionRecord(b, o.location)
 	s.markBlobDirty(b)
 	s.landFragment(o, b.id.getLocation(), b.getSize(), now)
 	return nil
@@ -214,9 +245,10 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 			s.scheduleRelease(e.getBlobID(), now)
 		} else {
 			// The grace period has already passed, and no reader has the blob pinned.
-			s.adjustLiveBytes(s.segments.byID[e.location.Segment], -int64(e.location.Length))
+			s.removeLiveRecord(e.location)
 		}
 	}
+	s.removeLiveRecord(b.composition)
 	b.extents = nil
 }
 

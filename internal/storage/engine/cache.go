@@ -47,8 +47,6 @@ type entry struct {
 	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
 	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
 	pinCount atomic.Int32
-	// queuedCount counts the operations that hold the entry and are not yet applied.
-	queuedCount atomic.Int32
 	// addresses is what state points to, for prefetching without a lock.
 	addresses stateAddresses
 

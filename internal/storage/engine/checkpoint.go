@@ -157,7 +157,7 @@ func (s *Store) waitUntilCheckpointDue() bool {
 		s.mutex.Lock()
 		logBytes := s.dirty.logBytes
 		s.mutex.Unlock()
-		if due == nil || logBytes-previousLogBytes < busyLogBytes || s.isLowOnSpace.Load() {
+		if due == nil || logBytes-previousLogBytes < busyLogBytes || s.disk.Load().isLow {
 			return true
 		}
 		previousLogBytes = logBytes
@@ -272,7 +272,6 @@ func (s *Store) releaseEntries(entries []*entry, durable generation) {
 
 func visitInChunks(entries []*entry, visit func(chunk []*entry)) {
 	for chunk := range slices.Chunk(entries, entriesPerLock) {
-		prefetchEntries(chunk)
 		visit(chunk)
 		runtime.Gosched() // Requests would otherwise wait out a whole time slice.
 	}

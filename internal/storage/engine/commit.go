@@ -161,7 +161,8 @@ func (s *Store) writeGroup(operations []*operation) error {
 		return nil
 	}
 	start := s.getUptime()
-	if err := s.appendGroup(operations); err != nil {
+	err := s.appendGroup(operations)
+	if s.isCommitFailing.Store(err != nil); err != nil {
 		return err
 	}
 	s.counters.commitCount.Add(1)
@@ -182,7 +183,7 @@ func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []
 	for index, o := range operations {
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState
-		if o.needsRecord() && !o.isApplied {
+		if o.needsRecord() {
 			if o.err = writeErr; writeErr == nil {
 				state = s.applyOperation(o, now)
 			}

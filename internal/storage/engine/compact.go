@@ -13,6 +13,8 @@ const (
 	// share leaves room for the index within 1.3 times the size of the fragments (journal/fault-runs.md).
 	busyGarbageShare = 0.2
 	idleGarbageShare = 0.1
+	// minGarbageShare applies while the disk lacks its headroom. It is below 1/garbageDivisor less 1/headroomDivisor.
+	minGarbageShare = 0.025
 	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
 	victimShareFactor = 0.88
 	// A busy store is also allowed its recent writes as garbage, up to its live bytes and this
@@ -29,21 +31,14 @@ const (
 	damagedSegmentDelay = 10 * time.Minute
 )
 
-// chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage.
-// isPostponed says that a segment was passed over because its compaction has failed.
-func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segment, isPostponed bool) {
-	churnBytes := min(s.activity.getRecentBytes(), s.freeDiskBytes.Load()/freeSpaceDivisor)
+// chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage or
+// no space for the copies. isPostponed says that a segment was passed over because its compaction has failed.
+func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, isPostponed bool) {
+	disk := s.disk.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+min(churnBytes, s.space.liveBytes)
-	if shouldShrink {
-		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
-	}
-	garbageBytes := s.space.fileBytes - s.space.liveBytes
-	for g := range s.space.empty {
-		garbageBytes -= g.fileBytes
-	}
-	if garbageBytes <= int64(share*float64(s.space.liveBytes))+allowance {
+	share, isDue := s.getGarbageShare(now, disk, isIdle)
+	if !isDue {
 		return nil, false
 	}
 	lowest, sampleCount := 1/(1+victimShareFactor*share), 0
@@ -51,10 +46,14 @@ func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segm
 		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
 			break
 		}
-		utilization := float64(g.liveBytes) / float64(g.fileBytes)
+		copiedBytes := g.liveBytes
+		if disk.isLow {
+			copiedBytes += g.retired.getSum(now)
+		}
+		utilization := float64(copiedBytes) / float64(g.fileBytes)
 		switch {
-		case g.isActive && !shouldShrink, !g.isActive && g.liveBytes == 0:
-		case g.fileBytes-g.liveBytes < minVictimGarbageBytes || utilization >= lowest:
+		case g.isActive && !isIdle, !g.isActive && g.liveBytes == 0, copiedBytes > disk.compactionBytes:
+		case g.fileBytes-copiedBytes < minVictimGarbageBytes || utilization >= lowest || s.space.missing[g]:
 		case g.nextCompaction > now:
 			isPostponed = true
 		default:
@@ -64,18 +63,50 @@ func (s *Store) chooseVictim(now time.Duration, shouldShrink bool) (victim *segm
 	return victim, isPostponed
 }
 
+// getGarbageShare returns the share of the live bytes that garbage is to be reduced to. Compaction
+// consumes space until a checkpoint frees its victims, so with little space it requests one and waits.
+// It requires s.mutex.
+func (s *Store) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool) (share float64, isDue bool) {
+	garbageBytes, pendingBytes, spareBytes := s.space.fileBytes-s.space.liveBytes, int64(0), s.spareBytes.Load()
+	for g := range s.space.empty {
+		if garbageBytes -= g.fileBytes; g.readableUntil <= now && g.generation > s.getDurableGeneration() {
+			pendingBytes += g.fileBytes
+		}
+	}
+	if pendingBytes != 0 && spareBytes < disk.headroomBytes*3/4 {
+		if s.checkpointDue.notify(); spareBytes < disk.headroomBytes/2 {
+			return 0, false
+		}
+	}
+	churnBytes := min(s.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
+	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+churnBytes
+	switch {
+	case spareBytes+pendingBytes < disk.headroomBytes:
+		share, allowance = minGarbageShare, 0
+	case isIdle || disk.isLow:
+		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
+	}
+	return share, garbageBytes > int64(share*float64(s.space.liveBytes))+allowance
+}
+
+// requestSeal returns once the committer has sealed the active segment.
+func (s *Store) requestSeal() error {
+	var batch operationBatch
+	o := newOperation(0)
+	o.shouldSeal = true
+	batch.submit(s, o)
+	return batch.wait()
+}
+
 // compactSegment copies the live records of g to the end of the log, after which g is empty.
 func (s *Store) compactSegment(g *segment) error {
 	s.mutex.Lock()
 	isActive := g.isActive
 	s.mutex.Unlock()
-	c := compaction{store: s}
 	if isActive {
-		o := newOperation(0)
-		o.shouldSeal = true
-		c.batch.submit(s, o)
-		return c.batch.wait()
+		return s.requestSeal()
 	}
+	c := compaction{store: s, copiesRetired: s.disk.Load().isLow}
 	err := errors.Join(c.copyLiveRecords(g), c.batch.wait())
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
@@ -86,6 +117,9 @@ func (s *Store) compactSegment(g *segment) error {
 		g.nextCompaction = s.getUptime() + damagedSegmentDelay
 		return errors.Join(err, fmt.Errorf("%w: segment=%016x has unreadable live_bytes=%d", ErrCorrupt, g.id, g.liveBytes))
 	}
+	if c.copiesRetired {
+		g.readableUntil = 0
+	}
 	return nil
 }
 
@@ -94,6 +128,8 @@ type compaction struct {
 	batch      operationBatch
 	batchBytes int
 	viewBuffer ViewBuffer
+	// copiesRetired includes the records in their grace period, so that the segment need not outlast it.
+	copiesRetired bool
 }
 
 func (c *compaction) copyLiveRecords(g *segment) error {
@@ -107,14 +143,18 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 		return err
 	}
 	reader := groupReader{file: file, segment: g.id}
-	for offset := uint32(0); c.hasLiveRecords(g); {
+	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
 		header, isFound, err := reader.findHeader(offset)
-		if !isFound {
-			return err
+		var group []byte
+		if isFound {
+			group, err = reader.read(header.start.offset, header.length)
 		}
-		group, err := reader.read(header.start.offset, header.length)
 		if err != nil {
-			return err
+			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		if !isFound {
+			break
 		}
 		for location, encoded := range splitRecords(&header, group) {
 			if err := c.copyIfLive(location, encoded); err != nil {
@@ -138,7 +178,7 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 	if len(encoded) <= recordHeaderBytes {
 		return nil
 	}
-	if r.kind = recordKind(encoded[recordHeaderBytes]); !r.hasFragmentBytes() || r.decode(encoded) != nil {
+	if r.kind = recordKind(encoded[recordHeaderBytes]); r.kind != recordFragment && !r.belongsToBlob() || r.decode(encoded) != nil {
 		return nil
 	}
 	isLive, err := c.isRecordLive(&r, location)
@@ -163,7 +203,7 @@ func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive
 		if !s.TryView(r.key, &c.viewBuffer, visit) {
 			err = s.loadEntry(r.key, false, func(e *entry) { visit(&e.state) })
 		}
-		return isLive, err
+		return isLive || c.copiesRetired && s.retired.getExpiry(r.key, r.mutation.Fragment.Version, location) > s.getUptime(), err
 	}
 	b, err := s.pinBlob(r.blobID)
 	if errors.Is(err, ErrNotFound) {
@@ -175,5 +215,6 @@ func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive
 	defer s.unpinBlob(b)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return b.findPiece(r.pieceOffset, location) != nil, nil
+	current := b.findRecord(r)
+	return current != nil && *current == location, nil
 }

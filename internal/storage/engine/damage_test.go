@@ -47,12 +47,19 @@ func cloneSynced(fileSystem *vfs.MemFS) *vfs.MemFS { return fileSystem.CrashClon
 
 func scrubAll(t testing.TB, s *Store) (damagedKeys []string) {
 	t.Helper()
-	require.NoError(t, s.Scrub(context.Background(), ScrubOptions{
-		OnDamage: func(key string, _ protocol.PartitionID, _ protocol.Fragment, _ error) {
-			damagedKeys = append(damagedKeys, key)
-		},
-	}))
-	return damagedKeys
+	require.NoError(t, s.Scrub(context.Background(), ScrubOptions{}))
+	return listDamagedKeys(t, s)
+}
+
+func listDamagedKeys(t testing.TB, s *Store) (keys []string) {
+	t.Helper()
+	iterator, err := s.NewKeyIterator("")
+	for _, key := range collectKeys(t, iterator, err) {
+		if slices.ContainsFunc(getState(t, s, key).Fragments, func(f protocol.Fragment) bool { return f.IsDamaged }) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // TestBitFlipIsDetected requires that a flipped bit in any file either changes nothing, makes Open
@@ -203,7 +210,7 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	}
 	require.NoError(t, s.Close())
 	options, notifications := newManualOptions(fileSystem), make(chan error, 1)
-	options.OnIndexDamage = func(cause error) { notifications <- cause }
+	options.OnFailure = func(cause error) { notifications <- cause }
 	// A log compaction would load the block into the cache before it is damaged. Large segments prevent it.
 	options.SegmentBytes = 8 << 20
 	s = openStore(t, options)

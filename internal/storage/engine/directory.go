@@ -10,11 +10,14 @@ import (
 )
 
 const (
-	lockFileName = "LOCK"
+	lockFileName  = "LOCK"
+	probeFileName = "PROBE"
 	// rebuildFileName exists from when the index is found corrupt until it has been rebuilt.
 	rebuildFileName      = "REBUILD"
 	indexDirectoryName   = "index"
 	segmentDirectoryName = "segments"
+	// damagedIndexDirectoryName holds the index that the latest rebuild has replaced.
+	damagedIndexDirectoryName = "index.damaged"
 )
 
 // directory is the top level of the files of a store.
@@ -74,6 +77,29 @@ func (d directory) removeFile(name string) error {
 		return err
 	}
 	return syncDirectory(d.fs, d.path)
+}
+
+// requestRebuild makes the next recovery rebuild the index.
+func (d directory) requestRebuild(cause error) error {
+	if _, isRequested, err := d.readFile(rebuildFileName); isRequested || err != nil {
+		return err
+	}
+	if err := d.fs.RemoveAll(d.getPath(damagedIndexDirectoryName)); err != nil {
+		return err
+	}
+	return d.writeFile(rebuildFileName, cause.Error())
+}
+
+// moveDamagedIndex renames the index, unless an interrupted rebuild has done so.
+func (d directory) moveDamagedIndex() error {
+	_, err := d.fs.Stat(d.getPath(damagedIndexDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = d.fs.Rename(d.getPath(indexDirectoryName), d.getPath(damagedIndexDirectoryName))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // injectedError marks the errors of Options.InjectFault as failures of the disk, not of its contents.

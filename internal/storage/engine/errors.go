@@ -6,8 +6,8 @@ import "errors"
 var (
 	// ErrOverloaded means that a bounded queue is full. The change was not made.
 	ErrOverloaded = errors.New("store is overloaded")
-	// ErrNoSpace refuses a fragment because free space is below Options.ReserveBytes.
-	ErrNoSpace = errors.New("free disk space is below the reserve")
+	// ErrNoSpace refuses a fragment because the remaining space is needed for deletes and compaction.
+	ErrNoSpace = errors.New("the disk is full")
 	// ErrClosed means that Close has been called.
 	ErrClosed = errors.New("store is closed")
 	// ErrInvalid means that an argument is malformed or exceeds a limit.
@@ -20,6 +20,10 @@ var (
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrWouldBlock means that a non-blocking read needs the disk.
 	ErrWouldBlock = errors.New("read would block")
-	// ErrUnknownFormat means that the directory has a format version that this build cannot read.
+	// ErrUnknownFormat means that this build cannot decode the format version, or data with a valid checksum.
 	ErrUnknownFormat = errors.New("unknown store format")
+	// ErrIndexDamaged means that the index has failed a checksum or lacks a file. Open then rebuilds it.
+	ErrIndexDamaged = errors.New("the index is damaged")
+	// ErrDirectoryMissing means that the directory of the open store no longer exists.
+	ErrDirectoryMissing = errors.New("the data directory is missing")
 )

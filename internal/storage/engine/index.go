@@ -22,6 +22,8 @@ type index struct {
 	boots      *bootTable
 	logger     *slog.Logger
 	onDamage   func(error)
+	// checkDirectory precedes each write, because Pebble would create a missing directory again.
+	checkDirectory func() error
 
 	// mutex guards current, which is nil after close. Only the checkpointer replaces it.
 	mutex   sync.RWMutex
@@ -50,13 +52,27 @@ func (x *index) replace(next *indexInstance) {
 	x.current = next
 }
 
-func (x *index) open() error {
-	instance, err := openIndexInstance(x)
+func (x *index) open(isReadOnly bool) error {
+	instance, err := openIndexInstance(x, isReadOnly)
 	if err != nil {
 		return fmt.Errorf("open the index: %w", err)
 	}
 	x.replace(instance)
 	return nil
+}
+
+// makeWritable replaces a read-only or fenced instance.
+func (x *index) makeWritable() error {
+	if err := x.checkDirectory(); err != nil {
+		return err
+	}
+	if x.current.isReadOnly {
+		x.current.fence(pebble.ErrReadOnly)
+	}
+	if x.current.getFailure() == nil {
+		return nil
+	}
+	return x.open(false)
 }
 
 // close waits for open iterators.
@@ -68,10 +84,8 @@ func (x *index) close() {
 // write applies batch and the new boot codes atomically and durably. After an error they may or may
 // not be on disk, so the caller must write the same batch again before any other.
 func (x *index) write(batch *indexBatch) error {
-	if x.current.getFailure() != nil {
-		if err := x.open(); err != nil {
-			return err
-		}
+	if err := x.makeWritable(); err != nil {
+		return err
 	}
 	boots := x.boots.getBoots()
 	for index := x.boots.indexedCount; index < len(boots); index++ {

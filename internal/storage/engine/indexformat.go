@@ -62,7 +62,7 @@ func appendExtents(buffer []byte, extents []extent) []byte {
 }
 
 func readExtents(reader *diskformat.Reader) []extent {
-	extents := make([]extent, reader.ReadCount("extent_count", maxExtentCount))
+	extents := make([]extent, reader.ReadCount("extent_count", MaxPieceCount))
 	var end int64
 	for index := range extents {
 		end += int64(reader.ReadBounded("extent_size", uint64(math.MaxInt64-end)))
@@ -72,12 +72,19 @@ func readExtents(reader *diskformat.Reader) []extent {
 }
 
 func appendBlob(buffer []byte, b *blob) []byte {
-	return appendExtents(codec.AppendBool(codec.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
+	buffer = appendExtents(codec.AppendBool(codec.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
+	if b.composition.Length != 0 {
+		buffer = appendLocation(buffer, b.composition)
+	}
+	return buffer
 }
 
 func decodeBlob(value []byte, b *blob) error {
 	reader := diskformat.NewReader(value)
 	b.referenceCount, b.isFinished, b.extents = reader.ReadUvarint(), reader.ReadBool(), readExtents(&reader)
+	if reader.Len() != 0 {
+		b.composition = readLocation(&reader)
+	}
 	return finishDecoding(&reader, "blob")
 }
 

@@ -18,6 +18,10 @@ const (
 	stateIsComplete
 )
 
+// damagedUptimeFlag is set in the landing uptime of a damaged fragment. A release without the flag
+// ignores it, because it uses no uptime of an earlier boot.
+const damagedUptimeFlag = 1 << 62
+
 // appendKeyState appends the encoding that the index and the encoded cache share. The strings come
 // last, so that a decoder copies them in one piece.
 func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, summary *keySummary) []byte {
@@ -35,7 +39,11 @@ func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, s
 		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
 			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
 		}
-		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)), uint64(fragment.Landed.Uptime))
+		uptime := uint64(fragment.Landed.Uptime)
+		if fragment.IsDamaged {
+			uptime |= damagedUptimeFlag
+		}
+		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)), uptime)
 		buffer = appendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
 	}
 	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
@@ -132,6 +140,7 @@ func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version pr
 		version.ID, version.Timestamp = reader.ReadVersionID(), reader.ReadDataTimestamp()
 	}
 	fragment.Version, fragment.Timestamp, fragment.Index = version.ID, version.Timestamp, reader.ReadSlot()
-	fragment.Landed = protocol.Instant{Boot: boot, Uptime: time.Duration(reader.ReadUvarint())}
+	uptime := reader.ReadUvarint()
+	fragment.Landed, fragment.IsDamaged = protocol.Instant{Boot: boot, Uptime: time.Duration(uptime &^ damagedUptimeFlag)}, uptime&damagedUptimeFlag != 0
 	fragment.Size, fragment.Location = reader.ReadSize(), readLocation(reader)
 }

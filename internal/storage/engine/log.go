@@ -47,9 +47,10 @@ func (s *Store) appendGroup(operations []*operation) error {
 		// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
 		// header keeps a restart from reporting it as durable.
 		_, _ = w.file.WriteAt(make([]byte, groupHeaderBytes), int64(w.offset))
-		s.sealSegment()
+		s.sealFailedSegment()
 		return err
 	}
+	s.spareBytes.Add(-int64(len(group)))
 	w.offset += uint32(len(group))
 	s.counters.commitBytes.Add(int64(len(group)))
 	return nil
@@ -76,10 +77,9 @@ func (w *logWriter) buildGroup(operations []*operation) []byte {
 			continue
 		}
 		start := len(group)
-		for group = append(group, o.encoded...); start < len(group); start += int(o.location.Length) {
-			o.location = protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: getRecordLength(group[start:])}
-			bindChecksum(group[start:], o.location)
-		}
+		group = append(group, o.encoded...)
+		o.location = protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(o.encoded))}
+		bindChecksum(group[start:], o.location)
 	}
 	header := groupHeader{logPosition{w.active.id, w.offset}, uint32(len(group)), w.previous}
 	header.encode(group)
@@ -109,7 +109,7 @@ func (s *Store) beginSegment() error {
 	}
 	if err != nil {
 		s.deleteSegmentFile(g.id)
-		return err
+		return errors.Join(err, s.checkDirectory())
 	}
 	g.pinCount.Add(1)
 	if w.file, err = s.segments.attachFile(g, file); err != nil {
@@ -135,6 +135,19 @@ func (s *Store) sealSegment() {
 	s.adjustLiveBytes(w.active, 0)
 	w.active.unpin()
 	w.active, w.file = nil, nil
+}
+
+// sealFailedSegment also deletes the active segment if it has no synced group, because no checkpoint
+// or later segment can refer to it. A failing disk would otherwise gain a file per group.
+func (s *Store) sealFailedSegment() {
+	g := s.log.active
+	s.sealSegment()
+	s.mutex.Lock()
+	isUnused := s.log.offset == 0 && s.segments.byID[g.id] == g && s.tryUnregisterSegment(g)
+	s.mutex.Unlock()
+	if isUnused {
+		s.deleteSegmentFile(g.id)
+	}
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {

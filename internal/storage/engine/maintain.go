@@ -71,22 +71,24 @@ func (s *Store) runMaintenance() {
 
 // maintain does one round, which compacts at most one segment.
 func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
+	if s.getFailure() != nil {
+		return false, false
+	}
 	hasRetired, hasUploads, hasReleases := s.retired.expire(now), s.uploads.expire(now), s.releaseBlobs(now)
 	s.freeEmptySegments(now)
 
 	// Under load, free files and some garbage are kept, because both make writes cheaper.
 	writtenBytes := s.counters.commitBytes.Load() - s.counters.compactedBytes.Load()
 	isIdle := s.activity.isIdle(now, writtenBytes, s.options.CheckpointInterval)
-	shouldShrink := isIdle || s.isLowOnSpace.Load() || s.isCheckpointFailing.Load()
-	if shouldShrink {
+	if isIdle || s.disk.Load().isLow || s.isCheckpointFailing.Load() {
 		s.index.setBusy(false)
 		s.deleteFreeFiles(now)
 	} else {
 		s.deleteFreeFiles(now - 2*s.options.CheckpointInterval)
 	}
-	s.checkFreeSpace()
+	disk := s.checkFreeSpace()
 
-	victim, isPostponed := s.chooseVictim(now, shouldShrink)
+	victim, isPostponed := s.chooseVictim(now, isIdle)
 	if victim != nil {
 		err := s.compactSegment(victim)
 		if hasProgressed = err == nil; err != nil && !s.isClosed.Load() {
@@ -96,5 +98,5 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasSegments := len(s.space.empty) != 0 || len(s.space.free) != 0 || victim != nil || isPostponed
-	return hasProgressed, !isIdle || hasRetired || hasUploads || hasReleases || hasSegments || s.isLowOnSpace.Load()
+	return hasProgressed, !isIdle || hasRetired || hasUploads || hasReleases || hasSegments || disk.isLow
 }

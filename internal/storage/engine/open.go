@@ -22,10 +22,8 @@ type Recovery struct {
 	ReplayedRecordCount int
 }
 
-// errIndexDamaged makes Open start again and rebuild the index.
-var errIndexDamaged = errors.New("the index is damaged")
-
 // Open opens or creates the store in options.Directory. Damage is not an error: see GetRecovery.
+// With ErrUnknownFormat, the segments and the index are unchanged.
 func Open(options Options) (*Store, error) {
 	options.setDefaults()
 	if err := options.validate(); err != nil {
@@ -42,9 +40,10 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.path, err)
 	}
+	options.scaleSegments()
 	s, err := recoverStore(options, root)
-	if errors.Is(err, errIndexDamaged) {
-		if err = root.writeFile(rebuildFileName, err.Error()); err == nil {
+	if errors.Is(err, ErrIndexDamaged) {
+		if err = root.requestRebuild(err); err == nil {
 			s, err = recoverStore(options, root)
 		}
 	}
@@ -83,22 +82,26 @@ func recoverStore(options Options, root directory) (_ *Store, err error) {
 		return nil, err
 	}
 	if err := s.loadState(); err != nil {
-		if isDiskFailure(err) {
+		if isDiskFailure(err) || errors.Is(err, ErrUnknownFormat) {
 			return nil, err
 		}
-		return nil, fmt.Errorf("%w: %v", errIndexDamaged, err)
+		return nil, fmt.Errorf("%w: %v", ErrIndexDamaged, err)
 	}
 	return s, s.finishRecovery()
 }
 
-// isDiskFailure reports whether err is a failed system call, which says nothing about the stored
-// data. Every other failure to load the index is taken as damage.
+// isDiskFailure reports whether err is a failed system call, which says nothing about the stored data.
 func isDiskFailure(err error) bool {
 	var errno syscall.Errno
 	return errors.As(err, new(injectedError)) || (errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist))
 }
 
 func (s *Store) prepareDirectories() error {
+	if s.isRebuilding {
+		if err := s.root.moveDamagedIndex(); err != nil {
+			return err
+		}
+	}
 	if s.recovery.IsNew || s.isRebuilding {
 		if err := s.fs.RemoveAll(s.index.directory); err != nil {
 			return err
@@ -114,7 +117,8 @@ func (s *Store) prepareDirectories() error {
 }
 
 func (s *Store) loadState() error {
-	if err := s.index.open(); err != nil {
+	// An existing index is read-only until the log tail has been decoded.
+	if err := s.index.open(!s.recovery.IsNew && !s.isRebuilding); err != nil {
 		return err
 	}
 	var header checkpointRecord
@@ -158,13 +162,16 @@ func (s *Store) loadSegments() error {
 		s.registerSegment(g)
 		if g.liveBytes == 0 {
 			s.adjustLiveBytes(g, 0)
+		} else if g.fileBytes < g.liveBytes {
+			s.noteMissingSegment(g)
 		}
 		s.log.lastCounter = max(s.log.lastCounter, id>>32)
 		delete(liveBytes, id)
 	}
 	for id, byteCount := range liveBytes {
-		s.options.Logger.Error("a segment is missing; its fragments are unreadable", "path", s.segments.getPath(id))
-		s.registerSegment(&segment{id: id, fileBytes: byteCount, liveBytes: byteCount})
+		g := &segment{id: id, fileBytes: byteCount, liveBytes: byteCount}
+		s.registerSegment(g)
+		s.noteMissingSegment(g)
 	}
 	return nil
 }
@@ -213,6 +220,10 @@ func (s *Store) finishRecovery() error {
 			s.setNamedRecord(name, nil)
 		}
 	} else if !s.recovery.IsNew {
+		// On a disk without any free space, the read-only index serves until a checkpoint succeeds.
+		if err := s.index.makeWritable(); err != nil {
+			s.logFailure("the index is read-only", err)
+		}
 		return nil
 	}
 	if err := s.writeCheckpoint(); err != nil {

@@ -17,6 +17,8 @@ import (
 const (
 	// MaxPieceBytes bounds Upload.Data.
 	MaxPieceBytes = 2 << 20
+	// MaxPieceCount bounds the pieces of one fragment.
+	MaxPieceCount = 1 << 21
 	// MaxSourceCount bounds Upload.Sources.
 	MaxSourceCount = 10_000
 	// MaxRecordBytes bounds the value of a named record.
@@ -49,11 +51,9 @@ type Options struct {
 	InitialFormat format.Version
 	// CacheBytes bounds the memory of cached key states and index blocks. Default: 256 MiB.
 	CacheBytes int64
-	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Default: 32 MiB.
+	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Open limits it
+	// to 1/256 of the file system. Default: 32 MiB.
 	SegmentBytes int64
-	// ReserveBytes of free disk space are kept for deletes, checkpoints and compaction: with less,
-	// fragments are refused with ErrNoSpace. Default: 8 segments.
-	ReserveBytes int64
 	// GracePeriod is how long a retired fragment stays readable. Default: that of protocol.DefaultTiming.
 	GracePeriod time.Duration
 	// UploadTimeout is how long the pieces of an unfinished upload are kept after the latest one.
@@ -71,9 +71,10 @@ type Options struct {
 	MinCommitInterval time.Duration
 	// InjectFault, if set, is called before every write and sync. An error fails that call.
 	InjectFault func(FileOperation) error
-	// OnIndexDamage, if set, is called once, on a new goroutine, when the open store finds its index
-	// corrupt. The affected keys return ErrCorrupt until the next Open, which rebuilds the index.
-	OnIndexDamage func(error)
+	// OnFailure, if set, is called once, on a new goroutine, when the store must be closed. After
+	// ErrIndexDamaged the affected keys return ErrCorrupt until the next Open. After ErrDirectoryMissing
+	// and ErrUnknownFormat every change fails.
+	OnFailure func(error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -86,7 +87,6 @@ func (o *Options) setDefaults() {
 	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
-	o.ReserveBytes = cmp.Or(o.ReserveBytes, 8*o.SegmentBytes)
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
 	o.UploadTimeout = cmp.Or(o.UploadTimeout, 15*time.Minute)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
@@ -102,8 +102,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, blockBytes, MaxSegmentBytes)
 	case o.CacheBytes < minCacheBytes:
 		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
-	case o.ReserveBytes < 0:
-		return fmt.Errorf("%w: reserve_bytes=%d is negative", ErrInvalid, o.ReserveBytes)
 	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval) < 0:
 		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v min_commit_interval=%v max_commit_interval=%v",
 			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval)

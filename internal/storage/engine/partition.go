@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"unsafe"
 
 	"ecstore/internal/protocol"
 )
@@ -52,8 +51,6 @@ func (s *Store) recordChange(e *entry, before keySummary) {
 	}
 	s.countKey(p, &e.summary, 1)
 	change := &p.changes[e.changeIndex]
-	storeAddress(&e.addresses.partition, unsafe.Pointer(p))
-	storeAddress(&e.addresses.recentChange, unsafe.Pointer(change))
 	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
 	if !e.isUnindexed && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
 		e.isUnindexed = true

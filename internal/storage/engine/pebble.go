@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,11 +39,12 @@ const (
 // from its first failure on, its file system refuses every change. The directory then looks as after
 // a crash at that moment, and a new instance recovers it.
 type indexInstance struct {
-	owner     *index
-	db        *pebble.DB
-	users     sync.WaitGroup
-	scheduler compactionScheduler
-	isBusy    atomic.Bool
+	owner      *index
+	db         *pebble.DB
+	users      sync.WaitGroup
+	scheduler  compactionScheduler
+	isBusy     atomic.Bool
+	isReadOnly bool
 	// dueSublevelCount is guarded by scheduler.mutex.
 	dueSublevelCount int32
 	// fenced is cancelled with the first failure.
@@ -50,20 +52,26 @@ type indexInstance struct {
 	fence  context.CancelCauseFunc
 }
 
-func openIndexInstance(owner *index) (_ *indexInstance, err error) {
-	instance := &indexInstance{owner: owner}
+func openIndexInstance(owner *index, isReadOnly bool) (_ *indexInstance, err error) {
+	instance := &indexInstance{owner: owner, isReadOnly: isReadOnly}
 	instance.fenced, instance.fence = context.WithCancelCause(context.Background())
 	instance.scheduler.fenced, instance.scheduler.shouldPostpone = instance.fenced, instance.shouldPostponeCompactions
 	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
 	instance.scheduler.isRunning.Store(true)
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
+		// Pebble has no sentinel error for a database of a newer version.
+		if strings.Contains(err.Error(), "format major version") {
+			err = fmt.Errorf("%w: %w", ErrUnknownFormat, err)
+		}
 		return nil, errors.Join(err, instance.getFailure())
 	}
 	if err := instance.getFailure(); err != nil {
 		instance.close()
 		return nil, err
 	}
-	instance.scheduler.Done()
+	if !isReadOnly {
+		instance.scheduler.Done()
+	}
 	return instance, nil
 }
 
@@ -72,6 +80,7 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 		FS:                          newFencedFS(i),
 		Logger:                      i,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		ReadOnly:                    i.isReadOnly,
 		DisableWAL:                  true,
 		CacheSize:                   i.owner.cacheBytes,
 		MemTableSize:                memtableBytes,
@@ -149,18 +158,19 @@ func (i *indexInstance) close() {
 
 // classifyError makes a corruption match ErrCorrupt, and reports it.
 func (i *indexInstance) classifyError(err error) error {
-	if err == nil || (!pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt)) {
+	if err == nil || (!pebble.IsCorruptionError(err) && !errors.Is(err, ErrUnknownFormat)) {
 		return err
 	}
 	if !i.reportDamage(err) {
-		return fmt.Errorf("the index is being reopened: %v", err)
+		return fmt.Errorf("the index is unavailable: %v", err)
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-// reportDamage returns false for a file that the successor of a fenced instance may have deleted.
+// reportDamage returns false for a read error, and for a file that the successor of a fenced instance
+// may have deleted.
 func (i *indexInstance) reportDamage(err error) bool {
-	if i.getFailure() != nil && errors.Is(err, fs.ErrNotExist) {
+	if isDiskFailure(err) || i.getFailure() != nil && errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
 	i.owner.onDamage(err)

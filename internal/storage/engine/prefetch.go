@@ -16,8 +16,6 @@ const MaxPrefetchCount = 32
 type stateAddresses struct {
 	marker  atomic.Uintptr
 	strings [1 + protocol.RegisterCount]atomic.Uintptr
-	// partition and recentChange are what the next change will write.
-	partition, recentChange atomic.Uintptr
 }
 
 func (a *stateAddresses) update(state *protocol.State) {
@@ -68,9 +66,6 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 		for index, e := range entries[:len(chunk)] {
 			if e != nil {
 				e.addresses.prefetchState(chunk[index].NeedsValues)
-				if chunk[index].IsConfirm {
-					e.addresses.prefetchChange()
-				}
 			}
 		}
 	}
@@ -105,21 +100,6 @@ func (a *stateAddresses) prefetchState(needsValues bool) {
 	}
 }
 
-func (a *stateAddresses) prefetchChange() {
-	prefetch.OwnRange(a.partition.Load(), unsafe.Sizeof(partitionState{}))
-	prefetch.OwnRange(a.recentChange.Load(), unsafe.Sizeof(recentChange{}))
-}
-
-// prefetchEntries loads entries with everything that encoding them reads.
-func prefetchEntries(entries []*entry) {
-	for _, e := range entries {
-		prefetch.LoadValue(e)
-	}
-	for _, e := range entries {
-		e.addresses.prefetchState(true)
-	}
-}
-
 // prefetchDistance is how many operations the committer prefetches ahead, per pointer.
 const prefetchDistance = 3
 
@@ -138,7 +118,6 @@ func prefetchOperations(operations []*operation) {
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {
 			o.entry.addresses.prefetchState(false)
-			o.entry.addresses.prefetchChange()
 			prefetch.OwnValue(&o.entry.shard.mutex)
 			prefetch.LoadValue(o.mutation.State.Marker)
 		}

@@ -24,7 +24,7 @@ func (s *Store) prepareOperations(operations []*operation) {
 		if o.entry == nil && o.hasKeyState() {
 			o.entry = s.cache.pin(o.key)
 		}
-		if (o.entry == nil && o.hasKeyState()) || o.kind == recordPiece || o.kind == recordComposition {
+		if (o.entry == nil && o.hasKeyState()) || o.belongsToBlob() {
 			misses = append(misses, o)
 		}
 	}
@@ -40,7 +40,8 @@ func (s *Store) loadDependencies(o *operation) (err error) {
 		}
 	}
 	switch {
-	case o.kind == recordPiece && (o.pieceOffset != 0 || o.isMove()):
+	case s.isRebuilding:
+	case o.belongsToBlob() && (o.pieceOffset != 0 || o.isMove()):
 		// A blob that does not exist yet may be begun by an earlier piece of the same group.
 		if _, err = s.pinBlobFor(o, o.blobID); errors.Is(err, ErrNotFound) {
 			return nil
@@ -97,6 +98,9 @@ func (s *Store) findSource(source protocol.Source, index protocol.Slot) (protoco
 	position := slices.IndexFunc(fragments, func(f protocol.Fragment) bool { return f.Index == index })
 	if position < 0 {
 		return protocol.Fragment{}, fmt.Errorf("%w: source_key=%q version=%x index=%d", ErrNotFound, source.Key, source.Version, index)
+	}
+	if fragments[position].IsDamaged {
+		return protocol.Fragment{}, fmt.Errorf("%w: source_key=%q index=%d is marked as damaged", ErrCorrupt, source.Key, index)
 	}
 	return fragments[position], nil
 }

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
 
@@ -16,12 +14,10 @@ const (
 	operationOverheadBytes = 1 << 10
 	// eagerQueueBytes starts a group without waiting, because waiting would save no fsync.
 	eagerQueueBytes = 1 << 20
-	// appliedRecordBytes is the capacity of an operation that collects applied records.
-	appliedRecordBytes = 15 << 10
 )
 
 // operation is one submitted change on its way through the log. With kind 0 it has no record: it is
-// a barrier, which may also seal the active segment, unless isApplied is set.
+// a barrier, which may also seal the active segment.
 type operation struct {
 	record
 	encoded    []byte
@@ -29,24 +25,20 @@ type operation struct {
 	// isLazy operations do not start a group of their own before lazyCommitDelay.
 	isLazy     bool
 	shouldSeal bool
-	// isApplied says that encoded holds any number of records whose changes are already in memory.
-	isApplied bool
-	sources   []protocol.Source
+	sources    []protocol.Source
 	// queuedBytes is what the queue has charged.
 	queuedBytes int64
 
 	// entry and blobs are pinned, so applying the operation needs no I/O.
-	entry *entry
-	// queuedCount is the counter that includes the operation until it is released.
-	queuedCount *atomic.Int32
-	blobs       []*blob
-	location    protocol.Location
-	err         error
+	entry    *entry
+	blobs    []*blob
+	location protocol.Location
+	err      error
 
 	sizeClass int
 }
 
-func (o *operation) needsRecord() bool { return (o.kind != 0 || o.isApplied) && o.err == nil }
+func (o *operation) needsRecord() bool { return o.kind != 0 && o.err == nil }
 
 // operationPools holds operations by the capacity of their buffer, 512 bytes << index.
 var operationPools = func() *[14]sync.Pool {
@@ -60,7 +52,7 @@ var operationPools = func() *[14]sync.Pool {
 // newOperation returns an operation whose buffer fits a record with payloadBytes of variable content.
 func newOperation(payloadBytes int) *operation {
 	sizeClass := min(bits.Len(uint(payloadBytes+ReadOverheadBytes)>>9), len(operationPools)-1)
-	o := prefetch.GetFromPool[operation](&operationPools[sizeClass])
+	o := operationPools[sizeClass].Get().(*operation)
 	if o.encoded == nil {
 		o.encoded, o.sizeClass = make([]byte, 0, 512<<sizeClass), sizeClass
 	}
@@ -69,9 +61,6 @@ func newOperation(payloadBytes int) *operation {
 
 // releaseOperation unpins what o holds, and returns it to its pool.
 func (s *Store) releaseOperation(o *operation) {
-	if o.queuedCount != nil {
-		o.queuedCount.Add(-1)
-	}
 	if o.entry != nil {
 		o.entry.unpin()
 	}
@@ -89,10 +78,8 @@ type operationQueue struct {
 
 	mutex      sync.Mutex
 	operations []*operation
-	// applied is the last of operations that has isApplied, or nil.
-	applied  *operation
-	isUrgent bool
-	isClosed bool
+	isUrgent   bool
+	isClosed   bool
 	// byteCount includes the operations that the committer has taken and not yet completed.
 	byteCount int64
 }
@@ -101,29 +88,6 @@ type operationQueue struct {
 func (q *operationQueue) push(o *operation, byteLimit int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.pushLocked(o, byteLimit)
-}
-
-// pushApplied queues the record of a change that is already applied, if isFirst says that no change
-// of its key is queued. It may then be written before operations that were pushed earlier.
-func (q *operationQueue) pushApplied(encoded []byte, isFirst func() bool) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if !isFirst() {
-		return false
-	}
-	if q.applied == nil || cap(q.applied.encoded)-len(q.applied.encoded) < len(encoded) {
-		o := newOperation(appliedRecordBytes)
-		if o.isApplied, o.isLazy = true, true; q.pushLocked(o, maxQueuedBytes) != nil {
-			return false
-		}
-		q.applied = o
-	}
-	q.applied.encoded = append(q.applied.encoded, encoded...)
-	return true
-}
-
-func (q *operationQueue) pushLocked(o *operation, byteLimit int64) error {
 	o.queuedBytes = int64(cap(o.encoded)) + operationOverheadBytes
 	if q.isClosed {
 		return ErrClosed
@@ -157,7 +121,7 @@ func (q *operationQueue) take(spare []*operation) []*operation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	operations := q.operations
-	q.operations, q.applied, q.isUrgent = spare[:0], nil, false
+	q.operations, q.isUrgent = spare[:0], false
 	return operations
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"syscall"
 
 	"ecstore/internal/protocol"
 )
@@ -15,37 +14,62 @@ const ReadOverheadBytes = 96
 
 // ReadFragment appends the verified bytes of a whole fragment of key to buffer. It does not
 // allocate if buffer has a spare capacity of fragment.Size + len(key) + ReadOverheadBytes. With an
-// error it returns buffer at its original length.
+// error it returns buffer at its original length. Like every blocking read, it marks a fragment that
+// it cannot read as damaged.
 func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
-	if !isBlobLocation(fragment.Location) {
-		return s.readSingleRecord(buffer, key, fragment, true)
-	}
-	originalLength := len(buffer)
-	err := s.visitPieces(blobID(fragment.Location.Segment), func(data []byte) error {
-		buffer = append(buffer, data...)
-		return nil
+	extended := buffer
+	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
+		if extended = buffer; !isBlobLocation(current.Location) {
+			extended, err = s.readSingleRecord(buffer, key, &current, true)
+			return err
+		}
+		return s.visitPieces(blobID(current.Location.Segment), func(data []byte) error {
+			extended = append(extended, data...)
+			return nil
+		})
 	})
 	if err != nil {
-		return buffer[:originalLength], err
+		return buffer, s.handleReadError(key, fragment, err)
 	}
-	return buffer, nil
+	return extended, nil
 }
 
 // VerifyFragment is ReadFragment without the bytes, in bounded memory.
 func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
 	if isBlobLocation(fragment.Location) {
-		return s.visitPieces(blobID(fragment.Location.Segment), func([]byte) error { return nil })
+		return s.handleReadError(key, fragment, s.visitPieces(blobID(fragment.Location.Segment), func([]byte) error { return nil }))
 	}
-	_, err := s.readSingleRecord(nil, key, fragment, true)
+	_, err := s.ReadFragment(nil, key, fragment)
 	return err
 }
 
-// TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk.
+// TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk, and
+// instead of any other error.
 func (s *Store) TryReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
-	if isBlobLocation(fragment.Location) {
-		return buffer, ErrWouldBlock
+	if !isBlobLocation(fragment.Location) {
+		if extended, err := s.readSingleRecord(buffer, key, fragment, false); err == nil {
+			return extended, nil
+		}
 	}
-	return s.readSingleRecord(buffer, key, fragment, false)
+	return buffer, ErrWouldBlock
+}
+
+// followMoves calls read with fragment, and again with its current location while compaction has freed
+// the previous one.
+func (s *Store) followMoves(key string, fragment *protocol.Fragment, read func(current protocol.Fragment) error) error {
+	for current := *fragment; ; {
+		readErr := read(current)
+		if !errors.Is(readErr, ErrNotFound) {
+			return readErr
+		}
+		state, err := s.GetState(key)
+		fragments := s.AppendFragments(nil, key, &state, current.Version)
+		index := findSameFragment(fragments, &current)
+		if index < 0 || fragments[index].Location == current.Location {
+			return errors.Join(readErr, err)
+		}
+		current = fragments[index]
+	}
 }
 
 func (s *Store) readSingleRecord(buffer []byte, key string, fragment *protocol.Fragment, mayBlock bool) ([]byte, error) {
@@ -83,7 +107,7 @@ func (s *Store) readRecord(r *record, buffer []byte, g *segment, location protoc
 	return r.decode(buffer)
 }
 
-// readSegment fills buffer from the pinned segment g. A truncated file and a media error are ErrCorrupt.
+// readSegment fills buffer from the pinned segment g. A truncated file is ErrCorrupt.
 func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	file, err := s.segments.getFile(g)
 	if err != nil {
@@ -93,7 +117,7 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if count == len(buffer) {
 		return nil
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: read segment=%016x at offset=%d: %v", ErrCorrupt, g.id, offset, err)
 	}
 	return fmt.Errorf("read segment=%016x at offset=%d: %w", g.id, offset, err)

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 
 	"ecstore/internal/protocol"
@@ -10,8 +12,9 @@ import (
 
 // FragmentReader reads byte ranges of one fragment, which stays readable until Close.
 type FragmentReader struct {
-	store *Store
-	size  int64
+	store    *Store
+	key      string
+	fragment protocol.Fragment
 
 	// mutex is held for reading by each ReadAt, so Close waits for them.
 	mutex sync.RWMutex
@@ -22,25 +25,40 @@ type FragmentReader struct {
 
 // OpenFragment pins a fragment of key. It may read the index.
 func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
-	reader := &FragmentReader{store: s, size: fragment.Size}
-	var err error
-	if location := fragment.Location; isBlobLocation(location) {
-		reader.blob, err = s.pinBlob(blobID(location.Segment))
-	} else {
-		reader.record.extent = extent{fragment.Size, location}
-		reader.record.segment, err = s.segments.pin(location.Segment)
-	}
+	reader := &FragmentReader{store: s, key: strings.Clone(key)}
+	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
+		if reader.fragment = current; isBlobLocation(current.Location) {
+			reader.blob, err = s.pinBlob(blobID(current.Location.Segment))
+		} else {
+			reader.record.extent = extent{current.Size, current.Location}
+			reader.record.segment, err = s.segments.pin(current.Location.Segment)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open a fragment of key=%q: %w", key, err)
 	}
 	return reader, nil
 }
 
+// MarkDamaged is Store.MarkDamaged for the open fragment.
+func (r *FragmentReader) MarkDamaged(cause error) error {
+	return r.store.MarkDamaged(r.key, &r.fragment, cause)
+}
+
 // Size returns the length of the fragment.
-func (r *FragmentReader) Size() int64 { return r.size }
+func (r *FragmentReader) Size() int64 { return r.fragment.Size }
 
 // ReadAt implements io.ReaderAt. It does not verify the bytes, which carry their own checksums.
-func (r *FragmentReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+func (r *FragmentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.readRange(buffer, offset)
+	if err == io.EOF || errors.Is(err, ErrInvalid) {
+		return count, err
+	}
+	return count, r.store.handleReadError(r.key, &r.fragment, err)
+}
+
+func (r *FragmentReader) readRange(buffer []byte, offset int64) (count int, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	switch {
@@ -50,8 +68,8 @@ func (r *FragmentReader) ReadAt(buffer []byte, offset int64) (count int, err err
 		return r.store.readBlobRange(r.blob, buffer, offset)
 	case r.record.segment == nil:
 		return 0, fmt.Errorf("%w: the fragment reader is closed", ErrInvalid)
-	case offset < r.size:
-		count, err = r.store.readRecordRange(r.record, buffer[:min(int64(len(buffer)), r.size-offset)], offset)
+	case offset < r.fragment.Size:
+		count, err = r.store.readRecordRange(r.record, buffer[:min(int64(len(buffer)), r.fragment.Size-offset)], offset)
 	}
 	if err == nil && count < len(buffer) {
 		err = io.EOF

@@ -50,7 +50,7 @@ type record struct {
 	hasMore     bool
 	children    []extent
 
-	// movedFrom is set in the copy that compaction makes of a fragment or a piece.
+	// movedFrom is set in the copy that compaction makes of a fragment, a piece or a composition.
 	movedFrom protocol.Location
 	data      []byte
 }
@@ -59,9 +59,11 @@ func (r *record) isMove() bool { return r.movedFrom.Length != 0 }
 
 func (r *record) hasFragmentBytes() bool { return r.kind == recordFragment || r.kind == recordPiece }
 
+func (r *record) belongsToBlob() bool { return r.kind == recordPiece || r.kind == recordComposition }
+
 // hasKeyState reports whether applying r needs the state of its key.
 func (r *record) hasKeyState() bool {
-	if r.kind == recordPiece {
+	if r.belongsToBlob() {
 		return !r.hasMore && !r.isMove()
 	}
 	return r.kind != 0 && r.kind != recordNamed
@@ -95,7 +97,10 @@ func (r *record) appendLand(buffer []byte) []byte {
 		buffer = codec.AppendUint64(buffer, uint64(r.blobID))
 	}
 	if r.kind == recordComposition {
-		return appendExtents(buffer, r.children)
+		if buffer = appendExtents(buffer, r.children); r.isMove() {
+			buffer = appendLocation(buffer, r.movedFrom)
+		}
+		return buffer
 	}
 	if r.kind == recordPiece {
 		buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(r.pieceOffset)), r.hasMore)
@@ -136,7 +141,9 @@ func (r *record) readLand(reader *diskformat.Reader) {
 		r.blobID = blobID(reader.ReadUint64())
 	}
 	if r.kind == recordComposition {
-		r.children = readExtents(reader)
+		if r.children = readExtents(reader); reader.Len() != 0 {
+			r.movedFrom = readLocation(reader)
+		}
 		return
 	}
 	if r.kind == recordPiece {
@@ -205,7 +212,7 @@ func readLocation(reader *diskformat.Reader) protocol.Location {
 
 func finishDecoding(reader *diskformat.Reader, subject string) error {
 	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrCorrupt, subject, err)
+		return fmt.Errorf("%w: a %s has a valid checksum, but this release cannot decode it: %w", ErrUnknownFormat, subject, err)
 	}
 	return nil
 }

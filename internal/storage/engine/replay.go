@@ -39,7 +39,7 @@ func (s *Store) replayLog() error {
 		}
 	}
 	s.applied.isSealed = true
-	return nil
+	return s.landSalvagedBlobs()
 }
 
 // withGroupReader syncs the segment first: after a process crash the page cache can hold a group
@@ -184,8 +184,9 @@ func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operat
 		if invalid == nil {
 			o := newOperation(len(encoded))
 			o.encoded, o.location = append(o.encoded, encoded...), location
-			if invalid = o.decode(o.encoded); invalid == nil {
-				operations = append(operations, o)
+			operations = append(operations, o)
+			if err := o.decode(o.encoded); err != nil {
+				return operations, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
 			}
 		}
 		if cause == nil {

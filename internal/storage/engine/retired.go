@@ -109,7 +109,7 @@ func (t *retiredTable) expire(now time.Duration) bool {
 
 // AppendFragments appends the readable fragments of version to fragments, one per index: those of
 // state, which is the state of key, and the retired ones. Reading a fragment more than a grace
-// period after it was retired or moved may fail with ErrNotFound.
+// period after it was retired may fail with ErrNotFound.
 func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state *protocol.KeyState, version protocol.VersionID) []protocol.Fragment {
 	var found protocol.SlotSet
 	for index := range state.Fragments {
@@ -123,6 +123,28 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 		return fragments
 	}
 	return s.retired.appendFragments(fragments, found, key, version, now)
+}
+
+// move changes the location of a retired fragment, and returns its expiry, or 0 if none is at source.
+func (t *retiredTable) move(key string, version protocol.VersionID, source, destination protocol.Location) time.Duration {
+	hash := t.hashVersion(key, version)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.ring) == 0 {
+		return 0
+	}
+	for number := t.buckets[t.getIndex(hash)]; number > t.lastExpired; number = t.ring[t.getIndex(number)].previous {
+		if node := &t.ring[t.getIndex(number)]; node.fragment.Location == source {
+			node.fragment.Location = destination
+			return node.expiry
+		}
+	}
+	return 0
+}
+
+// getExpiry returns 0 if no retired fragment is at location.
+func (t *retiredTable) getExpiry(key string, version protocol.VersionID, location protocol.Location) time.Duration {
+	return t.move(key, version, location, location)
 }
 
 // appendFragments skips the indexes in found.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -14,42 +15,49 @@ type ScrubOptions struct {
 	// Pace, if set, is called after each read with the key and the bytes read. It may sleep, and an
 	// error ends the scrub.
 	Pace func(key string, byteCount int) error
-	// OnDamage receives each fragment that is unreadable or fails verification.
-	OnDamage func(key string, partition protocol.PartitionID, fragment protocol.Fragment, cause error)
 }
 
-// Scrub verifies the fragments of every key from options.Start on.
+// Scrub verifies the fragments of every key from options.Start on. It marks a fragment as damaged
+// after any read error, and continues.
 func (s *Store) Scrub(ctx context.Context, options ScrubOptions) error {
-	// Keys are read in pages so that no index snapshot stays pinned while Pace sleeps.
-	const pageLength = 256
+	s.listingDue.notify() // A deleted segment stays readable while it is open.
 	scrubber := scrubber{store: s, ctx: ctx, options: options}
-	for start := options.Start; ; {
-		keys, err := s.listKeys(start, pageLength)
-		if err != nil || len(keys) == 0 {
+	return s.visitFragments(options.Start, scrubber.scrubFragment)
+}
+
+// visitFragments calls visit with the fragments of the keys from start on, until it returns an error.
+func (s *Store) visitFragments(start string, visit func(*Item, *protocol.Fragment) error) error {
+	// Keys are read in pages so that no index snapshot stays pinned while visit sleeps.
+	const pageLength = 256
+	for {
+		items, err := s.listItems(start, pageLength)
+		if err != nil || len(items) == 0 {
 			return err
 		}
-		for _, key := range keys {
-			if err := scrubber.scrubKey(key); err != nil {
-				return err
+		for _, item := range items {
+			for index := range item.State.Fragments {
+				if err := visit(&item, &item.State.Fragments[index]); err != nil {
+					return err
+				}
 			}
 		}
-		start = keys[len(keys)-1] + "\x00"
+		start = items[len(items)-1].Key + "\x00"
 	}
 }
 
-func (s *Store) listKeys(start string, limit int) (keys []string, err error) {
+func (s *Store) listItems(start string, limit int) (items []Item, err error) {
 	iterator, err := s.NewKeyIterator(start)
 	if err != nil {
 		return nil, err
 	}
-	for len(keys) < limit {
+	for len(items) < limit {
 		item, isFound := iterator.Next()
 		if !isFound {
 			break
 		}
-		keys = append(keys, item.Key)
+		items = append(items, item)
 	}
-	return keys, iterator.Close()
+	return items, iterator.Close()
 }
 
 type scrubber struct {
@@ -59,43 +67,47 @@ type scrubber struct {
 	buffer  []byte
 }
 
-func (c *scrubber) scrubKey(key string) error {
-	item, _, err := c.store.readItem(key)
-	if err != nil {
-		return err
+func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceErr error) {
+	s := c.store
+	pace := func(data []byte) error {
+		if paceErr = c.ctx.Err(); paceErr == nil && c.options.Pace != nil {
+			paceErr = c.options.Pace(item.Key, len(data))
+		}
+		return paceErr
 	}
-	for _, fragment := range item.State.Fragments {
-		cause := c.verifyFragment(key, &fragment)
-		if cause == nil {
-			continue
+	readErr := s.followMoves(item.Key, fragment, func(current protocol.Fragment) (err error) {
+		if isBlobLocation(current.Location) {
+			return s.visitPieces(blobID(current.Location.Segment), pace)
 		}
-		if !errors.Is(cause, ErrCorrupt) && !errors.Is(cause, ErrNotFound) {
-			return cause
-		}
-		// A fragment that was retired or moved in the meantime is not damaged.
-		current, _, err := c.store.readItem(key)
-		if err != nil {
+		if c.buffer, err = s.readSingleRecord(c.buffer[:0], item.Key, &current, true); err != nil {
 			return err
 		}
-		if findFragmentAt(&current.State, fragment.Location) >= 0 {
-			c.options.OnDamage(key, item.Partition, fragment, cause)
+		return pace(c.buffer)
+	})
+	switch {
+	case paceErr != nil, errors.Is(readErr, ErrClosed):
+		return readErr
+	case readErr != nil:
+		_ = s.handleReadError(item.Key, fragment, readErr)
+		return errors.Join(pace(nil), s.getFailure())
+	case isBlobLocation(fragment.Location) && s.GetFormat() >= format.Version2:
+		if err := s.restoreCompositionRecord(item, fragment); err != nil {
+			s.logFailure("cannot log a composition", err)
 		}
 	}
-	return c.ctx.Err()
+	return nil
 }
 
-func (c *scrubber) verifyFragment(key string, fragment *protocol.Fragment) (err error) {
-	pace := func(data []byte) error {
-		if err := c.ctx.Err(); err != nil || c.options.Pace == nil {
-			return err
-		}
-		return c.options.Pace(key, len(data))
-	}
-	if isBlobLocation(fragment.Location) {
-		return c.store.visitPieces(blobID(fragment.Location.Segment), pace)
-	}
-	if c.buffer, err = c.store.ReadFragment(c.buffer[:0], key, fragment); err != nil {
+// restoreCompositionRecord logs a composition of format 1 again, because compaction discards its record.
+func (s *Store) restoreCompositionRecord(item *Item, fragment *protocol.Fragment) error {
+	b, err := s.copyBlob(blobID(fragment.Location.Segment))
+	if !b.isComposed() || b.composition.Length != 0 {
 		return err
 	}
-	return pace(c.buffer)
+	o := newOperation(len(item.Key))
+	o.record = record{kind: recordComposition, key: item.Key, partition: item.Partition, blobID: b.id, children: b.extents, movedFrom: missingLocation}
+	o.mutation.Fragment = *fragment
+	var batch operationBatch
+	batch.submit(s, o)
+	return batch.wait()
 }

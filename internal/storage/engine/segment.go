@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,10 +36,36 @@ type segment struct {
 	isActive  bool
 	// generation is that of the checkpoint that records the latest change.
 	generation generation
-	// readableUntil is the end of the grace period of the last record that died.
+	// readableUntil is the end of the grace period of the last record that was retired.
 	readableUntil time.Duration
+	retired       retiredBytes
 	// nextCompaction postpones another attempt after compaction has left live records behind.
 	nextCompaction time.Duration
+}
+
+// retiredBytes sums the records that are in their grace period, in buckets by expiry.
+type retiredBytes [4]struct {
+	expiry    time.Duration
+	byteCount int64
+}
+
+func (r *retiredBytes) add(byteCount int64, expiry, gracePeriod time.Duration) {
+	width := gracePeriod/time.Duration(len(r)-1) + 1
+	number := expiry/width + 1
+	bucket := &r[number%time.Duration(len(r))]
+	if bucket.expiry < number*width {
+		bucket.expiry, bucket.byteCount = number*width, 0
+	}
+	bucket.byteCount += byteCount
+}
+
+func (r *retiredBytes) getSum(now time.Duration) (byteCount int64) {
+	for _, bucket := range r {
+		if bucket.expiry > now {
+			byteCount += bucket.byteCount
+		}
+	}
+	return byteCount
 }
 
 func (g *segment) unpin() { g.pinCount.Add(-1) }
@@ -71,6 +98,12 @@ func (t *segmentTable) add(g *segment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byID[g.id] = g
+}
+
+func (t *segmentTable) cloneIndex() map[uint64]*segment {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return maps.Clone(t.byID)
 }
 
 // pin returns ErrNotFound if the segment has been recycled.

@@ -17,6 +17,15 @@ type spaceAccount struct {
 	empty map[*segment]struct{}
 	// free holds files that nothing refers to, oldest first. They keep their names until reuse.
 	free []freeFile
+	// missing holds the segments whose files are missing or truncated.
+	missing map[*segment]bool
+}
+
+func (a *spaceAccount) getFreeFileBytes() (byteCount int64) {
+	for _, file := range a.free {
+		byteCount += file.fileBytes
+	}
+	return byteCount
 }
 
 type freeFile struct {
@@ -35,16 +44,34 @@ func (s *Store) registerSegment(g *segment) {
 	}
 }
 
+// tryUnregisterSegment removes the empty segment g, unless it is pinned. It requires s.mutex.
+func (s *Store) tryUnregisterSegment(g *segment) bool {
+	if !s.segments.tryRemove(g) {
+		return false
+	}
+	delete(s.space.empty, g)
+	delete(s.space.missing, g)
+	s.space.fileBytes -= g.fileBytes
+	return true
+}
+
 // addLiveRecord requires s.mutex.
 func (s *Store) addLiveRecord(location protocol.Location) {
 	s.adjustLiveBytes(s.segments.byID[location.Segment], int64(location.Length))
 }
 
-// removeLiveRecord keeps the record readable for the grace period. It requires s.mutex.
-func (s *Store) removeLiveRecord(location protocol.Location, now time.Duration) {
+// removeLiveRecord requires s.mutex.
+func (s *Store) removeLiveRecord(location protocol.Location) {
 	if g := s.segments.byID[location.Segment]; g != nil {
-		g.readableUntil = now + s.options.GracePeriod
 		s.adjustLiveBytes(g, -int64(location.Length))
+	}
+}
+
+// keepReadable keeps the segment of a retired record until expiry. It requires s.mutex.
+func (s *Store) keepReadable(location protocol.Location, expiry time.Duration) {
+	if g := s.segments.byID[location.Segment]; g != nil {
+		g.readableUntil = max(g.readableUntil, expiry)
+		g.retired.add(int64(location.Length), expiry, s.options.GracePeriod)
 	}
 }
 
@@ -71,9 +98,7 @@ func (s *Store) freeEmptySegments(now time.Duration) {
 	defer s.mutex.Unlock()
 	durable := s.getDurableGeneration()
 	for g := range s.space.empty {
-		if g.generation <= durable && g.readableUntil <= now && s.segments.tryRemove(g) {
-			delete(s.space.empty, g)
-			s.space.fileBytes -= g.fileBytes
+		if g.generation <= durable && g.readableUntil <= now && s.tryUnregisterSegment(g) {
 			s.space.free = append(s.space.free, freeFile{g.id, g.fileBytes, now})
 		}
 	}
@@ -111,12 +136,4 @@ func (s *Store) deleteSegmentFile(id uint64) {
 	if err := s.fs.Remove(s.segments.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logFailure("cannot delete a free segment", err)
 	}
-}
-
-// checkFreeSpace updates s.isLowOnSpace. A file system that reports no usage counts as having
-// space, but none for additional garbage.
-func (s *Store) checkFreeSpace() {
-	usage, err := s.fs.GetDiskUsage(s.options.Directory)
-	s.freeDiskBytes.Store(int64(usage.AvailBytes))
-	s.isLowOnSpace.Store(err == nil && usage.AvailBytes < uint64(s.options.ReserveBytes))
 }

@@ -12,6 +12,16 @@ type Stats struct {
 	LiveBytes int64
 	// DiskBytes is the size of the segments, and of the index at the last checkpoint.
 	DiskBytes int64
+	// CapacityBytes and AvailableBytes describe the file system, if it reports its usage.
+	CapacityBytes, AvailableBytes int64
+	// IsFull says that fragments get ErrNoSpace, and IsNearFull that they will after a tenth more data.
+	IsNearFull, IsFull bool
+	// AreWritesFailing says that the latest checkpoint has failed, or the latest group or CheckWrites.
+	AreWritesFailing bool
+	// MissingBytes is the part of LiveBytes in segments whose files are missing or truncated.
+	MissingBytes int64
+	// DamagedFragmentCount counts the fragments that were marked as damaged.
+	DamagedFragmentCount int64
 	// CommitCount group commits wrote CommitRecordCount records and CommitBytes in CommitDuration.
 	CommitCount, CommitRecordCount, CommitBytes int64
 	CommitDuration                              time.Duration
@@ -23,32 +33,38 @@ type Stats struct {
 
 type counters struct {
 	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount atomic.Int64
-	compactedBytes, cacheMissCount, indexBytes                                  atomic.Int64
+	compactedBytes, cacheMissCount, indexBytes, damagedFragmentCount            atomic.Int64
 }
 
 // GetStats does no I/O.
 func (s *Store) GetStats() Stats {
-	c := &s.counters
+	c, disk := &s.counters, s.disk.Load()
 	stats := Stats{
-		DiskBytes:         c.indexBytes.Load(),
-		CommitCount:       c.commitCount.Load(),
-		CommitRecordCount: c.commitRecordCount.Load(),
-		CommitBytes:       c.commitBytes.Load(),
-		CommitDuration:    time.Duration(c.commitNanos.Load()),
-		FailedCommitCount: c.failedCommitCount.Load(),
-		CheckpointCount:   int64(s.getDurableGeneration()),
-		CompactedBytes:    c.compactedBytes.Load(),
-		CacheBytes:        s.cache.getCost(),
-		CacheMissCount:    c.cacheMissCount.Load(),
-		QueuedBytes:       s.queue.getStatus().byteCount,
+		CapacityBytes:        disk.capacityBytes,
+		AvailableBytes:       disk.availableBytes,
+		IsNearFull:           disk.isNearFull,
+		IsFull:               disk.isFull,
+		AreWritesFailing:     s.isCommitFailing.Load() || s.isCheckpointFailing.Load(),
+		DamagedFragmentCount: c.damagedFragmentCount.Load(),
+		DiskBytes:            c.indexBytes.Load(),
+		CommitCount:          c.commitCount.Load(),
+		CommitRecordCount:    c.commitRecordCount.Load(),
+		CommitBytes:          c.commitBytes.Load(),
+		CommitDuration:       time.Duration(c.commitNanos.Load()),
+		FailedCommitCount:    c.failedCommitCount.Load(),
+		CheckpointCount:      int64(s.getDurableGeneration()),
+		CompactedBytes:       c.compactedBytes.Load(),
+		CacheBytes:           s.cache.getCost(),
+		CacheMissCount:       c.cacheMissCount.Load(),
+		QueuedBytes:          s.queue.getStatus().byteCount,
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats.KeyCount, stats.NeedsRepairCount = s.keyCounts[FilterAll], s.keyCounts[FilterNeedsRepair]
 	stats.ReclaimableCount, stats.LiveBytes = s.keyCounts[FilterReclaimable], s.space.liveBytes
-	stats.DiskBytes += s.space.fileBytes
-	for _, file := range s.space.free {
-		stats.DiskBytes += file.fileBytes
+	stats.DiskBytes += s.space.fileBytes + s.space.getFreeFileBytes()
+	for g := range s.space.missing {
+		stats.MissingBytes += g.liveBytes
 	}
 	return stats
 }

@@ -18,8 +18,8 @@ import (
 
 // Store is an open data directory.
 //
-// Lock order: applyMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
-// held during completions, and none during I/O. Reading a cached key or a single-record fragment
+// Lock order: applyMutex, diskMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
+// held during completions, and only diskMutex during I/O. Reading a cached key or a single-record fragment
 // takes neither applyMutex nor mutex.
 type Store struct {
 	options  Options
@@ -33,6 +33,7 @@ type Store struct {
 	earlierBoots []Position
 	// isReplaying and isRebuilding are true only during Open.
 	isReplaying, isRebuilding bool
+	salvaged                  map[blobID]*salvagedBlob
 	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
 	checkpointMemoryBytes int64
 
@@ -71,24 +72,27 @@ type Store struct {
 	// unfinished is the checkpoint that has begun and is not yet durable. Only the checkpointer sets it.
 	unfinished    *checkpoint
 	retiredBuffer []protocol.Fragment
-	confirmBuffer []byte
 
-	// uncachedQueuedCount is entry.queuedCount for the keys that were not cached at submission.
-	uncachedQueuedCount atomic.Int32
+	// diskMutex orders the updates of disk.
+	diskMutex sync.Mutex
+	disk      atomic.Pointer[diskSpace]
+	// spareBytes is the free space beyond the reserve, less what has been written since the update of disk.
+	spareBytes atomic.Int64
 
-	durableGeneration                               atomic.Uint64
-	freeDiskBytes                                   atomic.Int64
-	lastBlobID                                      atomic.Uint64
-	isClosed                                        atomic.Bool
-	isLowOnSpace, isBacklogged, isCheckpointFailing atomic.Bool
-	counters                                        counters
+	durableGeneration                                  atomic.Uint64
+	lastBlobID                                         atomic.Uint64
+	isClosed                                           atomic.Bool
+	isBacklogged, isCommitFailing, isCheckpointFailing atomic.Bool
+	failure                                            atomic.Pointer[error]
+	counters                                           counters
 
-	checkpointScheduled, checkpointDue, maintenanceWakeup signal
-	closing, committerStopped                             chan struct{}
-	background                                            sync.WaitGroup
-	damageOnce                                            sync.Once
-	indexDamage                                           chan error
-	failureLog                                            rate.Sometimes
+	checkpointScheduled, checkpointDue signal
+	maintenanceWakeup, listingDue      signal
+	closing, committerStopped          chan struct{}
+	background                         sync.WaitGroup
+	damageOnce                         sync.Once
+	failures                           chan error
+	failureLog                         rate.Sometimes
 }
 
 // GetOffHeapBytes returns the part of Options.CacheBytes that the Go memory limit does not count.
@@ -118,15 +122,17 @@ func newStore(options Options, root directory) *Store {
 		named:      make(map[string][]byte),
 		blobs:      make(map[blobID]*blob),
 		releases:   make(map[blobID]release),
-		space:      spaceAccount{empty: make(map[*segment]struct{})},
+		space:      spaceAccount{empty: make(map[*segment]struct{}), missing: make(map[*segment]bool)},
+		salvaged:   make(map[blobID]*salvagedBlob),
 
-		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(),
+		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(), listingDue: newSignal(),
 		closing: make(chan struct{}), committerStopped: make(chan struct{}),
-		indexDamage: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
+		failures: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.index = &index{
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
-		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger, onDamage: s.handleIndexDamage,
+		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger,
+		onDamage: s.handleIndexDamage, checkDirectory: s.checkDirectory,
 	}
 	s.dirty = s.newDirtySet(1)
 	s.lastBlobID.Store(rand.Uint64())
@@ -134,6 +140,7 @@ func newStore(options Options, root directory) *Store {
 }
 
 func (s *Store) start() {
+	s.counters.indexBytes.Store(s.index.getDiskBytes())
 	s.checkFreeSpace()
 	s.lazyTimer = time.NewTimer(lazyCommitDelay)
 	s.lazyTimer.Stop()
@@ -144,8 +151,9 @@ func (s *Store) start() {
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runMaintenance)
 	s.background.Go(s.warmCache)
-	if s.options.OnIndexDamage != nil {
-		go s.forwardIndexDamage()
+	s.background.Go(s.watchFiles)
+	if s.options.OnFailure != nil {
+		go s.forwardFailure()
 	}
 }
 
@@ -175,23 +183,4 @@ func (s *Store) getUptime() time.Duration { return time.Since(s.opened) }
 // logFailure is rate limited, because a failing disk fails every retry.
 func (s *Store) logFailure(message string, err error) {
 	s.failureLog.Do(func() { s.options.Logger.Error(message, "directory", s.options.Directory, "error", err.Error()) })
-}
-
-// handleIndexDamage makes the next Open rebuild the index.
-func (s *Store) handleIndexDamage(cause error) {
-	s.damageOnce.Do(func() {
-		err := s.root.writeFile(rebuildFileName, cause.Error())
-		s.options.Logger.Error("the index is corrupt, and is rebuilt at the next start",
-			"directory", s.options.Directory, "error", errors.Join(cause, err))
-		s.indexDamage <- cause
-	})
-}
-
-// forwardIndexDamage is not in s.background, so that the callback can call Close.
-func (s *Store) forwardIndexDamage() {
-	select {
-	case cause := <-s.indexDamage:
-		s.options.OnIndexDamage(cause)
-	case <-s.closing:
-	}
 }

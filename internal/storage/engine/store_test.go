@@ -30,7 +30,7 @@ func (g *syncGate) injectFault(operation FileOperation) error {
 
 func openGatedStore(t *testing.T) (*Store, *syncGate) {
 	gate, options := new(syncGate), newManualOptions(vfs.Default)
-	options.Directory, options.ReserveBytes, options.InjectFault = t.TempDir(), 1, gate.injectFault
+	options.Directory, options.InjectFault = t.TempDir(), gate.injectFault
 	return openStore(t, options), gate
 }
 

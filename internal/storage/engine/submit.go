@@ -44,7 +44,8 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	switch {
 	case e == nil:
 	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load():
-		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
+		isAnswered = true
+		s.applyConfirm(e, partition, mutation)
 		if completion != nil {
 			e.copyState(state)
 		}
@@ -87,21 +88,15 @@ func (s *Store) Barrier(completion Completion) error {
 
 // enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
 func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
-	if o.hasKeyState() {
-		if o.entry == nil {
-			o.entry = s.cache.pin(o.key)
-		}
-		if o.queuedCount = &s.uncachedQueuedCount; o.entry != nil {
-			o.queuedCount = &o.entry.queuedCount
-		}
-		o.queuedCount.Add(1)
+	if o.hasKeyState() && o.entry == nil {
+		o.entry = s.cache.pin(o.key)
 	}
 	if o.kind != 0 {
 		o.encoded = o.encode(o.encoded)
 	}
 	if len(o.encoded) > maxRecordBytes {
 		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), maxRecordBytes)
-	} else {
+	} else if err = s.getFailure(); err == nil {
 		err = s.queue.push(o, byteLimit)
 	}
 	if err != nil {
@@ -110,24 +105,14 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	return err
 }
 
-// applyConfirm applies a confirm ahead of the log. If no change of its key is queued, that is also
-// log order, so it queues only the bytes of the record and returns true. Otherwise the caller must
-// queue an operation, which applies it again like a duplicated message: that covers a commit that
-// it has overtaken here, and keeps the result equal to that of a replay.
-func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) (isLogged bool) {
+// applyConfirm applies a confirm on arrival, because reads of an unconfirmed state cost more requests.
+// Its operation applies it again like a duplicated message: that covers a commit that it has
+// overtaken here, and keeps the result equal to that of a replay.
+func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) {
 	now := s.getUptime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isChanged := s.applyMutation(e, partition, confirm, now)
-	// A change that is queued from here on is applied after this confirm, because that takes
-	// s.mutex. pushApplied checks the counts again under the lock that orders the log.
-	isFirst := func() bool { return e.queuedCount.Load() == 0 && s.uncachedQueuedCount.Load() == 0 }
-	if !isChanged {
-		return isFirst()
-	}
-	r := record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}
-	s.confirmBuffer = r.encode(s.confirmBuffer)
-	return s.queue.pushApplied(s.confirmBuffer, isFirst)
+	s.applyMutation(e, partition, confirm, now)
 }
 
 func (e *entry) copyState(destination *protocol.KeyState) {
@@ -156,8 +141,8 @@ func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol
 }
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
-	if s.isLowOnSpace.Load() {
-		return fmt.Errorf("%w: reserve_bytes=%d", ErrNoSpace, s.options.ReserveBytes)
+	if s.disk.Load().isFull {
+		return s.newNoSpaceError()
 	}
 	o := newOperation(len(key) + len(upload.Data))
 	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
@@ -174,7 +159,7 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
 		return s.submitPiece(o)
 	}
-	return s.enqueue(o, maxQueuedBytes)
+	return s.enqueue(o, s.getLandQueueLimit())
 }
 
 func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {

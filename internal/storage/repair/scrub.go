@@ -2,10 +2,8 @@ package repair
 
 import (
 	"errors"
-	"log/slog"
 	"time"
 
-	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
 )
@@ -76,7 +74,7 @@ func (s *Service) runScrubs() {
 	}
 }
 
-// scrubStore continues a scrub. Dropping a damaged fragment puts its key in the repair backlog.
+// scrubStore continues a scrub. Marking a damaged fragment puts its key in the repair backlog.
 func (s *Service) scrubStore(state *scrubState) error {
 	cost, saved := 1, time.Now()
 	if state.generation == state.completed {
@@ -85,15 +83,11 @@ func (s *Service) scrubStore(state *scrubState) error {
 	s.metrics.scrubProgressBytes.Store(0)
 	s.metrics.isScrubbing.Store(true)
 	defer s.metrics.isScrubbing.Store(false)
-	var dropErr error
-	err := s.store.Scrub(s.ctx, engine.ScrubOptions{
+	return s.store.Scrub(s.ctx, engine.ScrubOptions{
 		Start: state.nextKey,
 		Pace: func(key string, byteCount int) error {
 			s.metrics.scrubbedBytes.Add(int64(byteCount))
 			s.metrics.scrubProgressBytes.Add(int64(byteCount))
-			if dropErr != nil {
-				return dropErr
-			}
 			if state.nextKey = key; time.Since(saved) > scrubSaveInterval {
 				saved = time.Now()
 				s.saveScrubState(state)
@@ -103,17 +97,5 @@ func (s *Service) scrubStore(state *scrubState) error {
 			}
 			return s.pacer.wait(s.ctx, cost*(byteCount+requestCost))
 		},
-		OnDamage: func(key string, partition protocol.PartitionID, fragment protocol.Fragment, cause error) {
-			s.metrics.damagedFragmentCount.Add(1)
-			s.logLimiter.Do(func() {
-				slog.Warn("scrub found a damaged fragment", "key", key, "index", fragment.Index, "error", cause)
-			})
-			drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment}
-			dropErr = errors.Join(dropErr, s.store.Apply(key, partition, &drop, nil))
-		},
 	})
-	if err == nil {
-		return dropErr
-	}
-	return err
 }

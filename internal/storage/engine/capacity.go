@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+)
+
+const (
+	// minSegmentCount segments fit on any file system, because the reserve is counted in segments.
+	minSegmentCount       = 256
+	minScaledSegmentBytes = 64 << 10
+	// The reserve for deletes and checkpoints is a hundredth of the capacity within these bounds, plus
+	// a copy of the index up to maxIndexReserveBytes.
+	minControlBytes, maxControlBytes = 256 << 10, 256 << 20
+	maxIndexReserveBytes             = 1 << 30
+	// reserveSegmentCount segments are reserved for compaction.
+	reserveSegmentCount = 2
+	// Compaction keeps headroomSegmentCount segments and 1/headroomDivisor of the live bytes free
+	// beyond the reserve.
+	headroomSegmentCount = 4
+	headroomDivisor      = 64
+	// A store is full when it lacks the space for 1/garbageDivisor of its live bytes as garbage, which
+	// bounds the write amplification.
+	garbageDivisor  = 20
+	nearFullDivisor = 10
+)
+
+// diskSpace is one measurement of the file system.
+type diskSpace struct {
+	capacityBytes, availableBytes int64
+	// compactionBytes is what compaction may write, and headroomBytes its target for Store.spareBytes.
+	compactionBytes, headroomBytes int64
+	isLow, isNearFull, isFull      bool
+}
+
+// scaleSegments reduces the segment size on a small file system.
+func (o *Options) scaleSegments() {
+	if usage, err := o.FS.GetDiskUsage(o.Directory); err == nil && usage.TotalBytes != 0 {
+		o.SegmentBytes = min(o.SegmentBytes, max(int64(usage.TotalBytes/minSegmentCount), minScaledSegmentBytes))
+	}
+}
+
+// checkFreeSpace updates s.disk and s.spareBytes. A file system that reports no usage has no limit.
+func (s *Store) checkFreeSpace() *diskSpace {
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	disk, spareBytes := &diskSpace{compactionBytes: math.MaxInt64}, int64(math.MaxInt64/2)
+	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil {
+		s.mutex.Lock()
+		liveBytes, garbageBytes, freeFileBytes := s.space.liveBytes, s.space.fileBytes-s.space.liveBytes, s.space.getFreeFileBytes()
+		s.mutex.Unlock()
+		disk.capacityBytes, disk.availableBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)
+		controlBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes) + min(s.counters.indexBytes.Load(), maxIndexReserveBytes)
+		usableBytes, segmentBytes := disk.availableBytes+freeFileBytes, s.options.SegmentBytes
+		spareBytes = usableBytes - controlBytes - reserveSegmentCount*segmentBytes
+		disk.compactionBytes, disk.headroomBytes = usableBytes-controlBytes/2, headroomSegmentCount*segmentBytes+liveBytes/headroomDivisor
+		growthBytes := spareBytes + garbageBytes - headroomSegmentCount*segmentBytes - liveBytes/garbageDivisor
+		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes
+		disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
+	}
+	s.spareBytes.Store(spareBytes)
+	s.disk.Store(disk)
+	return disk
+}
+
+func (s *Store) newNoSpaceError() error {
+	disk := s.disk.Load()
+	return fmt.Errorf("%w: available_bytes=%d of capacity_bytes=%d are reserved for deletes and compaction", ErrNoSpace, disk.availableBytes, disk.capacityBytes)
+}
+
+// getLandQueueLimit returns the size up to which the queue admits fragments, so that they leave the reserve.
+func (s *Store) getLandQueueLimit() int64 { return min(maxQueuedBytes, s.spareBytes.Load()) }

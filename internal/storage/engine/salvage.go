@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"ecstore/internal/protocol"
+)
+
+// salvagedBlob collects the records of one blob while the index is rebuilt. Compaction leaves them
+// in any order, so blobs are assembled after the replay.
+type salvagedBlob struct {
+	// land is the latest record, without its bytes, and location where it is.
+	land     record
+	location protocol.Location
+	pieces   []salvagedPiece
+	// size is that of the whole blob, if hasEnd.
+	size   int64
+	hasEnd bool
+
+	// blob is nil until assembleBlob has set hasBytes and isComplete.
+	blob                 *blob
+	hasBytes, isComplete bool
+}
+
+type salvagedPiece struct {
+	start int64
+	extent
+}
+
+// salvageRecord takes a piece or a composition.
+func (s *Store) salvageRecord(o *operation) {
+	b := s.salvaged[o.blobID]
+	if b == nil {
+		b = new(salvagedBlob)
+		s.salvaged[o.blobID] = b
+	}
+	b.land, b.location = o.record, o.location
+	b.land.key, b.land.data = strings.Clone(o.key), nil
+	end := o.pieceOffset + int64(len(o.data))
+	if len(o.data) != 0 {
+		b.pieces = append(b.pieces, salvagedPiece{o.pieceOffset, extent{end, o.location}})
+	}
+	if !o.hasMore {
+		b.size, b.hasEnd = end, true
+	}
+}
+
+// assembleBlob gives b its extents, with missingLocation for each gap.
+func (s *Store) assembleBlob(b *salvagedBlob) {
+	if b.blob != nil {
+		return
+	}
+	b.blob = &blob{id: b.land.blobID, isFinished: true, extents: b.land.children}
+	b.hasBytes, b.isComplete = len(b.pieces) != 0, b.hasEnd
+	for index, e := range b.land.children {
+		if child := s.salvaged[e.getBlobID()]; child == nil {
+			b.blob.extents[index].location = missingLocation
+		} else {
+			s.assembleBlob(child)
+			b.hasBytes, b.isComplete = b.hasBytes || child.hasBytes, b.isComplete && child.isComplete
+		}
+	}
+	slices.SortFunc(b.pieces, func(x, y salvagedPiece) int { return cmp.Compare(x.start, y.start) })
+	for _, piece := range b.pieces {
+		if b.blob.appendGap(piece.start); b.blob.getSize() == piece.start {
+			b.blob.extents = append(b.blob.extents, piece.extent)
+		}
+	}
+	b.blob.appendGap(b.size)
+	b.pieces, b.isComplete = nil, b.isComplete && !b.blob.hasGap()
+}
+
+// landSalvagedBlobs lands the complete blobs, and then as damaged fragments the others that have any
+// bytes. Repair collects those that had been retired.
+func (s *Store) landSalvagedBlobs() error {
+	blobs := slices.Collect(maps.Values(s.salvaged))
+	for _, b := range blobs {
+		s.assembleBlob(b)
+	}
+	getRank := func(b *salvagedBlob) uint8 { return packFlag(!b.isComplete, 2) | packFlag(!b.hasEnd, 1) }
+	slices.SortFunc(blobs, func(x, y *salvagedBlob) int { return cmp.Compare(getRank(x), getRank(y)) })
+	for _, b := range blobs {
+		if !b.isComplete && !b.hasBytes {
+			continue
+		}
+		if err := s.landSalvagedBlob(b); err != nil {
+			return err
+		}
+		if s.dirty.isDue {
+			if err := s.writeCheckpoint(); err != nil {
+				return err
+			}
+		}
+	}
+	s.salvaged = nil
+	return nil
+}
+
+func (s *Store) landSalvagedBlob(b *salvagedBlob) (err error) {
+	o := operation{record: b.land}
+	if o.entry, err = s.pinEntry(o.key); err != nil {
+		return err
+	}
+	defer o.entry.unpin()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if findSameFragment(o.entry.state.Fragments, &o.mutation.Fragment) < 0 {
+		s.referenceSalvagedBlob(b)
+		o.mutation.Fragment.IsDamaged = !b.isComplete
+		s.landFragment(&o, b.blob.id.getLocation(), b.blob.getSize(), 0)
+	}
+	return nil
+}
+
+// referenceSalvagedBlob makes the records of b live with its first reference. It requires s.mutex.
+func (s *Store) referenceSalvagedBlob(b *salvagedBlob) {
+	b.blob.referenceCount++
+	if s.markBlobDirty(b.blob); b.blob.referenceCount > 1 {
+		return
+	}
+	if b.land.kind == recordComposition {
+		s.keepCompositionRecord(b.blob, b.location)
+	}
+	for _, e := range b.blob.extents {
+		if isBlobLocation(e.location) {
+			s.referenceSalvagedBlob(s.salvaged[e.getBlobID()])
+		} else if e.location != missingLocation {
+			s.addLiveRecord(e.location)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+// Package faultfs is an in-memory file system with a capacity and injectable read errors.
+package faultfs
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// FS is safe for concurrent use.
+type FS struct {
+	vfs.FS
+	// Memory holds the files, and has no faults.
+	Memory *vfs.MemFS
+	// CapacityBytes, if not 0, makes writes fail with ENOSPC once the files have that size.
+	CapacityBytes atomic.Int64
+	// RefusedWriteCount counts those failures.
+	RefusedWriteCount atomic.Int64
+
+	readFault atomic.Pointer[readFault]
+}
+
+type readFault struct {
+	pathPart string
+	err      error
+}
+
+// New returns an empty file system without faults.
+func New() *FS {
+	f := &FS{Memory: vfs.NewMem()}
+	f.FS = errorfs.Wrap(f.Memory, errorfs.InjectorFunc(f.injectError))
+	return f
+}
+
+// SetReadError makes reads of the files whose path contains pathPart return err, which may be nil.
+func (f *FS) SetReadError(pathPart string, err error) { f.readFault.Store(&readFault{pathPart, err}) }
+
+func (f *FS) injectError(operation errorfs.Op) error {
+	switch operation.Kind {
+	case errorfs.OpFileRead, errorfs.OpFileReadAt:
+		if fault := f.readFault.Load(); fault != nil && strings.Contains(operation.Path, fault.pathPart) {
+			return fault.err
+		}
+	case errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+		if usage, err := f.GetDiskUsage(""); err == nil && usage.AvailBytes == 0 {
+			f.RefusedWriteCount.Add(1)
+			return syscall.ENOSPC
+		}
+	}
+	return nil
+}
+
+// GetDiskUsage implements vfs.FS.
+func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	capacity := uint64(f.CapacityBytes.Load())
+	if capacity == 0 {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	used := min(f.sumFileSizes("/"), capacity)
+	return vfs.DiskUsage{TotalBytes: capacity, UsedBytes: used, AvailBytes: capacity - used}, nil
+}
+
+// sumFileSizes skips the files that are deleted concurrently.
+func (f *FS) sumFileSizes(path string) (byteCount uint64) {
+	info, err := f.Memory.Stat(path)
+	if err != nil {
+		return 0
+	}
+	if !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := f.Memory.List(path)
+	for _, name := range names {
+		byteCount += f.sumFileSizes(f.PathJoin(path, name))
+	}
+	return byteCount
+}
