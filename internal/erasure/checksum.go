@@ -43,11 +43,17 @@ func (s *Stripe) VerifyChunk(index protocol.Slot, stored []byte) bool {
 
 // VerifyFragment reports whether fragment is the whole, intact fragment index.
 func (l *Layout) VerifyFragment(index protocol.Slot, fragment []byte) bool {
-	if int64(len(fragment)) != l.GetFragmentSize() {
-		return false
-	}
-	for stripe := range l.Stripes() {
-		if !stripe.VerifyChunk(index, fragment[stripe.FragmentOffset:][:stripe.GetStoredLength()]) {
+	return int64(len(fragment)) == l.GetFragmentSize() && l.VerifyRange(index, 0, fragment)
+}
+
+// VerifyRange reports whether every whole chunk in data, the bytes of fragment index from offset on, is intact.
+func (l *Layout) VerifyRange(index protocol.Slot, offset int64, data []byte) bool {
+	for stripe, exists := l.FindStripeInFragment(offset); exists; stripe, exists = l.GetNextStripe(stripe) {
+		start := int(stripe.FragmentOffset - offset)
+		if start+stripe.GetStoredLength() > len(data) {
+			break
+		}
+		if start >= 0 && !stripe.VerifyChunk(index, data[start:][:stripe.GetStoredLength()]) {
 			return false
 		}
 	}

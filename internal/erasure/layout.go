@@ -117,19 +117,30 @@ func (l *Layout) GetNextStripe(stripe Stripe) (_ Stripe, exists bool) {
 
 // FindStripe returns the stripe that contains the byte at offset, if the object has that byte.
 func (l *Layout) FindStripe(offset int64) (_ Stripe, exists bool) {
+	return l.findStripe(offset, func(partSize int64) int64 { return partSize }, MaxStripeLength)
+}
+
+// FindStripeInFragment returns the stripe whose stored chunk contains the byte at fragmentOffset.
+func (l *Layout) FindStripeInFragment(fragmentOffset int64) (_ Stripe, exists bool) {
+	return l.findStripe(fragmentOffset, getPartFragmentSize, MaxChunkLength+ChecksumLength)
+}
+
+// findStripe takes an offset in a byte string in which a full stripe has stripeLength.
+func (l *Layout) findStripe(offset int64, getPartLength func(partSize int64) int64, stripeLength int64) (_ Stripe, exists bool) {
 	var stripe Stripe
 	for ; offset >= 0 && stripe.runIndex < l.getRunCount(); stripe.runIndex++ {
 		run := l.getRun(stripe.runIndex)
-		partFragmentSize, offsetInRun := getPartFragmentSize(run.Size), offset-stripe.ObjectOffset
-		if runSize := int64(run.Count) * run.Size; offsetInRun >= runSize {
-			stripe.ObjectOffset += runSize
-			stripe.FragmentOffset += int64(run.Count) * partFragmentSize
-			continue
+		partLength := getPartLength(run.Size)
+		stripe.partIndex = int64(run.Count)
+		if exists = offset < stripe.partIndex*partLength; exists {
+			stripe.partIndex, stripe.number = offset/partLength, offset%partLength/stripeLength
 		}
-		stripe.partIndex, stripe.number = offsetInRun/run.Size, offsetInRun%run.Size/MaxStripeLength
 		stripe.ObjectOffset += stripe.partIndex*run.Size + stripe.number*MaxStripeLength
-		stripe.FragmentOffset += stripe.partIndex*partFragmentSize + stripe.number*(MaxChunkLength+ChecksumLength)
-		return l.resolveStripe(stripe), true
+		stripe.FragmentOffset += stripe.partIndex*getPartFragmentSize(run.Size) + stripe.number*(MaxChunkLength+ChecksumLength)
+		if exists {
+			return l.resolveStripe(stripe), true
+		}
+		offset -= stripe.partIndex * partLength
 	}
 	return Stripe{}, false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
@@ -47,7 +48,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 		if !mayBlock {
 			return nil, engine.ErrWouldBlock
 		}
-		reader, err := s.store.OpenFragment(key, fragment)
+		reader, err := s.openFragment(key, fragment)
 		if err != nil {
 			return nil, err
 		}
@@ -59,6 +60,26 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 		return s.store.ReadFragment(data, key, fragment)
 	}
 	return s.store.TryReadFragment(data, key, fragment)
+}
+
+// openFragment is a fragment of a stream.
+type openFragment struct {
+	*engine.FragmentReader
+	// layout is nil if the server lacks the marker of the fragment's version.
+	layout *erasure.Layout
+}
+
+func (s *Server) openFragment(key string, fragment *protocol.Fragment) (*openFragment, error) {
+	state, err := s.store.GetState(key)
+	if err != nil {
+		return nil, err
+	}
+	open := new(openFragment)
+	if state.State.IsLive() && state.State.ID.Version.ID == fragment.Version {
+		open.layout = new(erasure.NewLayout(state.State.Marker))
+	}
+	open.FragmentReader, err = s.store.OpenFragment(key, fragment)
+	return open, err
 }
 
 // omitFragment withdraws an unreadable fragment from the report. The store has marked it as damaged.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/storage/engine"
 )
 
 const (
@@ -26,7 +25,7 @@ type fragmentID struct {
 
 // stream holds the fragments that one read has pinned. streamTable.mutex guards its fields.
 type stream struct {
-	readers map[fragmentID]*engine.FragmentReader
+	readers map[fragmentID]*openFragment
 	expiry  *time.Timer
 	// referenceCount counts the table and each window in progress. The last one closes the readers.
 	referenceCount int
@@ -52,7 +51,7 @@ func newStreamTable(maxStreams int, idleTimeout time.Duration) *streamTable {
 }
 
 // addFragment takes ownership of reader, even if it fails.
-func (t *streamTable) addFragment(id protocol.StreamID, fragment fragmentID, reader *engine.FragmentReader) error {
+func (t *streamTable) addFragment(id protocol.StreamID, fragment fragmentID, reader *openFragment) error {
 	isRetained, err := t.retainReader(id, fragment, reader)
 	if !isRetained {
 		reader.Close()
@@ -60,7 +59,7 @@ func (t *streamTable) addFragment(id protocol.StreamID, fragment fragmentID, rea
 	return err
 }
 
-func (t *streamTable) retainReader(id protocol.StreamID, fragment fragmentID, reader *engine.FragmentReader) (isRetained bool, err error) {
+func (t *streamTable) retainReader(id protocol.StreamID, fragment fragmentID, reader *openFragment) (isRetained bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open := t.streams[id]
@@ -70,7 +69,7 @@ func (t *streamTable) retainReader(id protocol.StreamID, fragment fragmentID, re
 	case open == nil && len(t.streams) == t.maxStreams, open != nil && len(open.readers) == maxStreamFragments:
 		return false, errTooManyStreams
 	case open == nil:
-		open = &stream{readers: map[fragmentID]*engine.FragmentReader{}, referenceCount: 1}
+		open = &stream{readers: map[fragmentID]*openFragment{}, referenceCount: 1}
 		open.expiry = time.AfterFunc(t.idleTimeout, func() { t.removeStream(id) })
 		t.streams[id] = open
 	}
@@ -80,7 +79,7 @@ func (t *streamTable) retainReader(id protocol.StreamID, fragment fragmentID, re
 
 // acquireReader restarts the idle timeout and returns an open fragment, or nil. The reader stays
 // valid until releaseStream.
-func (t *streamTable) acquireReader(id protocol.StreamID, fragment fragmentID) (*stream, *engine.FragmentReader) {
+func (t *streamTable) acquireReader(id protocol.StreamID, fragment fragmentID) (*stream, *openFragment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open := t.streams[id]

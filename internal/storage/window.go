@@ -6,7 +6,6 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
-	"ecstore/internal/storage/engine"
 )
 
 // windowRead is one wire.StreamWindow in progress. It holds a reference to stream until finish.
@@ -15,7 +14,7 @@ type windowRead struct {
 	call   rpc.Call
 	window wire.StreamWindow
 	stream *stream
-	reader *engine.FragmentReader
+	reader *openFragment
 	status protocol.Status
 }
 
@@ -64,9 +63,20 @@ func (w *windowRead) AppendTo(destination []byte) []byte {
 		data := frame[len(frame) : len(frame)+w.window.Length]
 		length, err := w.reader.ReadAt(data, w.window.Offset)
 		if length == len(data) {
+			// The receiver verifies too, and uses the intact chunks.
+			if layout := w.reader.layout; layout != nil && !layout.VerifyRange(w.window.Index, w.window.Offset, data) {
+				w.reportCorruption()
+			}
 			return frame[:len(frame)+length]
 		}
 		w.status = w.server.classifyError("", fmt.Errorf("window offset=%d length=%d of fragment_size=%d: %w", w.window.Offset, len(data), w.reader.Size(), err))
 	}
 	return wire.AppendStreamData(destination, wire.StreamData{Status: w.status})
+}
+
+func (w *windowRead) reportCorruption() {
+	w.server.metrics.corruptFragmentCount.Add(1)
+	if err := w.reader.MarkDamaged(fmt.Errorf("the window at offset=%d has a chunk that fails its checksum", w.window.Offset)); err != nil {
+		w.server.logWarning("cannot mark a fragment as damaged", "", err)
+	}
 }

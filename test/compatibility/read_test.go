@@ -67,11 +67,8 @@ func requireIntactStore(t *testing.T, directory string) {
 	require.NoError(t, recovery.Damage)
 	require.Positive(t, recovery.ReplayedRecordCount)
 	require.Positive(t, disk.GetStats().LiveBytes)
-	require.NoError(t, disk.Scrub(t.Context(), engine.ScrubOptions{
-		OnDamage: func(key string, _ protocol.PartitionID, _ protocol.Fragment, cause error) {
-			t.Errorf("key=%q: %v", key, cause)
-		},
-	}))
+	require.NoError(t, disk.Scrub(t.Context(), engine.ScrubOptions{}))
+	require.Zero(t, disk.GetStats().DamagedFragmentCount)
 }
 
 func TestClusterServesEveryObject(t *testing.T) {

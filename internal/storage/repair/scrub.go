@@ -9,23 +9,29 @@ import (
 )
 
 const (
-	// scrubPeriod is the time between the starts of two scrubs that nobody requested.
+	// scrubPeriod is the uptime from the start of a scrub to that of the next, unless one is requested.
 	scrubPeriod = 30 * 24 * time.Hour
 	// periodicScrubCost multiplies what such a scrub is charged, which leaves it a quarter of the rate.
 	periodicScrubCost = 4
 	// scrubSaveInterval bounds the work that a restart repeats.
 	scrubSaveInterval = time.Minute
+	// scrubAgeSaveInterval is the interval at which an idle server stores scrubState.age.
+	scrubAgeSaveInterval = 10 * time.Minute
+	scrubAgeRecord       = "scrub-age"
 )
 
 var errScrubRequested = errors.New("a newer scrub was requested")
 
 // scrubState is the durable progress of scrubbing.
 type scrubState struct {
-	// generation is the request that the latest scrub serves, and completed the newest one served.
+	// generation is the request that the latest scrub serves, and completed the latest one served. They are
+	// compared only for equality, because a restore of the control plane lowers its generation.
 	generation, completed uint64
-	started               time.Time
-	isRunning             bool
-	nextKey               string
+	// started is only stored. age, which decides, is the uptime since then, as of the uptime ageUpdated.
+	started         time.Time
+	age, ageUpdated time.Duration
+	isRunning       bool
+	nextKey         string
 }
 
 func (s *Service) loadScrubState() (state scrubState, err error) {
@@ -33,14 +39,39 @@ func (s *Service) loadScrubState() (state scrubState, err error) {
 		state.generation, state.completed, state.started = r.ReadUvarint(), r.ReadUvarint(), time.Unix(r.ReadSize(), 0)
 		state.isRunning, state.nextKey = r.ReadBool(), r.ReadString(wire.MaxKeyLength)
 	})
+	if err != nil {
+		return scrubState{}, err
+	}
+	// A directory of a release without the age record has only the wall clock to go by.
+	if !state.started.IsZero() {
+		state.age = min(max(time.Since(state.started), 0), scrubPeriod)
+	}
+	// A restart counts as a whole interval, so that frequent restarts cannot postpone the scrub.
+	err = s.decodeRecord(scrubAgeRecord, func(r *wire.Reader) { state.age = time.Duration(r.ReadSize()) + scrubAgeSaveInterval })
 	return state, err
+}
+
+func (state *scrubState) updateAge(uptime time.Duration) {
+	state.age, state.ageUpdated = state.age+uptime-state.ageUpdated, uptime
+}
+
+// startIfDue begins a scrub from the first key, if one is requested or the period has passed.
+func (state *scrubState) startIfDue(requested uint64, uptime time.Duration) {
+	if state.updateAge(uptime); requested != state.generation || !state.isRunning && state.age >= scrubPeriod {
+		*state = scrubState{generation: requested, completed: state.completed, started: time.Now(), ageUpdated: uptime, isRunning: true}
+	}
 }
 
 // saveScrubState tolerates a failure, which only makes the next boot repeat some work.
 func (s *Service) saveScrubState(state *scrubState) {
 	value := wire.AppendUvarint(wire.AppendUvarint(nil, state.generation), state.completed)
-	value = wire.AppendBool(wire.AppendUvarint(value, uint64(state.started.Unix())), state.isRunning)
-	if err := s.putRecord(scrubRecord, wire.AppendString(value, state.nextKey)); err != nil {
+	value = wire.AppendBool(wire.AppendUvarint(value, uint64(max(state.started.Unix(), 0))), state.isRunning)
+	state.updateAge(s.Server.Now().Uptime)
+	err := s.putRecord(scrubRecord, wire.AppendString(value, state.nextKey))
+	if err == nil {
+		err = s.putRecord(scrubAgeRecord, wire.AppendUvarint(nil, uint64(state.age)))
+	}
+	if err != nil {
 		s.recordFailure("storing the scrub progress", err)
 	}
 }
@@ -48,23 +79,23 @@ func (s *Service) saveScrubState(state *scrubState) {
 // runScrubs verifies every fragment once per scrubPeriod, and whenever an operator requests it.
 func (s *Service) runScrubs() {
 	state, err := s.loadScrubState()
-	if err != nil || state.started.IsZero() {
-		state = scrubState{started: time.Now()}
-		s.saveScrubState(&state)
+	if err != nil {
+		s.recordFailure("loading the scrub progress", err)
 	}
-	for delay := time.Duration(0); s.waitFor(s.scrubDue, delay); {
-		s.metrics.scrubGeneration.Store(state.completed)
-		requested := s.Control.GetSettings().ScrubGeneration
-		if delay = time.Until(state.started.Add(scrubPeriod)); requested > state.generation || !state.isRunning && delay <= 0 {
-			state = scrubState{generation: max(requested, state.generation), completed: state.completed, started: time.Now(), isRunning: true}
-		}
-		if !state.isRunning {
+	s.metrics.scrubGeneration.Store(state.completed)
+	for delay, saved := time.Duration(0), time.Now(); s.waitFor(s.scrubDue, delay); {
+		if state.startIfDue(s.Control.GetSettings().ScrubGeneration, s.Server.Now().Uptime); !state.isRunning {
+			if delay = scrubAgeSaveInterval - time.Since(saved); delay <= 0 {
+				saved = time.Now()
+				s.saveScrubState(&state)
+			}
 			continue
 		}
 		switch err := s.scrubStore(&state); {
 		case err == nil:
 			state.completed, state.isRunning, state.nextKey, delay = state.generation, false, "", 0
 			s.saveScrubState(&state)
+			s.metrics.scrubGeneration.Store(state.completed)
 		case errors.Is(err, errScrubRequested):
 			delay = 0
 		default:
@@ -83,6 +114,8 @@ func (s *Service) scrubStore(state *scrubState) error {
 	s.metrics.scrubProgressBytes.Store(0)
 	s.metrics.isScrubbing.Store(true)
 	defer s.metrics.isScrubbing.Store(false)
+	countBefore := s.store.GetStats().DamagedFragmentCount
+	defer func() { s.metrics.damagedFragmentCount.Add(s.store.GetStats().DamagedFragmentCount - countBefore) }()
 	return s.store.Scrub(s.ctx, engine.ScrubOptions{
 		Start: state.nextKey,
 		Pace: func(key string, byteCount int) error {
@@ -92,7 +125,7 @@ func (s *Service) scrubStore(state *scrubState) error {
 				saved = time.Now()
 				s.saveScrubState(state)
 			}
-			if s.Control.GetSettings().ScrubGeneration > state.generation {
+			if s.Control.GetSettings().ScrubGeneration != state.generation {
 				return errScrubRequested
 			}
 			return s.pacer.wait(s.ctx, cost*(byteCount+requestCost))
