@@ -24,6 +24,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	route := protocol.Route{Key: key, Partition: partition, Assignment: *assignment, Sender: r, NonVoters: assignment.Joining}
 	r.cluster, r.lane, r.partition, r.joining = cluster, lane, partition, assignment.Joining
 
+	clear(r.Nodes[protocol.SlotCount:])
 	slowness := conditionSlowReads
 	if purpose == PurposeWrite {
 		slowness = conditionSlowWrites
@@ -76,4 +77,12 @@ func (r *Run) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) (
 		}
 	}
 	return routed
+}
+
+// BindSource implements protocol.Sender.
+func (r *Run) BindSource(source protocol.Slot, node protocol.NodeID) bool {
+	r.Nodes[source] = r.cluster.GetNode(node)
+	// Its replica state says nothing about the partitions that it still holds.
+	r.joining.Add(source)
+	return r.Nodes[source] != nil
 }

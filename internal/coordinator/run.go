@@ -37,10 +37,10 @@ type Run struct {
 	resultSent bool
 	now        time.Duration
 	schedule   schedule
-	sentAt     [protocol.SlotCount]time.Duration
+	sentAt     [protocol.MaxSourceCount]time.Duration
 	contacted  protocol.SlotSet
 	// reroutes counts the changes of each slot's server, and so identifies the calls to a former one.
-	reroutes    [protocol.SlotCount]uint8
+	reroutes    [protocol.MaxSourceCount]uint8
 	outstanding [trafficClassCount]protocol.SlotSet
 	// answered holds the slots that replied in each class.
 	answered [trafficClassCount]protocol.SlotSet
@@ -54,13 +54,13 @@ type Run struct {
 	result    chan struct{}
 	timer     *time.Timer
 
-	// Nodes is set by Prepare and Reroute. An entry is nil if the map lacks that server.
-	Nodes [protocol.SlotCount]*Node
+	// Nodes is set by Prepare, Reroute and BindSource. An entry is nil if the map lacks that server.
+	Nodes [protocol.MaxSourceCount]*Node
 	// Attacher and Recycler may be nil.
 	Attacher Attacher
 	Recycler Recycler
 
-	heldReplies [protocol.SlotCount]heldReply
+	heldReplies [protocol.MaxSourceCount]heldReply
 }
 
 // event is the working memory of one call into an Operation. It is pooled, because the one that a

@@ -110,6 +110,8 @@ func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
 	require.Equal(t, "second", servers[0].State.Values[RegisterHeaders])
 }
 
+func (q *requestQueue) BindSource(Slot, NodeID) bool { return false }
+
 func (q *requestQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }
 
 // The delete chooses its timestamp before the header update, and commits after it.

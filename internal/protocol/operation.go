@@ -35,6 +35,9 @@ type Sender interface {
 	// Reroute drops the outstanding calls to slots, without any event, and sends later ones to their
 	// servers in assignment. It returns those of slots whose server it knows.
 	Reroute(assignment *Assignment, slots SlotSet) (routed SlotSet)
+	// BindSource makes source, from SlotCount to MaxSourceCount-1, stand for the former holder node in
+	// later calls. It returns false if it does not know that server.
+	BindSource(source Slot, node NodeID) bool
 }
 
 // Timer is a time event of an Operation.

@@ -26,6 +26,7 @@ func (h *healthyRead) Send(slot Slot, _ Tag, _ *Request) bool {
 	return true
 }
 
+func (h *healthyRead) BindSource(Slot, NodeID) bool                    { return false }
 func (h *healthyRead) Reroute(*Assignment, SlotSet) SlotSet            { return 0 }
 func (h *healthyRead) NeedsBytes(State) bool                           { return true }
 func (h *healthyRead) AcceptFragment(Slot, *State, *FragmentData) bool { return true }

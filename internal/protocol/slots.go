@@ -27,14 +27,16 @@ const (
 	MaxRequestsPerSlot = 2
 	// MaxReadRequests bounds the requests of one read.
 	MaxReadRequests = MaxRequestsPerSlot * SlotCount
+	// MaxSourceCount bounds the sources of one operation: the 14 slots, and the former holders that it asks.
+	MaxSourceCount = MaxReadRequests
 )
 
 // Slot is a position in a partition, from 0 to SlotCount-1. It also names a fragment index,
-// because slot i is the home of fragment i.
+// because slot i is the home of fragment i. Larger values name former holders; see Sender.BindSource.
 type Slot uint8
 
-// SlotSet is a set of slots or of fragment indexes.
-type SlotSet uint16
+// SlotSet is a set of slots, of sources or of fragment indexes.
+type SlotSet uint32
 
 // AllSlots contains every slot.
 const AllSlots SlotSet = 1<<SlotCount - 1
@@ -49,10 +51,10 @@ func (s *SlotSet) Add(slot Slot) { *s |= 1 << slot }
 func (s *SlotSet) Remove(slot Slot) { *s &^= 1 << slot }
 
 // Count returns the number of slots in the set.
-func (s SlotSet) Count() int { return bits.OnesCount16(uint16(s)) }
+func (s SlotSet) Count() int { return bits.OnesCount32(uint32(s)) }
 
 // GetLowest returns the lowest slot of a set that is not empty.
-func (s SlotSet) GetLowest() Slot { return Slot(bits.TrailingZeros16(uint16(s))) }
+func (s SlotSet) GetLowest() Slot { return Slot(bits.TrailingZeros32(uint32(s))) }
 
 // All yields the slots in ascending order.
 func (s SlotSet) All() iter.Seq[Slot] {

@@ -21,6 +21,8 @@ func (q *landQueue) Send(slot Slot, tag Tag, _ *Request) bool {
 	return true
 }
 
+func (q *landQueue) BindSource(Slot, NodeID) bool { return false }
+
 func (q *landQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }
 
 // Wrong hints and early hedges send handoff fragments that prove unnecessary. They must not use up

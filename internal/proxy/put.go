@@ -100,7 +100,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 	}
 	call.run.Attacher, call.run.Recycler = &call.encoder, call
 	route := call.run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
-	for slot, node := range &call.run.Nodes {
+	for slot, node := range call.run.Nodes[:protocol.SlotCount] {
 		if pieceNodes != nil && pieceNodes[slot] != node {
 			options.Placements[slot] = 0 // The slot moved during the upload.
 		}

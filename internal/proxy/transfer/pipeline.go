@@ -46,7 +46,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 		return nil, protocol.Placements{}, err
 	}
 	p := &pipeline{
-		nodes: run.Nodes, started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
+		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
 		request: protocol.Request{
 			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: key,
 			Fragment: protocol.Upload{Version: version},

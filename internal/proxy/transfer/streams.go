@@ -9,7 +9,7 @@ import (
 
 // Streams identifies the streams that one read may have opened.
 type Streams struct {
-	Nodes [protocol.SlotCount]*coordinator.Node
+	Nodes [protocol.MaxSourceCount]*coordinator.Node
 	Route protocol.Route
 	// ControlLane carries opens and closes in the order of the read's requests, and DataLane bytes.
 	ControlLane, DataLane rpc.Lane

@@ -73,7 +73,7 @@ func (c *cluster) countPastHolders(k *key, version protocol.Version) (count int)
 
 // checkBudget counts the requests of a read, and the rare branches that they show.
 func (r *clientRequest) checkBudget(spare protocol.SlotSet) {
-	var requestCounts [protocol.SlotCount]int
+	var requestCounts [protocol.MaxSourceCount]int
 	c := r.cluster
 	for _, call := range r.driver.calls {
 		if !call.isUnsent {

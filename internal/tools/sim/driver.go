@@ -40,6 +40,8 @@ type driver struct {
 	key         *key
 	operation   protocol.Operation
 	assignment  protocol.Assignment
+	// formerHolders holds the sources from protocol.SlotCount on.
+	formerHolders [protocol.MaxSourceCount - protocol.SlotCount]protocol.NodeID
 	// joining holds the slots that are joining in any assignment that the Operation has seen.
 	joining protocol.SlotSet
 	// replyTimeout and deadline are in the owner's clock. replyTimeout becomes deadline after its last event.
@@ -145,7 +147,7 @@ func (d *driver) markSlow() {
 // Send implements protocol.Sender.
 func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
 	c := d.owner.cluster
-	s := c.getServer(d.assignment.Nodes[slot])
+	s := c.getServer(d.getSourceNode(slot))
 	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now, sentUptime: d.owner.getUptime()}
 	if request.NeedsDeadline() {
 		call.request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
@@ -173,6 +175,19 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 		c.transmit(m)
 	}
 	return true
+}
+
+// BindSource implements protocol.Sender.
+func (d *driver) BindSource(source protocol.Slot, node protocol.NodeID) bool {
+	d.formerHolders[source-protocol.SlotCount] = node
+	return true
+}
+
+func (d *driver) getSourceNode(source protocol.Slot) protocol.NodeID {
+	if source < protocol.SlotCount {
+		return d.assignment.Nodes[source]
+	}
+	return d.formerHolders[source-protocol.SlotCount]
 }
 
 // Reroute implements protocol.Sender.
