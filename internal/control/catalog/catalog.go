@@ -5,7 +5,10 @@ package catalog
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
+
+	"ecstore/internal/base/format"
 )
 
 // Any other error of a Catalog means that the control plane is unreachable, and is retryable.
@@ -19,18 +22,45 @@ var (
 // Bucket is the configuration of one bucket. A Bucket returned by a Catalog is immutable, and a
 // change yields a new pointer, so callers may cache what they derive from it.
 type Bucket struct {
-	Name    string    `json:"name"`
+	Name string `json:"name"`
+	// ID distinguishes the buckets that have had Name. It is empty in a bucket created at cluster version 1.
+	ID      string    `json:"id,omitempty"`
 	Created time.Time `json:"created"`
 	// Policy and CORS are the documents as the client sent them, or empty.
 	Policy     string `json:"policy,omitempty"`
 	CORS       string `json:"cors,omitempty"`
 	PublicRead bool   `json:"public_read,omitempty"`
-	// ConfigurationVersion counts the changes of Policy, CORS and PublicRead.
+	// Tags has the form of x-amz-tagging.
+	Tags string `json:"tags,omitempty"`
+	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead and Tags.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`
 	// DeletionCount counts the deletions that have begun, canceled ones included.
 	DeletionCount int `json:"deletion_count,omitempty"`
+}
+
+// IsValidBucketName accepts lower-case DNS names of 3 to 63 characters.
+func IsValidBucketName(name string) bool {
+	for label := range strings.SplitSeq(name, ".") {
+		for _, c := range []byte(label) {
+			if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
+				return false
+			}
+		}
+		if label == "" || label[0] == '-' || label[len(label)-1] == '-' {
+			return false
+		}
+	}
+	return len(name) >= 3 && len(name) <= 63
+}
+
+// FormatKey returns the store key of the S3 object key.
+func (b *Bucket) FormatKey(key string) string {
+	if b.ID == "" {
+		return b.Name + "/" + key
+	}
+	return b.Name + ":" + b.ID + "/" + key
 }
 
 // AccessKey is one credential. It is immutable, like Bucket.
@@ -40,13 +70,32 @@ type AccessKey struct {
 	Description string    `json:"description,omitempty"`
 	Created     time.Time `json:"created"`
 	ReadOnly    bool      `json:"read_only,omitempty"`
-	// Buckets, if not empty, lists the only buckets that the key may use.
+	// Buckets, if not empty, restricts the key to the objects in these scopes. A scope is BUCKET or BUCKET/PREFIX/.
 	Buckets []string `json:"buckets,omitempty"`
+	// Expires, if not zero, is the time from which the key is refused.
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// IsExpired reports whether now has reached Expires.
+func (k *AccessKey) IsExpired(now time.Time) bool {
+	return !k.Expires.IsZero() && !now.Before(k.Expires)
+}
+
+// MatchScopes reports whether a scope is in the named bucket, and whether one contains its object key.
+func (k *AccessKey) MatchScopes(bucketName, key string) (coversBucket, coversKey bool) {
+	for _, scope := range k.Buckets {
+		if name, prefix, hasPrefix := strings.Cut(scope, "/"); name == bucketName && (!hasPrefix || strings.HasSuffix(prefix, "/")) {
+			coversBucket, coversKey = true, coversKey || strings.HasPrefix(key, prefix)
+		}
+	}
+	return coversBucket, coversKey
 }
 
 // Catalog holds buckets and access keys. GetBucket and GetAccessKey answer from local memory,
 // without locks or allocation, and ask the control plane only about a name that they do not know.
 type Catalog interface {
+	// GetClusterVersion returns the highest format version whose fields a caller may set.
+	GetClusterVersion() format.Version
 	GetAccessKey(ctx context.Context, id string) (*AccessKey, error)
 	GetBucket(ctx context.Context, name string) (*Bucket, error)
 	ListBuckets(ctx context.Context) ([]*Bucket, error)

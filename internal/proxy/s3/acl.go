@@ -1,11 +1,15 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
+	"slices"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/httpserver"
+	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 )
 
@@ -55,10 +59,10 @@ func (r *request) parseACL() (isPublicRead bool, err error) {
 		return false, err
 	}
 	for _, grant := range document.Grants {
-		if grant.Grantee.URI == allUsersURI && grant.Permission == "READ" && r.key == "" {
+		if grant.Grantee.URI == allUsersURI && grant.Permission == "READ" {
 			isPublicRead = true
 		} else if grant.Grantee.ID != ownerID || grant.Permission != "FULL_CONTROL" {
-			return false, s3err.NotImplemented.Errorf("only the private ACL and, for buckets, public-read are supported")
+			return false, s3err.NotImplemented.Errorf("only the ACLs private and public-read are supported")
 		}
 	}
 	return isPublicRead, nil
@@ -81,9 +85,21 @@ func (s *Server) getObjectACL(r *request) error {
 	return r.sendACL(false)
 }
 
-// putObjectACL accepts only the private ACL, which every object already has.
+func (r *request) hasPublicReadHeader() bool {
+	return slices.Contains(r.Headers, httpserver.Header{Name: "x-amz-acl", Value: "public-read"})
+}
+
+// checkObjectACL accepts public-read only where it changes nothing, because objects store no ACL.
+func (s *Server) checkObjectACL(r *request, isPublicRead bool) error {
+	if isPublicRead && r.key != "" && !s.isAllowed(nil, r.bucket, policy.GetObject, r.key) {
+		return s3err.NotImplemented.Errorf("the ACL public-read requires a bucket policy that grants s3:GetObject on key %.64q", r.key)
+	}
+	return nil
+}
+
 func (s *Server) putObjectACL(r *request) error {
-	if _, err := r.parseACL(); err != nil {
+	isPublicRead, err := r.parseACL()
+	if err = cmp.Or(err, s.checkObjectACL(r, isPublicRead)); err != nil {
 		return err
 	}
 	if _, err := s.readObject(r, object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true}); err != nil {

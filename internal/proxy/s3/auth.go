@@ -2,18 +2,15 @@ package s3
 
 import (
 	"context"
-	"slices"
 	"strings"
+	"time"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/proxy/s3/uri"
 )
-
-var errAccessDenied = s3err.AccessDenied.Errorf("Access Denied")
 
 // authenticate sets r.accessKey if the request has a valid signature, and leaves it nil if the
 // request has none.
@@ -29,6 +26,9 @@ func (s *Server) authenticate(r *request) (err error) {
 		}
 		if err := s.verifier.Verify(&signed, &r.signature, accessKey.Secret); err != nil {
 			return err
+		}
+		if accessKey.IsExpired(r.now) {
+			return s3err.InvalidAccessKeyID.Errorf("the access key expired at %s", accessKey.Expires.Format(time.RFC3339))
 		}
 		r.accessKey = accessKey
 	}
@@ -56,37 +56,8 @@ func (r *request) copyQueryHeaders() error {
 	return nil
 }
 
-// isAuthorized reports whether the caller may perform r.operation.
-func (s *Server) isAuthorized(r *request) bool {
-	switch {
-	case r.bucketName == "":
-		return r.accessKey != nil
-	case r.isWrite():
-		return canUseBucket(r.accessKey, r.bucketName) && !r.accessKey.ReadOnly
-	case r.key == "":
-		return s.canRead(r.accessKey, r.bucket, r.operation.action, r.query.Get("prefix"))
-	}
-	action := r.operation.action
-	if _, hasVersion := r.query.Lookup("versionId"); hasVersion && action == policy.GetObject {
-		action = policy.GetObjectVersion
-	}
-	return s.canRead(r.accessKey, r.bucket, action, r.key)
-}
-
-// canRead accepts a nil accessKey. subject has the meaning that it has for policy.Policy.Allows.
-func (s *Server) canRead(accessKey *catalog.AccessKey, bucket *catalog.Bucket, action policy.Action, subject string) bool {
-	// As in AWS, the public-read ACL of a bucket opens its listings, not its objects.
-	return canUseBucket(accessKey, bucket.Name) ||
-		bucket.PublicRead && (action == policy.ListBucket || action == policy.ListVersions) ||
-		s.getRules(bucket).policy.Allows(action, subject)
-}
-
-func canUseBucket(accessKey *catalog.AccessKey, bucketName string) bool {
-	return accessKey != nil && (len(accessKey.Buckets) == 0 || slices.Contains(accessKey.Buckets, bucketName))
-}
-
 func (s *Server) getBucket(name string) (*catalog.Bucket, error) {
-	if !isValidBucketName(name) {
+	if !catalog.IsValidBucketName(name) {
 		return nil, convertCatalogError(catalog.ErrNoSuchBucket)
 	}
 	bucket, err := s.config.Catalog.GetBucket(context.Background(), name)

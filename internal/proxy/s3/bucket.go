@@ -11,37 +11,31 @@ import (
 	"strings"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 )
 
-// isValidBucketName accepts lower-case DNS names of 3 to 63 characters.
-func isValidBucketName(name string) bool {
-	for label := range strings.SplitSeq(name, ".") {
-		for _, c := range []byte(label) {
-			if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
-				return false
-			}
-		}
-		if label == "" || label[0] == '-' || label[len(label)-1] == '-' {
-			return false
-		}
-	}
-	return len(name) >= 3 && len(name) <= 63
-}
-
 func (s *Server) createBucket(r *request) error {
-	if _, err := netip.ParseAddr(r.bucketName); err == nil || !isValidBucketName(r.bucketName) {
+	if _, err := netip.ParseAddr(r.bucketName); err == nil || !catalog.IsValidBucketName(r.bucketName) {
 		return s3err.InvalidBucketName.Errorf("bucket name %.64q must be a lower-case DNS name of 3 to 63 characters", r.bucketName)
 	}
-	if err := s.checkBucketConfiguration(r); err != nil {
+	tags, err := s.parseBucketConfiguration(r)
+	if err != nil {
 		return err
 	}
-	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.Headers.Get("x-amz-acl") == "public-read"}
-	err := s.config.Catalog.CreateBucket(context.Background(), bucket)
+	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.hasPublicReadHeader(), Tags: tags}
+	if isAllowedByKey(r.accessKey, bucket.Name, policy.CreateBucket, "") {
+		err = s.config.Catalog.CreateBucket(context.Background(), bucket)
+	} else if _, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name); err == nil {
+		err = catalog.ErrBucketExists
+	} else if errors.Is(err, catalog.ErrNoSuchBucket) {
+		return errAccessDenied
+	}
 	if errors.Is(err, catalog.ErrBucketExists) && s.config.Region == DefaultRegion {
 		// In this region AWS accepts the repeated creation of a bucket. It would also reset the
-		// ACL; the request is refused instead if that would change anything.
-		if existing, getError := s.getBucket(r.bucketName); getError == nil && existing.PublicRead == bucket.PublicRead {
+		// ACL; the request is refused instead if it would change anything.
+		if existing, getError := s.getBucket(r.bucketName); getError == nil && existing.PublicRead == bucket.PublicRead && (tags == "" || tags == existing.Tags) {
 			err = nil
 		}
 	}
@@ -52,26 +46,28 @@ func (s *Server) createBucket(r *request) error {
 	return r.sendStatus(http.StatusOK)
 }
 
-func (s *Server) checkBucketConfiguration(r *request) error {
+// parseBucketConfiguration checks the body of CreateBucket, and returns the value of catalog.Bucket.Tags.
+func (s *Server) parseBucketConfiguration(r *request) (tags string, _ error) {
 	body, err := r.readBody(maxDocumentSize)
 	if err != nil || len(body) == 0 {
-		return err
+		return "", err
 	}
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
+		Tags               metadata.TagSet
 		Unsupported        []xml.Name `xml:",any"`
 	}
 	if err := decodeXML(body, &configuration); err != nil {
-		return err
+		return "", err
 	}
 	if len(configuration.Unsupported) > 0 {
-		return s3err.NotImplemented.Errorf("element %.64q is not supported", configuration.Unsupported[0].Local)
+		return "", s3err.NotImplemented.Errorf("element %.64q is not supported", configuration.Unsupported[0].Local)
 	}
 	if region := configuration.LocationConstraint; region != "" && region != s.config.Region {
-		return s3err.IllegalLocationConstraintException.Errorf("LocationConstraint is %.64q, but the region is %q", region, s.config.Region)
+		return "", s3err.IllegalLocationConstraintException.Errorf("LocationConstraint is %.64q, but the region is %q", region, s.config.Region)
 	}
-	return nil
+	return s.encodeBucketTags(&configuration.Tags)
 }
 
 func (s *Server) headBucket(r *request) error {
@@ -106,7 +102,7 @@ func (s *Server) listBuckets(r *request) error {
 	isRegionSelected := cmp.Or(r.query.Get("bucket-region"), s.config.Region) == s.config.Region
 	var listed []bucketElement
 	for _, bucket := range buckets {
-		if isRegionSelected && bucket.Name > marker && strings.HasPrefix(bucket.Name, document.Prefix) && canUseBucket(r.accessKey, bucket.Name) {
+		if isRegionSelected && bucket.Name > marker && strings.HasPrefix(bucket.Name, document.Prefix) && isAllowedByKey(r.accessKey, bucket.Name, policy.ProbeBucket, "") {
 			listed = append(listed, bucketElement{bucket.Name, formatXMLTime(bucket.Created), s.config.Region})
 		}
 	}

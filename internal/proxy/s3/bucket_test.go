@@ -81,7 +81,7 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", target, "new"))
 	}
 	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles/a", "", `If-Match: "x"`))
-	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles?tagging", ""))
+	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles?website", ""))
 	f.requireError(400, "InvalidArgument", f.sendSigned("PUT", "/tiles/a?partNumber=1", "new"))
 	f.requireError(405, "MethodNotAllowed", f.sendSigned("PATCH", "/tiles/a", "new"))
 	require.Equal(t, "old", f.sendSigned("GET", "/tiles/a?versionId=null", "").body)

@@ -23,7 +23,7 @@ type listing struct {
 
 func (r *request) parseListing(markerName, limitName string) (l listing, err error) {
 	l = listing{
-		bucketPrefix: object.FormatKey(r.bucketName, ""), prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter"),
+		bucketPrefix: r.bucket.FormatKey(""), prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter"),
 		encodingType: r.query.Get("encoding-type"), marker: r.query.Get(markerName),
 	}
 	for _, name := range []string{"prefix", "delimiter", markerName} {

@@ -9,7 +9,6 @@ import (
 	"unicode/utf8"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -40,6 +39,8 @@ type request struct {
 	accessKey *catalog.AccessKey
 	// bucket is not nil in the handler of an operation on an existing bucket.
 	bucket *catalog.Bucket
+	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.
+	canReadTags bool
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
 
@@ -101,7 +102,7 @@ func validateKey(key string) error {
 	return nil
 }
 
-func (r *request) getStoreKey() string { return object.FormatKey(r.bucketName, r.key) }
+func (r *request) getStoreKey() string { return r.bucket.FormatKey(r.key) }
 
 func (r *request) appendID(buffer []byte) []byte {
 	var id [8]byte

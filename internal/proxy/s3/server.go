@@ -138,10 +138,10 @@ func (s *Server) dispatch(r *request) error {
 	if err := cmp.Or(s.authenticate(r), routeError, bucketError); err != nil {
 		return err
 	}
-	if !s.isAuthorized(r) {
-		return errAccessDenied
+	if err := s.authorizeRequest(r); err != nil {
+		return err
 	}
-	if err := r.rejectUnsupported(); err != nil {
+	if err := cmp.Or(r.rejectUnsupported(), s.checkObjectACL(r, r.hasPublicReadHeader())); err != nil {
 		return err
 	}
 	return r.operation.handle(s, r)

@@ -90,7 +90,7 @@ func (r *request) checkHeader(header httpserver.Header) error {
 	case "x-amz-acl":
 		// With one owner, the bucket-owner ACLs mean the same as private.
 		isSupported = header.Value == "private" || header.Value == "bucket-owner-full-control" ||
-			header.Value == "bucket-owner-read" || header.Value == "public-read" && r.key == ""
+			header.Value == "bucket-owner-read" || header.Value == "public-read"
 	case "x-amz-security-token":
 		return s3err.InvalidToken.Errorf("temporary credentials are not supported")
 	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 )
 
@@ -15,6 +16,8 @@ import (
 type Catalog struct {
 	// IsDisconnected makes HasLease false.
 	IsDisconnected atomic.Bool
+	// IsUpgradePending makes the cluster version 1.
+	IsUpgradePending atomic.Bool
 
 	accessKeys sync.Map // ID to *catalog.AccessKey
 	buckets    sync.Map // name to *catalog.Bucket
@@ -104,3 +107,11 @@ func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
 
 // HasLease implements catalog.Catalog.
 func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }
+
+// GetClusterVersion implements catalog.Catalog.
+func (c *Catalog) GetClusterVersion() format.Version {
+	if c.IsUpgradePending.Load() {
+		return format.Version1
+	}
+	return format.Latest
+}

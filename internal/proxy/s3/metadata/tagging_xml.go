@@ -29,7 +29,7 @@ type Tag struct{ Key, Value string }
 func ParseTaggingDocument(body []byte) (string, error) {
 	// encodeTags copies, so the scanned strings may alias body.
 	if tags, isPlain := scanPlainTagging(make(uri.Query, 0, maxTagCount), buffer.AliasString(body)); isPlain {
-		return encodeTags(tags)
+		return encodeTags(tags, maxTagCount)
 	}
 	return unmarshalTagging(body)
 }
@@ -39,14 +39,28 @@ func unmarshalTagging(body []byte) (string, error) {
 	if err := xmlinput.Decode(bytes.NewReader(body), &document); err != nil {
 		return "", err
 	}
-	if document.TagSet == nil {
+	return encodeTagSet(document.TagSet, maxTagCount)
+}
+
+// EncodeBucketTags validates the tags of a bucket, and returns them in the form of Tags.Query.
+func EncodeBucketTags(set *TagSet) (string, error) {
+	encoded, err := encodeTagSet(set, maxBucketTagCount)
+	if err != nil {
+		return "", err
+	}
+	tags, err := DecodeTags(encoded)
+	return tags.Query, err
+}
+
+func encodeTagSet(set *TagSet, maxCount int) (string, error) {
+	if set == nil {
 		return "", s3err.MalformedXML.Errorf("the Tagging document has no TagSet")
 	}
 	var tags uri.Query
-	for _, tag := range document.TagSet.Tags {
+	for _, tag := range set.Tags {
 		tags = append(tags, uri.Parameter{Name: tag.Key, Value: tag.Value})
 	}
-	return encodeTags(tags)
+	return encodeTags(tags, maxCount)
 }
 
 // scanPlainTagging appends the tags of a document in the form that SDKs write, without entities,

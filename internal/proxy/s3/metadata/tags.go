@@ -14,6 +14,7 @@ import (
 // The limits of a tag set. Lengths are in UTF-16 code units, as in AWS.
 const (
 	maxTagCount       = 10
+	maxBucketTagCount = 50
 	maxTagKeyLength   = 128
 	maxTagValueLength = 256
 )
@@ -43,7 +44,7 @@ func ParseTaggingHeader(value string) (string, error) {
 	if err != nil {
 		return "", s3err.InvalidArgument.Errorf("x-amz-tagging is not a valid query string: %v", err)
 	}
-	return encodeTags(tags)
+	return encodeTags(tags, maxTagCount)
 }
 
 // GetTagSet returns the decoded tags.
@@ -60,12 +61,12 @@ func (t Tags) GetTagSet() (*TagSet, error) {
 }
 
 // encodeTags sorts and validates tags.
-func encodeTags(tags uri.Query) (string, error) {
+func encodeTags(tags uri.Query, maxCount int) (string, error) {
 	if len(tags) == 0 {
 		return "", nil
 	}
-	if len(tags) > maxTagCount {
-		return "", s3err.InvalidTag.Errorf("tag count %d exceeds the limit of %d", len(tags), maxTagCount)
+	if len(tags) > maxCount {
+		return "", s3err.InvalidTag.Errorf("tag count %d exceeds the limit of %d", len(tags), maxCount)
 	}
 	slices.SortFunc(tags, func(a, b uri.Parameter) int { return strings.Compare(a.Name, b.Name) })
 	buffer := append(make([]byte, 0, 256), formatVersion, byte(len(tags)))

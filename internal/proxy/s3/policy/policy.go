@@ -5,7 +5,6 @@ package policy
 import (
 	"encoding/json"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,41 +14,21 @@ import (
 // MaxSize bounds a policy document.
 const MaxSize = 20 << 10
 
-// Action is a permission that a policy can grant, in lower case.
-type Action string
-
-// The supported actions.
-const (
-	GetObject         Action = "s3:getobject"
-	GetObjectTagging  Action = "s3:getobjecttagging"
-	ListBucket        Action = "s3:listbucket"
-	ListVersions      Action = "s3:listbucketversions"
-	GetBucketLocation Action = "s3:getbucketlocation"
-	// GetObjectVersion takes the role of GetObject in a request with a versionId.
-	GetObjectVersion Action = "s3:getobjectversion"
-)
-
 // Policy is a parsed policy. The zero Policy grants nothing.
 type Policy struct{ grants []grant }
 
-// grant allows an action on the subjects that satisfy every condition. The subject is the key of
-// an object action and the prefix parameter of a bucket action.
+// grant allows actions on the subjects that match every condition.
 type grant struct {
-	action     Action
-	conditions []condition
+	actions    Action
+	conditions []patternSet
 }
 
-// condition is satisfied if any of its matchers is.
-type condition []func(subject string) bool
-
-// Allows reports whether everyone may perform action on subject: the key for an object action,
-// and the prefix parameter for a bucket action.
-func (p *Policy) Allows(action Action, subject string) bool {
-	isViolated := func(c condition) bool {
-		return !slices.ContainsFunc(c, func(match func(string) bool) bool { return match(subject) })
-	}
+// Allows reports whether everyone may perform any of actions on subject. It evaluates each pattern of
+// the document at most once.
+func (p *Policy) Allows(actions Action, subject string) bool {
+	isViolated := func(condition patternSet) bool { return !condition.matchSubject(subject) }
 	for _, grant := range p.grants {
-		if grant.action == action && !slices.ContainsFunc(grant.conditions, isViolated) {
+		if grant.actions&actions != 0 && !slices.ContainsFunc(grant.conditions, isViolated) {
 			return true
 		}
 	}
@@ -128,7 +107,7 @@ func (s *statement) compileGrants(bucketName string) ([]grant, error) {
 	if err := s.validateForm(); err != nil {
 		return nil, err
 	}
-	coversBucket, keys, err := s.compileResources(bucketName)
+	coversBucket, keyPatterns, err := s.compileResources(bucketName)
 	if err != nil {
 		return nil, err
 	}
@@ -136,20 +115,27 @@ func (s *statement) compileGrants(bucketName string) ([]grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	var grants []grant
+	var actions Action
 	for _, name := range s.Action {
-		switch action := Action(strings.ToLower(name)); {
-		case !slices.Contains([]Action{GetObject, GetObjectVersion, GetObjectTagging, ListBucket, ListVersions, GetBucketLocation}, action):
+		action := grantableActions[strings.ToLower(name)]
+		if action == 0 {
 			return nil, s3err.NotImplemented.Errorf("Action %.64q is not supported; a policy can only grant reads", name)
-		case len(prefixes) > 0 && action != ListBucket && action != ListVersions:
-			return nil, s3err.MalformedPolicy.Errorf("condition s3:prefix does not apply to Action %.64q", name)
-		case strings.HasPrefix(string(action), string(GetObject)):
-			if len(keys) > 0 {
-				grants = append(grants, grant{action, []condition{keys}})
-			}
-		case coversBucket:
-			grants = append(grants, grant{action, prefixes})
 		}
+		if len(prefixes) > 0 && action&ListingActions == 0 {
+			return nil, s3err.MalformedPolicy.Errorf("condition s3:prefix does not apply to Action %.64q", name)
+		}
+		actions |= action
+	}
+	keys, err := compilePatterns(keyPatterns, true)
+	if err != nil {
+		return nil, err
+	}
+	var grants []grant
+	if len(keyPatterns) > 0 && actions&ObjectActions != 0 {
+		grants = append(grants, grant{actions & ObjectActions, []patternSet{keys}})
+	}
+	if coversBucket && actions&^ObjectActions != 0 {
+		grants = append(grants, grant{actions &^ ObjectActions, prefixes})
 	}
 	if len(grants) == 0 {
 		return nil, s3err.MalformedPolicy.Errorf("no Action of a statement applies to its Resource")
@@ -157,7 +143,7 @@ func (s *statement) compileGrants(bucketName string) ([]grant, error) {
 	return grants, nil
 }
 
-func (s *statement) compileResources(bucketName string) (coversBucket bool, keys condition, err error) {
+func (s *statement) compileResources(bucketName string) (coversBucket bool, keyPatterns []string, err error) {
 	bucketARN := "arn:aws:s3:::" + bucketName
 	for _, resource := range s.Resource {
 		pattern, isObject := strings.CutPrefix(resource, bucketARN+"/")
@@ -167,17 +153,13 @@ func (s *statement) compileResources(bucketName string) (coversBucket bool, keys
 		case !isObject:
 			return false, nil, s3err.MalformedPolicy.Errorf("Resource %.128q is outside %s", resource, bucketARN)
 		default:
-			match, err := compilePattern(pattern, true)
-			if err != nil {
-				return false, nil, err
-			}
-			keys = append(keys, match)
+			keyPatterns = append(keyPatterns, pattern)
 		}
 	}
-	return coversBucket, keys, nil
+	return coversBucket, keyPatterns, nil
 }
 
-func (s *statement) compileConditions() (conditions []condition, err error) {
+func (s *statement) compileConditions() (conditions []patternSet, err error) {
 	for operator, operands := range s.Condition {
 		for name, encoded := range operands {
 			if operator != "StringEquals" && operator != "StringLike" || !strings.EqualFold(name, "s3:prefix") {
@@ -187,31 +169,12 @@ func (s *statement) compileConditions() (conditions []condition, err error) {
 			if err := json.Unmarshal(encoded, &patterns); err != nil {
 				return nil, s3err.MalformedPolicy.Errorf("the value of s3:prefix must be a string or an array of strings")
 			}
-			matchers := make(condition, len(patterns))
-			for index, pattern := range patterns {
-				if matchers[index], err = compilePattern(pattern, operator == "StringLike"); err != nil {
-					return nil, err
-				}
+			condition, err := compilePatterns(patterns, operator == "StringLike")
+			if err != nil {
+				return nil, err
 			}
-			conditions = append(conditions, matchers)
+			conditions = append(conditions, condition)
 		}
 	}
 	return conditions, nil
-}
-
-// compilePattern supports the wildcards * and ?. The usual form, a prefix, needs no regexp.
-func compilePattern(pattern string, hasWildcards bool) (func(string) bool, error) {
-	switch index := strings.IndexAny(pattern, "*?"); {
-	case strings.Contains(pattern, "${"):
-		return nil, s3err.NotImplemented.Errorf("policy variables are not supported in %.128q", pattern)
-	case index < 0 || !hasWildcards:
-		return func(subject string) bool { return subject == pattern }, nil
-	case pattern[index:] == "*":
-		return func(subject string) bool { return strings.HasPrefix(subject, pattern[:index]) }, nil
-	}
-	expression, err := regexp.Compile("(?s)^" + strings.NewReplacer(`\*`, ".*", `\?`, ".", `\\`, `\\`).Replace(regexp.QuoteMeta(pattern)) + "$")
-	if err != nil {
-		return nil, s3err.MalformedPolicy.Errorf("invalid pattern %.128q", pattern)
-	}
-	return expression.MatchString, nil
 }

@@ -50,7 +50,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, document, subject string) {
 		if policy, err := Parse("tiles", document); err == nil {
 			require.NotEmpty(t, policy.grants)
-			require.False(t, policy.Allows("", subject), "an operation without an action must never be public")
+			require.False(t, policy.Allows(^ReadActions, subject), "a policy must grant only reads")
 		}
 	})
 }
