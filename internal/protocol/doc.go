@@ -4,7 +4,8 @@
 //
 // The server side is KeyState, which a Mutation changes and a Reply reports, and Partition, which
 // admits requests. The coordinator side is a set of Operations (Read, Write, Update, Delete) that
-// consume replies and timer events and emit requests through a Sender.
+// consume replies and timer events and emit requests through a Sender. Package recovery holds the
+// background work of a server, which decides by a KeyInventory.
 //
 // docs/guarantees.md gives the rules and the argument for them.
 package protocol

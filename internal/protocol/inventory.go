@@ -2,200 +2,193 @@ package protocol
 
 import (
 	"slices"
-	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
-// inventoryQuery holds what the slots of a partition report about some keys.
-type inventoryQuery struct {
-	keys []string
-	// replied holds the slots that have an entry for every key, from one boot.
-	replied       SlotSet
-	entries       [SlotCount][]ScanEntry
-	replicaStates [SlotCount]ReplicaState
-	// clocks holds the first reading of each slot's clock, and deadlines the end of the inventory query's
-	// validity on that clock.
-	clocks, deadlines [SlotCount]Instant
-	duration          time.Duration
+// FragmentSource is a server with fragments of one version.
+type FragmentSource struct {
+	Node    NodeID
+	Indexes SlotSet
 }
 
-// slotChanges holds commits and confirms, by the slot that is to execute them.
-type slotChanges [SlotCount][]Request
-
-// queryInventory has each of slots execute its changes, which may be nil, and then report keys. It
-// waits for all reachable slots.
-func (r *Recovery) queryInventory(p *Partition, slots SlotSet, keys []string, changes *slotChanges) (*inventoryQuery, error) {
-	s := &inventoryQuery{keys: keys}
-	var unsent slotChanges
-	if changes != nil {
-		unsent = *changes
+// FindIndexes returns the indexes that any of sources has.
+func FindIndexes(sources []FragmentSource) (indexes SlotSet) {
+	for _, source := range sources {
+		indexes |= source.Indexes
 	}
-	start := r.host.Now().Uptime
-	for {
-		var requests [SlotCount]ScanRequest
-		for slot := range slots.All() {
-			request := &requests[slot]
-			if request.Changes, unsent[slot] = splitChanges(unsent[slot]); len(unsent[slot]) == 0 {
-				request.Keys = keys[len(s.entries[slot]):]
-			}
-			if len(request.Changes)+len(request.Keys) == 0 {
-				slots.Remove(slot)
-				s.replied.Add(slot)
-			}
-		}
-		if slots == 0 {
-			s.duration = r.host.Now().Uptime - start
-			return s, nil
-		}
-		replies, err := r.scanSlots(p, slots, &requests)
-		if err != nil {
-			return nil, err
-		}
-		now := r.host.Now().Uptime
-		for slot := range slots.All() {
-			if !s.recordReply(slot, replies[slot], &requests[slot], now, start+r.timing.Deadline) {
-				slots.Remove(slot)
-			}
-		}
-	}
+	return indexes
 }
 
-// splitChanges returns as many changes as fit one request, and the rest.
-func splitChanges(changes []Request) (head, tail []Request) {
-	count := 0
-	for size := 0; count < min(len(changes), MaxScanEntries) && size < maxScanBytes; count++ {
-		size += estimateSize(changes[count].Key, &changes[count].State)
-	}
-	return changes[:count], changes[count:]
-}
-
-// recordReply adds the entries of reply, which arrived by now, and reports whether it is usable.
-func (s *inventoryQuery) recordReply(slot Slot, reply *ScanReply, request *ScanRequest, now, deadline time.Duration) bool {
-	if reply == nil || reply.ReplicaState == ReplicaJoining ||
-		len(reply.Entries) > len(request.Keys) || len(reply.Entries) == 0 && len(request.Keys) > 0 {
-		return false
-	}
-	if s.clocks[slot].Boot == 0 {
-		var clock PeerClock
-		clock.Observe(reply.Clock, now, now)
-		s.clocks[slot], s.deadlines[slot] = reply.Clock, clock.Translate(deadline)
-	}
-	s.entries[slot] = append(s.entries[slot], reply.Entries...)
-	s.replicaStates[slot] = max(s.replicaStates[slot], reply.ReplicaState)
-	return reply.Clock.Boot == s.clocks[slot].Boot
-}
-
-// keyInventory is the evidence of an inventory query about one key, and the state that repair works towards.
-type keyInventory struct {
+// KeyInventory is what the servers of a partition have reported about one key in one epoch. Repair and
+// collection take their decisions from it, by the same rules as a Read.
+type KeyInventory struct {
 	evidence
-	key            string
-	inventoryQuery *inventoryQuery
-	index          int
-	// target has no marker if the key has no state that may be spread.
-	target State
-	// placements holds the counted indexes of a live target.
-	placements Placements
+	// Target is the state that repair works towards. It has no marker if no state may be spread.
+	Target State
+	// entries holds the reports whose markers count, and sources all reports.
+	entries [SlotCount]*ScanEntry
+	sources []sourceEntry
 }
 
-// getKeyInventory evaluates the key with the given index.
-func (s *inventoryQuery) getKeyInventory(index int) *keyInventory {
-	f := &keyInventory{key: s.keys[index], inventoryQuery: s, index: index}
-	for slot := range s.replied.All() {
-		entry := f.getEntry(slot)
-		f.recordReply(slot, max(s.replicaStates[slot], entry.Abstention), &Reply{
-			Clock: s.clocks[slot], State: entry.State, Confirmed: entry.Confirmed, Held: entry.Held, Inventory: entry.Inventory,
-		})
+type sourceEntry struct {
+	node NodeID
+	*ScanEntry
+}
+
+// findStored returns the indexes of version that the server has, damaged ones included.
+func (e *ScanEntry) findStored(version VersionID) (indexes SlotSet) {
+	if e.State.ID.Version.ID == version {
+		indexes = e.Held
 	}
-	f.selectTarget(nil)
-	return f
+	for _, entry := range e.Inventory {
+		if entry.Version == version {
+			indexes.Add(entry.Index)
+		}
+	}
+	return indexes
 }
 
-func (f *keyInventory) getEntry(slot Slot) *ScanEntry {
-	return &f.inventoryQuery.entries[slot][f.index]
+// findListed is findStored without the fragments that the entry shows to be damaged.
+func (e *ScanEntry) findListed(version VersionID) SlotSet {
+	if e.State.ID.Version.ID == version {
+		return e.Held
+	}
+	return e.findStored(version)
 }
 
-// selectTarget merges the states that the write-back rule allows if their listed fragments are intact,
+// AddSource counts the fragments of entry, and ignores its marker.
+func (f *KeyInventory) AddSource(node NodeID, entry *ScanEntry) {
+	if f.sources == nil {
+		f.sources = make([]sourceEntry, 0, SlotCount)
+	}
+	f.sources = append(f.sources, sourceEntry{node, entry})
+}
+
+// AddHolder counts the fragments and the marker of the holder of slot, which is not ReplicaJoining.
+func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, entry *ScanEntry) {
+	f.AddSource(node, entry)
+	f.entries[slot] = entry
+	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed})
+}
+
+// GetReplied returns the slots of AddHolder.
+func (f *KeyInventory) GetReplied() SlotSet { return f.replied }
+
+// GetEntry returns the report of one of GetReplied.
+func (f *KeyInventory) GetEntry(slot Slot) *ScanEntry { return f.entries[slot] }
+
+// findReachable returns the indexes of version that any source lists.
+func (f *KeyInventory) findReachable(version VersionID) (indexes SlotSet) {
+	for _, source := range f.sources {
+		indexes |= source.findListed(version)
+	}
+	return indexes
+}
+
+// SelectTarget merges the states that the write-back rule allows if their listed fragments are intact,
 // which gives the newest such version with its newest metadata. It counts no fragment of a version in
 // damaged. Only voters propose: the marker of a restored disk may have been deleted by a tombstone
 // that is gone.
-func (f *keyInventory) selectTarget(damaged []VersionID) {
-	f.target, f.placements = State{}, Placements{}
+func (f *KeyInventory) SelectTarget(damaged []VersionID) {
+	f.Target = State{}
 	for slot := range f.voters.All() {
-		state := &f.first[slot]
-		if f.target.ID.Covers(&state.ID) {
+		state := &f.entries[slot].State
+		if f.Target.ID.Covers(&state.ID) {
 			continue
 		}
 		var listed SlotSet
 		if !slices.Contains(damaged, state.ID.Version.ID) {
-			listed = f.countListed(AllSlots, state.ID.Version.ID)
+			listed = f.findReachable(state.ID.Version.ID)
 		}
 		if f.mayWriteBack(state, listed) {
-			f.target.Merge(state)
-		}
-	}
-	if f.target.IsLive() {
-		for slot := range f.replied.All() {
-			f.placements[slot] = f.findListed(slot, f.target.ID.Version.ID)
+			f.Target.Merge(state)
 		}
 	}
 }
 
-// needsVerification reports whether writing the target back would commit a version by its fragments.
-func (f *keyInventory) needsVerification() bool {
-	return f.replied.Count() >= CommitQuorum && !f.mayWriteBack(&f.target, 0)
+// NeedsVerification reports whether writing the target back would commit a version by its fragments.
+func (f *KeyInventory) NeedsVerification() bool {
+	return f.replied.Count() >= CommitQuorum && !f.mayWriteBack(&f.Target, 0) && !mutation.IsDisabled("repair verifies a version before it commits it")
 }
 
-// listsAll reports whether the slots still list each of the placements of version.
-func (f *keyInventory) listsAll(version VersionID, placements *Placements) bool {
-	for slot, indexes := range placements {
-		if indexes&^f.countListed(1<<slot, version) != 0 {
-			return false
-		}
-	}
-	return true
+// ListSources returns the servers with fragments of a live target, damaged ones included. Each stripe may
+// have DataFragmentCount intact chunks although fewer fragments are intact.
+func (f *KeyInventory) ListSources() []FragmentSource { return f.listSources((*ScanEntry).findStored) }
+
+// ListIntactSources is ListSources without the fragments that are known to be damaged.
+func (f *KeyInventory) ListIntactSources() []FragmentSource {
+	return f.listSources((*ScanEntry).findListed)
 }
 
-// isTargetCommitted reports whether there is a target, and it is committed.
-func (f *keyInventory) isTargetCommitted() bool {
-	return f.target.Marker != nil && f.isCommitted(&f.target.ID)
-}
-
-// isComplete reports whether all slots hold the target, each with its home fragment.
-func (f *keyInventory) isComplete() bool {
-	for slot := range AllSlots.All() {
-		if !f.replied.Contains(slot) || f.latest[slot] != f.target.ID || f.target.IsLive() && !f.reports[slot].held.Contains(slot) {
-			return false
-		}
-	}
-	return true
-}
-
-// findSources adds the damaged fragments of a live target to its placements. Each stripe may have
-// DataFragmentCount intact chunks although fewer fragments are intact.
-func (f *keyInventory) findSources() Placements {
-	sources := f.placements
-	for slot := range f.replied.All() {
-		for _, entry := range f.getEntry(slot).Inventory {
-			if entry.Version == f.target.ID.Version.ID {
-				sources[slot].Add(entry.Index)
-			}
+func (f *KeyInventory) listSources(findIndexes func(*ScanEntry, VersionID) SlotSet) []FragmentSource {
+	sources := make([]FragmentSource, 0, len(f.sources))
+	for _, source := range f.sources {
+		if indexes := findIndexes(source.ScanEntry, f.Target.ID.Version.ID); indexes != 0 {
+			sources = append(sources, FragmentSource{source.node, indexes})
 		}
 	}
 	return sources
 }
 
-// countFragments returns the number of reachable indexes of a live target.
-func (f *keyInventory) countFragments() int { return f.placements.findUnion(AllSlots).Count() }
+// ListsAll reports whether each of sources still lists its fragments of version.
+func (f *KeyInventory) ListsAll(version VersionID, sources []FragmentSource) bool {
+	for _, expected := range sources {
+		if !slices.ContainsFunc(f.sources, func(source sourceEntry) bool {
+			return source.node == expected.Node && expected.Indexes&^source.findListed(version) == 0
+		}) {
+			return false
+		}
+	}
+	return true
+}
 
-// selectHandoff returns the index that slot should hold besides its own, if the target would not
-// survive two more losses. The servers decide separately, and agree because all pair the missing
-// indexes with the free slots in the same order, from first.
-func (f *keyInventory) selectHandoff(slot, first Slot) (_ Slot, exists bool) {
-	if f.placements.SurvivesTwoLosses() {
+// IsTargetCommitted reports whether there is a target, and it is committed.
+func (f *KeyInventory) IsTargetCommitted() bool {
+	return f.Target.Marker != nil && f.isCommitted(&f.Target.ID)
+}
+
+// FindLagging returns the slots that replied and lack the target.
+func (f *KeyInventory) FindLagging() SlotSet { return f.replied &^ f.findHolders(&f.Target.ID) }
+
+// HasHomeFragment reports whether slot lists its own fragment of a live target.
+func (f *KeyInventory) HasHomeFragment(slot Slot) bool {
+	return f.replied.Contains(slot) && f.entries[slot].findListed(f.Target.ID.Version.ID).Contains(slot)
+}
+
+// CountFragments returns the number of reachable indexes of a live target.
+func (f *KeyInventory) CountFragments() int { return f.findReachable(f.Target.ID.Version.ID).Count() }
+
+// IsComplete reports whether all slots hold the target, each with its home fragment.
+func (f *KeyInventory) IsComplete() bool {
+	return f.isVersionComplete(f.Target.ID.Version.ID) &&
+		!slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool { return entry.State.ID != f.Target.ID })
+}
+
+// isVersionComplete is IsComplete for any version, whatever metadata the slots have.
+func (f *KeyInventory) isVersionComplete(version VersionID) bool {
+	for slot, entry := range f.entries {
+		if entry == nil || entry.State.ID.Version.ID != version || entry.State.IsLive() && !entry.Held.Contains(Slot(slot)) {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectHandoff returns the index that slot should hold besides its own, if the holders' fragments of the
+// target would not survive two more losses. The servers decide separately, and agree because all pair the
+// missing indexes with the free slots in the same order, from first.
+func (f *KeyInventory) SelectHandoff(slot, first Slot) (_ Slot, exists bool) {
+	var placements Placements
+	for holder := range f.replied.All() {
+		placements[holder] = f.entries[holder].findListed(f.Target.ID.Version.ID)
+	}
+	if placements.SurvivesTwoLosses() {
 		return 0, false
 	}
-	missing := AllSlots &^ f.replied &^ f.placements.findUnion(AllSlots)
+	missing := AllSlots &^ f.replied &^ placements.findUnion(AllSlots)
 	for offset := Slot(0); offset < SlotCount && missing != 0; offset++ {
-		if free := (first + offset) % SlotCount; f.voters.Contains(free) && f.placements[free] == 1<<free {
+		if free := (first + offset) % SlotCount; f.voters.Contains(free) && placements[free] == 1<<free {
 			if free == slot {
 				return missing.GetLowest(), true
 			}
@@ -203,4 +196,46 @@ func (f *keyInventory) selectHandoff(slot, first Slot) (_ Slot, exists bool) {
 		}
 	}
 	return 0, false
+}
+
+// IsAbandoned reports whether no read will ever need version, given a settled inventory query that began
+// after its writer's deadline. A slot that had its marker during the inventory query and reports another has
+// moved to a newer version, so the newest reported version must be one that supersedes it for good.
+func (f *KeyInventory) IsAbandoned(version VersionID) bool {
+	if mutation.IsDisabled("only abandoned fragments are collected") {
+		return true
+	}
+	if f.voters != AllSlots {
+		return false
+	}
+	var newest Version
+	for _, entry := range f.entries {
+		if entry.State.ID.Version.ID == version {
+			return false
+		}
+		if entry.State.ID.Version.Compare(newest) > 0 {
+			newest = entry.State.ID.Version
+		}
+	}
+	return f.findReporters(newest) == AllSlots || !newest.IsZero() && f.confirmed.Version == newest
+}
+
+// MayForget reports whether slot may remove its marker, that of state, given a settled inventory query that began
+// after its writer's deadline. VoteQuorum voters prove the version uncommitted, and it lacks the fragments
+// for a write-back. Its holders take turns, so that only one abstains at a time.
+func (f *KeyInventory) MayForget(slot Slot, state *State) bool {
+	if mutation.IsDisabled("the markers of a committed version stay") {
+		return f.CountFragments() < DataFragmentCount
+	}
+	if f.voters != AllSlots || f.entries[slot].State.ID != state.ID || f.mayWriteBack(state, f.findReachable(state.ID.Version.ID)) {
+		return false
+	}
+	for other, entry := range f.entries {
+		goesFirst := Slot(other) < slot && !f.Target.ID.Covers(&entry.State.ID) && !mutation.IsDisabled("abandoned markers are removed in turn")
+		if goesFirst || len(entry.Inventory) == MaxInventory {
+			return false
+		}
+	}
+	// An unconfirmed older state may be committed only together with this marker.
+	return f.confirmed.Covers(&f.Target.ID)
 }

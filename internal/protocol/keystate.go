@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Location says where a store keeps a fragment. It is opaque to the protocol.
 type Location struct {
@@ -69,6 +72,39 @@ func (k *KeyState) GetHeld(version VersionID) (held SlotSet) {
 	}
 	return held
 }
+
+// LacksFragment reports whether the record is an object without the fragment with index.
+func (k *KeyState) LacksFragment(index Slot) bool {
+	return k.State.IsLive() && !k.GetHeld(k.State.ID.Version.ID).Contains(index)
+}
+
+// IsDefective reports whether the record of the server in slot home shows, by itself, work that no
+// write in flight is going to do.
+func (k *KeyState) IsDefective(home Slot) bool {
+	return k.Abstention != ReplicaVoter || k.LacksFragment(home) && k.Confirmed.Version == k.State.ID.Version
+}
+
+// GetAge returns a lower bound on the time since the fragment landed.
+func (f *Fragment) GetAge(now Instant) time.Duration {
+	if f.Landed.Boot != now.Boot {
+		return now.Uptime
+	}
+	return now.Uptime - f.Landed.Uptime
+}
+
+// FindExpiredFragments returns the fragments of other versions than the marker's whose writers can
+// no longer commit them.
+func (k *KeyState) FindExpiredFragments(now Instant, timing Timing) (expired []Fragment) {
+	for i := range k.Fragments {
+		if f := &k.Fragments[i]; !k.isDurable(f) && f.GetAge(now) > timing.GetDeadlineWait() {
+			expired = append(expired, *f)
+		}
+	}
+	return expired
+}
+
+// GetReclaimTimestamp returns the least Partition.Reclaimed that can stand in for the record's tombstone.
+func (k *KeyState) GetReclaimTimestamp() DataTimestamp { return k.State.ID.getLatestTime() }
 
 // MutationKind selects what a Mutation does.
 type MutationKind uint8

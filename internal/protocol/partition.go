@@ -1,5 +1,10 @@
 package protocol
 
+import "errors"
+
+// ErrEpochChanged fails work that was decided in an epoch which the server has left.
+var ErrEpochChanged = errors.New("the epoch of the partition changed")
+
 // Partition is one server's view of a partition. A published Partition is immutable.
 type Partition struct {
 	// Assignment is the newest one that the server has adopted.
@@ -37,7 +42,7 @@ func (p *Partition) Admit(request *Request, now Instant) Status {
 // it decided may meanwhile have become the data of another slot.
 func (p *Partition) CheckEpoch(epoch Epoch) error {
 	if p.Assignment.Epoch != epoch {
-		return errEpochChanged
+		return ErrEpochChanged
 	}
 	return nil
 }
@@ -57,3 +62,57 @@ func (p *Partition) BeginReply(reply *Reply, requestEpoch Epoch, status Status, 
 		reply.Assignment = &p.Assignment
 	}
 }
+
+// NewFirstPartition returns the view of a server at its first start in a new cluster. An initial
+// holder has acknowledged nothing yet, so it has nothing to catch up on.
+func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
+	p := (*Partition)(nil).Adopt(self, assignment)
+	if p.ReplicaState == ReplicaEmpty {
+		p.ReplicaState = ReplicaVoter
+	}
+	return p
+}
+
+// Restart returns the view that a stored one becomes at a start. The disk may be an old one.
+func (p *Partition) Restart() *Partition {
+	restarted := *p
+	restarted.ReplicaState = max(p.ReplicaState, ReplicaStale)
+	return &restarted
+}
+
+// Adopt returns the view of the server self after it has seen next, or p itself if next is nothing
+// new. p is nil if the server has no record of the partition.
+func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
+	var previous Assignment
+	if p != nil {
+		previous = p.Assignment
+	}
+	if next.Epoch < previous.Epoch || next.Epoch == previous.Epoch && previous.Joining&^next.Joining == 0 {
+		return p
+	}
+	var adopted Partition
+	if p != nil {
+		adopted = *p
+	}
+	if next.Epoch == previous.Epoch {
+		adopted.Assignment.Joining &= next.Joining
+		return &adopted
+	}
+	slot, isHolder := next.FindSlot(self)
+	keepsSlot := isHolder && adopted.IsHolder && slot == adopted.Slot
+	adopted.Assignment, adopted.IsHolder = *next, isHolder
+	switch {
+	case !isHolder:
+		// Slot keeps naming the slot whose fragments the server may still have.
+		adopted.ReplicaState = ReplicaJoining
+	case next.Joining.Contains(slot) && (!keepsSlot || next.Epoch > previous.Epoch+1):
+		// Across a gap, the slot may have left the server and come back.
+		adopted.Slot, adopted.ReplicaState = slot, ReplicaJoining
+	case !keepsSlot:
+		adopted.Slot, adopted.ReplicaState = slot, ReplicaEmpty
+	}
+	return &adopted
+}
+
+// IsVoter reports whether the server holds a slot and has caught up. p may be nil.
+func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.ReplicaState == ReplicaVoter }

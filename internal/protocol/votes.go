@@ -29,6 +29,9 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	}
 }
 
+// GetAbsentReclaimed returns the highest Reply.Reclaimed among the servers without a marker.
+func (v *votes) GetAbsentReclaimed() DataTimestamp { return v.absentReclaimed }
+
 // countVote adds slot to the sets in which a server of this replica state counts.
 func (s ReplicaState) countVote(slot Slot, voters, witnesses *SlotSet) {
 	if s <= ReplicaStale {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 var (
@@ -77,9 +78,9 @@ func TestRepairYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 			}
 			recordScans(s, probeRequest, 1, 0, 0)
 			recordScans(s, test.request, 200, test.lateCount, test.latency)
-			_, err := s.runStep(steps, 0, func() protocol.Progress {
+			_, err := s.runStep(steps, 0, func() recovery.Progress {
 				time.Sleep(test.stepDuration)
-				return protocol.Progress{}
+				return recovery.Progress{}
 			})
 			require.NoError(t, err)
 			end := time.Now()

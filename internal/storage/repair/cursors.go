@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
 )
 
@@ -48,7 +49,7 @@ func (s *Service) scheduleCursors(schedule *cursorSchedule, sequence uint64, isQ
 }
 
 func (s *Service) mayAdvanceCursors() bool {
-	return protocol.MayAdvanceCursors(maps.Values(maps.Collect(s.listPartitions())))
+	return recovery.MayAdvanceCursors(maps.Values(maps.Collect(s.listPartitions())))
 }
 
 // refreshCursors stores the position of every peer that replies. A partition never becomes stale

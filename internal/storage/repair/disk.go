@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/engine"
 )
 
-// This file holds the methods of protocol.Host that use the local server.
+// This file holds the methods of recovery.Host that use the local server.
 
 func (w *worker) GetNodeID() protocol.NodeID        { return w.service.Node }
 func (w *worker) Now() protocol.Instant             { return w.service.Server.Now() }
@@ -114,10 +115,10 @@ func (w *worker) DropPartition(epoch protocol.Epoch) error {
 
 // Apply submits a second change of a key only once the first is durable, because a failed change
 // does not fail those behind it.
-func (w *worker) Apply(epoch protocol.Epoch, changes []protocol.Change) error {
+func (w *worker) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
 	for len(changes) > 0 {
 		var group changeGroup
-		var postponed []protocol.Change
+		var postponed []recovery.Change
 		submitted := make(map[string]bool, len(changes))
 		for i := range changes {
 			change := &changes[i]

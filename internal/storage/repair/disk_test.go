@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 func TestRecoveryRemovesNothingInALaterEpoch(t *testing.T) {
@@ -18,7 +19,7 @@ func TestRecoveryRemovesNothingInALaterEpoch(t *testing.T) {
 	next.Epoch++
 	require.NoError(t, w.UpdatePartition(func(p *protocol.Partition) *protocol.Partition { return p.Adopt(w.GetNodeID(), &next) }))
 
-	forget := []protocol.Change{{Key: "b/tile", Mutation: protocol.Mutation{Kind: protocol.MutationForget, State: stored.State}}}
+	forget := []recovery.Change{{Key: "b/tile", Mutation: protocol.Mutation{Kind: protocol.MutationForget, State: stored.State}}}
 	require.ErrorContains(t, w.Apply(next.Epoch-1, forget), "epoch")
 	require.ErrorContains(t, w.DropPartition(next.Epoch-1), "epoch")
 	require.Equal(t, stored, getState(t, s, "b/tile"))

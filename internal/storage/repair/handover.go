@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
 )
 
@@ -34,7 +35,7 @@ func (w *worker) findPreviousHolder() (id protocol.NodeID, _ error) {
 
 // finishHandover withholds the first progress.Joined of an epoch until copyFromPreviousHolder has
 // succeeded, because that report makes the previous holder drop the partition.
-func (w *worker) finishHandover(progress protocol.Progress) protocol.Progress {
+func (w *worker) finishHandover(progress recovery.Progress) recovery.Progress {
 	if previous := w.getProgress(); !progress.Joined || previous.Joined && previous.Epoch == progress.Epoch {
 		return progress
 	}
@@ -60,7 +61,7 @@ func (w *worker) copyFromPreviousHolder() error {
 		if err != nil {
 			return err
 		}
-		rebuilds, err := w.planHandover(view, records)
+		rebuilds, err := w.planHandover(view, previousHolder, records)
 		if err != nil {
 			return err
 		}
@@ -79,10 +80,10 @@ func (w *worker) copyFromPreviousHolder() error {
 
 // planHandover returns a copy for each version of records that may be current, and whose fragment the server
 // lacks. An unconfirmed marker may cover the current version, which a read then finds.
-func (w *worker) planHandover(view *protocol.Partition, records []protocol.Record) (rebuilds []protocol.Rebuild, _ error) {
+func (w *worker) planHandover(view *protocol.Partition, previousHolder protocol.NodeID, records []protocol.Record) (rebuilds []recovery.Rebuild, _ error) {
 	addRebuild := func(record *protocol.Record, state *protocol.State) {
 		if state.IsLive() && !record.GetHeld(state.ID.Version.ID).Contains(view.Slot) {
-			rebuilds = append(rebuilds, protocol.PlanCopy(record.Key, state, view.Slot))
+			rebuilds = append(rebuilds, recovery.PlanCopy(record.Key, state, view.Slot, previousHolder))
 		}
 	}
 	var unconfirmed []*protocol.Record

@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/engine"
 )
 
@@ -31,7 +32,7 @@ type metrics struct {
 	caughtUp        sync.Once
 }
 
-func (m *metrics) countProgress(progress *protocol.Progress) {
+func (m *metrics) countProgress(progress *recovery.Progress) {
 	m.scannedEntryCount.Add(int64(progress.ScannedEntries))
 	m.examinedKeyCount.Add(int64(progress.ExaminedKeys))
 	m.abandonedFragmentCount.Add(int64(progress.AbandonedFragments))

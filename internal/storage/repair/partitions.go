@@ -112,7 +112,7 @@ func (s *Service) publishPartition(id protocol.PartitionID, view *protocol.Parti
 	s.cluster.LearnAssignment(id, &view.Assignment)
 }
 
-// UpdatePartition implements protocol.LocalHost.
+// UpdatePartition implements recovery.LocalHost.
 func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Partition) error {
 	w.updateMutex.Lock()
 	defer w.updateMutex.Unlock()

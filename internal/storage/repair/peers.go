@@ -11,6 +11,7 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -36,7 +37,7 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	}
 	w := s.getWorker(request.Partition)
 	if view := w.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
-		sendReply(protocol.AnswerScan(w, request))
+		sendReply(recovery.AnswerScan(w, request))
 		return
 	}
 	if !s.acceptedScans.TryAcquire(1) {
@@ -47,13 +48,13 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		defer s.acceptedScans.Release(1)
 		if s.runningScans.Acquire(s.ctx, 1) == nil {
 			defer s.runningScans.Release(1)
-			sendReply(protocol.AnswerScan(w, request))
+			sendReply(recovery.AnswerScan(w, request))
 		}
 	})
 }
 
-// Scan implements protocol.Host.
-func (w *worker) Scan(calls []protocol.ScanCall) {
+// Scan implements recovery.Host.
+func (w *worker) Scan(calls []recovery.ScanCall) {
 	s := w.service
 	outcomes := make(chan scanOutcome, len(calls))
 	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
@@ -72,7 +73,7 @@ func (w *worker) Scan(calls []protocol.ScanCall) {
 	}
 	for i := range calls {
 		if calls[i].Node == s.Node {
-			calls[i].Reply = protocol.AnswerScan(w, &calls[i].Request)
+			calls[i].Reply = recovery.AnswerScan(w, &calls[i].Request)
 		}
 	}
 	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
@@ -168,7 +169,7 @@ func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time
 	return payload, err
 }
 
-// RunReads implements protocol.Host. The reads are routed by the newest known assignment.
+// RunReads implements recovery.Host. The reads are routed by the newest known assignment.
 func (w *worker) RunReads(_ *protocol.Assignment, keys []string, reads []protocol.Read) {
 	var pending sync.WaitGroup
 	for i, key := range keys {

@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -24,9 +25,9 @@ const (
 // errSourceUnavailable marks a failed fetch that says nothing about the fragment, so a retry may succeed.
 var errSourceUnavailable = errors.New("the source is unavailable")
 
-// RebuildFragments implements protocol.Host. The semaphore is shared by all partitions, so the server
+// RebuildFragments implements recovery.Host. The semaphore is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
-func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []protocol.Rebuild) {
+func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	s := w.service
 	var pending sync.WaitGroup
 	for i := range rebuilds {
@@ -44,10 +45,10 @@ func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []pr
 	pending.Wait()
 }
 
-// rebuilder executes one protocol.Rebuild, piece by piece. The store publishes the fragment only
+// rebuilder executes one recovery.Rebuild, piece by piece. The store publishes the fragment only
 // with its last piece, and every chunk is verified against the version's own checksum seed.
 type rebuilder struct {
-	*protocol.Rebuild
+	*recovery.Rebuild
 	worker     *worker
 	assignment *protocol.Assignment
 	stream     protocol.StreamID
@@ -57,7 +58,8 @@ type rebuilder struct {
 
 // source is one copy of one fragment.
 type source struct {
-	slot, index protocol.Slot
+	node  protocol.NodeID
+	index protocol.Slot
 	// isStream says that the server has opened the fragment. Otherwise whole has it, once fetched.
 	isStream bool
 	whole    []byte
@@ -69,10 +71,7 @@ type source struct {
 // getPriority returns the number of surviving indexes. A planned move has only one source, and
 // goes last.
 func (r *rebuilder) getPriority() int {
-	var indexes protocol.SlotSet
-	for _, held := range r.Sources {
-		indexes |= held
-	}
+	indexes := protocol.FindIndexes(r.Sources)
 	if indexes.Count() < protocol.DataFragmentCount {
 		return protocol.SlotCount
 	}
@@ -113,17 +112,15 @@ func (r *rebuilder) run() error {
 	return nil
 }
 
-// listSources puts copies of the fragment itself first, and spreads decoding over the other slots.
+// listSources puts copies of the fragment itself first, and spreads decoding over the other servers.
 func (r *rebuilder) listSources() {
-	first := protocol.Slot(rand.N(protocol.SlotCount))
-	for offset := range protocol.Slot(protocol.SlotCount) {
-		slot := (first + offset) % protocol.SlotCount
-		for index := range r.Sources[slot].All() {
+	for _, i := range rand.Perm(len(r.Sources)) {
+		for index := range r.Sources[i].Indexes.All() {
 			position := len(r.sources)
 			if index == r.Index {
 				position = 0
 			}
-			r.sources = slices.Insert(r.sources, position, &source{slot: slot, index: index})
+			r.sources = slices.Insert(r.sources, position, &source{node: r.Sources[i].Node, index: index})
 		}
 	}
 }
@@ -215,12 +212,12 @@ func (r *rebuilder) classifyFailures(failures error) error {
 func (r *rebuilder) fetchPiece(from *source, stripes []erasure.Stripe, length int) ([]byte, error) {
 	piece, err := r.readRange(from, stripes[0].FragmentOffset, length)
 	if err != nil {
-		return nil, fmt.Errorf("slot %d: %w", from.slot, err)
+		return nil, fmt.Errorf("node %d: %w", from.node, err)
 	}
 	r.worker.service.metrics.fetchedBytes.Add(int64(len(piece)))
 	for i := range stripes {
 		if len(piece) != length || !stripes[i].VerifyChunk(from.index, getChunk(piece, stripes, i)) {
-			return nil, fmt.Errorf("slot %d: fragment %d is truncated or corrupt at offset=%d", from.slot, from.index, stripes[i].FragmentOffset)
+			return nil, fmt.Errorf("node %d: fragment %d is truncated or corrupt at offset=%d", from.node, from.index, stripes[i].FragmentOffset)
 		}
 	}
 	return piece, nil
@@ -307,7 +304,7 @@ func newStatusError(status protocol.Status) error {
 
 func (r *rebuilder) callSource(from *source, message []byte) ([]byte, error) {
 	s := r.worker.service
-	payload, err := s.callPeer(r.assignment.Nodes[from.slot], rpc.Bytes(message), s.Timing.Deadline)
+	payload, err := s.callPeer(from.node, rpc.Bytes(message), s.Timing.Deadline)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSourceUnavailable, err)
 	}
@@ -318,7 +315,7 @@ func (r *rebuilder) closeStreams(sources []*source) {
 	for _, from := range sources {
 		if from.isStream {
 			// A server that misses the message closes the stream after its idle timeout.
-			_ = r.worker.service.cluster.GetNode(r.assignment.Nodes[from.slot]).Peer.Notify(rpc.LaneRepair, rpc.Bytes(wire.AppendStreamClose(nil, r.stream)))
+			_ = r.worker.service.cluster.GetNode(from.node).Peer.Notify(rpc.LaneRepair, rpc.Bytes(wire.AppendStreamClose(nil, r.stream)))
 		}
 	}
 }

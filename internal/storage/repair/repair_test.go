@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -263,15 +264,15 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
 	const index = 3
 	for holder := range (protocol.AllSlots &^ (1 << index)).All() {
-		rebuild := protocol.Rebuild{Index: index}
+		rebuild := recovery.Rebuild{Index: index}
 		for slot := range (protocol.AllSlots &^ (1 << index)).All() {
-			rebuild.Sources[slot].Add(slot)
+			rebuild.Sources = append(rebuild.Sources, protocol.FragmentSource{Node: protocol.NodeID(slot + 1), Indexes: 1 << slot})
 		}
-		rebuild.Sources[holder].Add(index)
+		rebuild.Sources = append(rebuild.Sources, protocol.FragmentSource{Node: protocol.NodeID(holder + 1), Indexes: 1 << index})
 		for range 100 { // The order of the sources is random.
 			r := rebuilder{Rebuild: &rebuild}
 			r.listSources()
-			require.Equal(t, []*source{{slot: holder, index: index}}, r.selectSources())
+			require.Equal(t, []*source{{node: protocol.NodeID(holder + 1), index: index}}, r.selectSources())
 		}
 	}
 }

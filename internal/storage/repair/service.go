@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage"
@@ -96,7 +97,7 @@ type Service struct {
 	cursors atomic.Pointer[map[protocol.NodeID]protocol.Position]
 
 	historyMutex sync.Mutex
-	history      protocol.ChangeHistory
+	history      recovery.ChangeHistory
 
 	catchUpStepSemaphore, repairStepSemaphore, rebuildSemaphore *prioritySemaphore
 	rebuildMemory                                               *semaphore.Weighted

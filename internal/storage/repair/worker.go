@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 // inventoryQueryCost is what one queried key is charged to the pacer: about its bytes from every slot.
@@ -16,12 +17,12 @@ const inventoryQueryCost = protocol.SlotCount * 256
 // catchUpPrecedenceDeadlines is the uptime until which repair waits for catch-up.
 const catchUpPrecedenceDeadlines = 4
 
-// worker steps the protocol.Recovery of one partition, and is its protocol.Host. It has a goroutine
+// worker steps the recovery.Recovery of one partition, and is its recovery.Host. It has a goroutine
 // only while the Recovery is not idle.
 type worker struct {
 	service  *Service
 	id       protocol.PartitionID
-	recovery *protocol.Recovery
+	recovery *recovery.Recovery
 	changed  chan struct{}
 	// updateMutex serializes UpdatePartition and submitInEpoch.
 	updateMutex sync.Mutex
@@ -31,7 +32,7 @@ type worker struct {
 	// mutex guards the fields below.
 	mutex     sync.Mutex
 	isRunning bool
-	progress  protocol.Progress
+	progress  recovery.Progress
 }
 
 // getWorker returns the worker of a partition of the map.
@@ -39,8 +40,8 @@ func (s *Service) getWorker(id protocol.PartitionID) *worker {
 	if w := s.workers[id].Load(); w != nil {
 		return w
 	}
-	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: protocol.Progress{Rebuilding: true}}
-	w.recovery = protocol.NewRecovery(w, s.Timing, id)
+	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: recovery.Progress{Rebuilding: true}}
+	w.recovery = recovery.NewRecovery(w, s.Timing, id)
 	s.workers[id].CompareAndSwap(nil, w)
 	return s.workers[id].Load()
 }
@@ -88,12 +89,12 @@ func (w *worker) run(delay time.Duration) {
 
 // takeStep fails only when the service closes. Catch-up has a semaphore of its own, so that paced
 // rebuilds never delay a vote.
-func (w *worker) takeStep() (protocol.Progress, error) {
+func (w *worker) takeStep() (recovery.Progress, error) {
 	s, view := w.service, w.GetPartition()
 	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
 	if view != nil && view.IsHolder && !view.IsVoter() {
 		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, w.getOffset(s.Timing.Deadline)-elapsed) {
-			return protocol.Progress{}, s.ctx.Err()
+			return recovery.Progress{}, s.ctx.Err()
 		}
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
 		if steps, priority = s.catchUpStepSemaphore, 0; w.getProgress().Wait > 0 {
@@ -102,9 +103,9 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 	} else if !view.IsVoter() {
 		priority = protocol.SlotCount // A planned move adds no redundancy.
 	} else if !s.waitForCatchUpSteps() {
-		return protocol.Progress{}, s.ctx.Err()
+		return recovery.Progress{}, s.ctx.Err()
 	}
-	return s.runStep(steps, priority, func() protocol.Progress {
+	return s.runStep(steps, priority, func() recovery.Progress {
 		select {
 		case <-w.changed:
 		default:
@@ -116,14 +117,14 @@ func (w *worker) takeStep() (protocol.Progress, error) {
 // runStep calls step under the semaphore steps. A repair step keeps the semaphore for the slowdown
 // times its duration, so that each partition gets fewer and larger passes, which cost less per key.
 // Catch-up does not yield, because clients need its votes.
-func (s *Service) runStep(steps *prioritySemaphore, priority int, step func() protocol.Progress) (protocol.Progress, error) {
+func (s *Service) runStep(steps *prioritySemaphore, priority int, step func() recovery.Progress) (recovery.Progress, error) {
 	if err := steps.acquire(s.ctx, priority); err != nil {
-		return protocol.Progress{}, err
+		return recovery.Progress{}, err
 	}
 	var pause time.Duration
 	defer func() { steps.releaseAfter(pause) }()
 	if delay := s.congestion.getDelay(time.Now()); delay > 0 && !s.waitFor(nil, delay) {
-		return protocol.Progress{}, s.ctx.Err()
+		return recovery.Progress{}, s.ctx.Err()
 	}
 	start := time.Now()
 	progress := step()
@@ -146,7 +147,7 @@ func (s *Service) waitForCatchUpSteps() bool {
 }
 
 // recordProgress publishes the outcome of a step, and reports whether the goroutine ends.
-func (w *worker) recordProgress(progress *protocol.Progress) (isIdle bool) {
+func (w *worker) recordProgress(progress *recovery.Progress) (isIdle bool) {
 	s := w.service
 	s.metrics.countProgress(progress)
 	if progress.Err != nil {
@@ -172,19 +173,19 @@ func (w *worker) observeChange(state *protocol.KeyState) {
 	}
 }
 
-// IsRebuilding implements protocol.LocalHost.
+// IsRebuilding implements recovery.LocalHost.
 func (w *worker) IsRebuilding() bool {
 	return w.getProgress().Rebuilding || int64(w.Now().Uptime) < w.defectExpiry.Load()
 }
 
-func (w *worker) getProgress() protocol.Progress {
+func (w *worker) getProgress() recovery.Progress {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.progress
 }
 
 // listProgress yields the latest progress of every partition that has a worker.
-func (s *Service) listProgress(yield func(protocol.PartitionID, protocol.Progress) bool) {
+func (s *Service) listProgress(yield func(protocol.PartitionID, recovery.Progress) bool) {
 	for id := range s.workers {
 		if w := s.workers[id].Load(); w != nil && !yield(w.id, w.getProgress()) {
 			return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 // maxImmediateSteps bounds the recovery steps in a row that ask for no wait. A few keys need few.
@@ -13,7 +14,7 @@ const maxImmediateSteps = 200
 // runRecovery is the task that drives catch-up, repair, collection and moves during one boot.
 func (s *server) runRecovery(t *task) {
 	c := s.cluster
-	recovery := protocol.NewRecovery(host{s, t}, timing, c.config.partition)
+	steps := recovery.NewRecovery(host{s, t}, timing, c.config.partition)
 	for immediateCount := 0; immediateCount < maxImmediateSteps; {
 		if c.isRepairDisabled && s.disk.partition.IsVoter() {
 			s.parkRecovery(t)
@@ -21,7 +22,7 @@ func (s *server) runRecovery(t *task) {
 		}
 		changeCount := s.changeCount
 		s.stepStarted = c.now
-		progress := recovery.Step()
+		progress := steps.Step()
 		s.recordProgress(&progress)
 		if immediateCount++; progress.Wait > 0 || progress.Idle {
 			immediateCount = 0
@@ -67,7 +68,7 @@ func (s *server) isCaughtUp() bool {
 	return s.disk.partition.IsVoter() && !slices.ContainsFunc(s.records, func(r *record) bool { return r.Abstention != protocol.ReplicaVoter })
 }
 
-func (s *server) recordProgress(progress *protocol.Progress) {
+func (s *server) recordProgress(progress *recovery.Progress) {
 	c := s.cluster
 	if progress.Err != nil {
 		c.log("%v recovery step failed: %v", s, progress.Err)
@@ -78,14 +79,14 @@ func (s *server) recordProgress(progress *protocol.Progress) {
 	c.counters.addIf(progress.AbandonedMarkers > 0, "collection: dropped abandoned markers")
 	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
 	if progress.Joined || progress.Copied {
-		report := *progress
+		report := protocol.Progress{Epoch: progress.Epoch, Joined: progress.Joined, Copied: progress.Copied}
 		c.schedule(c.drawMapDelay(), func() { c.handleReport(s, &report) })
 	}
 }
 
 // storeCursors records how far the change feeds of the running peers have come.
 func (s *server) storeCursors() {
-	if !s.isUp || s.isDiskFull || !protocol.MayAdvanceCursors(slices.Values([]*protocol.Partition{s.disk.partition})) {
+	if !s.isUp || s.isDiskFull || !recovery.MayAdvanceCursors(slices.Values([]*protocol.Partition{s.disk.partition})) {
 		return
 	}
 	cursors := s.disk.cursors

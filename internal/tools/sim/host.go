@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 var errDiskFull = errors.New("the disk is full")
 
-// host implements protocol.Host for one task of a server.
+// host implements recovery.Host for one task of a server.
 type host struct {
 	*server
 	task *task
@@ -86,7 +87,7 @@ func (h host) Execute(requests []protocol.Request) (err error) {
 }
 
 // Apply makes one log entry of each change, so that a crash can separate them.
-func (h host) Apply(epoch protocol.Epoch, changes []protocol.Change) error {
+func (h host) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -158,7 +159,7 @@ func (h host) listRecords(limit int, matches func(*record) bool) (records []prot
 	return records[:min(limit, len(records))], len(records) > limit, nil
 }
 
-func (h host) Scan(calls []protocol.ScanCall) {
+func (h host) Scan(calls []recovery.ScanCall) {
 	group := &waitGroup{task: h.task, pendingCount: len(calls)}
 	if onScan := h.cluster.onScan; onScan != nil {
 		onScan(h.server)
@@ -185,10 +186,10 @@ func (h host) Scan(calls []protocol.ScanCall) {
 }
 
 // sendScan calls resolve with each reply that arrives, or with nil for a refused connection.
-func (s *server) sendScan(call *protocol.ScanCall, resolve func(*protocol.ScanReply)) {
+func (s *server) sendScan(call *recovery.ScanCall, resolve func(*protocol.ScanReply)) {
 	c, peer := s.cluster, s.cluster.getServer(call.Node)
 	answer := func(t *task) {
-		reply := protocol.AnswerScan(host{peer, t}, &call.Request)
+		reply := recovery.AnswerScan(host{peer, t}, &call.Request)
 		if c.trace != nil {
 			c.log("%v answers %v: %s", peer, s, formatScan(&call.Request, reply))
 		}
@@ -214,16 +215,10 @@ func (h host) RunReads(assignment *protocol.Assignment, keys []string, reads []p
 	group.waitForAll()
 }
 
-func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []protocol.Rebuild) {
+func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	for i := range rebuilds {
 		rebuild, k := &rebuilds[i], h.cluster.getKey(rebuilds[i].Key)
-		group := &waitGroup{task: h.task, pendingCount: 1}
-		d, route := newDriver(&h.process, "rebuild", k, *assignment)
-		fetch := &fragmentFetch{decoder: decoder{cluster: h.cluster}, route: route, rebuild: rebuild}
-		d.onDone = group.markDone
-		d.start(fetch)
-		if group.waitForAll(); fetch.Err() != nil || rebuild.VerifyOnly {
-			rebuild.Err = fetch.Err()
+		if rebuild.Err = h.fetchSources(assignment, rebuild); rebuild.Err != nil || rebuild.VerifyOnly {
 			h.cluster.counters.addIf(rebuild.VerifyOnly && rebuild.Err != nil, "repair: could not verify an unfinished version")
 			continue
 		}
@@ -236,19 +231,40 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []proto
 	}
 }
 
+// fetchSources routes one slot of a driver to each source, so it asks SlotCount sources at a time.
+func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Rebuild) error {
+	fetch := &fragmentFetch{decoder: decoder{cluster: h.cluster}, rebuild: rebuild}
+	for fetch.sources = range slices.Chunk(rebuild.Sources, protocol.SlotCount) {
+		routing := *assignment
+		for slot, source := range fetch.sources {
+			routing.Nodes[slot] = source.Node
+		}
+		group := &waitGroup{task: h.task, pendingCount: 1}
+		d, route := newDriver(&h.process, "rebuild", h.cluster.getKey(rebuild.Key), routing)
+		d.onDone, fetch.route = group.markDone, route
+		d.start(fetch)
+		if group.waitForAll(); fetch.Err() == nil {
+			break
+		}
+	}
+	return fetch.Err()
+}
+
 // fragmentFetch is the Operation that collects the sources of one Rebuild.
 type fragmentFetch struct {
 	decoder
 	route   protocol.Route
-	rebuild *protocol.Rebuild
+	rebuild *recovery.Rebuild
+	// sources is indexed by the slots of route.
+	sources []protocol.FragmentSource
 	pending protocol.SlotSet
 }
 
 func (f *fragmentFetch) Start() {
 	request := protocol.Request{Kind: protocol.RequestRead, Epoch: f.route.Assignment.Epoch, Key: f.route.Key,
 		Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: f.rebuild.State.ID.Version.ID}}
-	for slot := range protocol.AllSlots.All() {
-		if f.rebuild.Sources[slot] != 0 && f.route.Sender.Send(slot, 0, &request) {
+	for slot := range protocol.Slot(len(f.sources)) {
+		if f.route.Sender.Send(slot, 0, &request) {
 			f.pending.Add(slot)
 		}
 	}
@@ -257,7 +273,7 @@ func (f *fragmentFetch) Start() {
 func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *protocol.Reply) {
 	f.pending.Remove(slot)
 	for i := range reply.Fragments {
-		if (f.rebuild.Sources[slot] &^ f.getIndexes()).Contains(reply.Fragments[i].Index) {
+		if (f.sources[slot].Indexes &^ f.getIndexes()).Contains(reply.Fragments[i].Index) {
 			f.AcceptFragment(slot, &f.rebuild.State, &reply.Fragments[i])
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
 
 // server is one storage server with its disk.
@@ -39,7 +40,7 @@ type memory struct {
 
 	knownMapVersion int
 
-	changeHistory               protocol.ChangeHistory
+	changeHistory               recovery.ChangeHistory
 	changeCount                 int
 	isRebuilding, isTickPending bool
 	parkedTask                  *task

@@ -1,6 +1,10 @@
-package protocol
+package recovery
 
-import "time"
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
 
 // These constants decide when repair looks at a key. None of them affects safety.
 const (
@@ -22,7 +26,7 @@ const (
 // peerView is the outcome of probing all slots.
 type peerView struct {
 	// ready holds the voters that have no fragments to fetch.
-	reachable, voters, ready SlotSet
+	reachable, voters, ready protocol.SlotSet
 	needsHandoffs            bool
 }
 
@@ -46,7 +50,7 @@ type repairPass struct {
 
 	hasQueried                       bool
 	deferredRebuilds, failedRebuilds bool
-	recent                           map[VersionID]time.Duration
+	recent                           map[protocol.VersionID]time.Duration
 	summary                          BacklogSummary
 }
 
@@ -69,7 +73,7 @@ type repairState struct {
 	outageStart time.Duration
 	// recent holds since when the server lacks its fragment of versions whose records keep changing,
 	// as under tag updates.
-	recent map[VersionID]time.Duration
+	recent map[protocol.VersionID]time.Duration
 
 	// isSupplied says that the server has no rebuild ahead of it. hasFragments says that a pass has
 	// rebuilt all that catch-up adopted.
@@ -78,7 +82,7 @@ type repairState struct {
 }
 
 // continueRepair handles one page of the backlog.
-func (r *Recovery) continueRepair(p *Partition) error {
+func (r *Recovery) continueRepair(p *protocol.Partition) error {
 	s, pass := &r.repair, &r.repair.pass
 	if !pass.isActive {
 		if wait := s.nextPass - r.host.Now().Uptime; wait > 0 {
@@ -107,7 +111,7 @@ func (r *Recovery) continueRepair(p *Partition) error {
 
 // beginPass starts behind the keys that have been examined, unless a retry is due. A backlog that
 // only waits for a server therefore costs a probe, whatever its size.
-func (r *Recovery) beginPass(p *Partition) error {
+func (r *Recovery) beginPass(p *protocol.Partition) error {
 	s := &r.repair
 	s.pass = repairPass{agedSequence: r.host.FindSequence(r.timing.GetDeadlineWait())}
 	// Every server lists the keys that one has missed. All probing at once would connect all to all.
@@ -126,7 +130,7 @@ func (r *Recovery) beginPass(p *Partition) error {
 		}
 	}
 	// Peers that come and go during an outage, as under overload, get no more than the usual retries.
-	startsOver := !s.isWaiting || s.peersChanged && s.peers.ready == AllSlots
+	startsOver := !s.isWaiting || s.peersChanged && s.peers.ready == protocol.AllSlots
 	s.pass.isActive, s.pass.isRetry = true, startsOver || r.host.Now().Uptime >= s.nextRetry
 	if startsOver {
 		s.retryDelay = 0
@@ -140,7 +144,7 @@ func (r *Recovery) beginPass(p *Partition) error {
 	return nil
 }
 
-func (r *Recovery) endPass(p *Partition) {
+func (r *Recovery) endPass(p *protocol.Partition) {
 	s, pass := &r.repair, &r.repair.pass
 	now, interval := r.host.Now().Uptime, r.timing.GetRecoveryInterval()
 	if pass.isRetry {
@@ -153,7 +157,7 @@ func (r *Recovery) endPass(p *Partition) {
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
 		s.outageStart = 0
-	} else if !pass.isRetry || s.peers.ready != AllSlots && !pass.repeatedQueries {
+	} else if !pass.isRetry || s.peers.ready != protocol.AllSlots && !pass.repeatedQueries {
 		// The pass has not queried the keys that earlier ones counted.
 		for count, objects := range s.summary.ByFragments {
 			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)
@@ -176,7 +180,7 @@ func (r *Recovery) endPass(p *Partition) {
 }
 
 // isOnStandby reports whether the pass found only keys that other servers examine first.
-func (r *Recovery) isOnStandby(p *Partition) bool {
+func (r *Recovery) isOnStandby(p *protocol.Partition) bool {
 	pass, rank := &r.repair.pass, r.getTurn(p)
 	if pass.hasProbed {
 		rank = r.getRank(p)
@@ -186,10 +190,10 @@ func (r *Recovery) isOnStandby(p *Partition) bool {
 }
 
 // probePeers refreshes the view of the peers, unless it is recent.
-func (r *Recovery) probePeers(p *Partition) error {
+func (r *Recovery) probePeers(p *protocol.Partition) error {
 	s := &r.repair
 	if r.host.Now().Uptime >= s.nextProbe {
-		replies, err := r.probeSlots(p, AllSlots&^(1<<p.Slot))
+		replies, err := r.probeSlots(p, protocol.AllSlots&^(1<<p.Slot))
 		if err != nil {
 			return err
 		}
@@ -202,11 +206,11 @@ func (r *Recovery) probePeers(p *Partition) error {
 	return nil
 }
 
-func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
-	s, self := &r.repair, SlotSet(1)<<p.Slot
+func (r *Recovery) updatePeers(p *protocol.Partition, replies *scanReplies) {
+	s, self := &r.repair, protocol.SlotSet(1)<<p.Slot
 	peers := peerView{reachable: self | replies.getReplied(), voters: self, ready: self}
 	for slot := range replies.getReplied().All() {
-		if replies[slot].ReplicaState == ReplicaVoter {
+		if replies[slot].ReplicaState == protocol.ReplicaVoter {
 			peers.voters.Add(slot)
 			if !replies[slot].Rebuilding {
 				peers.ready.Add(slot)
@@ -214,7 +218,7 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 		}
 	}
 	now := r.host.Now().Uptime
-	if peers.reachable.Count() >= DataFragmentCount+ToleratedLossCount {
+	if peers.reachable.Count() >= protocol.DataFragmentCount+protocol.ToleratedLossCount {
 		s.outageStart = 0
 	} else if s.outageStart == 0 {
 		s.outageStart = now
@@ -230,16 +234,18 @@ func (r *Recovery) updatePeers(p *Partition, replies *scanReplies) {
 }
 
 // getFirstSlot returns the slot that goes first in this partition.
-func (r *Recovery) getFirstSlot() Slot { return Slot(r.partition % SlotCount) }
+func (r *Recovery) getFirstSlot() protocol.Slot {
+	return protocol.Slot(r.partition % protocol.SlotCount)
+}
 
 // getTurn returns the number of slots that go before this one.
-func (r *Recovery) getTurn(p *Partition) int {
-	return int((p.Slot + SlotCount - r.getFirstSlot()) % SlotCount)
+func (r *Recovery) getTurn(p *protocol.Partition) int {
+	return int((p.Slot + protocol.SlotCount - r.getFirstSlot()) % protocol.SlotCount)
 }
 
 // getRank returns the number of ready servers that go before this one.
-func (r *Recovery) getRank(p *Partition) (rank int) {
-	for slot := r.getFirstSlot(); slot != p.Slot; slot = (slot + 1) % SlotCount {
+func (r *Recovery) getRank(p *protocol.Partition) (rank int) {
+	for slot := r.getFirstSlot(); slot != p.Slot; slot = (slot + 1) % protocol.SlotCount {
 		if r.repair.peers.ready.Contains(slot) {
 			rank++
 		}
@@ -252,7 +258,7 @@ type recordNeeds struct {
 	isAged, needsRebuild, hasExpiredFragments bool
 }
 
-func (r *Recovery) repairPage(p *Partition, records []Record) error {
+func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) error {
 	now, pass := r.host.Now(), &r.repair.pass
 	needs := make([]recordNeeds, len(records))
 	var abstaining []string
@@ -261,7 +267,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 		needs[i] = r.assessRecord(p, &records[i], now)
 		isOverdue = isOverdue || needs[i].needsRebuild || needs[i].hasExpiredFragments ||
 			needs[i].isAged && (pass.hasProbed || records[i].Sequence <= pass.probeSequence)
-		if records[i].Abstention != ReplicaVoter && now.Uptime >= r.abstentionEnd {
+		if records[i].Abstention != protocol.ReplicaVoter && now.Uptime >= r.abstentionEnd {
 			abstaining = append(abstaining, records[i].Key)
 		}
 	}
@@ -272,7 +278,7 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 	if err := r.probePeers(p); err != nil {
 		return err
 	}
-	var due []*Record
+	var due []*protocol.Record
 	for i := range records {
 		if r.isDue(p, &records[i], needs[i]) {
 			due = append(due, &records[i])
@@ -287,22 +293,22 @@ func (r *Recovery) repairPage(p *Partition, records []Record) error {
 
 // assessRecord leaves a record alone while it is younger than a deadline: its writer may still
 // settle it, and on a hot key the next overwrite makes the work pointless.
-func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recordNeeds {
+func (r *Recovery) assessRecord(p *protocol.Partition, record *protocol.Record, now protocol.Instant) recordNeeds {
 	s, pass := &r.repair, &r.repair.pass
 	needs := recordNeeds{isAged: record.Sequence <= pass.agedSequence}
-	if record.Abstention != ReplicaVoter {
+	if record.Abstention != protocol.ReplicaVoter {
 		pass.summary.AbstainingKeys++
 	}
 	for i := range record.Fragments {
 		if f := &record.Fragments[i]; f.Timestamp.IsZero() {
-			pass.summary.OldestNonDurable = max(pass.summary.OldestNonDurable, f.getAge(now))
+			pass.summary.OldestNonDurable = max(pass.summary.OldestNonDurable, f.GetAge(now))
 		}
 	}
 	// During an overwrite the superseded fragment is expired too, but the writer's confirm retires it.
-	for _, f := range record.findExpiredFragments(now, r.timing) {
+	for _, f := range record.FindExpiredFragments(now, r.timing) {
 		needs.hasExpiredFragments = needs.hasExpiredFragments || needs.isAged || f.Timestamp.IsZero()
 	}
-	if !record.lacksFragment(p.Slot) {
+	if !record.LacksFragment(p.Slot) {
 		return needs
 	}
 	version := record.State.ID.Version.ID
@@ -316,7 +322,7 @@ func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recor
 	if !needs.needsRebuild {
 		pass.deferredRebuilds = true
 		if pass.recent == nil {
-			pass.recent = make(map[VersionID]time.Duration)
+			pass.recent = make(map[protocol.VersionID]time.Duration)
 		}
 		if len(pass.recent) < maxRecentKeys {
 			pass.recent[version] = since
@@ -327,10 +333,10 @@ func (r *Recovery) assessRecord(p *Partition, record *Record, now Instant) recor
 
 // isDue decides whether this server examines the key in this pass. Up to 14 servers list the same
 // key, so for work that any of them can do each waits by its rank, and normally only one is left.
-func (r *Recovery) isDue(p *Partition, record *Record, needs recordNeeds) bool {
+func (r *Recovery) isDue(p *protocol.Partition, record *protocol.Record, needs recordNeeds) bool {
 	s, pass := &r.repair, &r.repair.pass
 	isNew := pass.isRetry || record.Sequence > s.examinedAged
-	if isNew && (needs.needsRebuild || needs.hasExpiredFragments && s.peers.voters == AllSlots) {
+	if isNew && (needs.needsRebuild || needs.hasExpiredFragments && s.peers.voters == protocol.AllSlots) {
 		s.isSupplied = s.isSupplied && !needs.needsRebuild
 		return true
 	}
@@ -338,10 +344,10 @@ func (r *Recovery) isDue(p *Partition, record *Record, needs recordNeeds) bool {
 		return false
 	}
 	isUnseen := record.Sequence > s.examinedShared
-	if s.peers.ready == AllSlots || record.Confirmed != record.State.ID {
+	if s.peers.ready == protocol.AllSlots || record.Confirmed != record.State.ID {
 		return isUnseen || pass.isRetry
 	}
 	// When probes time out, as under overload, every server finds itself first among the few that replied.
-	hasTurn := r.getRank(p) < degradedRanks && s.peers.reachable.Count() >= VoteQuorum
+	hasTurn := r.getRank(p) < degradedRanks && s.peers.reachable.Count() >= protocol.VoteQuorum
 	return isUnseen && (s.peers.needsHandoffs || hasTurn)
 }

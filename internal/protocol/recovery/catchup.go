@@ -1,6 +1,10 @@
-package protocol
+package recovery
 
-import "slices"
+import (
+	"slices"
+
+	"ecstore/internal/protocol"
+)
 
 // Catch-up gives a server back every committed state that it has acknowledged and lost. Some source
 // of a current quorum holds such a state. If the state is not complete there, it is in the source's
@@ -10,30 +14,30 @@ import "slices"
 // sourceScan is the progress of scanning one peer.
 type sourceScan struct {
 	// boot is 0 before the first page.
-	boot BootID
+	boot protocol.BootID
 	// replicaState is the worst of all pages.
-	replicaState ReplicaState
-	next         ScanResume
+	replicaState protocol.ReplicaState
+	next         protocol.ScanResume
 	isDone       bool
 }
 
 // catchUpState is the progress of catch-up in one epoch.
 type catchUpState struct {
-	epoch Epoch
-	scans [SlotCount]sourceScan
+	epoch protocol.Epoch
+	scans [protocol.SlotCount]sourceScan
 	// asked and failed belong to the present attempt. started outlives it, with the scans.
-	asked, failed, started SlotSet
+	asked, failed, started protocol.SlotSet
 
 	missedTombstones bool
 	// oldRecords holds the local records from when missedTombstones was set, unless hasManyOldRecords.
-	oldRecords        []Record
+	oldRecords        []protocol.Record
 	hasManyOldRecords bool
 	// comparedSequence is how far the local records have been compared with the sources.
 	comparedSequence uint64
 }
 
 // continueCatchUp scans one page from each source, and makes the server a voter after the last.
-func (r *Recovery) continueCatchUp(p *Partition) error {
+func (r *Recovery) continueCatchUp(p *protocol.Partition) error {
 	c := &r.catchUp
 	if c.epoch != p.Assignment.Epoch {
 		*c = catchUpState{epoch: p.Assignment.Epoch}
@@ -54,7 +58,7 @@ func (r *Recovery) continueCatchUp(p *Partition) error {
 			return err
 		}
 	}
-	if err := r.setReplicaState(p, ReplicaVoter); err != nil {
+	if err := r.setReplicaState(p, protocol.ReplicaVoter); err != nil {
 		return err
 	}
 	*c = catchUpState{}
@@ -63,31 +67,31 @@ func (r *Recovery) continueCatchUp(p *Partition) error {
 }
 
 // selectSources returns the peers to scan to their end: VoteQuorum voters if there are that many.
-func (c *catchUpState) selectSources(p *Partition) (sources SlotSet, hasQuorum bool) {
-	var voters, witnesses SlotSet
+func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.SlotSet, hasQuorum bool) {
+	var voters, witnesses protocol.SlotSet
 	// Starting behind the server's own slot spreads simultaneous catch-ups over the peers.
-	for offset := range Slot(SlotCount) {
-		slot := (p.Slot + offset) % SlotCount
+	for offset := range protocol.Slot(protocol.SlotCount) {
+		slot := (p.Slot + offset) % protocol.SlotCount
 		if scan := &c.scans[slot]; c.started.Contains(slot) && (scan.isDone || !c.failed.Contains(slot)) {
-			if scan.replicaState == ReplicaVoter && voters.Count() < VoteQuorum {
+			if scan.replicaState == protocol.ReplicaVoter && voters.Count() < protocol.VoteQuorum {
 				voters.Add(slot)
 			}
-			if scan.replicaState <= ReplicaStale {
+			if scan.replicaState <= protocol.ReplicaStale {
 				witnesses.Add(slot)
 			}
 		}
 	}
-	if HasCurrentQuorum(voters, 0, false) {
+	if protocol.HasCurrentQuorum(voters, 0, false) {
 		return voters, true
 	}
 	sources = witnesses
-	if p.ReplicaState == ReplicaStale {
+	if p.ReplicaState == protocol.ReplicaStale {
 		witnesses.Add(p.Slot)
 	}
-	return sources, HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == AllSlots)
+	return sources, protocol.HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == protocol.AllSlots)
 }
 
-func (c *catchUpState) findPending(sources SlotSet) (pending SlotSet) {
+func (c *catchUpState) findPending(sources protocol.SlotSet) (pending protocol.SlotSet) {
 	for slot := range sources.All() {
 		if !c.scans[slot].isDone {
 			pending.Add(slot)
@@ -98,21 +102,21 @@ func (c *catchUpState) findPending(sources SlotSet) (pending SlotSet) {
 
 // probeSources asks more peers for their replica state: one more than a quorum at first, then all. When
 // nobody is left, the attempt fails, and the next keeps only the scans of voters.
-func (r *Recovery) probeSources(p *Partition) error {
+func (r *Recovery) probeSources(p *protocol.Partition) error {
 	c := &r.catchUp
-	slots := AllSlots &^ c.asked &^ (1 << p.Slot)
+	slots := protocol.AllSlots &^ c.asked &^ (1 << p.Slot)
 	if slots == 0 {
 		for slot := range c.started.All() {
-			if c.scans[slot].replicaState != ReplicaVoter {
+			if c.scans[slot].replicaState != protocol.ReplicaVoter {
 				c.started.Remove(slot)
 			}
 		}
 		c.asked, c.failed = 0, 0
-		return ErrNoQuorum
+		return protocol.ErrNoQuorum
 	}
 	if c.asked == 0 {
-		for offset := Slot(VoteQuorum + 2); offset < SlotCount; offset++ {
-			slots.Remove((p.Slot + offset) % SlotCount)
+		for offset := protocol.Slot(protocol.VoteQuorum + 2); offset < protocol.SlotCount; offset++ {
+			slots.Remove((p.Slot + offset) % protocol.SlotCount)
 		}
 	}
 	replies, err := r.probeSlots(p, slots)
@@ -123,8 +127,8 @@ func (r *Recovery) probeSources(p *Partition) error {
 	c.failed |= slots &^ replies.getReplied()
 	for slot := range replies.getReplied().All() {
 		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
-			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: ScanResume{Phase: ScanBacklog}}
-			if p.ReplicaState == ReplicaStale {
+			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: protocol.ScanResume{Phase: protocol.ScanBacklog}}
+			if p.ReplicaState == protocol.ReplicaStale {
 				c.scans[slot].next.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
 			}
 			c.started.Add(slot)
@@ -134,9 +138,9 @@ func (r *Recovery) probeSources(p *Partition) error {
 }
 
 // scanSources fetches and applies the next page of each of slots.
-func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
+func (r *Recovery) scanSources(p *protocol.Partition, slots protocol.SlotSet) error {
 	c := &r.catchUp
-	var requests [SlotCount]ScanRequest
+	var requests [protocol.SlotCount]protocol.ScanRequest
 	for slot := range slots.All() {
 		requests[slot].ScanResume = c.scans[slot].next
 	}
@@ -145,7 +149,7 @@ func (r *Recovery) scanSources(p *Partition, slots SlotSet) error {
 	if err != nil {
 		return err
 	}
-	var reclaimed DataTimestamp
+	var reclaimed protocol.DataTimestamp
 	for slot := range slots.All() {
 		if reply := replies[slot]; reply == nil || reply.Clock.Boot != c.scans[slot].boot {
 			replies[slot] = nil
@@ -176,7 +180,7 @@ func (r *Recovery) recordMissedTombstones() (err error) {
 	if c.missedTombstones {
 		return nil
 	}
-	if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, MaxScanEntries); c.hasManyOldRecords {
+	if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, protocol.MaxScanEntries); c.hasManyOldRecords {
 		c.oldRecords = nil
 	}
 	c.missedTombstones = err == nil
@@ -185,10 +189,10 @@ func (r *Recovery) recordMissedTombstones() (err error) {
 
 // adoptEntries makes the local state of each reported key current. A voter's confirmed state is
 // adopted as it is. Any other may be unrebuildable or long deleted, so a read decides.
-func (r *Recovery) adoptEntries(p *Partition, replies *scanReplies, deadline Instant) error {
-	var requests []Request
+func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, deadline protocol.Instant) error {
+	var requests []protocol.Request
 	var unresolved []string
-	held := make(map[string]StateID)
+	held := make(map[string]protocol.StateID)
 	for slot := range replies.getReplied().All() {
 		for i := range replies[slot].Entries {
 			entry := &replies[slot].Entries[i]
@@ -198,14 +202,14 @@ func (r *Recovery) adoptEntries(p *Partition, replies *scanReplies, deadline Ins
 				if err != nil {
 					return err
 				}
-				if id = local.State.ID; local.Complete && local.lacksFragment(p.Slot) {
+				if id = local.State.ID; local.Complete && local.LacksFragment(p.Slot) {
 					// The record is from an assignment period of another slot. This confirm reopens it.
 					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
 				}
 			}
 			switch {
-			case entry.Abstention == ReplicaVoter && id.Covers(&entry.State.ID):
-			case entry.isConfirmed() && replies[slot].ReplicaState == ReplicaVoter:
+			case entry.Abstention == protocol.ReplicaVoter && id.Covers(&entry.State.ID):
+			case entry.IsConfirmed() && replies[slot].ReplicaState == protocol.ReplicaVoter:
 				requests = append(requests, r.newCommit(p, entry.Key, &entry.State, &entry.Confirmed, deadline))
 				id.Merge(&entry.State.ID)
 			default:
@@ -224,27 +228,27 @@ func (r *Recovery) adoptEntries(p *Partition, replies *scanReplies, deadline Ins
 
 // compareOldRecords finds, in one page of local records, the markers whose tombstones the sources
 // may have reclaimed.
-func (r *Recovery) compareOldRecords(p *Partition, sources SlotSet) (more bool, err error) {
+func (r *Recovery) compareOldRecords(p *protocol.Partition, sources protocol.SlotSet) (more bool, err error) {
 	c := &r.catchUp
 	records := c.oldRecords
 	if c.hasManyOldRecords {
-		if records, more, err = r.host.ListChanges(c.comparedSequence, MaxScanEntries); err != nil {
+		if records, more, err = r.host.ListChanges(c.comparedSequence, protocol.MaxScanEntries); err != nil {
 			return false, err
 		}
 	}
 	var keys, suspects []string
 	for i := range records {
 		k := &records[i]
-		if k.State.Marker != nil && k.Abstention == ReplicaVoter && k.State.ID.Version.Timestamp.Compare(p.Reclaimed) <= 0 {
+		if k.State.Marker != nil && k.Abstention == protocol.ReplicaVoter && k.State.ID.Version.Timestamp.Compare(p.Reclaimed) <= 0 {
 			keys = append(keys, k.Key)
 		}
 	}
-	s, err := r.queryInventory(p, sources, keys, nil)
+	s, err := r.queryInventory(p, peerSet{slots: sources}, keys, nil)
 	if err != nil {
 		return false, err
 	}
 	for slot := range sources.All() {
-		if len(keys) > 0 && (!s.replied.Contains(slot) || s.clocks[slot].Boot != c.scans[slot].boot) {
+		if len(keys) > 0 && (s.holders[slot] == nil || s.holders[slot].clock.Boot != c.scans[slot].boot) {
 			c.scans[slot].isDone = false
 			c.failed.Add(slot)
 			return true, nil
@@ -252,7 +256,7 @@ func (r *Recovery) compareOldRecords(p *Partition, sources SlotSet) (more bool, 
 	}
 	for i, key := range keys {
 		for slot := range sources.All() {
-			if entry := &s.entries[slot][i]; entry.State.Marker == nil || entry.Abstention != ReplicaVoter {
+			if entry := &s.holders[slot].entries[i]; entry.State.Marker == nil || entry.Abstention != protocol.ReplicaVoter {
 				suspects = append(suspects, key)
 				break
 			}

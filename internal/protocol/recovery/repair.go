@@ -1,27 +1,30 @@
-package protocol
+package recovery
 
 import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
 )
 
 // repairKeys brings the keys of records as close to complete as the reachable slots allow. A server
 // only ever writes fragments to its own disk, so the replacements of a dead server work in parallel.
-func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
+func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record) error {
 	keys := make([]string, len(records))
-	expired := make([][]Fragment, len(records))
+	expired := make([][]protocol.Fragment, len(records))
 	now := r.host.Now()
 	for i, record := range records {
-		keys[i], expired[i] = record.Key, record.findExpiredFragments(now, r.timing)
+		keys[i], expired[i] = record.Key, record.FindExpiredFragments(now, r.timing)
 	}
 	r.progress.ExaminedKeys += len(keys)
-	s, err := r.queryInventory(p, r.repair.peers.reachable, keys, nil)
+	s, err := r.queryInventory(p, peerSet{r.repair.peers.reachable, p.Assignment.GetFormerHolders()}, keys, nil)
 	if err != nil {
 		return err
 	}
-	if !s.replied.Contains(p.Slot) {
-		return ErrNoQuorum
+	if s.holders[p.Slot] == nil {
+		return protocol.ErrNoQuorum
 	}
 	inventories := make([]*keyInventory, len(keys))
 	for i := range keys {
@@ -58,12 +61,12 @@ func (r *Recovery) repairKeys(p *Partition, records []*Record) error {
 }
 
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
-func (r *Recovery) dropAbandoned(p *Partition, inventories []*keyInventory, expired [][]Fragment) error {
+func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInventory, expired [][]protocol.Fragment) error {
 	var changes []Change
 	for i, f := range inventories {
 		for _, fragment := range expired[i] {
-			if f.isAbandoned(fragment.Version) {
-				changes = append(changes, Change{f.key, Mutation{Kind: MutationDropFragment, Fragment: fragment}})
+			if f.IsAbandoned(fragment.Version) {
+				changes = append(changes, Change{f.key, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment}})
 			}
 		}
 	}
@@ -73,12 +76,12 @@ func (r *Recovery) dropAbandoned(p *Partition, inventories []*keyInventory, expi
 
 // forgetAbandoned removes this server's markers of versions that can no longer be committed. The server
 // then counts as empty on those keys, and not among the MaxStaleServers.
-func (r *Recovery) forgetAbandoned(p *Partition, inventories []*keyInventory, records []*Record) error {
+func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInventory, records []*protocol.Record) error {
 	var changes []Change
 	for i, f := range inventories {
 		// The writer of an aged marker was past its deadline when the inventory query began.
-		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.mayForget(p.Slot, &record.State) {
-			changes = appendForget(changes, f.key, &record.State, ReplicaEmpty)
+		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.MayForget(p.Slot, &record.State) {
+			changes = appendForget(changes, f.key, &record.State, protocol.ReplicaEmpty)
 			r.progress.AbandonedMarkers++
 		}
 	}
@@ -87,17 +90,17 @@ func (r *Recovery) forgetAbandoned(p *Partition, inventories []*keyInventory, re
 
 // verifyTargets reads the fragments of each target that is an uncommitted version, and falls back to
 // an older target if too few are intact.
-func (r *Recovery) verifyTargets(p *Partition, inventories []*keyInventory) error {
-	// All three are indexed like findings.
-	intact, rejected := make([]VersionID, len(inventories)), make([][]VersionID, len(inventories))
-	sources := make([]Placements, len(inventories))
+func (r *Recovery) verifyTargets(p *protocol.Partition, inventories []*keyInventory) error {
+	// All three are indexed like inventories.
+	intact, rejected := make([]protocol.VersionID, len(inventories)), make([][]protocol.VersionID, len(inventories))
+	sources := make([][]protocol.FragmentSource, len(inventories))
 	var examined []int
 	for {
 		var rebuilds []Rebuild
 		var indexes []int
 		for i, f := range inventories {
-			if f.needsVerification() && f.target.ID.Version.ID != intact[i] {
-				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.target, Sources: f.placements, VerifyOnly: true}), append(indexes, i)
+			if f.NeedsVerification() && f.Target.ID.Version.ID != intact[i] {
+				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.Target, Sources: f.ListIntactSources(), VerifyOnly: true}), append(indexes, i)
 			}
 		}
 		if len(rebuilds) == 0 {
@@ -112,7 +115,7 @@ func (r *Recovery) verifyTargets(p *Partition, inventories []*keyInventory) erro
 				intact[i], sources[i] = version, rebuilds[j].Sources
 			} else {
 				rejected[i] = append(rejected[i], version)
-				inventories[i].selectTarget(rejected[i])
+				inventories[i].SelectTarget(rejected[i])
 			}
 		}
 	}
@@ -122,30 +125,30 @@ func (r *Recovery) verifyTargets(p *Partition, inventories []*keyInventory) erro
 	}
 	for _, i := range examined {
 		// A source that has dropped its fragment may have sent a retired copy, which will not last.
-		if !inventories[i].listsAll(intact[i], &sources[i]) {
-			intact[i] = VersionID{}
+		if !inventories[i].ListsAll(intact[i], sources[i]) && !mutation.IsDisabled("repair counts no retired copy") {
+			intact[i] = protocol.VersionID{}
 		}
-		for f := inventories[i]; f.needsVerification() && f.target.ID.Version.ID != intact[i]; f.selectTarget(rejected[i]) {
-			rejected[i] = append(rejected[i], f.target.ID.Version.ID)
+		for f := inventories[i]; f.NeedsVerification() && f.Target.ID.Version.ID != intact[i]; f.SelectTarget(rejected[i]) {
+			rejected[i] = append(rejected[i], f.Target.ID.Version.ID)
 		}
 	}
 	return nil
 }
 
 // writeBack sends each target to the slots that lack it, unless it cannot become committed.
-func (r *Recovery) writeBack(p *Partition, inventories []*keyInventory) error {
+func (r *Recovery) writeBack(p *protocol.Partition, inventories []*keyInventory) error {
 	var changes slotChanges
 	var changed []int
 	for i, f := range inventories {
-		lagging := f.replied &^ f.findHolders(&f.target.ID)
-		var confirmed StateID
-		if f.isTargetCommitted() {
-			confirmed = f.target.ID
-		} else if f.replied.Count() < CommitQuorum {
+		lagging := f.FindLagging()
+		var confirmed protocol.StateID
+		if f.IsTargetCommitted() {
+			confirmed = f.Target.ID
+		} else if f.GetReplied().Count() < protocol.CommitQuorum {
 			continue
 		}
 		for slot := range lagging.All() {
-			changes[slot] = append(changes[slot], r.newCommit(p, f.key, &f.target, &confirmed, f.inventoryQuery.deadlines[slot]))
+			changes[slot] = append(changes[slot], r.newCommit(p, f.key, &f.Target, &confirmed, f.query.holders[slot].deadline))
 		}
 		if lagging != 0 {
 			changed = append(changed, i)
@@ -155,7 +158,7 @@ func (r *Recovery) writeBack(p *Partition, inventories []*keyInventory) error {
 }
 
 // refreshInventories executes changes, and then queries the inventories with the given indexes again.
-func (r *Recovery) refreshInventories(p *Partition, inventories []*keyInventory, indexes []int, changes *slotChanges) error {
+func (r *Recovery) refreshInventories(p *protocol.Partition, inventories []*keyInventory, indexes []int, changes *slotChanges) error {
 	if len(indexes) == 0 {
 		return nil
 	}
@@ -163,7 +166,7 @@ func (r *Recovery) refreshInventories(p *Partition, inventories []*keyInventory,
 	for i, index := range indexes {
 		keys[i] = inventories[index].key
 	}
-	s, err := r.queryInventory(p, inventories[indexes[0]].inventoryQuery.replied, keys, changes)
+	s, err := r.queryInventory(p, inventories[indexes[0]].query.replied, keys, changes)
 	if err != nil {
 		return err
 	}
@@ -175,21 +178,21 @@ func (r *Recovery) refreshInventories(p *Partition, inventories []*keyInventory,
 
 // rebuildFragments fetches what this server should hold, least redundancy first. It fails only if
 // the local disk or the epoch does.
-func (r *Recovery) rebuildFragments(p *Partition, inventories []*keyInventory) error {
-	slices.SortStableFunc(inventories, func(a, b *keyInventory) int { return cmp.Compare(a.countFragments(), b.countFragments()) })
+func (r *Recovery) rebuildFragments(p *protocol.Partition, inventories []*keyInventory) error {
+	slices.SortStableFunc(inventories, func(a, b *keyInventory) int { return cmp.Compare(a.CountFragments(), b.CountFragments()) })
 	rebuilds := make([]Rebuild, len(inventories))
 	for i, f := range inventories {
 		index, _ := r.selectRebuild(p, f)
-		rebuilds[i] = Rebuild{Key: f.key, State: f.target, Index: index, Sources: f.findSources()}
+		rebuilds[i] = Rebuild{Key: f.key, State: f.Target, Index: index, Sources: f.ListSources()}
 	}
-	r.repair.summary.LeastFragments = inventories[0].countFragments()
+	r.repair.summary.LeastFragments = inventories[0].CountFragments()
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
 	var rebuilt []int
 	var diskErr error
 	for i := range rebuilds {
 		if err := rebuilds[i].Err; err == nil {
 			rebuilt = append(rebuilt, i)
-		} else if !errors.Is(err, ErrFewFragments) {
+		} else if !errors.Is(err, protocol.ErrFewFragments) {
 			diskErr = err
 		}
 	}
@@ -197,68 +200,56 @@ func (r *Recovery) rebuildFragments(p *Partition, inventories []*keyInventory) e
 	return errors.Join(diskErr, r.refreshInventories(p, inventories, rebuilt, nil))
 }
 
-func (r *Recovery) selectRebuild(p *Partition, f *keyInventory) (_ Slot, exists bool) {
-	if !f.target.IsLive() || !f.isTargetCommitted() || !f.replied.Contains(p.Slot) {
+func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ protocol.Slot, exists bool) {
+	if !f.Target.IsLive() || !f.IsTargetCommitted() || !f.GetReplied().Contains(p.Slot) {
 		return 0, false
 	}
-	sources := f.findSources()
-	reachable := sources.findUnion(AllSlots)
-	canDecode := reachable.Count() >= DataFragmentCount
-	if !f.placements[p.Slot].Contains(p.Slot) {
+	reachable := protocol.FindIndexes(f.ListSources())
+	canDecode := reachable.Count() >= protocol.DataFragmentCount
+	if !f.HasHomeFragment(p.Slot) {
 		return p.Slot, canDecode || reachable.Contains(p.Slot)
 	}
 	if !canDecode || !r.repair.peers.needsHandoffs {
 		return 0, false
 	}
-	return f.selectHandoff(p.Slot, r.getFirstSlot())
+	return f.SelectHandoff(p.Slot, r.getFirstSlot())
 }
 
 // confirmTargets tells the slots which targets are committed, and which are complete.
-func (r *Recovery) confirmTargets(p *Partition, inventories []*keyInventory) error {
+func (r *Recovery) confirmTargets(p *protocol.Partition, inventories []*keyInventory) error {
 	var changes slotChanges
 	for _, f := range inventories {
-		if r.summarizeInventory(p, f); !f.isTargetCommitted() {
+		if r.summarizeInventory(p, f); !f.IsTargetCommitted() {
 			continue
 		}
-		isComplete := f.isComplete()
-		for slot := range f.replied.All() {
-			entry := f.getEntry(slot)
+		isComplete := f.IsComplete()
+		for slot := range f.GetReplied().All() {
+			entry := f.GetEntry(slot)
 			hasHandoff := entry.Held.Count() > 1
-			if !entry.Confirmed.Covers(&f.target.ID) || isComplete && (!entry.Complete || hasHandoff) {
-				changes[slot] = append(changes[slot], r.newConfirm(p, f.key, &f.target.ID, isComplete, f.inventoryQuery.deadlines[slot]))
+			if !entry.Confirmed.Covers(&f.Target.ID) || isComplete && (!entry.Complete || hasHandoff) {
+				changes[slot] = append(changes[slot], r.newConfirm(p, f.key, &f.Target.ID, isComplete, f.query.holders[slot].deadline))
 			}
 		}
 	}
-	_, err := r.queryInventory(p, AllSlots, nil, &changes)
+	_, err := r.queryInventory(p, peerSet{slots: protocol.AllSlots}, nil, &changes)
 	return err
 }
 
-func (r *Recovery) newConfirm(p *Partition, key string, confirmed *StateID, complete bool, deadline Instant) Request {
-	request := r.newCommit(p, key, &State{}, confirmed, deadline)
-	request.Kind, request.Complete = RequestConfirm, complete
+func (r *Recovery) newConfirm(p *protocol.Partition, key string, confirmed *protocol.StateID, complete bool, deadline protocol.Instant) protocol.Request {
+	request := r.newCommit(p, key, &protocol.State{}, confirmed, deadline)
+	request.Kind, request.Complete = protocol.RequestConfirm, complete
 	return request
 }
 
 // summarizeInventory records in the pass what remains to be done for a key.
-func (r *Recovery) summarizeInventory(p *Partition, f *keyInventory) {
-	if !f.target.IsLive() || f.isComplete() {
+func (r *Recovery) summarizeInventory(p *protocol.Partition, f *keyInventory) {
+	if !f.Target.IsLive() || f.IsComplete() {
 		return
 	}
 	pass := &r.repair.pass
-	pass.summary.ByFragments[f.countFragments()]++
-	isLost := f.replied == AllSlots && f.countFragments() < DataFragmentCount
-	if f.isTargetCommitted() && !f.placements[p.Slot].Contains(p.Slot) && !isLost {
+	pass.summary.ByFragments[f.CountFragments()]++
+	isLost := f.GetReplied() == protocol.AllSlots && f.CountFragments() < protocol.DataFragmentCount
+	if f.IsTargetCommitted() && !f.HasHomeFragment(p.Slot) && !isLost {
 		pass.failedRebuilds = true
 	}
-}
-
-// lacksFragment reports whether the record is an object without the fragment with index.
-func (k *KeyState) lacksFragment(index Slot) bool {
-	return k.State.IsLive() && !k.GetHeld(k.State.ID.Version.ID).Contains(index)
-}
-
-// IsDefective reports whether the record of the server in slot home shows, by itself, work that no
-// write in flight is going to do.
-func (k *KeyState) IsDefective(home Slot) bool {
-	return k.Abstention != ReplicaVoter || k.lacksFragment(home) && k.Confirmed.Version == k.State.ID.Version
 }

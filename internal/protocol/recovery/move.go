@@ -1,37 +1,39 @@
-package protocol
+package recovery
 
 import (
 	"errors"
 	"fmt"
+
+	"ecstore/internal/protocol"
 )
 
 // moveState is the progress of copying a slot from its holder in one epoch.
 type moveState struct {
-	epoch  Epoch
-	slot   Slot
-	cursor Position
+	epoch  protocol.Epoch
+	slot   protocol.Slot
+	cursor protocol.Position
 	isDone bool
 }
 
 // copySlot copies one page of a planned move, straight from the slot's holder, which transfers a
 // tenth of what decoding would. The copy is only a head start: after the epoch changes, catch-up
 // and repair fetch whatever it skipped or missed.
-func (r *Recovery) copySlot(p *Partition, slot Slot) error {
+func (r *Recovery) copySlot(p *protocol.Partition, slot protocol.Slot) error {
 	if r.move.epoch != p.Assignment.Epoch || r.move.slot != slot {
 		r.move, r.droppedEpoch = moveState{epoch: p.Assignment.Epoch, slot: slot}, 0
 	}
 	if r.move.isDone {
 		return nil
 	}
-	var requests [SlotCount]ScanRequest
-	requests[slot].ScanResume = ScanResume{Phase: ScanChanges, Cursor: r.move.cursor}
+	var requests [protocol.SlotCount]protocol.ScanRequest
+	requests[slot].ScanResume = protocol.ScanResume{Phase: protocol.ScanChanges, Cursor: r.move.cursor}
 	replies, err := r.scanSlots(p, 1<<slot, &requests)
 	if err != nil {
 		return err
 	}
 	reply := replies[slot]
 	if reply == nil {
-		return fmt.Errorf("copy slot %d from node %d: %w", slot, p.Assignment.Nodes[slot], ErrNoQuorum)
+		return fmt.Errorf("copy slot %d from node %d: %w", slot, p.Assignment.Nodes[slot], protocol.ErrNoQuorum)
 	}
 	if err := r.copyEntries(p, slot, reply.Entries); err != nil {
 		return err
@@ -40,21 +42,19 @@ func (r *Recovery) copySlot(p *Partition, slot Slot) error {
 	return nil
 }
 
-// PlanCopy returns the Rebuild that fetches the home fragment of slot from that slot alone.
-func PlanCopy(key string, state *State, slot Slot) Rebuild {
-	rebuild := Rebuild{Key: key, State: *state, Index: slot}
-	rebuild.Sources[slot].Add(slot)
-	return rebuild
+// PlanCopy returns the Rebuild that fetches the fragment with index from node alone.
+func PlanCopy(key string, state *protocol.State, index protocol.Slot, node protocol.NodeID) Rebuild {
+	return Rebuild{Key: key, State: *state, Index: index, Sources: []protocol.FragmentSource{{Node: node, Indexes: 1 << index}}}
 }
 
 // copyEntries stores the confirmed entries, each marker after its fragment. Any error but
 // ErrFewFragments fails the page, so that the slot keeps its holder.
-func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) error {
+func (r *Recovery) copyEntries(p *protocol.Partition, slot protocol.Slot, entries []protocol.ScanEntry) error {
 	var rebuilds []Rebuild
 	var changes []Change
 	for i := range entries {
 		entry := &entries[i]
-		if !entry.isConfirmed() {
+		if !entry.IsConfirmed() {
 			continue
 		}
 		local, err := r.host.GetKey(entry.Key)
@@ -63,18 +63,18 @@ func (r *Recovery) copyEntries(p *Partition, slot Slot, entries []ScanEntry) err
 		}
 		held := local.GetHeld(entry.State.ID.Version.ID)
 		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
-			rebuilds = append(rebuilds, PlanCopy(entry.Key, &entry.State, slot))
+			rebuilds = append(rebuilds, PlanCopy(entry.Key, &entry.State, slot, p.Assignment.Nodes[slot]))
 		}
 		// Complete retires the other indexes. One from an earlier assignment period may be the server's home fragment
 		// again, in an epoch that it has yet to learn.
 		isComplete := entry.Complete && held&^(1<<slot) == 0
 		changes = append(changes,
-			Change{entry.Key, Mutation{Kind: MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
-			Change{entry.Key, Mutation{Kind: MutationConfirm, Confirmed: entry.State.ID, Complete: isComplete, Home: slot}})
+			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
+			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: entry.State.ID, Complete: isComplete, Home: slot}})
 	}
 	r.host.RebuildFragments(&p.Assignment, rebuilds)
 	for i := range rebuilds {
-		if err := rebuilds[i].Err; err != nil && !errors.Is(err, ErrFewFragments) {
+		if err := rebuilds[i].Err; err != nil && !errors.Is(err, protocol.ErrFewFragments) {
 			return err
 		}
 	}

@@ -1,61 +1,49 @@
-package protocol
+package recovery
 
 import (
 	"slices"
 	"sort"
 	"time"
+
+	"ecstore/internal/protocol"
 )
-
-// Position is a point in one server's change feed. The zero Position is its beginning.
-type Position struct {
-	Boot     BootID
-	Sequence uint64
-}
-
-// Record is one key of a local listing.
-type Record struct {
-	Key string
-	// Sequence is that of the key's latest change. Every change, a confirm included, gets a new one.
-	Sequence uint64
-	KeyState
-}
 
 // Change is a Mutation of one key.
 type Change struct {
 	Key      string
-	Mutation Mutation
+	Mutation protocol.Mutation
 }
 
 // LocalHost is one partition of one storage server, as recovery sees it. Unlike an Operation,
 // recovery is sequential code: the methods block, on a goroutine or on a simulator's coroutine.
 type LocalHost interface {
-	GetNodeID() NodeID
-	Now() Instant
+	GetNodeID() protocol.NodeID
+	Now() protocol.Instant
 
 	// GetPartition returns the published view, or nil if the server has none.
-	GetPartition() *Partition
+	GetPartition() *protocol.Partition
 	// UpdatePartition calls update with the published view, excluding other updates. A result that
 	// is a different pointer is made durable and then published.
-	UpdatePartition(update func(current *Partition) *Partition) error
+	UpdatePartition(update func(current *protocol.Partition) *protocol.Partition) error
 	// Barrier returns once every change admitted before the call is visible to GetKey and listings.
 	Barrier() error
 
 	// GetPosition returns the end of the change feed, which all partitions of the server share.
-	GetPosition() Position
+	GetPosition() protocol.Position
 	// ResolvePosition returns the highest sequence on this disk that is known to precede position.
 	// That is less than position.Sequence if the server has lost changes since.
-	ResolvePosition(position Position) uint64
+	ResolvePosition(position protocol.Position) uint64
 
-	GetKey(key string) (KeyState, error)
+	GetKey(key string) (protocol.KeyState, error)
 	// ListChanges returns up to limit records with a sequence above after, in sequence order. If
 	// more is false, they include every such record that existed when the call began.
-	ListChanges(after uint64, limit int) (records []Record, more bool, err error)
+	ListChanges(after uint64, limit int) (records []protocol.Record, more bool, err error)
 	// ListBacklog is ListChanges for the records with NeedsRepair.
-	ListBacklog(after uint64, limit int) (records []Record, more bool, err error)
+	ListBacklog(after uint64, limit int) (records []protocol.Record, more bool, err error)
 
 	// Execute admits and executes commits and confirms as if they came from a proxy, waits for all
 	// of them, and fails if any did not get StatusOK.
-	Execute(requests []Request) error
+	Execute(requests []protocol.Request) error
 	// IsRebuilding returns the latest Progress.Rebuilding of the partition, and true before the first.
 	IsRebuilding() bool
 }
@@ -66,34 +54,34 @@ type Host interface {
 
 	// Apply makes changes durable, those of one key in order. Each must pass Partition.CheckEpoch for
 	// epoch, in which it was decided, and is then ordered before the adoption of a later one.
-	Apply(epoch Epoch, changes []Change) error
+	Apply(epoch protocol.Epoch, changes []Change) error
 	// ListReclaimable returns up to limit IsReclaimable records with a sequence of at most highest.
-	ListReclaimable(highest uint64, limit int) (records []Record, more bool, err error)
+	ListReclaimable(highest uint64, limit int) (records []protocol.Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
 	FindSequence(age time.Duration) uint64
 	// DropPartition removes every key of the partition, and keeps its Partition. Each removal has the
 	// same condition on epoch as a change of Apply.
-	DropPartition(epoch Epoch) error
+	DropPartition(epoch protocol.Epoch) error
 
 	// GetCursor returns the durable Position of peer (see MayAdvanceCursors), or the zero Position.
-	GetCursor(peer NodeID) Position
+	GetCursor(peer protocol.NodeID) protocol.Position
 	// GetMove returns the slot that a planned move assigns to this server, if there is one.
-	GetMove() (_ Slot, exists bool)
+	GetMove() (_ protocol.Slot, exists bool)
 
 	// Scan sends all calls at once, to this server too, and waits up to Timing.GetReplyTimeout.
 	Scan(calls []ScanCall)
 	// RunReads initializes reads[i] as a metadata-only Read of keys[i], and runs all to their end.
-	RunReads(assignment *Assignment, keys []string, reads []Read)
+	RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read)
 	// RebuildFragments executes the rebuilds, starting them in order, and sets each Err.
-	RebuildFragments(assignment *Assignment, rebuilds []Rebuild)
+	RebuildFragments(assignment *protocol.Assignment, rebuilds []Rebuild)
 }
 
 // ScanCall is one request to AnswerScan on another server.
 type ScanCall struct {
-	Node    NodeID
-	Request ScanRequest
+	Node    protocol.NodeID
+	Request protocol.ScanRequest
 	// Reply stays nil if none arrives.
-	Reply *ScanReply
+	Reply *protocol.ScanReply
 }
 
 // Rebuild stores one fragment of a committed version on this server, by a MutationLand. It copies
@@ -101,10 +89,10 @@ type ScanCall struct {
 // is whole and was computed from verified chunks of that version.
 type Rebuild struct {
 	Key   string
-	State State
-	Index Slot
+	State protocol.State
+	Index protocol.Slot
 	// Sources holds the only fragments that may be used. Another one in a reply may be a retired copy.
-	Sources Placements
+	Sources []protocol.FragmentSource
 	// VerifyOnly stores nothing and ignores Index. It succeeds if every stripe of the version, which
 	// need not be committed, has DataFragmentCount verified chunks.
 	VerifyOnly bool

@@ -1,14 +1,16 @@
-package protocol
+// Package recovery holds the decisions of a storage server's background work on a partition: joining,
+// catch-up, repair, collection and moves. It performs no I/O and reads no clock except through a Host,
+// so the storage server and the simulator run the same code.
+package recovery
 
 import (
 	"errors"
 	"time"
+
+	"ecstore/internal/protocol"
 )
 
-var (
-	errEpochChanged    = errors.New("the epoch of the partition changed")
-	errEpochNotAdopted = errors.New("too few unchanged slots have adopted the epoch")
-)
+var errEpochNotAdopted = errors.New("too few unchanged slots have adopted the epoch")
 
 // Progress is the outcome of one Recovery.Step.
 type Progress struct {
@@ -21,7 +23,7 @@ type Progress struct {
 	Err error
 
 	// Epoch is the epoch that Joined and Copied refer to.
-	Epoch Epoch
+	Epoch protocol.Epoch
 	// Joined says that the slot is joining, and the server a voter with its fragments.
 	Joined bool
 	// Copied says that the planned move has been copied.
@@ -42,7 +44,7 @@ type Progress struct {
 type BacklogSummary struct {
 	AbstainingKeys int
 	// ByFragments counts the queried objects that are not complete, by their reachable indexes.
-	ByFragments [SlotCount + 1]int
+	ByFragments [protocol.SlotCount + 1]int
 	// OldestNonDurable is the age of the oldest non-durable fragment, at most the server's uptime.
 	OldestNonDurable time.Duration
 	// LeastFragments is the least number of reachable indexes that the latest inventory query found for a
@@ -54,8 +56,8 @@ type BacklogSummary struct {
 // catch-up, repair, collection, and copying or dropping a slot. docs/recovery.md gives the rules.
 type Recovery struct {
 	host      Host
-	timing    Timing
-	partition PartitionID
+	timing    protocol.Timing
+	partition protocol.PartitionID
 	progress  Progress
 
 	// catchUpStart is the uptime from which catch-up may scan.
@@ -64,7 +66,7 @@ type Recovery struct {
 	abstentionEnd time.Duration
 	retryDelay    time.Duration
 	// droppedEpoch is the epoch in which the server last dropped the keys of the partition.
-	droppedEpoch Epoch
+	droppedEpoch protocol.Epoch
 
 	catchUp catchUpState
 	repair  repairState
@@ -72,17 +74,13 @@ type Recovery struct {
 }
 
 // NewRecovery returns the Recovery of a partition. Its steps must not overlap.
-func NewRecovery(host Host, timing Timing, partition PartitionID) *Recovery {
+func NewRecovery(host Host, timing protocol.Timing, partition protocol.PartitionID) *Recovery {
 	return &Recovery{host: host, timing: timing, partition: partition, catchUpStart: timing.GetDeadlineWait()}
 }
 
-// GetRecoveryInterval returns how often a server with a backlog looks at it, and samples its
-// ChangeHistory.
-func (t Timing) GetRecoveryInterval() time.Duration { return t.Deadline / 5 }
-
 // getSettleTime returns how long a server that has lost a marker must wait until no write-back of
 // that marker can still be executed, counted back from the end of an inventory query of up to one deadline.
-func (t Timing) getSettleTime() time.Duration { return 2 * t.GetDeadlineWait() }
+func getSettleTime(timing protocol.Timing) time.Duration { return 2 * timing.GetDeadlineWait() }
 
 // Step does a bounded amount of work. Calling it before Progress.Wait has passed is harmless.
 func (r *Recovery) Step() Progress {
@@ -103,9 +101,9 @@ func (r *Recovery) Step() Progress {
 	case !p.IsHolder:
 		err = r.releaseSlot(p)
 		r.progress.Idle = err == nil
-	case p.ReplicaState == ReplicaJoining:
+	case p.ReplicaState == protocol.ReplicaJoining:
 		err = r.join(p)
-	case p.ReplicaState != ReplicaVoter:
+	case p.ReplicaState != protocol.ReplicaVoter:
 		err = r.continueCatchUp(p)
 	default:
 		if err = r.continueRepair(p); err == nil {
@@ -138,15 +136,15 @@ func (r *Recovery) delayCatchUp() {
 }
 
 // newCommit returns the request that spreads state, valid until deadline.
-func (r *Recovery) newCommit(p *Partition, key string, state *State, confirmed *StateID, deadline Instant) Request {
-	return Request{
-		Kind: RequestCommit, Partition: r.partition, Epoch: p.Assignment.Epoch, Key: key,
+func (r *Recovery) newCommit(p *protocol.Partition, key string, state *protocol.State, confirmed *protocol.StateID, deadline protocol.Instant) protocol.Request {
+	return protocol.Request{
+		Kind: protocol.RequestCommit, Partition: r.partition, Epoch: p.Assignment.Epoch, Key: key,
 		Deadline: deadline, State: *state, Confirmed: *confirmed,
 	}
 }
 
 // getLocalDeadline returns the deadline of an operation that begins now.
-func (r *Recovery) getLocalDeadline() Instant {
+func (r *Recovery) getLocalDeadline() protocol.Instant {
 	deadline := r.host.Now()
 	deadline.Uptime += r.timing.Deadline
 	return deadline

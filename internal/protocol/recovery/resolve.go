@@ -1,6 +1,10 @@
-package protocol
+package recovery
 
-import "slices"
+import (
+	"slices"
+
+	"ecstore/internal/protocol"
+)
 
 // maxConcurrentReads bounds the reads that one Recovery runs at once.
 const maxConcurrentReads = 64
@@ -8,7 +12,7 @@ const maxConcurrentReads = 64
 // resolveKeys is catch-up for single keys: it adopts what a read returns. A key whose read fails
 // gets an abstention, so the server never has to adopt a marker that cannot be rebuilt in order to
 // vote on its other keys.
-func (r *Recovery) resolveKeys(p *Partition, keys []string) error {
+func (r *Recovery) resolveKeys(p *protocol.Partition, keys []string) error {
 	for batch := range slices.Chunk(keys, maxConcurrentReads) {
 		if err := r.resolveBatch(p, batch); err != nil {
 			return err
@@ -17,9 +21,9 @@ func (r *Recovery) resolveKeys(p *Partition, keys []string) error {
 	return nil
 }
 
-func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
+func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error) {
 	// A marker that arrives after this point is not one that the reads can prove to be deleted.
-	locals := make([]KeyState, len(keys))
+	locals := make([]protocol.KeyState, len(keys))
 	for i, key := range keys {
 		if locals[i], err = r.host.GetKey(key); err != nil {
 			return err
@@ -27,12 +31,12 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 	}
 	mayVote := r.host.Now().Uptime >= r.abstentionEnd
 	deadline := r.getLocalDeadline()
-	reads := make([]Read, len(keys))
+	reads := make([]protocol.Read, len(keys))
 	r.host.RunReads(&p.Assignment, keys, reads)
 
-	var requests []Request
+	var requests []protocol.Request
 	var changes []Change
-	var reclaimed DataTimestamp
+	var reclaimed protocol.DataTimestamp
 	for i, key := range keys {
 		read, local := &reads[i], &locals[i]
 		abstention := max(p.ReplicaState, local.Abstention)
@@ -43,14 +47,14 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 		case result.Marker != nil:
 			requests = append(requests, r.newCommit(p, key, result, &result.ID, deadline))
 		default:
-			reclaimed = reclaimed.Max(read.absentReclaimed)
-			if local.State.Marker != nil && local.State.ID.Version.Timestamp.Compare(read.absentReclaimed) <= 0 {
+			reclaimed = reclaimed.Max(read.GetAbsentReclaimed())
+			if local.State.Marker != nil && local.State.ID.Version.Timestamp.Compare(read.GetAbsentReclaimed()) <= 0 {
 				changes = appendForget(changes, key, &local.State, abstention)
 				continue
 			}
 		}
-		if mayVote && local.Abstention != ReplicaVoter {
-			changes = append(changes, newAbstention(key, ReplicaVoter))
+		if mayVote && local.Abstention != protocol.ReplicaVoter {
+			changes = append(changes, newAbstention(key, protocol.ReplicaVoter))
 		}
 	}
 	if err := r.learnReclaimed(reclaimed); err != nil {
@@ -64,26 +68,26 @@ func (r *Recovery) resolveBatch(p *Partition, keys []string) (err error) {
 
 // appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
 // of data like any other, so the server abstains first.
-func appendForget(changes []Change, key string, state *State, abstention ReplicaState) []Change {
-	return append(changes, newAbstention(key, abstention), Change{key, Mutation{Kind: MutationForget, State: *state}})
+func appendForget(changes []Change, key string, state *protocol.State, abstention protocol.ReplicaState) []Change {
+	return append(changes, newAbstention(key, abstention), Change{key, protocol.Mutation{Kind: protocol.MutationForget, State: *state}})
 }
 
 // applyAbstentions applies changes. If one removes a marker, no abstention ends before the settle time.
-func (r *Recovery) applyAbstentions(p *Partition, changes []Change) error {
+func (r *Recovery) applyAbstentions(p *protocol.Partition, changes []Change) error {
 	err := r.host.Apply(p.Assignment.Epoch, changes)
-	if slices.ContainsFunc(changes, func(change Change) bool { return change.Mutation.Kind == MutationForget }) {
-		r.abstentionEnd = r.host.Now().Uptime + r.timing.getSettleTime()
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Mutation.Kind == protocol.MutationForget }) {
+		r.abstentionEnd = r.host.Now().Uptime + getSettleTime(r.timing)
 	}
 	return err
 }
 
-func newAbstention(key string, replicaState ReplicaState) Change {
-	return Change{key, Mutation{Kind: MutationAbstain, Abstention: replicaState}}
+func newAbstention(key string, replicaState protocol.ReplicaState) Change {
+	return Change{key, protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: replicaState}}
 }
 
 // learnReclaimed records that tombstones up to timestamp are gone, and that this server's change
 // feed may never have held them.
-func (r *Recovery) learnReclaimed(timestamp DataTimestamp) error {
+func (r *Recovery) learnReclaimed(timestamp protocol.DataTimestamp) error {
 	if timestamp.IsZero() {
 		return nil
 	}

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// recentBacklogHost is a voter whose backlog has no aged record.
+type recentBacklogHost struct {
+	Host
+	slot    protocol.Slot
+	records []protocol.Record
+}
+
+func (recentBacklogHost) Now() protocol.Instant {
+	return protocol.Instant{Boot: 1, Uptime: time.Second}
+}
+func (recentBacklogHost) GetMove() (protocol.Slot, bool)    { return 0, false }
+func (recentBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
+
+func (h recentBacklogHost) GetPartition() *protocol.Partition {
+	return &protocol.Partition{IsHolder: true, Slot: h.slot, ReplicaState: protocol.ReplicaVoter}
+}
+
+func (h recentBacklogHost) ListBacklog(uint64, int) ([]protocol.Record, bool, error) {
+	return h.records, false, nil
+}
+
+func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
+	for _, test := range []struct {
+		slot              protocol.Slot
+		hasFragment       bool
+		expectedIntervals time.Duration
+	}{{degradedRanks - 1, true, 1}, {degradedRanks, true, standbyIntervals}, {degradedRanks, false, 1}} {
+		record := protocol.Record{Sequence: 1, KeyState: protocol.KeyState{State: protocol.State{Marker: &protocol.Marker{}}}}
+		if test.hasFragment {
+			record.Fragments = []protocol.Fragment{{Index: test.slot}}
+		}
+		progress := NewRecovery(recentBacklogHost{slot: test.slot, records: []protocol.Record{record}}, protocol.DefaultTiming, 0).Step()
+		require.NoError(t, progress.Err)
+		require.Equal(t, test.expectedIntervals*protocol.DefaultTiming.GetRecoveryInterval(), progress.Wait, "%+v", test)
+	}
+}
+
+func TestServerWithFewReachableSlotsDoesNotQueryDegradedKeys(t *testing.T) {
+	p := &protocol.Partition{Slot: 9}
+	var record protocol.Record
+	record.Sequence, record.State.Marker = 1, &protocol.Marker{}
+	for reachable, expected := range map[protocol.SlotSet]bool{0b1 << 9: false, 0b1111 << 9: false, 0b11111 << 9: true} {
+		r := NewRecovery(nil, protocol.DefaultTiming, 0)
+		r.repair.pass.sharedSequence, r.repair.peers = 1, peerView{reachable: reachable, voters: reachable, ready: reachable}
+		require.Equal(t, expected, r.isDue(p, &record, recordNeeds{isAged: true}), "reachable=%014b", reachable)
+	}
+}

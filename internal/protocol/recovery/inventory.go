@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// peerSet names servers of one epoch of a partition.
+type peerSet struct {
+	slots         protocol.SlotSet
+	formerHolders []protocol.NodeID
+}
+
+// listNodes returns the holders in slot order, and then the former holders.
+func (s peerSet) listNodes(assignment *protocol.Assignment) []protocol.NodeID {
+	nodes := make([]protocol.NodeID, 0, s.slots.Count()+len(s.formerHolders))
+	for slot := range s.slots.All() {
+		nodes = append(nodes, assignment.Nodes[slot])
+	}
+	return append(nodes, s.formerHolders...)
+}
+
+// serverReport is what one server has answered to an inventory query, in one boot.
+type serverReport struct {
+	node    protocol.NodeID
+	unsent  []protocol.Request
+	entries []protocol.ScanEntry
+	// replicaState is the worst of all replies, and clock the first reading of the server's clock.
+	replicaState protocol.ReplicaState
+	clock        protocol.Instant
+	// deadline is the end of the query's validity on that clock.
+	deadline protocol.Instant
+}
+
+// inventoryQuery holds what the servers of a partition report about some keys.
+type inventoryQuery struct {
+	keys []string
+	// replied holds the servers that have an entry for every key.
+	replied peerSet
+	// holders has the reports whose markers count. sources has those of former and joining holders.
+	holders  [protocol.SlotCount]*serverReport
+	sources  []*serverReport
+	duration time.Duration
+}
+
+// slotChanges holds commits and confirms, by the slot that is to execute them.
+type slotChanges [protocol.SlotCount][]protocol.Request
+
+// queryInventory has each of peers execute its changes, which may be nil, and then report keys. It
+// waits for all that are reachable.
+func (r *Recovery) queryInventory(p *protocol.Partition, peers peerSet, keys []string, changes *slotChanges) (*inventoryQuery, error) {
+	s, start := &inventoryQuery{keys: keys}, r.host.Now().Uptime
+	var pending []*serverReport
+	for _, node := range peers.listNodes(&p.Assignment) {
+		report := &serverReport{node: node}
+		if slot, isHolder := p.Assignment.FindSlot(node); isHolder && changes != nil {
+			report.unsent = changes[slot]
+		}
+		if len(report.unsent)+len(keys) > 0 {
+			pending = append(pending, report)
+		}
+	}
+	for len(pending) > 0 {
+		calls := make([]ScanCall, len(pending))
+		for i, report := range pending {
+			calls[i].Node = report.node
+			if calls[i].Request.Changes, report.unsent = splitChanges(report.unsent); len(report.unsent) == 0 {
+				calls[i].Request.Keys = keys[len(report.entries):]
+			}
+		}
+		if err := r.scanNodes(p, calls); err != nil {
+			return nil, err
+		}
+		now, asked := r.host.Now().Uptime, pending
+		pending = nil
+		for i, report := range asked {
+			switch {
+			case !report.recordReply(&calls[i], now, start+r.timing.Deadline):
+			case len(report.unsent) > 0 || len(report.entries) < len(keys):
+				pending = append(pending, report)
+			default:
+				s.addReport(p, report)
+			}
+		}
+	}
+	s.duration = r.host.Now().Uptime - start
+	return s, nil
+}
+
+// splitChanges returns as many changes as fit one request, and the rest.
+func splitChanges(changes []protocol.Request) (head, tail []protocol.Request) {
+	count := 0
+	for size := 0; count < min(len(changes), protocol.MaxScanEntries) && size < maxScanBytes; count++ {
+		size += estimateSize(changes[count].Key, &changes[count].State)
+	}
+	return changes[:count], changes[count:]
+}
+
+// recordReply adds the entries of the reply to call, which arrived by now, and reports whether it is usable.
+func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) bool {
+	reply, keyCount := call.Reply, len(call.Request.Keys)
+	if reply == nil || len(reply.Entries) > keyCount || len(reply.Entries) == 0 && keyCount > 0 {
+		return false
+	}
+	if s.clock.Boot == 0 {
+		var clock protocol.PeerClock
+		clock.Observe(reply.Clock, now, now)
+		s.clock, s.deadline = reply.Clock, clock.Translate(deadline)
+	}
+	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
+	return reply.Clock.Boot == s.clock.Boot
+}
+
+func (s *inventoryQuery) addReport(p *protocol.Partition, report *serverReport) {
+	slot, isHolder := p.Assignment.FindSlot(report.node)
+	if isHolder {
+		s.replied.slots.Add(slot)
+	} else {
+		s.replied.formerHolders = append(s.replied.formerHolders, report.node)
+	}
+	if isHolder && report.replicaState != protocol.ReplicaJoining {
+		s.holders[slot] = report
+	} else {
+		s.sources = append(s.sources, report)
+	}
+}
+
+// isSettled reports whether the inventory query can prove a version abandoned: every slot replied within one
+// deadline, and none has lost a marker of which a write-back may still be in flight.
+func (s *inventoryQuery) isSettled(p *protocol.Partition, timing protocol.Timing) bool {
+	return p.Assignment.Joining == 0 && s.duration <= timing.Deadline &&
+		!slices.ContainsFunc(s.holders[:], func(report *serverReport) bool { return report == nil || report.clock.Uptime < getSettleTime(timing) })
+}
+
+// keyInventory is the part of an inventory query that is about one key.
+type keyInventory struct {
+	protocol.KeyInventory
+	key   string
+	query *inventoryQuery
+}
+
+// getKeyInventory evaluates the key with the given index.
+func (s *inventoryQuery) getKeyInventory(index int) *keyInventory {
+	f := &keyInventory{key: s.keys[index], query: s}
+	for slot, report := range s.holders {
+		if report != nil {
+			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, &report.entries[index])
+		}
+	}
+	for _, report := range s.sources {
+		f.AddSource(report.node, &report.entries[index])
+	}
+	f.SelectTarget(nil)
+	return f
+}

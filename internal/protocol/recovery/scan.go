@@ -1,0 +1,198 @@
+package recovery
+
+import (
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+// maxScanBytes bounds one scan request or reply. A single entry may exceed it.
+const maxScanBytes = 256 << 10
+
+// AnswerScan executes request. The epoch is adopted, and every change admitted earlier is visible,
+// before any key is read: a write that the reply misses either belongs to the new epoch or reached
+// the server after the request did.
+func AnswerScan(host LocalHost, request *protocol.ScanRequest) *protocol.ScanReply {
+	reply := &protocol.ScanReply{Assignment: request.Assignment}
+	if err := fillScanReply(host, request, reply); err != nil {
+		*reply = protocol.ScanReply{Status: protocol.StatusFailed, Assignment: reply.Assignment}
+	}
+	reply.Clock = host.Now()
+	return reply
+}
+
+func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
+	if err := adoptAssignment(host, &request.Assignment); err != nil {
+		return err
+	}
+	// The sender learns the outcome of each change from the entries.
+	_ = host.Execute(request.Changes)
+	if !request.IsProbe() {
+		if err := host.Barrier(); err != nil {
+			return err
+		}
+	}
+	before := host.GetPartition()
+	reply.Position, reply.Rebuilding = host.GetPosition(), host.IsRebuilding()
+	cursor := host.ResolvePosition(request.Cursor)
+	if before.IsHolder {
+		if err := listEntries(host, request, cursor, reply); err != nil {
+			return err
+		}
+	}
+	// The replica state must not be newer than the entries, and the other fields not older.
+	after := host.GetPartition()
+	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
+	reply.Reclaimed, reply.MissedTombstones = after.Reclaimed, cursor < after.ReclaimedSequence
+	if !before.IsHolder || !after.IsHolder {
+		reply.Status = protocol.StatusNotHolder
+	}
+	return nil
+}
+
+func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, reply *protocol.ScanReply) error {
+	page := entryPage{reply: reply}
+	reply.Next = protocol.ScanResume{Phase: request.Phase, BacklogSequence: request.BacklogSequence, Cursor: protocol.Position{Boot: reply.Position.Boot, Sequence: cursor}}
+	if request.Phase == protocol.ScanKeys {
+		return page.addKeys(host, request.Keys)
+	}
+	var backlog []protocol.Record
+	if request.Phase == protocol.ScanBacklog {
+		records, more, err := host.ListBacklog(request.BacklogSequence, protocol.MaxScanEntries)
+		if page.addRecords(records, more, nil); err != nil || reply.More {
+			return err
+		}
+		reply.Next.Phase, backlog = protocol.ScanChanges, records
+	}
+	records, more, err := host.ListChanges(cursor, protocol.MaxScanEntries)
+	page.addRecords(records, more, backlog)
+	return err
+}
+
+// entryPage fills a reply up to its bounds.
+type entryPage struct {
+	reply *protocol.ScanReply
+	size  int
+}
+
+// isFull also marks the reply as incomplete.
+func (p *entryPage) isFull() bool {
+	p.reply.More = len(p.reply.Entries) == protocol.MaxScanEntries || p.size >= maxScanBytes
+	return p.reply.More
+}
+
+func (p *entryPage) addKeys(host LocalHost, keys []string) error {
+	p.reply.Entries = slices.Grow(p.reply.Entries, len(keys))
+	for _, key := range keys {
+		if p.isFull() {
+			break
+		}
+		state, err := host.GetKey(key)
+		if err != nil {
+			return err
+		}
+		report := protocol.Reply{Clock: host.Now()}
+		state.Report(&protocol.Request{Describe: true}, &report)
+		p.addEntry(key, &state, report.Inventory)
+	}
+	return nil
+}
+
+// addRecords omits the records in included, which the reply already has. Both are in sequence order.
+func (p *entryPage) addRecords(records []protocol.Record, more bool, included []protocol.Record) {
+	p.reply.Entries = slices.Grow(p.reply.Entries, max(len(records)-len(included), 0))
+	for i := range records {
+		if p.isFull() {
+			return
+		}
+		record := &records[i]
+		if next := &p.reply.Next; next.Phase == protocol.ScanBacklog {
+			next.BacklogSequence = record.Sequence
+		} else {
+			next.Cursor.Sequence = record.Sequence
+		}
+		for len(included) > 0 && included[0].Sequence < record.Sequence {
+			included = included[1:]
+		}
+		if len(included) == 0 || included[0].Sequence != record.Sequence {
+			p.addEntry(record.Key, &record.KeyState, nil)
+		}
+	}
+	p.reply.More = more
+}
+
+func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []protocol.InventoryEntry) {
+	p.reply.Entries = append(p.reply.Entries, protocol.ScanEntry{
+		Key: key, State: k.State, Confirmed: k.Confirmed, Complete: k.Complete, Abstention: k.Abstention,
+		Held: k.GetHeld(k.State.ID.Version.ID), Inventory: inventory,
+	})
+	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
+}
+
+// estimateSize returns about the number of bytes that a key with its state takes in a message.
+func estimateSize(key string, state *protocol.State) int {
+	const fixedSize, partRunSize = 256, 16
+	size := fixedSize + len(key) + len(state.Values[protocol.RegisterHeaders]) + len(state.Values[protocol.RegisterTags])
+	if state.Marker != nil {
+		size += len(state.Marker.Attributes) + partRunSize*len(state.Marker.Parts)
+	}
+	return size
+}
+
+// scanReplies holds the successful replies of one round, by slot.
+type scanReplies [protocol.SlotCount]*protocol.ScanReply
+
+func (s *scanReplies) getReplied() (replied protocol.SlotSet) {
+	for slot, reply := range s {
+		if reply != nil {
+			replied.Add(protocol.Slot(slot))
+		}
+	}
+	return replied
+}
+
+// scanNodes sends calls, and keeps only the replies with StatusOK, whose servers have stored the epoch
+// of p. If a reply has a newer epoch, it adopts that and fails, so all evidence that recovery uses
+// stems from the epoch of p.
+func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall) error {
+	for i := range calls {
+		calls[i].Request.Partition, calls[i].Request.Assignment = r.partition, p.Assignment
+	}
+	r.host.Scan(calls)
+	for i := range calls {
+		reply := calls[i].Reply
+		if reply == nil {
+			continue
+		}
+		if err := adoptAssignment(r.host, &reply.Assignment); err != nil {
+			return err
+		}
+		if reply.Assignment.Epoch != p.Assignment.Epoch {
+			return protocol.ErrEpochChanged
+		}
+		if reply.Status != protocol.StatusOK {
+			calls[i].Reply = nil
+		}
+	}
+	return nil
+}
+
+// scanSlots is scanNodes with requests[slot] for each of slots.
+func (r *Recovery) scanSlots(p *protocol.Partition, slots protocol.SlotSet, requests *[protocol.SlotCount]protocol.ScanRequest) (replies scanReplies, _ error) {
+	calls := make([]ScanCall, 0, slots.Count())
+	for slot := range slots.All() {
+		calls = append(calls, ScanCall{Node: p.Assignment.Nodes[slot], Request: requests[slot]})
+	}
+	if err := r.scanNodes(p, calls); err != nil {
+		return replies, err
+	}
+	for slot := range slots.All() {
+		replies[slot], calls = calls[0].Reply, calls[1:]
+	}
+	return replies, nil
+}
+
+// probeSlots makes slots adopt the epoch of p, and returns their replica state.
+func (r *Recovery) probeSlots(p *protocol.Partition, slots protocol.SlotSet) (scanReplies, error) {
+	return r.scanSlots(p, slots, new([protocol.SlotCount]protocol.ScanRequest))
+}
