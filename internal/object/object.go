@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -20,9 +21,18 @@ var (
 	ErrUnavailable = errors.New("object unavailable")
 	// ErrOverloaded is a retryable refusal issued before any work was done.
 	ErrOverloaded = errors.New("proxy overloaded")
-	// ErrSourceChanged means that a source of Compose no longer has the requested version.
+	// ErrSourceChanged means that a source of Compose no longer has the requested bytes.
 	ErrSourceChanged = errors.New("source object changed")
+	// ErrAbandoned means that a change was not committed because its Client had disconnected.
+	ErrAbandoned = protocol.ErrAbandoned
+	// ErrOtherCompletion means that a record was given to a Compose other than the requested one.
+	ErrOtherCompletion = protocol.ErrOtherCompletion
+	// ErrSuperseded means that an earlier attempt of a Compose has placed it before the key's current state.
+	ErrSuperseded = protocol.ErrSuperseded
 )
+
+// Client is the requester of a change. It may be nil.
+type Client = protocol.Client
 
 // Info describes one version of an object. Its strings are opaque to the store.
 type Info struct {
@@ -90,7 +100,8 @@ type Modification = protocol.Modification
 
 // PutRequest writes a new version of Key.
 type PutRequest struct {
-	Key string
+	Key    string
+	Client Client
 	// Body must yield exactly Size bytes. Put reads no further.
 	Body    io.Reader
 	Size    int64
@@ -115,22 +126,49 @@ type PartIdentity struct {
 	Number int
 }
 
-// Source is one version of a part.
+// Source is the content of a part. Any version of Key with this Size and Checksum has it.
 type Source struct {
-	Key     string
-	Version [16]byte
+	Key      string
+	Size     int64
+	Checksum uint64
 }
 
-// ComposeRequest writes a new version of Key that is the concatenation of Sources, which are in
+// Matches reports whether the version that info describes has the content.
+func (s Source) Matches(info Info) bool { return info.Size == s.Size && info.Checksum == s.Checksum }
+
+// ComposeRequest writes a version of Key that is the concatenation of Sources, which are in
 // ascending order of part number and have keys made by FormatPartKey for the same object.
 type ComposeRequest struct {
-	Key     string
-	Sources []Source
-	Headers string
-	Tags    string
-	// DateHeaders and Finish have the meaning that they have in PutRequest.
+	Key    string
+	Client Client
+	// RecordKey, if not empty, names an object that was written once. The requests with one RecordKey
+	// together write at most one version, and none if a CancelCompose succeeds. They fail with
+	// ErrNotFound after that, or after the deletion of the record.
+	RecordKey  string
+	Sources    []Source
+	Attributes string
+	Headers    string
+	Tags       string
+	// DateHeaders has the meaning that it has in PutRequest.
 	DateHeaders func(headers string, modification Modification) string
-	Finish      func(checksum uint64) (attributes string, err error)
+}
+
+// GetRecordTags returns the tags that the object at a ComposeRequest.RecordKey was written with.
+func GetRecordTags(record Info) string {
+	_, tags := protocol.SplitProposal(record.Tags)
+	return tags
+}
+
+// MetadataRequest replaces the headers of the current version of Key. The other fields have the
+// meaning that they have in protocol.SelfCopy.
+type MetadataRequest struct {
+	Key    string
+	Client Client
+	// ComputeHeaders is called once, and cancels the request by returning an error. It must not block.
+	ComputeHeaders func(current Info) (string, error)
+	AdvanceDate    func(headers string, date time.Time) string
+	IsAmendment    bool
+	Tags           *string
 }
 
 // ListRequest asks for live keys in byte order.
@@ -162,15 +200,17 @@ type ListPage struct {
 type Store interface {
 	Get(request GetRequest) (Object, error)
 	Put(request PutRequest) (Info, error)
-	Compose(request ComposeRequest) (Info, error)
+	Compose(request ComposeRequest) error
+	// CancelCompose makes every Compose with recordKey fail, or returns ErrOtherCompletion.
+	CancelCompose(recordKey string, client Client) error
 	// UpdateTags replaces the tags of the current version and moves no bytes.
-	UpdateTags(key, tags string) error
-	// UpdateHeaders replaces the headers of the current version with the result of update,
-	// which is called once and cancels the update by returning an error. The result must not have
-	// a later second as its date. That is left to advanceDate, which the store applies only if no
-	// later version can report an earlier Modification.
-	UpdateHeaders(key string, update func(Info) (headers string, err error), advanceDate func(headers string, date time.Time) string) (Info, error)
+	UpdateTags(key, tags string, client Client) error
+	UpdateMetadata(request MetadataRequest) (Info, error)
 	// Delete succeeds for a missing key too.
-	Delete(key string) error
+	Delete(key string, client Client) error
+	// ReadClock returns the time on which the servers of key agree.
+	ReadClock(key string) (time.Time, error)
+	// GetClusterVersion returns the newest format that the strings of an Info may have.
+	GetClusterVersion() format.Version
 	List(request ListRequest) (ListPage, error)
 }

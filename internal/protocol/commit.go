@@ -1,9 +1,12 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // committer is the second and third step of every change: it sends a state to all slots, succeeds
 // when CommitQuorum of them hold it or a newer one, and then confirms.
 type committer struct {
 	exchange
+	changeClock
 	state      State
 	committing bool
 	// complete is the subset of holders that have the version itself and their home fragment.
@@ -27,7 +30,12 @@ func (c *committer) end(err error) {
 	c.finished = true
 }
 
+// startCommit checks the client after the timestamps of state were chosen, so they precede its disconnection.
 func (c *committer) startCommit(state State) {
+	if c.origin.isAbandoned() {
+		c.end(ErrAbandoned)
+		return
+	}
 	c.state, c.committing, c.reconnected, c.expiries = state, true, 0, [SlotCount]uint8{}
 	c.sendCommits(AllSlots)
 	c.advanceCommit()
@@ -97,7 +105,7 @@ func (c *committer) handleCommitTimer(timer Timer) {
 }
 
 func (c *committer) advanceCommit() {
-	if !c.lacksFragments && c.holders.Count() >= CommitQuorum {
+	if !c.lacksFragments && (c.holders.Count() >= CommitQuorum || mutation.IsDisabled("commit needs 10 slots") && c.holders.Count() == CommitQuorum-1) {
 		c.finish(nil)
 	}
 	if !c.done {

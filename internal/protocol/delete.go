@@ -6,18 +6,19 @@ var tombstone = &Marker{Deleted: true}
 // Delete commits a tombstone above every acknowledged version. It needs votes only, so it also
 // removes an object that can no longer be rebuilt.
 type Delete struct {
-	committer
+	querier
 	votes
-	version   VersionID
-	wallNanos uint64
-	pending   SlotSet
-	timedOut  bool
+	version  VersionID
+	position VersionPosition
+	// isQueryOnly ends the Delete once it has its position.
+	isQueryOnly bool
+	timedOut    bool
 }
 
 // Init prepares d, which may have been used before, for Start.
-func (d *Delete) Init(route Route, version VersionID, wallNanos uint64) {
-	*d = Delete{version: version, wallNanos: wallNanos}
-	d.Route = route
+func (d *Delete) Init(route Route, version VersionID, origin Origin) {
+	*d = Delete{version: version}
+	d.Route, d.origin = route, origin
 }
 
 // Start implements Operation.
@@ -26,30 +27,17 @@ func (d *Delete) Start() {
 	d.advanceQuery()
 }
 
-func (d *Delete) sendQueries(slots SlotSet) {
-	d.prepareRequest(RequestRead)
-	for slot := range slots.All() {
-		if d.sendRequest(slot, tagFirst) {
-			d.pending.Add(slot)
-		}
-	}
-}
-
 // HandleReply implements Operation.
 func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	if d.committing {
 		d.handleCommitReply(slot, tag, reply)
 		return
 	}
-	d.pending.Remove(slot)
 	if replicaState, usable := d.screenReply(slot, reply); usable {
 		d.recordVote(slot, replicaState, reply)
 		d.recordHeaderTime(reply)
 	}
-	changed := d.reroute()
-	d.discardVotes(changed)
-	d.pending &^= changed
-	d.sendQueries(changed)
+	d.discardVotes(d.finishQuery(slot, reply))
 	d.advanceQuery()
 }
 
@@ -59,9 +47,7 @@ func (d *Delete) HandleError(slot Slot, tag Tag) {
 		d.handleCommitError(slot, tag)
 		return
 	}
-	if d.pending.Remove(slot); d.claimReconnect(slot) {
-		d.sendQueries(1 << slot)
-	}
+	d.handleQueryError(slot)
 	d.advanceQuery()
 }
 
@@ -76,10 +62,15 @@ func (d *Delete) HandleTimer(timer Timer) {
 }
 
 func (d *Delete) advanceQuery() {
-	if d.hasQuorum(d.pending == 0 || d.timedOut) {
-		version := Version{d.highest.advance(d.wallNanos), d.version}
-		d.startCommit(State{ID: StateID{Version: version}, Marker: tombstone})
-	} else if d.pending == 0 {
-		d.end(ErrNoQuorum)
+	if !d.hasQuorum(d.queryPending == 0 || d.timedOut) || !d.hasTime() {
+		if d.queryPending == 0 {
+			d.end(ErrNoQuorum)
+		}
+		return
+	}
+	if d.position = d.choosePosition(d.getTime()); d.isQueryOnly {
+		d.end(nil)
+	} else {
+		d.startCommit(State{ID: StateID{Version: Version{d.position.Timestamp, d.version}}, Marker: tombstone})
 	}
 }

@@ -29,6 +29,8 @@ type Request struct {
 	Known    StateID
 	// Verify (Read with Describe) asks for Reply.IsVerified.
 	Verify bool
+	// NeedsWallClock (Read, Land) asks for Reply.WallNanos.
+	NeedsWallClock bool
 
 	// Fetch (Read, Commit) asks for fragments.
 	Fetch Fetch
@@ -150,6 +152,8 @@ type Reply struct {
 	ReplicaState ReplicaState
 	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition.
 	Reclaimed DataTimestamp
+	// WallNanos is the server's wall clock if the request had NeedsWallClock, and otherwise 0.
+	WallNanos uint64
 	// Held is the set of indexes of the durable version that the server holds. Only the reply to a
 	// read includes damaged fragments.
 	Held SlotSet

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Modification is the time of a version or of a header update, for clients that identify what they
 // have read by a time in whole seconds. If a client sends back the second of Time, it has not read an
@@ -15,7 +18,15 @@ type Modification struct {
 	AmbiguousSeconds uint8
 }
 
-func (m Modification) getUnambiguousSecond() int64 { return m.Time.Unix() + int64(m.AmbiguousSeconds) }
+// alwaysAmbiguous is the value of AmbiguousSeconds that stands for any number of seconds.
+const alwaysAmbiguous = math.MaxUint8
+
+func (m Modification) getUnambiguousSecond() int64 {
+	if m.AmbiguousSeconds == alwaysAmbiguous {
+		return math.MaxInt64
+	}
+	return m.Time.Unix() + int64(m.AmbiguousSeconds)
+}
 
 // MayBeModifiedSince reports whether a client that was sent date can have another version. By RFC 9110
 // section 8.8.2.2, a date identifies a version only if no other has that second.
@@ -36,7 +47,7 @@ func (m Modification) AdvanceTo(date time.Time) Modification {
 	if date.Unix() <= m.Time.Unix() {
 		return m
 	}
-	return Modification{date, uint8(max(m.getUnambiguousSecond()-date.Unix(), 0))}
+	return Modification{date, uint8(min(max(m.getUnambiguousSecond()-date.Unix(), 0), alwaysAmbiguous))}
 }
 
 // reportUnfinished lists the fragments, other than those of the request, whose version can still
@@ -103,15 +114,29 @@ func (w *Write) isOverlapped() bool {
 	return true
 }
 
-func (w *Write) getModification(timestamp DataTimestamp) Modification {
+// getModification also returns a number below minAmendmentStep that tells the results for one position apart.
+func (w *Write) getModification(position VersionPosition) (_ Modification, rank uint64) {
 	const second = uint64(time.Second)
-	modification := Modification{Time: time.Unix(0, int64(timestamp.dataNanos))}
-	if w.isOverlapped() {
-		modification = Modification{Time: modification.Time.Add(-time.Second), AmbiguousSeconds: 2}
-	} else if timestamp.dataNanos/second == w.highest.dataNanos/second {
-		modification.AmbiguousSeconds = 1
+	timestamp, highest := position.Timestamp.dataNanos, w.highest.dataNanos
+	date := w.origin.limitDate(timestamp, position.WallNanos)
+	// A version above a position that was chosen before the landing has not seen that landing.
+	if w.isOverlapped() || highest > timestamp {
+		date, rank = date-min(date, second), 1
 	}
-	return modification
+	modification := Modification{Time: time.Unix(0, int64(date))}
+	if date/second < timestamp/second || highest/second >= timestamp/second {
+		modification.AmbiguousSeconds = uint8(min(max(timestamp, highest)/second-date/second+1, alwaysAmbiguous))
+	}
+	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
+}
+
+// limitDate returns the date of a change with the given timestamp and time. The timestamp is later if the key
+// was once changed under a clock that was ahead. A coordinator's own clock is no evidence of that.
+func (o *Origin) limitDate(timestampNanos, wallNanos uint64) uint64 {
+	if o.UsesServerClocks {
+		return min(timestampNanos, wallNanos)
+	}
+	return timestampNanos
 }
 
 // observeCommitReply notes a reply, among those that decide u, that shows another write.
@@ -122,8 +147,8 @@ func (u *Update) observeCommitReply(tag Tag, reply *Reply) {
 }
 
 // GetReportableTime returns the time of a successful header update, and whether clients may be told
-// of it, by a second Update with UpdateOptions.Amended. They may if every write that commits later
+// of it, by a second Update that amends it. They may if every write that commits later
 // has seen the update, which is so when 10 servers stored it before any fragment of that write.
 func (u *Update) GetReportableTime() (_ time.Time, isReportable bool) {
-	return time.Unix(0, int64(u.state.ID.Metadata[RegisterHeaders].metadataNanos)), !u.isOverlapped
+	return time.Unix(0, int64(u.origin.limitDate(u.state.ID.Metadata[RegisterHeaders].metadataNanos, u.getTime()))), !u.isOverlapped
 }

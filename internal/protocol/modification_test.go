@@ -47,7 +47,7 @@ func startWrite(servers *[SlotCount]KeyState, id byte, wallTime time.Duration, m
 	write := new(Write)
 	queue := &requestQueue{servers: servers, operation: write}
 	write.Init(Route{Sender: queue}, WriteOptions{
-		Version: VersionID{id}, Marker: &Marker{}, WallNanos: uint64(wallTime),
+		Version: VersionID{id}, Marker: &Marker{}, Origin: Origin{WallNanos: uint64(wallTime)},
 		DateHeaders: func(headers string, chosen Modification) string {
 			*modification = chosen
 			return headers
@@ -86,28 +86,50 @@ func TestOverlappingWritesDoNotShareAnUnambiguousSecond(t *testing.T) {
 func TestHeaderUpdateReportsNoTimeWhileAWriteIsUnfinished(t *testing.T) {
 	var servers [SlotCount]KeyState
 	startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
-	date, isReportable := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 5e9}).GetReportableTime()
+	date, isReportable := runHeaderUpdate(&servers, UpdateOptions{Origin: Origin{WallNanos: 5e9}}).GetReportableTime()
 	require.True(t, isReportable)
 	require.Equal(t, time.Unix(5, 0), date)
 
 	startWrite(&servers, 2, 6*time.Second, new(Modification)).runRound()
-	update := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 7e9})
+	update := runHeaderUpdate(&servers, UpdateOptions{Origin: Origin{WallNanos: 7e9}})
 	require.NoError(t, update.Err())
 	_, isReportable = update.GetReportableTime()
 	require.False(t, isReportable)
 }
 
-func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
-	var servers [SlotCount]KeyState
-	startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
-	first := runHeaderUpdate(&servers, UpdateOptions{Value: "first", WallNanos: 5e9, Writer: 7}).Result().ID
-	amended := runHeaderUpdate(&servers, UpdateOptions{Value: "amended", WallNanos: 9e9, Amended: &first}).Result().ID
-	require.Equal(t, NewMetadataTimestamp(5e9, 8), amended.Metadata[RegisterHeaders])
-	require.Equal(t, "amended", servers[0].State.Values[RegisterHeaders])
+// queueExecutor is an Executor on in-memory servers.
+type queueExecutor struct {
+	Executor
+	servers *[SlotCount]KeyState
+}
 
-	runHeaderUpdate(&servers, UpdateOptions{Value: "second"})
-	require.ErrorIs(t, runHeaderUpdate(&servers, UpdateOptions{Value: "late", Amended: &amended}).Err(), ErrSuperseded)
-	require.Equal(t, "second", servers[0].State.Values[RegisterHeaders])
+func (e queueExecutor) Execute(_ string, build func(Route) Operation) error {
+	queue := &requestQueue{servers: e.servers}
+	queue.operation = build(Route{Sender: queue})
+	queue.operation.Start()
+	queue.runToEnd()
+	return queue.operation.Err()
+}
+
+func (queueExecutor) GetOrigin() Origin     { return Origin{WallNanos: 5e9} }
+func (queueExecutor) GenerateNonce() uint64 { return 7 }
+
+func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
+	for _, expected := range []string{"amended", "second"} {
+		var servers [SlotCount]KeyState
+		startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
+		_, err := (&SelfCopy{
+			ComputeHeaders: func(*State) (string, error) { return "first", nil },
+			AdvanceDate: func(string, time.Time) string {
+				if expected == "second" {
+					runHeaderUpdate(&servers, UpdateOptions{Value: expected})
+				}
+				return "amended"
+			},
+		}).Run(queueExecutor{servers: &servers})
+		require.NoError(t, err)
+		require.Equal(t, expected, servers[0].State.Values[RegisterHeaders])
+	}
 }
 
 func (q *requestQueue) BindSource(Slot, NodeID) bool { return false }
@@ -123,12 +145,12 @@ func TestWriteFollowsTheTimeOfAHeaderUpdateThatADeleteOvertook(t *testing.T) {
 		for id := range byte(2) {
 			operation := new(Delete)
 			queue := &requestQueue{servers: &servers, operation: operation}
-			operation.Init(Route{Sender: queue}, VersionID{2 + id}, 2e9)
+			operation.Init(Route{Sender: queue}, VersionID{2 + id}, Origin{WallNanos: 2e9})
 			operation.Start()
 			queue.runRound()
 			deletes = append(deletes, queue)
 		}
-		date, isReportable := runHeaderUpdate(&servers, UpdateOptions{WallNanos: 5.5e9}).GetReportableTime()
+		date, isReportable := runHeaderUpdate(&servers, UpdateOptions{Origin: Origin{WallNanos: 5.5e9}}).GetReportableTime()
 		require.True(t, isReportable)
 		for _, queue := range deletes {
 			queue.runToEnd()

@@ -1,19 +1,21 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // Placements holds the fragment indexes of one version, by slot.
 type Placements [SlotCount]SlotSet
 
 // SurvivesTwoLosses reports whether the fragments are on a commit quorum of servers, and rebuild
 // their version after the loss of any two of them.
 func (p *Placements) SurvivesTwoLosses() bool {
-	var servers, homes SlotSet
+	var servers SlotSet
 	for slot, indexes := range p {
 		if indexes != 0 {
 			servers.Add(Slot(slot))
-			homes |= indexes & (1 << slot)
 		}
 	}
-	if homes.Count() >= DataFragmentCount+ToleratedLossCount {
+	homes := p.findHomes()
+	if homes.Count() >= DataFragmentCount+ToleratedLossCount || mutation.IsDisabled("landing tolerates two losses") && homes.Count() >= DataFragmentCount {
 		return true
 	}
 	if servers.Count() < CommitQuorum || servers == homes && p.findUnion(servers) == homes {
@@ -32,10 +34,7 @@ func (p *Placements) SurvivesTwoLosses() bool {
 // matchHandoffs relies on each slot for its home fragment and at most one other. It returns the
 // indexes that this leaves missing, and the slots that could take one of them.
 func (p *Placements) matchHandoffs() (missing, free SlotSet) {
-	missing = AllSlots
-	for slot, indexes := range p {
-		missing &^= indexes & (1 << slot)
-	}
+	missing = AllSlots &^ p.findHomes()
 	for slot, indexes := range p {
 		if needed := indexes & missing; needed != 0 {
 			missing.Remove(needed.GetLowest())
@@ -44,6 +43,14 @@ func (p *Placements) matchHandoffs() (missing, free SlotSet) {
 		}
 	}
 	return missing, free
+}
+
+// findHomes returns the slots that hold their home fragment.
+func (p *Placements) findHomes() (homes SlotSet) {
+	for slot, indexes := range p {
+		homes |= indexes & (1 << slot)
+	}
+	return homes
 }
 
 // findUnion returns the indexes that slots hold.

@@ -38,6 +38,8 @@ type ReadOptions struct {
 	SpareVotes int
 	// versionOnly accepts any register values of a current, committed version.
 	versionOnly bool
+	// needsWallClock sets Request.NeedsWallClock in first requests.
+	needsWallClock bool
 }
 
 // candidate is a version that some reply reported.
@@ -308,7 +310,7 @@ func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
 		return true
 	}
 	request := r.prepareRequest(RequestRead)
-	request.Describe, request.Known = true, r.options.Known.ID
+	request.Describe, request.Known, request.NeedsWallClock = true, r.options.Known.ID, r.options.needsWallClock
 	switch {
 	case r.options.Sink == nil:
 	case preferred != nil:

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"math"
 
 	"ecstore/internal/base/mutation"
 )
@@ -38,7 +39,7 @@ func (t DataTimestamp) advance(wallNanos uint64) DataTimestamp {
 }
 
 // MetadataTimestamp orders the values of one register of one version. The values written by the
-// PUT have the zero timestamp.
+// PUT have zero nanoseconds.
 type MetadataTimestamp struct {
 	metadataNanos uint64
 	// writer is unique per update and breaks ties.
@@ -63,5 +64,14 @@ func (t MetadataTimestamp) Compare(other MetadataTimestamp) int {
 
 // advance returns a timestamp above t, and not below the wall clock.
 func (t MetadataTimestamp) advance(wallNanos, writer uint64) MetadataTimestamp {
-	return MetadataTimestamp{max(t.metadataNanos+1, wallNanos), writer}
+	return MetadataTimestamp{max(t.metadataNanos+1, wallNanos), writer & math.MaxInt64}
+}
+
+// minAmendmentStep exceeds the writer of every timestamp that a Write gives its headers.
+const minAmendmentStep = 1 << 16
+
+// amend returns a timestamp above t and below every result of t.advance, whose writer leaves room for
+// it. Amendments of t to different values must differ in offset.
+func (t MetadataTimestamp) amend(offset uint32) MetadataTimestamp {
+	return MetadataTimestamp{t.metadataNanos, t.writer + minAmendmentStep + uint64(offset)}
 }

@@ -2,24 +2,27 @@ package protocol
 
 // UpdateOptions configures an Update.
 type UpdateOptions struct {
+	Origin   Origin
 	Register Register
 	// Value is the new value, unless ComputeValue is set.
 	Value string
 	// ComputeValue derives the new value from the current version. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
 	// Known has the meaning of ReadOptions.Known.
-	Known     State
-	WallNanos uint64
+	Known State
 	// Writer is random and unique per update.
 	Writer uint64
-	// Amended, if not nil, is the result of an earlier Update of Register. The new value directly
-	// follows that one, so it undoes no concurrent update. It fails with ErrSuperseded after any other.
-	Amended *StateID
+
+	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
+	tags *string
+	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
+	// of from the time. Its error fails the Update.
+	chooseTimestamp func(present MetadataTimestamp) (MetadataTimestamp, error)
 }
 
-// Update replaces one metadata register of the current version. It moves no fragment bytes.
+// Update replaces metadata of the current version. It moves no fragment bytes.
 type Update struct {
-	committer
+	querier
 	read    Read
 	options UpdateOptions
 	// isOverlapped is set if a reply to the commit showed a newer or an unfinished version.
@@ -28,8 +31,9 @@ type Update struct {
 
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
-	u.committer, u.options, u.isOverlapped = committer{}, options, false
-	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true})
+	u.querier, u.options, u.isOverlapped = querier{}, options, false
+	u.origin = options.Origin
+	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true, needsWallClock: u.origin.UsesServerClocks})
 }
 
 // Start implements Operation.
@@ -40,39 +44,68 @@ func (u *Update) Start() {
 
 // HandleReply implements Operation.
 func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
-	if u.committing {
+	switch {
+	case u.committing:
 		u.observeCommitReply(tag, reply)
 		u.handleCommitReply(slot, tag, reply)
-		return
+	case tag == tagQuery:
+		u.screenReply(slot, reply)
+		u.finishQuery(slot, reply)
+		u.advanceQuery()
+	case !u.read.done:
+		u.recordClock(slot, reply)
+		u.read.HandleReply(slot, tag, reply)
+		u.advanceResolve()
 	}
-	u.read.HandleReply(slot, tag, reply)
-	u.advanceResolve()
 }
 
 // HandleError implements Operation.
 func (u *Update) HandleError(slot Slot, tag Tag) {
-	if u.committing {
+	switch {
+	case u.committing:
 		u.handleCommitError(slot, tag)
-		return
+	case tag == tagQuery:
+		u.handleQueryError(slot)
+		u.advanceQuery()
+	case !u.read.done:
+		u.read.HandleError(slot, tag)
+		u.advanceResolve()
 	}
-	u.read.HandleError(slot, tag)
-	u.advanceResolve()
 }
 
 // HandleTimer implements Operation.
 func (u *Update) HandleTimer(timer Timer) {
-	if u.committing {
+	switch {
+	case u.committing || timer == TimerDeadline:
 		u.handleCommitTimer(timer)
-		return
+	case !u.read.done:
+		u.read.HandleTimer(timer)
+		u.advanceResolve()
 	}
-	u.read.HandleTimer(timer)
-	u.advanceResolve()
 }
 
-// advanceResolve starts the commit once the read has found a committed version, which the
-// write-back rule always allows to be sent again.
+// advanceResolve continues once the read has found a committed version, which the write-back rule
+// always allows to be sent again. If the clocks in its replies disagree, it asks the other slots.
 func (u *Update) advanceResolve() {
-	if !u.read.done {
+	switch {
+	case !u.read.done:
+	case u.read.err != nil:
+		u.end(u.read.err)
+	case !u.read.result.IsLive():
+		u.end(ErrNotFound)
+	default:
+		if u.Route, u.replaced = u.read.Route, u.read.replaced; !u.hasTime() {
+			u.sendQueries(AllSlots &^ u.sampled)
+		}
+		u.advanceQuery()
+	}
+}
+
+func (u *Update) advanceQuery() {
+	if !u.hasTime() {
+		if u.queryPending == 0 {
+			u.end(ErrNoQuorum)
+		}
 		return
 	}
 	state, err := u.buildState()
@@ -80,7 +113,6 @@ func (u *Update) advanceResolve() {
 		u.end(err)
 		return
 	}
-	u.Route, u.replaced = u.read.Route, u.read.replaced
 	if state.ID.allowsDeltaCommit() {
 		// The version is committed, so a healthy slot rarely lacks it and needs a second commit.
 		u.deltaSlots = AllSlots &^ u.Slow &^ u.NonVoters
@@ -88,33 +120,23 @@ func (u *Update) advanceResolve() {
 	u.startCommit(state)
 }
 
-func (u *Update) buildState() (State, error) {
-	state := u.read.result
-	if u.read.err != nil {
-		return state, u.read.err
-	}
-	if !state.IsLive() {
-		return state, ErrNotFound
-	}
+func (u *Update) buildState() (state State, err error) {
+	state = u.read.result
 	// Every acknowledged update of this version is among the votes, so the merge is above them all.
 	for slot := range u.read.findReporters(state.ID.Version).All() {
 		state.Merge(&u.read.first[slot])
 	}
-	value := u.options.Value
-	if u.options.ComputeValue != nil {
-		var err error
-		if value, err = u.options.ComputeValue(new(state)); err != nil {
-			return state, err
-		}
+	options, timestamps := &u.options, &state.ID.Metadata
+	value, timestamp := options.Value, timestamps[options.Register].advance(u.getTime(), options.Writer)
+	if options.ComputeValue != nil {
+		value, err = options.ComputeValue(new(state))
 	}
-	register := u.options.Register
-	if amended := u.options.Amended; amended == nil {
-		state.ID.Metadata[register] = state.ID.Metadata[register].advance(u.options.WallNanos, u.options.Writer)
-	} else if state.ID.compareRegister(amended, register) == 0 {
-		state.ID.Metadata[register].writer++
-	} else {
-		return state, ErrSuperseded
+	if options.chooseTimestamp != nil && err == nil {
+		timestamp, err = options.chooseTimestamp(timestamps[options.Register])
 	}
-	state.Values[register] = value
-	return state, nil
+	state.Values[options.Register], timestamps[options.Register] = value, timestamp
+	if options.tags != nil {
+		state.Values[RegisterTags], timestamps[RegisterTags] = *options.tags, timestamps[RegisterTags].advance(u.getTime(), options.Writer)
+	}
+	return state, err
 }

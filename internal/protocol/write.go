@@ -1,5 +1,7 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // maxHandoffsPerSlot bounds the handoff fragments that one Write sends to a slot.
 const maxHandoffsPerSlot = 3
 
@@ -11,13 +13,18 @@ type WriteOptions struct {
 	Values [RegisterCount]string
 	// DateHeaders, if not nil, adds the version's Modification to the value of RegisterHeaders.
 	DateHeaders func(headers string, modification Modification) string
-	// WallNanos is the coordinator's wall clock. Order does not depend on it.
-	WallNanos uint64
+	Origin      Origin
+	// Position, if not nil, was chosen before the Write, and several Writes may commit it. The Write
+	// fails with ErrSuperseded if all voters have, or may have had, a newer version.
+	Position *VersionPosition
 	// LandOnly ends the Write after the first step. It places the first piece of a large object.
 	LandOnly bool
 	// AwaitsAllSlots delays the commit until every slot has answered, or until the reply timeout. A
-	// multipart part needs it: a slot that lacks a part at completion gets no fragment until repair.
+	// multipart part needs it: if a slot lacks a part, the completion has to copy the object.
 	AwaitsAllSlots bool
+	// NeedsAllSlots fails the Write with ErrNotLanded unless every slot lands its home fragment by
+	// the reply timeout.
+	NeedsAllSlots bool
 	// Placements, if not nil, says where the earlier pieces of a large object went. The last piece
 	// follows them, and cannot be handed off.
 	Placements *Placements
@@ -37,12 +44,14 @@ type Write struct {
 	boots                             [SlotCount]BootID
 	failed                            SlotSet
 	timedOut                          bool
+	// unreclaimed holds the slots that have reclaimed no tombstone at or above options.Position.
+	unreclaimed SlotSet
 }
 
 // Init prepares w, which may have been used before, for Start.
 func (w *Write) Init(route Route, options WriteOptions) {
 	*w = Write{}
-	w.Route, w.options = route, options
+	w.Route, w.options, w.origin = route, options, options.Origin
 }
 
 // GetPlacements returns the fragments that have landed or still may.
@@ -56,6 +65,10 @@ func (w *Write) GetPlacements() Placements {
 
 // Start implements Operation.
 func (w *Write) Start() {
+	if w.origin.isAbandoned() {
+		w.end(ErrAbandoned)
+		return
+	}
 	for slot := range AllSlots.All() {
 		indexes := SlotSet(1) << slot
 		if w.options.Placements != nil {
@@ -69,7 +82,8 @@ func (w *Write) Start() {
 }
 
 func (w *Write) sendFragment(slot, index Slot) {
-	w.prepareRequest(RequestLand).Fragment = Upload{Version: w.options.Version, Index: index}
+	request := w.prepareRequest(RequestLand)
+	request.Fragment, request.NeedsWallClock = Upload{Version: w.options.Version, Index: index}, w.origin.UsesServerClocks
 	w.sent[slot].Add(index)
 	if w.sendRequest(slot, tagLand+Tag(index)) {
 		w.outstanding[slot].Add(index)
@@ -94,6 +108,9 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	changed := w.reroute()
 	w.discardVotes(changed)
 	for slot := range changed.All() {
+		if w.committing && mutation.IsDisabled("success counts no fragment of a replaced server") {
+			break
+		}
 		w.sent[slot], w.outstanding[slot], w.landed[slot], w.resent[slot] = 0, 0, 0, 0
 		// The new server lacks the earlier pieces of a large object.
 		if w.failed.Add(slot); w.options.Placements == nil {
@@ -111,7 +128,11 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 	w.outstanding[slot].Remove(index)
 	switch {
 	case usable && replicaState != ReplicaJoining:
+		if w.unreclaimed.Remove(slot); w.options.Position != nil && reply.Reclaimed.Compare(w.options.Position.Timestamp) < 0 {
+			w.unreclaimed.Add(slot)
+		}
 		w.recordVote(slot, replicaState, reply)
+		w.recordClock(slot, reply)
 		w.recordHeaderTime(reply)
 		w.unfinished.addInventory(reply.Inventory)
 		if w.boots[slot] != reply.Clock.Boot {
@@ -130,7 +151,7 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 // resendLostFragments stops counting the fragments that a restarted server lacks by its commit reply, and
 // sends them again unless they had earlier pieces.
 func (w *Write) resendLostFragments(slot Slot, reply *Reply) {
-	if w.boots[slot] == reply.Clock.Boot || reply.State.ID.Version != w.state.ID.Version {
+	if w.boots[slot] == reply.Clock.Boot || reply.State.ID.Version != w.state.ID.Version || mutation.IsDisabled("success counts no fragment of a wiped disk") {
 		return
 	}
 	lost := w.landed[slot] &^ reply.Held
@@ -156,7 +177,7 @@ func (w *Write) HandleError(slot Slot, tag Tag) {
 
 // recordLandError gives each fragment one resend, as claimReconnect does for a slot, since they fail together.
 func (w *Write) recordLandError(slot, index Slot) {
-	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) {
+	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) || mutation.IsDisabled("fragment is resent after a lost connection") {
 		w.failed.Add(slot)
 	} else {
 		w.resent[slot].Add(index)
@@ -188,7 +209,12 @@ func (w *Write) findWaiting() (waiting SlotSet) {
 
 func (w *Write) advanceLanding() {
 	isSafe := w.landed.SurvivesTwoLosses()
-	if !isSafe && w.options.Placements == nil {
+	if w.options.NeedsAllSlots && !w.committing {
+		if isSafe = w.landed.findHomes() == AllSlots; !isSafe && (w.failed != 0 || w.timedOut) {
+			w.end(ErrNotLanded)
+			return
+		}
+	} else if !isSafe && w.options.Placements == nil {
 		w.handOffFragments()
 	}
 	waiting := w.findWaiting()
@@ -196,13 +222,13 @@ func (w *Write) advanceLanding() {
 	case w.committing && !isSafe && waiting|w.commitPending == 0:
 		w.end(ErrUncommitted) // ErrNotLanded would promise that the version is never visible.
 	case w.committing:
-		w.lacksFragments = !isSafe
+		w.lacksFragments = !isSafe && !mutation.IsDisabled("success waits for resent fragments")
 		w.advanceCommit()
 	case isSafe && w.options.LandOnly:
 		w.end(nil)
-	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut:
-	case isSafe && w.hasQuorum(waiting == 0 || w.timedOut):
-		w.startCommit(w.buildState())
+	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut && !mutation.IsDisabled("part waits for all slots"):
+	case isSafe && w.hasQuorum(waiting == 0 || w.timedOut) && w.hasTime():
+		w.commitVersion(waiting == 0 || w.timedOut)
 	case isSafe && waiting == 0:
 		w.end(ErrNoQuorum)
 	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots:
@@ -253,7 +279,18 @@ func (w *Write) chooseHost(free SlotSet, index Slot) (_ Slot, exists bool) {
 	return 0, false
 }
 
-func (w *Write) buildState() State {
+func (w *Write) commitVersion(isExhausted bool) {
+	switch position := w.options.Position; {
+	case position == nil:
+		w.startCommit(w.buildState(w.choosePosition(w.getTime())))
+	case w.excludesLaterTombstone(Version{position.Timestamp, w.options.Version}, w.unreclaimed):
+		w.startCommit(w.buildState(*position))
+	case isExhausted:
+		w.end(ErrSuperseded)
+	}
+}
+
+func (w *Write) buildState(position VersionPosition) State {
 	marker := w.options.Marker
 	for slot, indexes := range &w.landed {
 		for index := range indexes.All() {
@@ -262,9 +299,13 @@ func (w *Write) buildState() State {
 			}
 		}
 	}
-	version := Version{w.highest.advance(w.options.WallNanos), w.options.Version}
+	id := StateID{Version: Version{position.Timestamp, w.options.Version}}
 	if headers := &w.options.Values[RegisterHeaders]; w.options.DateHeaders != nil {
-		*headers = w.options.DateHeaders(*headers, w.getModification(version.Timestamp))
+		modification, rank := w.getModification(position)
+		if *headers = w.options.DateHeaders(*headers, modification); w.options.Position != nil {
+			// Writes of one version can differ in their dates. The most ambiguous one prevails.
+			id.Metadata[RegisterHeaders].writer = rank
+		}
 	}
-	return State{ID: StateID{Version: version}, Marker: marker, Values: w.options.Values}
+	return State{ID: id, Marker: marker, Values: w.options.Values}
 }

@@ -1,12 +1,14 @@
 package proxy
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
@@ -27,52 +29,76 @@ func (s sourceList) Attach(request *protocol.Request) {
 	}
 }
 
-// Compose implements object.Store. Each server links the fragments that it has of the parts, so no
-// bytes move. If too few servers have all of theirs, as when the parts were handed off to different
-// servers, the proxy encodes the object again.
-func (p *Proxy) Compose(request object.ComposeRequest) (object.Info, error) {
+// Compose implements object.Store.
+func (p *Proxy) Compose(request object.ComposeRequest) error {
 	if err := p.writeAdmission.acquire(); err != nil {
-		return object.Info{}, err
+		return err
 	}
 	defer p.writeAdmission.release()
-	markers, err := p.readSourceMarkers(request.Sources)
+	joiner, err := p.newPartJoiner(&request)
 	if err != nil {
-		return object.Info{}, err
+		return err
 	}
-	marker, isLinkable := joinMarkers(markers)
-	if marker.Attributes, err = request.Finish(marker.Checksum); err != nil {
-		return object.Info{}, err
+	completion := protocol.Completion{Executor: executor{p, request.Client}, Joiner: joiner, Key: request.Key, Version: generateVersionID()}
+	if p.decidesOutcomes() && request.RecordKey != "" {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
+		completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
 	}
-	if isLinkable {
-		// Nothing is visible after ErrNotLanded, so the write may start again.
-		if info, err := p.linkSources(&request, marker); !errors.Is(err, protocol.ErrNotLanded) {
-			return info, err
-		}
-	}
-	return p.copySources(&request, marker)
+	return classifyError(completion.Run())
 }
 
-// readSource is readObject for one exact version.
+// CancelCompose implements object.Store.
+func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
+	if err := p.writeAdmission.acquire(); err != nil {
+		return err
+	}
+	defer p.writeAdmission.release()
+	if !p.decidesOutcomes() {
+		return nil
+	}
+	return classifyError(protocol.DecideAbort(executor{p, client}, recordKey))
+}
+
+// decidesOutcomes reports whether every proxy can read a record that holds the outcome of its upload.
+func (p *Proxy) decidesOutcomes() bool { return p.GetClusterVersion() >= format.Version2 }
+
+// readSource is readObject for the bytes that source describes.
 func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *object.Object) (*protocol.Marker, error) {
-	isExpected := func(info object.Info) bool { return info.Version == source.Version }
-	marker, err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: isExpected}, nil, result)
-	if errors.Is(err, object.ErrNotFound) || err == nil && !isExpected(result.Info) {
+	marker, err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: source.Matches}, nil, result)
+	if errors.Is(err, object.ErrNotFound) || err == nil && !source.Matches(result.Info) {
 		return nil, fmt.Errorf("%w: key=%q", object.ErrSourceChanged, source.Key)
 	}
 	return marker, err
 }
 
-func (p *Proxy) readSourceMarkers(sources []object.Source) ([]*protocol.Marker, error) {
-	markers := make([]*protocol.Marker, len(sources))
+// partJoiner implements protocol.PartJoiner.
+type partJoiner struct {
+	proxy      *Proxy
+	request    *object.ComposeRequest
+	sources    sourceList
+	marker     *protocol.Marker
+	isLinkable bool
+}
+
+func (p *Proxy) newPartJoiner(request *object.ComposeRequest) (*partJoiner, error) {
+	joiner := &partJoiner{proxy: p, request: request, sources: make(sourceList, len(request.Sources))}
+	markers := make([]*protocol.Marker, len(request.Sources))
 	var group errgroup.Group
 	group.SetLimit(maxSourceReads)
-	for i, source := range sources {
+	for i, source := range request.Sources {
 		group.Go(func() (err error) {
-			markers[i], err = p.readSource(source, true, &object.Object{})
+			var part object.Object
+			markers[i], err = p.readSource(source, true, &part)
+			joiner.sources[i] = protocol.Source{Key: source.Key, Version: part.Version}
 			return err
 		})
 	}
-	return markers, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	joiner.marker, joiner.isLinkable = joinMarkers(markers)
+	joiner.marker.Attributes = request.Attributes
+	return joiner, nil
 }
 
 // joinMarkers describes the concatenation of parts. Their fragments can be linked if they share a
@@ -98,22 +124,20 @@ func joinMarkers(parts []*protocol.Marker) (joined *protocol.Marker, isLinkable 
 	return joined, isLinkable
 }
 
-func (p *Proxy) linkSources(request *object.ComposeRequest, marker *protocol.Marker) (object.Info, error) {
-	sources := make(sourceList, len(request.Sources))
-	for i, source := range request.Sources {
-		sources[i] = protocol.Source{Key: source.Key, Version: source.Version}
+func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
+	if !j.isLinkable {
+		return protocol.ErrNotLanded
 	}
-	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, WallNanos: p.getWallNanos()}
+	p, request := j.proxy, j.request
+	options.Marker, options.DateHeaders, options.Origin = new(*j.marker), request.DateHeaders, p.getOrigin(request.Client)
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	run, write := &coordinator.Run{Attacher: sources}, &protocol.Write{}
+	run, write := &coordinator.Run{Attacher: j.sources}, &protocol.Write{}
 	write.Init(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options)
-	if err := run.Execute(write); err != nil {
-		return object.Info{}, classifyError(err)
-	}
-	return buildInfo(write.Result()), nil
+	return run.Execute(write)
 }
 
-func (p *Proxy) copySources(request *object.ComposeRequest, marker *protocol.Marker) (object.Info, error) {
+func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func() (*protocol.VersionPosition, error)) error {
+	p, request := j.proxy, j.request
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
@@ -123,15 +147,16 @@ func (p *Proxy) copySources(request *object.ComposeRequest, marker *protocol.Mar
 		}
 		writer.CloseWithError(err)
 	}()
-	return p.Put(object.PutRequest{
-		Key: request.Key, Body: reader, Size: marker.Size, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders,
+	_, err := p.writeVersion(&object.PutRequest{
+		Key: request.Key, Client: request.Client, Body: reader, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders,
 		Finish: func(checksum uint64) (string, error) {
-			if checksum != marker.Checksum {
-				return "", fmt.Errorf("%w: the copied parts have checksum %016x, expected %016x", object.ErrUnavailable, checksum, marker.Checksum)
+			if checksum != j.marker.Checksum {
+				return "", fmt.Errorf("%w: the copied parts have checksum %016x, expected %016x", object.ErrUnavailable, checksum, j.marker.Checksum)
 			}
-			return marker.Attributes, nil
+			return request.Attributes, nil
 		},
-	})
+	}, version, new(*j.marker), choosePosition)
+	return err
 }
 
 func (p *Proxy) writeSource(destination io.Writer, source object.Source) error {

@@ -2,18 +2,19 @@ package proxy
 
 import (
 	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )
 
 // Delete implements object.Store.
-func (p *Proxy) Delete(key string) error {
+func (p *Proxy) Delete(key string, client object.Client) error {
 	if err := p.writeAdmission.acquire(); err != nil {
 		return err
 	}
 	defer p.writeAdmission.release()
 	run, operation := &coordinator.Run{}, &protocol.Delete{}
-	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getWallNanos())
+	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getOrigin(client))
 	err := run.Execute(operation)
 	p.cache.remove(key)
 	return classifyError(err)

@@ -39,7 +39,7 @@ type Config struct {
 	CacheBytes int64
 	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
 	SpoolDirectory string
-	// Now is the wall clock. It makes timestamps meaningful, but their order does not depend on it.
+	// Now is the wall clock. It dates changes only at cluster version 1, whose servers do not report theirs.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -94,8 +94,6 @@ func (p *Proxy) ShouldShed(isWrite bool) bool {
 func (p *Proxy) AdjustCache(headroom int64) {
 	p.metrics.cacheLimit.Set(float64(p.cache.adjustLimit(headroom)))
 }
-
-func (p *Proxy) getWallNanos() uint64 { return uint64(max(p.now().UnixNano(), 0)) }
 
 func generateVersionID() (id protocol.VersionID) {
 	rand.Read(id[:])

@@ -36,6 +36,14 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
+	return p.writeVersion(&request, generateVersionID(), marker, nil)
+}
+
+// writeVersion stores the body of request with the layout of marker. choosePosition, if not nil, is
+// called after request.Finish, for protocol.WriteOptions.Position.
+func (p *Proxy) writeVersion(
+	request *object.PutRequest, version protocol.VersionID, marker *protocol.Marker, choosePosition func() (*protocol.VersionPosition, error),
+) (object.Info, error) {
 	budget := p.streamBudget
 	if transfer.IsInline(marker) {
 		budget = p.inlineBudget
@@ -52,12 +60,15 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		}
 	}()
 	call.encoder.Open(budget, erasure.NewLayout(marker), request.Body)
-	options := protocol.WriteOptions{Version: generateVersionID(), Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
+	options := protocol.WriteOptions{Version: version, Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	pieceNodes, err := p.receiveBody(&call.encoder, &request, &options)
+	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)
+	if err == nil && choosePosition != nil {
+		options.Position, err = choosePosition()
+	}
 	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
 	execute := func() (err error) {
-		isExecuted = true
+		isExecuted, options.Origin = true, p.getOrigin(request.Client)
 		info, err = p.executeWrite(call, request.Key, options, pieceNodes)
 		return err
 	}
@@ -105,7 +116,6 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 			options.Placements[slot] = 0 // The slot moved during the upload.
 		}
 	}
-	options.WallNanos = p.getWallNanos()
 	call.write.Init(route, options)
 	if err := call.run.Execute(&call.write); err != nil {
 		return object.Info{}, err

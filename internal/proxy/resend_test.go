@@ -21,8 +21,8 @@ func checkPutAndGet(t *testing.T, newProxy func() *Proxy) {
 		require.NoError(t, putBody(newProxy(), "b/tile", bytes.NewReader(body), size), "size=%d", size)
 		checkContent(t, newProxy(), "b/tile", body, func(int) {})
 	}
-	require.NoError(t, newProxy().UpdateTags("b/tile", "tags"))
-	require.NoError(t, newProxy().Delete("b/tile"))
+	require.NoError(t, newProxy().UpdateTags("b/tile", "tags", nil))
+	require.NoError(t, newProxy().Delete("b/tile", nil))
 }
 
 func TestRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
@@ -73,8 +73,8 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 			}
 		},
 		func() { checkContent(t, p, "b/tile", body, func(int) {}) },
-		func() { require.NoError(t, p.UpdateTags("b/tile", "tags")) },
-		func() { require.NoError(t, p.Delete("b/tile")) },
+		func() { require.NoError(t, p.UpdateTags("b/tile", "tags", nil)) },
+		func() { require.NoError(t, p.Delete("b/tile", nil)) },
 	} {
 		// The end of a block resets each connection that has lost a message.
 		setFaults(fault.Settings{BlockInbound: []string{"test"}})

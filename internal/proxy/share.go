@@ -101,9 +101,17 @@ func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
 }
 
 // shareChange is shareRound for a change that replaces everything that an earlier one of its kind has set.
+// If the client of the change that runs has disconnected, the others take another round.
 func (s *sharer) shareChange(key string, change func() error) error {
-	_, err := s.shareRound(key, func(*overwriteStreak) (object.Object, error) { return object.Object{}, change() })
-	return err
+	for hasRun := false; ; {
+		_, err := s.shareRound(key, func(*overwriteStreak) (object.Object, error) {
+			hasRun = true
+			return object.Object{}, change()
+		})
+		if hasRun || !errors.Is(err, object.ErrAbandoned) {
+			return err
+		}
+	}
 }
 
 // startOverdueRound starts round beside the running ones, unless it has already replaced one.

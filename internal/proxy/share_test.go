@@ -97,3 +97,20 @@ func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeDoesNotShareTheDisconnectionOfAnotherClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sharer := &sharer{isForChanges: true}
+		var group sync.WaitGroup
+		for _, expected := range []error{nil, object.ErrUnavailable, object.ErrAbandoned} {
+			group.Go(func() {
+				assert.Equal(t, expected, sharer.shareChange("key", func() error {
+					time.Sleep(time.Millisecond)
+					return expected
+				}))
+			})
+			synctest.Wait()
+		}
+		group.Wait()
+	})
+}

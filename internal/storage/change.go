@@ -19,10 +19,11 @@ type pendingChange struct {
 	view     *protocol.Partition
 	admitted time.Duration
 
-	kind      protocol.RequestKind
-	partition protocol.PartitionID
-	epoch     protocol.Epoch
-	fetch     protocol.Fetch
+	kind           protocol.RequestKind
+	needsWallClock bool
+	partition      protocol.PartitionID
+	epoch          protocol.Epoch
+	fetch          protocol.Fetch
 	// landed and headerTimestamp select the unfinished writes that the reply lists.
 	landed          protocol.VersionID
 	headerTimestamp protocol.MetadataTimestamp
@@ -51,7 +52,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
-		c.key, completion = append(c.key[:0], request.Key...), c
+		c.key, c.needsWallClock, completion = append(c.key[:0], request.Key...), request.NeedsWallClock, c
 	}
 	mutation := request.GetMutation(view, now)
 	err := s.store.Submit(request.Key, request.Partition, &mutation, &request.Fragment, completion)
@@ -65,7 +66,7 @@ func (c *pendingChange) Prefetch() { prefetch.OwnValue(c) }
 func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flusher {
 	s, admitted := c.server, c.admitted
 	e := s.newExchange(c.call)
-	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch}
+	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch, NeedsWallClock: c.needsWallClock}
 	e.request.Fragment.Version, e.request.State.ID.Metadata[protocol.RegisterHeaders] = c.landed, c.headerTimestamp
 	e.setKey(c.key)
 	e.view, e.batch = c.view, &s.committedReplies

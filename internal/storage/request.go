@@ -156,6 +156,9 @@ func (e *exchange) reportState(state *protocol.KeyState) {
 	s := e.server
 	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
 	state.Report(&e.request, &e.reply)
+	if e.request.NeedsWallClock {
+		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
+	}
 	e.unread, e.unverified = e.unread[:0], state.SelectUnverified(e.unverified[:0], &e.request, &e.reply)
 	if version, isSelected := state.SelectVersion(&e.request.Fetch); isSelected {
 		e.reply.FragmentVersion = version

@@ -33,13 +33,16 @@ type Config struct {
 	// Store configures the store. Open sets its Boot, and its InjectFault if Faults is not nil.
 	Store  engine.Options
 	Faults *fault.Injector
+	// GetWallTime defaults to Faults.Now.
+	GetWallTime func() time.Time
 }
 
 // Server is an rpc.Handler. It holds no partition until PublishPartition gives it one.
 type Server struct {
-	store   *engine.Store
-	boot    protocol.BootID
-	started time.Time
+	store       *engine.Store
+	boot        protocol.BootID
+	started     time.Time
+	getWallTime func() time.Time
 
 	partitions partitionTable
 	// admission is held shared from the admission of a change until the store has ordered it, and
@@ -61,6 +64,9 @@ const laneCount = rpc.LaneRepair + 1
 // Open opens the store, begins a new boot, and refuses a directory with another identity.
 func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
+	if s.getWallTime = config.GetWallTime; s.getWallTime == nil {
+		s.getWallTime = config.Faults.Now
+	}
 	config.Store.Boot = s.boot
 	if config.Faults != nil {
 		config.Store.InjectFault = func(operation engine.FileOperation) error { return getInjectedError(config.Faults, operation) }

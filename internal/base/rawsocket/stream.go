@@ -3,6 +3,8 @@ package rawsocket
 import (
 	"errors"
 	"net"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,11 +15,15 @@ type Stream struct {
 	// destination and count are the argument and the result of readDestination.
 	destination []byte
 	count       int
+	// pollCallback is pollPeer, bound once.
+	pollCallback   func(uintptr)
+	isClosedByPeer atomic.Bool
 }
 
 // NewStream returns the Stream of a TCP connection.
 func NewStream(tcp net.Conn) (*Stream, error) {
 	s := new(Stream)
+	s.pollCallback = s.pollPeer
 	return s, s.Init(tcp, s.readDestination)
 }
 
@@ -38,4 +44,19 @@ func (s *Stream) readDestination() (err error) {
 func (s *Stream) CountUnacknowledged() (count int, err error) {
 	controlError := s.raw.Control(func(descriptor uintptr) { count, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	return count, errors.Join(controlError, err)
+}
+
+// IsClosedByPeer reports whether a FIN or a reset has arrived, even behind unread data. It is safe
+// for concurrent use.
+func (s *Stream) IsClosedByPeer() bool {
+	return s.raw.Control(s.pollCallback) != nil || s.isClosedByPeer.Load()
+}
+
+func (s *Stream) pollPeer(descriptor uintptr) {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+	// A signal fails the call only if the descriptor has no event.
+	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	if request.Revents != 0 {
+		s.isClosedByPeer.Store(true)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 )
 
@@ -27,7 +28,7 @@ type record struct {
 	part object.PartIdentity
 }
 
-// Store is a linearizable in-memory object.Store. It reports no version as ambiguous.
+// Store is a linearizable in-memory object.Store. It reports no version as ambiguous, and ignores clients.
 type Store struct {
 	// InjectError, if not nil, runs before each call with the method name ("Get", "WriteRange"
 	// and so on), and its error fails the call. WriteRange fails halfway. Set it before use.
@@ -38,11 +39,14 @@ type Store struct {
 	keys          *btree.BTreeG[string]
 	versionCount  atomic.Uint64
 	openBodyCount atomic.Int64
+
+	outcomeMutex sync.Mutex
+	outcomes     map[string]outcome
 }
 
 // NewStore returns an empty Store.
 func NewStore() *Store {
-	return &Store{records: map[string]record{}, keys: btree.NewOrderedG[string](32)}
+	return &Store{records: map[string]record{}, outcomes: map[string]outcome{}, keys: btree.NewOrderedG[string](32)}
 }
 
 // CountOpenBodies returns the number of bodies that Get returned and that are not closed yet.
@@ -151,26 +155,65 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 }
 
 // Compose implements object.Store, and checks the preconditions of object.ComposeRequest.
-func (s *Store) Compose(request object.ComposeRequest) (object.Info, error) {
+func (s *Store) Compose(request object.ComposeRequest) error {
 	if err := s.getInjectedError("Compose", request.Key); err != nil {
-		return object.Info{}, err
+		return err
 	}
 	var parts [][]byte
 	var previous object.PartIdentity
 	for index, source := range request.Sources {
 		stored, found := s.getRecord(source.Key)
-		if !found || stored.info.Version != source.Version {
-			return object.Info{}, object.ErrSourceChanged
+		if !found || !source.Matches(stored.info) {
+			return object.ErrSourceChanged
 		}
 		if object.GetPlacementKey(source.Key) != request.Key || stored.part.Number <= previous.Number ||
 			index > 0 && stored.part.UploadSeed != previous.UploadSeed {
-			return object.Info{}, fmt.Errorf("source %q with identity %+v cannot follow %+v", source.Key, stored.part, previous)
+			return fmt.Errorf("source %q with identity %+v cannot follow %+v", source.Key, stored.part, previous)
 		}
 		parts, previous = append(parts, stored.data), stored.part
 	}
-	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders, Finish: request.Finish}
-	return s.commitRecord(put, bytes.Join(parts, nil))
+	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders}
+	put.Finish = func(uint64) (string, error) { return request.Attributes, nil }
+	return s.decideOutcome(request.RecordKey, outcome{attributes: request.Attributes}, func() error {
+		_, err := s.commitRecord(put, bytes.Join(parts, nil))
+		return err
+	})
 }
+
+// outcome is what a record was given to.
+type outcome struct {
+	isCanceled bool
+	attributes string
+}
+
+// decideOutcome calls apply if proposed is the first outcome of the record.
+func (s *Store) decideOutcome(recordKey string, proposed outcome, apply func() error) error {
+	s.outcomeMutex.Lock()
+	defer s.outcomeMutex.Unlock()
+	switch chosen, isDecided := s.outcomes[recordKey]; {
+	case !isDecided:
+		s.outcomes[recordKey] = proposed
+		return apply()
+	case chosen == proposed:
+		return nil
+	case chosen.isCanceled:
+		return object.ErrNotFound
+	}
+	return object.ErrOtherCompletion
+}
+
+// CancelCompose implements object.Store.
+func (s *Store) CancelCompose(recordKey string, _ object.Client) error {
+	return s.decideOutcome(recordKey, outcome{isCanceled: true}, func() error { return nil })
+}
+
+// ReadClock implements object.Store.
+func (s *Store) ReadClock(key string) (time.Time, error) {
+	return time.Now(), s.getInjectedError("ReadClock", key)
+}
+
+// GetClusterVersion implements object.Store.
+func (s *Store) GetClusterVersion() format.Version { return format.Latest }
 
 func (s *Store) updateInfo(method, key string, update func(*object.Info) error) (object.Info, error) {
 	if err := s.getInjectedError(method, key); err != nil {
@@ -190,7 +233,7 @@ func (s *Store) updateInfo(method, key string, update func(*object.Info) error) 
 }
 
 // UpdateTags implements object.Store.
-func (s *Store) UpdateTags(key, tags string) error {
+func (s *Store) UpdateTags(key, tags string, _ object.Client) error {
 	_, err := s.updateInfo("UpdateTags", key, func(info *object.Info) error {
 		info.Tags = tags
 		return nil
@@ -198,18 +241,21 @@ func (s *Store) UpdateTags(key, tags string) error {
 	return err
 }
 
-// UpdateHeaders implements object.Store.
-func (s *Store) UpdateHeaders(key string, update func(object.Info) (string, error), advanceDate func(string, time.Time) string) (object.Info, error) {
-	return s.updateInfo("UpdateHeaders", key, func(info *object.Info) (err error) {
-		if info.Headers, err = update(*info); err == nil {
-			info.Headers = advanceDate(info.Headers, time.Now())
+// UpdateMetadata implements object.Store.
+func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, error) {
+	return s.updateInfo("UpdateMetadata", request.Key, func(info *object.Info) (err error) {
+		if info.Headers, err = request.ComputeHeaders(*info); err == nil && !request.IsAmendment {
+			info.Headers = request.AdvanceDate(info.Headers, time.Now())
+		}
+		if request.Tags != nil {
+			info.Tags = *request.Tags
 		}
 		return err
 	})
 }
 
 // Delete implements object.Store.
-func (s *Store) Delete(key string) error {
+func (s *Store) Delete(key string, _ object.Client) error {
 	if err := s.getInjectedError("Delete", key); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/s3err"
 )
@@ -26,6 +27,9 @@ func decodeVersion(info *object.Info) (decoded version, err error) {
 	}
 	if decoded.headers, err = metadata.DecodeHeaders(info.Headers); err != nil {
 		return decoded, err
+	}
+	if replacement := decoded.headers.Checksum; replacement.Algorithm != checksum.None {
+		decoded.attributes.Checksum, decoded.attributes.IsComposite = replacement, false
 	}
 	decoded.tags, err = metadata.DecodeTags(info.Tags)
 	return decoded, err
@@ -110,6 +114,8 @@ func parseDate(text string) (_ time.Time, isValid bool) {
 type byteRange struct {
 	offset, length int64
 	isPartial      bool
+	// partNumber is 0 unless the request named a part.
+	partNumber int
 }
 
 // parseRange resolves a Range header. As in AWS, a malformed header or one with several ranges

@@ -35,7 +35,8 @@ func (s *Server) parseCopySource(r *request) (source copySource, err error) {
 			return source, err
 		}
 	}
-	path, err := url.PathUnescape(rawPath)
+	// Unlike in a request path, "+" stands for a space, as it does in AWS.
+	path, err := url.QueryUnescape(rawPath)
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" || validateKey(key) != nil {
 		return source, s3err.InvalidArgument.Errorf("x-amz-copy-source %.128q is not a percent-encoded BUCKET/KEY", header)
@@ -160,14 +161,8 @@ func (s *Server) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if source.storeKey == r.getStoreKey() && options.algorithm == checksum.None {
-		if !options.replacesHeaders {
-			return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE")
-		}
-		// UpdateTags takes no precondition, so that combination is written as a new version.
-		if !options.replacesTags || source.preconditions == (conditions{}) {
-			return s.replaceMetadata(r, source, options)
-		}
+	if source.storeKey == r.getStoreKey() {
+		return s.copyToSelf(r, source, options)
 	}
 	return s.readSource(source, "", func(info *object.Info, current *version, body *payload) error {
 		if !options.replacesHeaders {
@@ -184,21 +179,6 @@ func (s *Server) copyObject(r *request) error {
 		}
 		return r.sendCopyResult("CopyObjectResult", &stored)
 	})
-}
-
-// replaceMetadata performs a self-copy without moving bytes.
-func (s *Server) replaceMetadata(r *request, source copySource, options copyOptions) error {
-	stored, err := s.config.Store.UpdateHeaders(source.storeKey, func(info object.Info) (string, error) {
-		current, err := source.checkVersion(&info)
-		return current.headers.ReplaceLines(options.headers.Lines).Encode(), err
-	}, metadata.AdvanceDate)
-	if err == nil && options.replacesTags {
-		err = s.config.Store.UpdateTags(source.storeKey, options.tags)
-	}
-	if err != nil {
-		return err
-	}
-	return r.sendCopyResult("CopyObjectResult", &stored)
 }
 
 func (s *Server) uploadPartCopy(r *request) error {

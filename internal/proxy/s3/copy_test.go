@@ -40,6 +40,16 @@ func TestCopyObject(t *testing.T) {
 	f.requireStatus(404, f.sendSigned("HEAD", "/tiles/c", ""))
 }
 
+func TestPlusInCopySourceIsASpace(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("Noto Sans", []byte("space"))
+	f.putObject("Noto+Sans", []byte("plus"))
+	for source, expected := range map[string]string{"Noto+Sans": "space", "Noto%20Sans": "space", "Noto%2BSans": "plus"} {
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/"+source))
+		f.requireContent("copy", []byte(expected))
+	}
+}
+
 func TestSelfCopyMovesNoBytes(t *testing.T) {
 	f := newFixture(t)
 	const source, replace = "x-amz-copy-source: tiles/a", "x-amz-metadata-directive: REPLACE"

@@ -16,7 +16,7 @@ const (
 )
 
 func (s *Server) deleteObject(r *request) error {
-	if err := s.config.Store.Delete(r.getStoreKey()); err != nil {
+	if err := s.config.Store.Delete(r.getStoreKey(), r); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusNoContent)
@@ -73,7 +73,7 @@ func (s *Server) deleteObjects(r *request) error {
 	group.SetLimit(maxDeleteConcurrency)
 	for index, target := range document.Object {
 		group.Go(func() error {
-			failures[index] = s.deleteTarget(r.bucketName, target)
+			failures[index] = s.deleteTarget(r, target)
 			return failures[index]
 		})
 	}
@@ -94,7 +94,7 @@ func (s *Server) deleteObjects(r *request) error {
 	return r.sendDocument("DeleteResult", response)
 }
 
-func (s *Server) deleteTarget(bucketName string, target deleteTarget) error {
+func (s *Server) deleteTarget(r *request, target deleteTarget) error {
 	if err := validateKey(target.Key); err != nil {
 		return err
 	}
@@ -103,5 +103,5 @@ func (s *Server) deleteTarget(bucketName string, target deleteTarget) error {
 			return err
 		}
 	}
-	return s.config.Store.Delete(object.FormatKey(bucketName, target.Key))
+	return s.config.Store.Delete(object.FormatKey(r.bucketName, target.Key), r)
 }

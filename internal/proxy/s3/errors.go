@@ -35,6 +35,8 @@ func classifyError(err error) *s3err.Error {
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
 	case errors.Is(err, object.ErrNotFound):
 		return &s3err.Error{Code: s3err.NoSuchKey, Message: "the key does not exist"}
+	case errors.Is(err, object.ErrAbandoned):
+		return &s3err.Error{Code: s3err.RequestTimeout, Message: "the client closed its side of the connection, so the change was not made"}
 	case errors.Is(err, httpserver.ErrClientWrite):
 		return &s3err.Error{Code: s3err.RequestTimeout, Message: "the client did not read the response"}
 	}

@@ -102,7 +102,7 @@ func (r *request) selectPart(v *version) (byteRange, error) {
 	if v.attributes.PartCount > 0 {
 		r.AddIntegerHeader("x-amz-mp-parts-count", int64(v.attributes.PartCount))
 	}
-	return byteRange{offset: offset, length: length, isPartial: true}, err
+	return byteRange{offset: offset, length: length, isPartial: true, partNumber: number}, err
 }
 
 // addVersionHeaders adds the headers that 200, 206 and 304 have in common.
@@ -142,12 +142,9 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 	if selected.isPartial && selected.length > 0 {
 		status = http.StatusPartialContent
 		r.EndHeader(fmt.Appendf(r.BeginHeader("Content-Range"), "bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, v.size))
-	} else if !selected.isPartial && strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
-		attributes := v.attributes
-		if attributes.Checksum.Algorithm == checksum.None {
-			attributes.Checksum = checksum.FromCRC64NVME(result.Checksum)
-		}
-		r.addChecksumHeaders(&attributes)
+	}
+	if strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
+		r.addRangeChecksum(v.attributes, result.Checksum, selected)
 	}
 	r.addTagHeaders(v.tags)
 	switch {
@@ -163,6 +160,24 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 		r.Send(status, result.Bytes.GetBytes()[selected.offset:][:selected.length])
 	}
 	return nil
+}
+
+// addRangeChecksum adds the checksum of selected, if that is the object or one of its parts. crc is the
+// CRC64NVME of the object.
+func (r *request) addRangeChecksum(attributes metadata.Attributes, crc uint64, selected byteRange) {
+	switch {
+	case selected.isPartial && selected.partNumber == 0:
+		return
+	case selected.isPartial && attributes.PartCount > 0:
+		if part := attributes.GetPartChecksum(selected.partNumber); part.Algorithm != checksum.None {
+			r.AddHeader(part.Algorithm.GetHeaderName(), part.String())
+			r.AddHeader("x-amz-checksum-type", attributes.GetChecksumType())
+		}
+		return
+	case attributes.Checksum.Algorithm == checksum.None:
+		attributes.Checksum = checksum.FromCRC64NVME(crc)
+	}
+	r.addChecksumHeaders(&attributes)
 }
 
 // applyOverrides replaces the stored header lines that response-* parameters name.

@@ -2,7 +2,6 @@ package s3_test
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/proxy"
 	"ecstore/internal/proxy/s3"
 	"ecstore/internal/storage/storagetest"
 )
@@ -22,7 +20,7 @@ import (
 func newClusterFixture(t *testing.T, cluster *storagetest.Cluster, now func() time.Time) *fixture {
 	return newFixture(t, func(config *s3.Config) {
 		config.Now = now
-		config.Store = proxy.New(proxy.Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: now, Logger: slog.Default()})
+		config.Store = newProxy(cluster, now)
 	})
 }
 
@@ -34,7 +32,9 @@ func TestDateOfAnOverwrittenVersionValidatesNothing(t *testing.T) {
 	var offset atomic.Int64
 	start := time.Now().Truncate(time.Second)
 	setClock := func(value time.Duration) { offset.Store(int64(value)) }
-	f := newClusterFixture(t, storagetest.StartCluster(t, protocol.SlotCount, 1), func() time.Time { return start.Add(time.Duration(offset.Load())) })
+	cluster, now := storagetest.StartCluster(t, protocol.SlotCount, 1), func() time.Time { return start.Add(time.Duration(offset.Load())) }
+	cluster.WallClock.Store(&now)
+	f := newClusterFixture(t, cluster, now)
 	const readTime = 5 * time.Minute
 	for key, scenario := range map[string]struct {
 		selfCopyTime, overwriteTime time.Duration
@@ -88,6 +88,10 @@ func TestDatesOfOverlappingChangesValidateOnlyTheLastVersion(t *testing.T) {
 	newSkewedFixture := func(skew time.Duration) *fixture {
 		return newClusterFixture(t, cluster, func() time.Time { return start.Add(time.Duration(round.Load())*5*time.Second + skew) })
 	}
+	// The servers' clocks jump between the times of the proxies.
+	cluster.WallClock.Store(new(func() time.Time {
+		return start.Add(time.Duration(5*round.Load()+2*(time.Now().UnixMilli()%2)) * time.Second)
+	}))
 	first, second, ahead := newSkewedFixture(0), newSkewedFixture(0), newSkewedFixture(2*time.Second)
 	first.putObject("a", []byte("initial"))
 	for round.Add(1) < 200 {

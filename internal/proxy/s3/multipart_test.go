@@ -130,6 +130,11 @@ func TestMultipartChecksums(t *testing.T) {
 		header := f.sendSigned("HEAD", "/tiles/layer", "", "x-amz-checksum-mode: ENABLED").Header
 		require.Equal(t, []string{expected, string(mode.checksumType)}, []string{header.Get(name), header.Get("x-amz-checksum-type")})
 		f.requireContent("layer", slices.Concat(first, second))
+		for index, part := range [][]byte{first, second} {
+			header := f.sendSigned("GET", fmt.Sprint("/tiles/layer?partNumber=", index+1), "", "x-amz-checksum-mode: ENABLED").Header
+			require.Equal(t, base64.StdEncoding.EncodeToString(digestBytes(mode.algorithm, part)), header.Get(name))
+		}
+		require.Empty(t, f.sendSigned("GET", "/tiles/layer", "", "Range: bytes=0-1", "x-amz-checksum-mode: ENABLED").Header.Get(name))
 	}
 	f.requireError(400, "InvalidRequest", f.sendSigned("POST", "/tiles/a?uploads", "", "x-amz-checksum-algorithm: SHA1", "x-amz-checksum-type: FULL_OBJECT"))
 }
@@ -160,16 +165,16 @@ func TestAbortAndCollectUploads(t *testing.T) {
 
 	// An unreachable record is no proof that its parts are garbage.
 	f.injectError("Get", object.ErrUnavailable)
-	_, err := multipart.CollectUploads(t.Context(), f.store, time.Now(), time.Hour)
+	_, err := multipart.CollectUploads(t.Context(), f.store, time.Hour)
 	require.ErrorIs(t, err, object.ErrUnavailable)
 	require.Equal(t, 3, f.store.CountKeys())
 
 	f.injectError("", nil)
 	for _, step := range []struct {
-		age                          time.Duration
+		expiry                       time.Duration
 		deletedCount, remainingCount int
-	}{{0, 1, 2}, {2 * time.Hour, 2, 0}} {
-		deletedCount, err := multipart.CollectUploads(t.Context(), f.store, time.Now().Add(step.age), time.Hour)
+	}{{time.Hour, 1, 2}, {time.Nanosecond, 2, 0}} {
+		deletedCount, err := multipart.CollectUploads(t.Context(), f.store, step.expiry)
 		require.NoError(t, err)
 		require.Equal(t, []int{step.deletedCount, step.remainingCount}, []int{deletedCount, f.store.CountKeys()})
 	}

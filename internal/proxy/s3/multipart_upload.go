@@ -107,7 +107,7 @@ func (s *Server) abortMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := upload.Abort(s.config.Store); err != nil {
+	if err := upload.Abort(s.config.Store, r); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusNoContent)
@@ -143,7 +143,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 }
 
 func (r *request) parseCompletion() (multipart.Completion, error) {
-	completion := multipart.Completion{Now: r.now, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
+	completion := multipart.Completion{Client: r, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
 	if text, found := r.Headers.Lookup("x-amz-mp-object-size"); found {
 		var isValid bool
 		if completion.ExpectedSize, isValid = parseOffset(text); !isValid {

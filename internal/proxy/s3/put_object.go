@@ -79,7 +79,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		defer background.Close()
 		body.md5Hash = background
 	}
-	put.Body, put.Size, put.DateHeaders = body, body.size, metadata.DateHeaders
+	put.Client, put.Body, put.Size, put.DateHeaders = r, body, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil {

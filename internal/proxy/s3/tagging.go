@@ -21,14 +21,14 @@ func (s *Server) putObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.config.Store.UpdateTags(r.getStoreKey(), tags); err != nil {
+	if err := s.config.Store.UpdateTags(r.getStoreKey(), tags, r); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusOK)
 }
 
 func (s *Server) deleteObjectTagging(r *request) error {
-	if err := s.config.Store.UpdateTags(r.getStoreKey(), ""); err != nil {
+	if err := s.config.Store.UpdateTags(r.getStoreKey(), "", r); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusNoContent)

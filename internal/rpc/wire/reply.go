@@ -16,6 +16,11 @@ const (
 	replyAllFlags = replyIsVerified<<1 - 1
 )
 
+// The optional fields of a reply with StatusOK.
+const (
+	replyWallNanos fieldTag = iota + 1
+)
+
 // AppendReply appends reply. A refusal ends after its assignment.
 func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 	flags := codec.PackFlags(reply.Assignment != nil, !reply.Reclaimed.IsZero(), len(reply.Inventory) > 0, len(reply.Fragments) > 0,
@@ -42,6 +47,9 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 		for _, fragment := range reply.Fragments {
 			buffer = codec.AppendBytes(append(buffer, byte(fragment.Index)), fragment.Data)
 		}
+	}
+	if reply.WallNanos != 0 {
+		buffer = codec.AppendUint64(append(buffer, byte(replyWallNanos)), reply.WallNanos)
 	}
 	return buffer
 }
@@ -84,6 +92,9 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 		if len(reply.Fragments) == 0 {
 			r.Fail("fragment_count=0 in a reply with fragments")
 		}
+	}
+	if r.takeField(replyWallNanos) {
+		reply.WallNanos = r.ReadUint64()
 	}
 	return r.Finish()
 }

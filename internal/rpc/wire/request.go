@@ -13,6 +13,11 @@ const (
 	readVerifies
 )
 
+// The optional fields of a request.
+const (
+	requestNeedsWallClock fieldTag = iota + 1
+)
+
 // AppendRequest appends the fields of request that belong to its kind.
 func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	buffer = append(buffer, byte(MessageRequest), byte(request.Kind))
@@ -32,6 +37,9 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	case protocol.RequestConfirm:
 		buffer = AppendStateID(AppendInstant(buffer, request.Deadline), &request.Confirmed)
 		buffer = codec.AppendBool(buffer, request.Complete)
+	}
+	if request.NeedsWallClock {
+		buffer = append(buffer, byte(requestNeedsWallClock))
 	}
 	return buffer
 }
@@ -78,6 +86,7 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 	default:
 		r.Fail("request_kind=%d is unknown", request.Kind)
 	}
+	request.NeedsWallClock = r.takeField(requestNeedsWallClock)
 	return key, r.Finish()
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,8 @@ type Cluster struct {
 	// Nodes[i] has the ID i+1.
 	Nodes  []*Node
 	Client *rpc.Client
+	// WallClock, once set, replaces the wall clocks of all servers.
+	WallClock atomic.Pointer[func() time.Time]
 
 	t           testing.TB
 	credentials *security.Credentials
@@ -93,6 +96,7 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 		PartitionCount: len(clusterMap.Partitions),
 		Store:          engine.Options{Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20},
 		Faults:         n.Faults,
+		GetWallTime:    n.getWallTime,
 	})
 	require.NoError(c.t, err)
 	n.PublishMap(clusterMap, replicaState)
@@ -102,6 +106,13 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 	go n.transport.Serve(listener)
 	clusterMap.GetNode(n.ID).Address = listener.Addr().String()
 	c.SetMap(clusterMap)
+}
+
+func (n *Node) getWallTime() time.Time {
+	if clock := n.cluster.WallClock.Load(); clock != nil {
+		return (*clock)()
+	}
+	return n.Faults.Now()
 }
 
 // Stop closes the server, if it runs.

@@ -70,6 +70,8 @@ func (p *proxy) getWallNanos() uint64 {
 	return uint64((wallEpoch + p.cluster.now + p.wallSkew).Truncate(p.cluster.config.wallResolution))
 }
 
+func (p *proxy) getOrigin() protocol.Origin { return protocol.Origin{WallNanos: p.getWallNanos()} }
+
 // startRequest requires that the proxy is up.
 func (p *proxy) startRequest(r *clientRequest) {
 	r.proxy, p.pending = p, append(p.pending, r)
@@ -113,16 +115,16 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 		r.version.ID = c.drawVersionID(r.id)
 		r.marker = &protocol.Marker{Size: int64(r.id)}
 		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
-			Values: [protocol.RegisterCount]string{value, value}, WallNanos: p.getWallNanos(), AwaitsAllSlots: r.isPart})
+			Values: [protocol.RegisterCount]string{value, value}, Origin: p.getOrigin(), AwaitsAllSlots: r.isPart})
 		return write
 	case r.kind == requestDelete:
 		deletion := new(protocol.Delete)
-		deletion.Init(route, c.drawVersionID(r.id), p.getWallNanos())
+		deletion.Init(route, c.drawVersionID(r.id), p.getOrigin())
 		return deletion
 	case r.kind.isUpdate():
 		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
-			WallNanos: p.getWallNanos(), Writer: c.random.Uint64()})
+			Origin: p.getOrigin(), Writer: c.random.Uint64()})
 		return update
 	}
 	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}

@@ -61,6 +61,10 @@ type Exchange struct {
 	unsentLength int64
 }
 
+// IsDisconnected reports whether the client has closed or reset the connection. TCP does not tell that
+// from a shutdown of the sending side alone. It does not block, and any goroutine may call it.
+func (e *Exchange) IsDisconnected() bool { return e.connection.socket.transport.IsClosedByPeer() }
+
 // AddHeader adds a response header. Line breaks in value become spaces.
 func (e *Exchange) AddHeader(name, value string) {
 	if strings.IndexByte(value, '\n') >= 0 || strings.IndexByte(value, '\r') >= 0 {

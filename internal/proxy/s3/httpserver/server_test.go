@@ -76,6 +76,8 @@ func (p pipeTransport) WriteChunks(chunks [][]byte, offset int, timeout time.Dur
 
 func (pipeTransport) CountUnacknowledged() (int, error) { return 0, nil }
 
+func (pipeTransport) IsClosedByPeer() bool { return false }
+
 type client struct {
 	*testing.T
 	server *Server

@@ -13,6 +13,7 @@ type transport interface {
 	io.Reader
 	WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error)
 	CountUnacknowledged() (int, error)
+	IsClosedByPeer() bool
 }
 
 // deadlineTolerance is the fraction of a timeout by which a read deadline may be early. It lets a busy

@@ -11,7 +11,11 @@ import (
 	"ecstore/internal/proxy/s3/checksum"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// partChecksumsVersion is the format of Attributes that have PartChecksums.
+	partChecksumsVersion = 2
+)
 
 // ErrCorrupt means that stored metadata is malformed or has an unknown format version.
 var ErrCorrupt = errors.New("stored metadata is malformed or has an unknown format version")
@@ -23,6 +27,8 @@ var ErrCorrupt = errors.New("stored metadata is malformed or has an unknown form
 // followed, for a multipart object only, by:
 //
 //	isComposite(1) partCount(2) uploadDigest(16) partSizes(rest)
+//
+// Format 2 adds partAlgorithm(1) partDigests(by algorithm and count) before partSizes.
 type Attributes struct {
 	// MD5 is the digest of the bytes or, for a multipart object, of the parts' digests.
 	MD5 [16]byte
@@ -36,6 +42,8 @@ type Attributes struct {
 	UploadDigest [16]byte
 	// PartSizes is the result of EncodePartSizes.
 	PartSizes string
+	// PartChecksums is the result of JoinPartChecksums.
+	PartChecksums checksum.Value
 }
 
 // Encode returns the stored form of a.
@@ -48,7 +56,12 @@ func (a *Attributes) Encode() string {
 			isComposite = 1
 		}
 		buffer = binary.BigEndian.AppendUint16(append(buffer, isComposite), uint16(a.PartCount))
-		buffer = append(append(buffer, a.UploadDigest[:]...), a.PartSizes...)
+		buffer = append(buffer, a.UploadDigest[:]...)
+		if a.PartChecksums.Algorithm != checksum.None {
+			buffer = append(append(buffer, byte(a.PartChecksums.Algorithm)), a.PartChecksums.Digest...)
+			buffer[0] = partChecksumsVersion
+		}
+		buffer = append(buffer, a.PartSizes...)
 	}
 	return string(buffer)
 }
@@ -57,25 +70,36 @@ func (a *Attributes) Encode() string {
 func DecodeAttributes(encoded string) (Attributes, error) {
 	const fixedLength, multipartLength = 18, 19
 	var a Attributes
-	if len(encoded) < fixedLength || encoded[0] != formatVersion {
+	if len(encoded) < fixedLength || encoded[0] != formatVersion && encoded[0] != partChecksumsVersion {
 		return a, ErrCorrupt
 	}
 	copy(a.MD5[:], encoded[1:])
-	algorithm, rest := checksum.Algorithm(encoded[fixedLength-1]), encoded[fixedLength:]
-	if !algorithm.IsValid() || len(rest) < algorithm.GetSize() {
-		return a, ErrCorrupt
-	}
-	a.Checksum = checksum.Value{Algorithm: algorithm, Digest: rest[:algorithm.GetSize()]}
-	if rest = rest[algorithm.GetSize():]; rest == "" {
-		return a, nil
+	rest, err := cutChecksums(encoded[fixedLength-1:], 1, &a.Checksum)
+	if err != nil || rest == "" && encoded[0] == formatVersion {
+		return a, err
 	}
 	if len(rest) < multipartLength {
 		return a, ErrCorrupt
 	}
 	a.IsComposite, a.PartCount = rest[0] == 1, int(binary.BigEndian.Uint16([]byte(rest[1:3])))
 	copy(a.UploadDigest[:], rest[3:])
-	a.PartSizes = rest[multipartLength:]
-	return a, nil
+	if a.PartSizes = rest[multipartLength:]; encoded[0] == partChecksumsVersion {
+		a.PartSizes, err = cutChecksums(a.PartSizes, a.PartCount, &a.PartChecksums)
+	}
+	return a, err
+}
+
+// cutChecksums sets value to the algorithm and the count digests at the start of encoded.
+func cutChecksums(encoded string, count int, value *checksum.Value) (rest string, err error) {
+	if encoded == "" {
+		return "", ErrCorrupt
+	}
+	algorithm, rest := checksum.Algorithm(encoded[0]), encoded[1:]
+	if !algorithm.IsValid() || len(rest) < count*algorithm.GetSize() {
+		return "", ErrCorrupt
+	}
+	*value = checksum.Value{Algorithm: algorithm, Digest: rest[:count*algorithm.GetSize()]}
+	return rest[len(value.Digest):], nil
 }
 
 // AppendETag appends the quoted entity tag.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
 )
@@ -47,23 +48,46 @@ type Headers struct {
 	AmbiguousSeconds uint8
 	// Lines holds validated "Name: value\r\n" lines, which a response includes as they are.
 	Lines string
+	// Checksum, if a self-copy has set it, replaces Attributes.Checksum.
+	Checksum checksum.Value
 }
+
+// checksumLinePrefix starts the first stored line if that holds Headers.Checksum. A program that does
+// not know it sends the line as a harmless header.
+const checksumLinePrefix = "X-Ecstore-Checksum: "
 
 // Encode returns the stored form of h.
 func (h Headers) Encode() string {
 	prefix := [9]byte{formatVersion}
 	binary.BigEndian.PutUint64(prefix[1:], uint64(h.LastModified.UnixMilli()))
 	prefix[1] = h.AmbiguousSeconds
+	if h.Checksum.Algorithm != checksum.None {
+		h.Lines = checksumLinePrefix + h.Checksum.Algorithm.String() + " " + h.Checksum.String() + "\r\n" + h.Lines
+	}
 	return string(prefix[:]) + h.Lines
 }
 
-// DecodeHeaders reverses Encode without allocation.
+// DecodeHeaders reverses Encode. It allocates only for a Checksum.
 func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt
 	}
 	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
-	return Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}, nil
+	h := Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}
+	line, hasChecksum := strings.CutPrefix(h.Lines, checksumLinePrefix)
+	if !hasChecksum {
+		return h, nil
+	}
+	line, h.Lines, _ = strings.Cut(line, "\r\n")
+	name, digest, _ := strings.Cut(line, " ")
+	algorithm, err := checksum.ParseAlgorithm(name)
+	if err == nil {
+		h.Checksum, err = checksum.Parse(algorithm, digest)
+	}
+	if err != nil {
+		return Headers{}, ErrCorrupt
+	}
+	return h, nil
 }
 
 // ExtractHeaders selects and validates the request headers that are stored with an object.

@@ -12,13 +12,17 @@ import (
 )
 
 // Every release must read these encodings.
-func TestFormat1(t *testing.T) {
+func TestStoredFormats(t *testing.T) {
 	const md5, uploadDigest = "0123456789abcdef", "fedcba9876543210"
 	for encoded, expected := range map[string]Attributes{
 		"\x01" + md5 + "\x00": {MD5: [16]byte([]byte(md5))},
 		"\x01" + md5 + "\x02wxyz\x01\x00\x03" + uploadDigest + "\x02\x80\x01\x01\x05": {
 			MD5: [16]byte([]byte(md5)), Checksum: checksum.Value{Algorithm: checksum.CRC32C, Digest: "wxyz"}, IsComposite: true,
 			PartCount: 3, UploadDigest: [16]byte([]byte(uploadDigest)), PartSizes: EncodePartSizes([]int64{128, 128, 5}),
+		},
+		"\x02" + md5 + "\x00\x00\x00\x02" + uploadDigest + "\x01abcdefgh\x02\x05": {
+			MD5: [16]byte([]byte(md5)), PartCount: 2, UploadDigest: [16]byte([]byte(uploadDigest)),
+			PartSizes: EncodePartSizes([]int64{5, 5}), PartChecksums: checksum.Value{Algorithm: checksum.CRC32, Digest: "abcdefgh"},
 		},
 	} {
 		actual, err := DecodeAttributes(encoded)
@@ -28,7 +32,7 @@ func TestFormat1(t *testing.T) {
 	}
 	headers, err := DecodeHeaders("\x01\x00\x00\x00\x00\x00\x00\x03\xe9A: b\r\n")
 	require.NoError(t, err)
-	require.Equal(t, Headers{time.UnixMilli(1001).UTC(), 0, "A: b\r\n"}, headers)
+	require.Equal(t, Headers{LastModified: time.UnixMilli(1001).UTC(), Lines: "A: b\r\n"}, headers)
 	headers.AmbiguousSeconds = 2
 	require.Equal(t, "\x01\x02\x00\x00\x00\x00\x00\x03\xe9A: b\r\n", headers.Encode())
 	tags, err := DecodeTags("\x01\x02a=1&b=")
@@ -45,7 +49,12 @@ func FuzzDecodeStoredMetadata(f *testing.F) {
 		_, tagsError := DecodeTags(encoded)
 		attributes, attributesError := DecodeAttributes(encoded)
 		if encoded != "" && encoded[0] != formatVersion {
-			require.Equal(t, []error{ErrCorrupt, ErrCorrupt, ErrCorrupt}, []error{headersError, tagsError, attributesError})
+			require.Equal(t, []error{ErrCorrupt, ErrCorrupt}, []error{headersError, tagsError})
+			require.True(t, encoded[0] == partChecksumsVersion || attributesError == ErrCorrupt)
+		}
+		if attributesError == nil && int(partIndex) < attributes.PartCount {
+			part := attributes.GetPartChecksum(int(partIndex) + 1)
+			require.Len(t, part.Digest, part.Algorithm.GetSize())
 		}
 		if offset, length, err := attributes.LocatePart(int(partIndex)+1, objectSize); err == nil {
 			require.True(t, offset >= 0 && length >= 0 && length <= objectSize-offset)

@@ -3,10 +3,11 @@ package metadata
 import (
 	"encoding/binary"
 
+	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/s3err"
 )
 
-// maxPartSizeRuns keeps Attributes below 1 KiB, because they travel with every read. Clients cut
+// maxPartSizeRuns keeps the part sizes below 1 KiB, because Attributes travel with every read. Clients cut
 // an object into equal parts, which takes two runs at any part count.
 const maxPartSizeRuns = 128
 
@@ -26,6 +27,27 @@ func EncodePartSizes(sizes []int64) string {
 		sizes = sizes[count:]
 	}
 	return string(buffer)
+}
+
+// maxPartChecksumBytes bounds the digests of the parts for the same reason as maxPartSizeRuns.
+const maxPartChecksumBytes = 4 << 10
+
+// JoinPartChecksums concatenates the digests of checksums. It returns the zero Value if their algorithms
+// differ, or if they exceed maxPartChecksumBytes.
+func JoinPartChecksums(checksums []checksum.Value) checksum.Value {
+	var digests []byte
+	for _, value := range checksums {
+		if digests = append(digests, value.Digest...); value.Algorithm != checksums[0].Algorithm || len(digests) > maxPartChecksumBytes {
+			return checksum.Value{}
+		}
+	}
+	return checksum.Value{Algorithm: checksums[0].Algorithm, Digest: string(digests)}
+}
+
+// GetPartChecksum returns the checksum of an existing part, counted from 1, or the zero Value.
+func (a *Attributes) GetPartChecksum(partNumber int) checksum.Value {
+	size := a.PartChecksums.Algorithm.GetSize()
+	return checksum.Value{Algorithm: a.PartChecksums.Algorithm, Digest: a.PartChecksums.Digest[(partNumber-1)*size:][:size]}
 }
 
 // LocatePart returns the extent of a part, counted from 1, of an object of objectSize bytes. An

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/metadata"
 )
 
 const (
@@ -20,19 +21,29 @@ const (
 	scanPageSize   = 1000
 
 	collectionInterval = time.Hour
+
+	// completionTimeout is how long an abort lets a completion that has preceded it use the parts.
+	completionTimeout = 5 * time.Second
+	// completionPollInterval is how often it checks whether that has finished.
+	completionPollInterval = 20 * time.Millisecond
 )
 
 // DefaultExpiry is the recommended expiry for CollectUploads.
 const DefaultExpiry = 7 * 24 * time.Hour
 
-// CollectUploads aborts the uploads that were created more than expiry before now, and deletes
+// CollectUploads aborts the uploads that were created more than expiry ago, by the servers' clocks, and deletes
 // the parts of uploads that have ended. It returns the number of keys that it deleted, and the
 // first error; a key that fails does not stop it. Several processes may run it at the same time.
-func CollectUploads(ctx context.Context, store object.Store, now time.Time, expiry time.Duration) (deletedCount int, err error) {
-	recordCount, recordError := deleteKeys(ctx, store, object.UploadNamespace, func(upload Upload) (bool, error) {
-		return now.Sub(upload.ID.GetCreationTime()) > expiry, nil
+func CollectUploads(ctx context.Context, store object.Store, expiry time.Duration) (deletedCount int, err error) {
+	recordCount, recordError := deleteKeys(ctx, store, object.UploadNamespace, func(upload Upload, record object.Info) (bool, error) {
+		headers, err := metadata.DecodeHeaders(record.Headers)
+		if err != nil {
+			return false, err
+		}
+		now, err := store.ReadClock(upload.Key)
+		return err == nil && now.Sub(headers.LastModified) > expiry, err
 	})
-	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload) (bool, error) {
+	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload, _ object.Info) (bool, error) {
 		_, err := upload.GetRecord(store)
 		if errors.Is(err, ErrNoSuchUpload) {
 			return true, nil
@@ -48,9 +59,28 @@ func AbortUploads(store object.Store, keyPrefix string) error {
 	return err
 }
 
-// Abort ends the upload and deletes its parts.
-func (u Upload) Abort(store object.Store) error {
-	if err := store.Delete(u.formatRecordKey()); err != nil {
+// Abort ends the upload and deletes its parts. It returns ErrNoSuchUpload if a completion came first,
+// even a failed one, since that may have published the object.
+func (u Upload) Abort(store object.Store, client object.Client) error {
+	switch err := store.CancelCompose(u.formatRecordKey(), client); {
+	case err == nil:
+		return u.deleteUpload(store)
+	case errors.Is(err, object.ErrNotFound):
+		return ErrNoSuchUpload
+	case !errors.Is(err, object.ErrOtherCompletion):
+		return err
+	}
+	for started := time.Now(); time.Since(started) < completionTimeout; time.Sleep(completionPollInterval) {
+		if _, err := u.GetRecord(store); err != nil {
+			return err
+		}
+	}
+	return cmp.Or[error](u.deleteUpload(store), ErrNoSuchUpload)
+}
+
+// deleteUpload removes an upload whose outcome is decided.
+func (u Upload) deleteUpload(store object.Store) error {
+	if err := store.Delete(u.formatRecordKey(), nil); err != nil {
 		return err
 	}
 	// The upload has ended, whatever happens here: CollectUploads deletes the parts that remain.
@@ -58,27 +88,28 @@ func (u Upload) Abort(store object.Store) error {
 	return nil
 }
 
-func selectAll(Upload) (bool, error) { return true, nil }
+func selectAll(Upload, object.Info) (bool, error) { return true, nil }
 
-// deleteKeys deletes the keys with prefix whose upload isSelected, which it calls once per upload.
-func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelected func(Upload) (bool, error)) (int, error) {
+// deleteKeys deletes the keys with prefix whose upload isSelected, which it calls once per upload,
+// with the first of its keys.
+func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelected func(Upload, object.Info) (bool, error)) (int, error) {
 	var deletedCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrency)
 	var current Upload
 	var isCurrentSelected bool
 	var selectError error
-	scanError := scanKeys(ctx, store, prefix, func(key string) {
+	scanError := scanKeys(ctx, store, prefix, func(key string, info object.Info) {
 		upload, err := parseKey(key)
 		if err == nil && upload != current {
 			current = upload
-			isCurrentSelected, err = isSelected(upload)
+			isCurrentSelected, err = isSelected(upload, info)
 		}
 		if selectError = cmp.Or(selectError, err); err != nil || !isCurrentSelected {
 			return
 		}
 		group.Go(func() error {
-			err := store.Delete(key)
+			err := store.Delete(key, nil)
 			if err == nil {
 				deletedCount.Add(1)
 			}
@@ -89,7 +120,7 @@ func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelect
 	return int(deletedCount.Load()), err
 }
 
-func scanKeys(ctx context.Context, store object.Store, prefix string, visit func(key string)) error {
+func scanKeys(ctx context.Context, store object.Store, prefix string, visit func(key string, info object.Info)) error {
 	request := object.ListRequest{Prefix: prefix, Limit: scanPageSize}
 	for {
 		page, err := store.List(request)
@@ -100,7 +131,7 @@ func scanKeys(ctx context.Context, store object.Store, prefix string, visit func
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			visit(entry.Key)
+			visit(entry.Key, entry.Info)
 			request.StartAfter = entry.Key
 		}
 		if !page.Truncated || len(page.Entries) == 0 {
@@ -118,7 +149,7 @@ func RunCollector(ctx context.Context, store object.Store, expiry time.Duration,
 			return
 		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
 		}
-		deletedCount, err := CollectUploads(ctx, store, time.Now(), expiry)
+		deletedCount, err := CollectUploads(ctx, store, expiry)
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("multipart collection incomplete", "deleted_count", deletedCount, "error", err)
 		} else if deletedCount > 0 {

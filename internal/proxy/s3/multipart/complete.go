@@ -1,16 +1,17 @@
 package multipart
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
@@ -38,11 +39,11 @@ type Completion struct {
 	ExpectedChecksum     checksum.Value
 	ExpectedChecksumType string
 	ExpectedSize         int64
-	Now                  time.Time
+	Client               object.Client
 }
 
-// Complete joins the parts into the object and ends the upload. A repeated request succeeds
-// without effect for as long as the object is not overwritten.
+// Complete joins the parts into the object and ends the upload. A repeated request never undoes a
+// change, and succeeds for as long as the object is not overwritten.
 func (u Upload) Complete(store object.Store, completion Completion) (metadata.Attributes, error) {
 	digest, err := u.digestParts(completion.Parts)
 	if err != nil {
@@ -56,10 +57,27 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 			return attributes, getError
 		}
 		if attributes, getError = metadata.DecodeAttributes(current.Attributes); getError != nil || attributes.UploadDigest != digest {
-			return attributes, err
+			return attributes, u.classifyFailure(store, err)
 		}
 	}
-	return attributes, u.Abort(store)
+	return attributes, u.deleteUpload(store)
+}
+
+// classifyFailure converts the error of a completion whose object is not current.
+func (u Upload) classifyFailure(store object.Store, err error) error {
+	if errors.Is(err, object.ErrSuperseded) {
+		return cmp.Or[error](u.deleteUpload(store), ErrNoSuchUpload)
+	}
+	// Parts are missing for another reason if a concurrent request has ended the upload.
+	switch _, recordError := u.GetRecord(store); {
+	case errors.Is(err, object.ErrNotFound), errors.Is(recordError, ErrNoSuchUpload):
+		return ErrNoSuchUpload
+	case errors.Is(err, object.ErrSourceChanged):
+		return s3err.InvalidPart.Errorf("a part was replaced by other bytes during the request")
+	case errors.Is(err, object.ErrOtherCompletion):
+		return s3err.InvalidPart.Errorf("an earlier request has completed the upload with other parts or checksums; repeat that request")
+	}
+	return err
 }
 
 // digestParts validates the order of references and returns Attributes.UploadDigest.
@@ -96,18 +114,18 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	if attributes, err = buildAttributes(record, parts, completion); err != nil {
 		return attributes, err
 	}
-	attributes.UploadDigest, record.Headers.LastModified = digest, completion.Now
+	attributes.UploadDigest = digest
+	if store.GetClusterVersion() >= format.Version2 {
+		attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
+	}
 	request := object.ComposeRequest{
-		Key: u.Key, Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
-		Finish: func(uint64) (string, error) { return attributes.Encode(), nil },
+		Key: u.Key, Client: completion.Client, RecordKey: u.formatRecordKey(),
+		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
 	}
 	for _, part := range parts {
-		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Version: part.version})
+		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Size: part.Size, Checksum: part.crc64NVME})
 	}
-	if _, err = store.Compose(request); errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrNotFound) {
-		err = s3err.InvalidPart.Errorf("a part was replaced or deleted during the request")
-	}
-	return attributes, err
+	return attributes, store.Compose(request)
 }
 
 // getParts reads each part's metadata, which involves only the object's own servers.
@@ -152,6 +170,14 @@ func (p *Part) getChecksum(algorithm checksum.Algorithm) checksum.Value {
 		return checksum.FromCRC64NVME(p.crc64NVME)
 	}
 	return p.Attributes.Checksum
+}
+
+func joinChecksums(parts []Part, algorithm checksum.Algorithm) checksum.Value {
+	checksums := make([]checksum.Value, len(parts))
+	for index := range parts {
+		checksums[index] = parts[index].getChecksum(algorithm)
+	}
+	return metadata.JoinPartChecksums(checksums)
 }
 
 func checkSizes(parts []Part, expectedSize int64) error {

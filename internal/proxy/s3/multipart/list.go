@@ -15,7 +15,6 @@ type Part struct {
 	LastModified time.Time
 	Attributes   metadata.Attributes
 
-	version   [16]byte
 	crc64NVME uint64
 }
 
@@ -25,7 +24,7 @@ func decodePart(number int, info object.Info) (Part, error) {
 		return Part{}, err
 	}
 	headers, err := metadata.DecodeHeaders(info.Headers)
-	return Part{number, info.Size, headers.LastModified, attributes, info.Version, info.Checksum}, err
+	return Part{number, info.Size, headers.LastModified, attributes, info.Checksum}, err
 }
 
 // ListParts returns up to limit parts with numbers above afterNumber.

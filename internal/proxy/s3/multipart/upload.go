@@ -2,7 +2,7 @@
 //
 // An upload is one empty record, which holds the headers and tags of the future object, and one
 // object per part. The record is written before any part and deleted before the parts, so a part
-// without a record is garbage at any age.
+// without a record is garbage at any age. The store gives the record to one completion or to an abort.
 package multipart
 
 import (
@@ -116,7 +116,7 @@ func CreateUpload(store object.Store, objectKey string, record Record) (Upload, 
 		attributes[2] = 1
 	}
 	_, err := store.Put(object.PutRequest{
-		Key: upload.formatRecordKey(), Body: strings.NewReader(""), Headers: record.Headers.Encode(), Tags: record.Tags,
+		Key: upload.formatRecordKey(), Body: strings.NewReader(""), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
 		Finish: func(uint64) (string, error) { return string(attributes), nil },
 	})
 	return upload, err
@@ -135,5 +135,5 @@ func (u Upload) GetRecord(store object.Store) (Record, error) {
 		return Record{}, metadata.ErrCorrupt
 	}
 	headers, err := metadata.DecodeHeaders(result.Headers)
-	return Record{Headers: headers, Tags: result.Tags, Algorithm: checksum.Algorithm(attributes[1]), IsComposite: attributes[2] == 1}, err
+	return Record{Headers: headers, Tags: object.GetRecordTags(result.Info), Algorithm: checksum.Algorithm(attributes[1]), IsComposite: attributes[2] == 1}, err
 }

@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"ecstore/internal/base/mutation"
+)
+
+// The requests that end a multipart upload agree on one outcome, in the registers of its record: an abort,
+// or a version with its VersionPosition. Every attempt to complete the upload then commits that same version,
+// which cannot undo anything that followed an earlier attempt. See journal/multipart-records.md.
+
+// abortOutcome is the proposal of an abort. That of a completion is an encoded completionOutcome.
+const abortOutcome = "abort"
+
+type completionOutcome struct {
+	Version              VersionID
+	Timestamp, WallNanos uint64
+}
+
+// ErrOtherCompletion means that the outcome of an upload is a completion other than the requested outcome.
+var ErrOtherCompletion = errors.New("another request is completing the upload")
+
+// DecideAbort returns nil if no completion can succeed, and ErrNotFound if the record is deleted.
+func DecideAbort(executor Executor, recordKey string) error {
+	chosen, err := decideValue(executor, recordKey, abortOutcome)
+	if err == nil && chosen != abortOutcome {
+		return ErrOtherCompletion
+	}
+	return err
+}
+
+// PartJoiner runs the Writes of a Completion. It adds the marker, the values and the Origin to their options.
+type PartJoiner interface {
+	// LinkParts runs a Write whose fragments name the parts as their sources.
+	LinkParts(options WriteOptions) error
+	// CopyParts reads and verifies the parts, and encodes them into the fragments that LinkParts
+	// produces. It calls choosePosition just before the Write, for WriteOptions.Position.
+	CopyParts(version VersionID, choosePosition func() (*VersionPosition, error)) error
+}
+
+// Completion is one attempt to publish a multipart upload.
+type Completion struct {
+	Executor Executor
+	Joiner   PartJoiner
+	Key      string
+	// RecordKey is the key of the upload's record. If it is empty, the attempt agrees with no other,
+	// and Version must be random. Otherwise attempts that publish the same object have the same Version.
+	RecordKey string
+	Version   VersionID
+
+	position *VersionPosition
+}
+
+// errPublished ends a Completion that finds its version committed.
+var errPublished = errors.New("the version is already published")
+
+// Run returns nil if the version is published, and ErrSuperseded if an earlier attempt has placed it
+// before the current state. In both cases the record and the parts may be deleted. It returns ErrNotFound
+// if the upload was aborted or its record is deleted.
+func (c *Completion) Run() error {
+	if err := c.publishVersion(); !errors.Is(err, errPublished) {
+		return err
+	}
+	return nil
+}
+
+func (c *Completion) publishVersion() error {
+	if _, err := c.readCurrent(); err != nil {
+		return err
+	}
+	// Links are not verified, and the parts are deleted afterwards. Only if all slots link does that
+	// keep every intact chunk. Landing before the decision leaves an upload that cannot be stored open.
+	link := WriteOptions{Version: c.Version, NeedsAllSlots: !mutation.IsDisabled("parts are linked on all slots or on none"), LandOnly: true}
+	err := c.Joiner.LinkParts(link)
+	if err == nil {
+		if link.Position, err = c.decidePosition(); err != nil {
+			return err
+		}
+		link.LandOnly = false
+		err = c.Joiner.LinkParts(link)
+	}
+	if errors.Is(err, ErrNotLanded) {
+		err = c.Joiner.CopyParts(c.Version, c.decidePosition)
+	}
+	if c.position == nil || !errors.Is(err, ErrSuperseded) {
+		return err
+	}
+	// The position was above the current state during this attempt, so the version takes effect
+	// just before a newer one. An absent key may have had both, or neither.
+	switch current, err := c.readCurrent(); {
+	case err != nil:
+		return err
+	case current.IsZero():
+		return ErrSuperseded
+	case current.Compare(Version{c.position.Timestamp, c.Version}) < 0:
+		return ErrUncommitted
+	}
+	return nil
+}
+
+// readCurrent returns the current version of the object, or errPublished.
+func (c *Completion) readCurrent() (Version, error) {
+	state, err := readState(c.Executor, c.Key)
+	if err == nil && state.ID.Version.ID == c.Version {
+		err = errPublished
+	}
+	return state.ID.Version, err
+}
+
+// decidePosition returns the chosen VersionPosition, if that is above the current state.
+func (c *Completion) decidePosition() (*VersionPosition, error) {
+	if c.position != nil || c.RecordKey == "" {
+		return c.position, nil
+	}
+	proposed, err := QueryPosition(c.Executor, c.Key)
+	if err != nil {
+		return nil, err
+	}
+	outcome := completionOutcome{c.Version, proposed.Timestamp.dataNanos, proposed.WallNanos}
+	proposal, _ := binary.Append(nil, binary.BigEndian, outcome) // It fails only for types without a fixed size.
+	chosen, err := decideValue(c.Executor, c.RecordKey, string(proposal))
+	if err != nil {
+		return nil, err
+	} else if chosen == abortOutcome {
+		return nil, ErrNotFound
+	} else if _, err := binary.Decode([]byte(chosen), binary.BigEndian, &outcome); err != nil || outcome.Version != c.Version {
+		return nil, ErrOtherCompletion
+	}
+	position := VersionPosition{DataTimestamp{outcome.Timestamp}, outcome.WallNanos}
+	if position != proposed {
+		if current, err := c.readCurrent(); err != nil {
+			return nil, err
+		} else if current.Compare(Version{position.Timestamp, c.Version}) > 0 {
+			return nil, ErrSuperseded
+		}
+	}
+	c.position = &position
+	return c.position, nil
+}
+
+// excludesLaterTombstone reports whether no tombstone above version has reached all slots. None can then
+// be reclaimed before a commit of version arrives, which would revive a deleted object.
+func (v *votes) excludesLaterTombstone(version Version, unreclaimed SlotSet) bool {
+	var older SlotSet
+	for slot := range v.replied.All() {
+		if reported := v.first[slot].ID.Version; reported.Compare(version) <= 0 && (!reported.IsZero() || unreclaimed.Contains(slot)) {
+			older.Add(slot)
+		}
+	}
+	return older&v.voters != 0 || (older&v.witnesses).Count() > MaxStaleServers || mutation.IsDisabled("completion does not outlive a tombstone")
+}

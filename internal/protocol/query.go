@@ -1,0 +1,89 @@
+package protocol
+
+import "time"
+
+// querier is the first step of a change without fragments: it asks slots for their state and their clock.
+type querier struct {
+	committer
+	queryPending SlotSet
+}
+
+// tagQuery differs from the tags of a Read, whose replies may still arrive.
+const tagQuery = tagLand - 1
+
+func (q *querier) sendQueries(slots SlotSet) {
+	q.prepareRequest(RequestRead).NeedsWallClock = q.origin.UsesServerClocks
+	for slot := range slots.All() {
+		if q.sendRequest(slot, tagQuery) {
+			q.queryPending.Add(slot)
+		}
+	}
+}
+
+// finishQuery follows screenReply, and returns the slots that have changed their server.
+func (q *querier) finishQuery(slot Slot, reply *Reply) (changed SlotSet) {
+	q.recordClock(slot, reply)
+	changed = q.reroute()
+	q.queryPending &^= changed | 1<<slot
+	q.sendQueries(changed)
+	return changed
+}
+
+func (q *querier) handleQueryError(slot Slot) {
+	if q.queryPending.Remove(slot); q.claimReconnect(slot) {
+		q.sendQueries(1 << slot)
+	}
+}
+
+// VersionPosition places a new version above every acknowledged one.
+type VersionPosition struct {
+	Timestamp DataTimestamp
+	// WallNanos is the time at which it was chosen. Timestamp is later if an older version requires that.
+	WallNanos uint64
+}
+
+func (v *votes) choosePosition(wallNanos uint64) VersionPosition {
+	return VersionPosition{v.highest.advance(wallNanos), wallNanos}
+}
+
+// Executor runs the Operations of a procedure that takes several, each with a deadline of its own.
+type Executor interface {
+	// Execute starts the Operation that build returns for the Route of key, and returns its error
+	// once it is done.
+	Execute(key string, build func(Route) Operation) error
+	// GetOrigin returns the present Origin.
+	GetOrigin() Origin
+	// GenerateNonce returns a random number.
+	GenerateNonce() uint64
+	Sleep(duration time.Duration)
+}
+
+// QueryPosition returns the VersionPosition that a change of key would get now.
+func QueryPosition(executor Executor, key string) (VersionPosition, error) {
+	query := new(Delete)
+	err := executor.Execute(key, func(route Route) Operation {
+		query.Init(route, VersionID{}, executor.GetOrigin())
+		query.isQueryOnly = true
+		return query
+	})
+	return query.position, err
+}
+
+// readState returns a current, committed state of key.
+func readState(executor Executor, key string) (*State, error) {
+	read := new(Read)
+	err := executor.Execute(key, func(route Route) Operation {
+		read.Init(route, ReadOptions{})
+		return read
+	})
+	return read.Result(), err
+}
+
+func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {
+	update := new(Update)
+	return update, executor.Execute(key, func(route Route) Operation {
+		options.Origin = executor.GetOrigin()
+		update.Init(route, options)
+		return update
+	})
+}

@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// A failed change can stay hidden on 4 servers, so only the clock orders it before a later change. The
+// time of a change is therefore the median of the servers' wall clocks, which neither the coordinator's
+// clock nor those of 4 servers, as on one host, can falsify. See journal/failed-changes.md.
+
+const (
+	// maxClockSpread is the largest difference at which VoteQuorum clocks agree.
+	maxClockSpread = 250 * time.Millisecond
+	// MaxClockError is the largest error of a wall clock that counts as right.
+	MaxClockError = 250 * time.Millisecond
+	// FailedChangeWindow bounds the effect of a failed change: it sorts before every change that begins
+	// this long after its failure, while at most MaxUnavailableSlots servers have a wrong clock.
+	FailedChangeWindow = 2 * (MaxClockError + maxClockSpread)
+)
+
+// Client is the requester of a change.
+type Client interface {
+	// IsDisconnected reports whether the client no longer waits for the result. It must not block,
+	// and is not called once the Operation is done.
+	IsDisconnected() bool
+}
+
+// ErrAbandoned fails a change whose Client has disconnected. It has sent no commit.
+var ErrAbandoned = errors.New("the client has disconnected")
+
+// Origin describes the coordinator and the client of a change.
+type Origin struct {
+	// UsesServerClocks is false only while some servers cannot report their wall clocks. WallNanos,
+	// the coordinator's wall clock, then gives the time of the change.
+	UsesServerClocks bool
+	WallNanos        uint64
+	// Client may be nil.
+	Client Client
+}
+
+// isAbandoned reports whether the client has given up. It may have sent a newer change since then.
+func (o *Origin) isAbandoned() bool {
+	return o.Client != nil && !mutation.IsDisabled("change of a disconnected client is not committed") && o.Client.IsDisconnected()
+}
+
+// changeClock derives the time of a change from the replies that precede its commit.
+type changeClock struct {
+	origin   Origin
+	readings [SlotCount]uint64
+	// sampled holds the slots that have an entry among the first ones of readings, which are sorted.
+	sampled SlotSet
+}
+
+func (c *changeClock) recordClock(slot Slot, reply *Reply) {
+	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
+		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
+		slices.Sort(readings)
+		c.sampled.Add(slot)
+	}
+}
+
+// hasTime reports whether the median lies between right clocks, or is close to one.
+func (c *changeClock) hasTime() bool {
+	count := c.sampled.Count()
+	return !c.origin.UsesServerClocks || count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
+		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread) || mutation.IsDisabled("5 clocks that disagree give no time"))
+}
+
+// getTime requires hasTime.
+func (c *changeClock) getTime() uint64 {
+	if !c.origin.UsesServerClocks || mutation.IsDisabled("timestamps come from the servers' clocks") {
+		return c.origin.WallNanos
+	}
+	return c.readings[c.sampled.Count()/2]
+}

@@ -1,0 +1,48 @@
+package proxy
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// GetClusterVersion implements object.Store.
+func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().ClusterVersion }
+
+func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
+	if p.GetClusterVersion() >= format.Version2 {
+		return protocol.Origin{UsesServerClocks: true, Client: client}
+	}
+	return protocol.Origin{WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
+}
+
+// ReadClock implements object.Store.
+func (p *Proxy) ReadClock(key string) (time.Time, error) {
+	if err := p.GetClusterVersion().Require(format.Version2, "reading the servers' clocks"); err != nil {
+		return time.Time{}, err
+	}
+	position, err := protocol.QueryPosition(executor{proxy: p}, key)
+	return time.Unix(0, int64(position.WallNanos)), classifyError(err)
+}
+
+// executor implements protocol.Executor for one request.
+type executor struct {
+	proxy  *Proxy
+	client object.Client
+}
+
+func (e executor) Execute(key string, build func(protocol.Route) protocol.Operation) error {
+	run := new(coordinator.Run)
+	return run.Execute(build(run.Prepare(e.proxy.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead)))
+}
+
+func (e executor) GetOrigin() protocol.Origin { return e.proxy.getOrigin(e.client) }
+
+func (executor) GenerateNonce() uint64 { return rand.Uint64() }
+
+func (executor) Sleep(duration time.Duration) { time.Sleep(duration) }

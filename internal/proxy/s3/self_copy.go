@@ -1,0 +1,70 @@
+package s3
+
+import (
+	"errors"
+	"io"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// copyToSelf changes the metadata of one version. It never writes a new one, which could undo a
+// concurrent change.
+func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) error {
+	if !options.replacesHeaders && options.algorithm == checksum.None {
+		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE")
+	}
+	var hashed object.Info
+	var computed checksum.Value
+	if options.algorithm != checksum.None {
+		if err := s.readSource(source, "", func(info *object.Info, _ *version, body *payload) (err error) {
+			r.startHeartbeat(s.config.HeartbeatInterval)
+			hashed = *info
+			computed, err = computeChecksum(body, options.algorithm, info.Checksum)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	computeHeaders := func(info object.Info) (string, error) {
+		if options.algorithm != checksum.None && info.Version != hashed.Version {
+			return "", object.ErrSuperseded
+		}
+		current, err := source.checkVersion(&info)
+		if !options.replacesHeaders {
+			options.headers.Lines = current.headers.Lines
+		}
+		if options.algorithm != checksum.None {
+			current.headers.Checksum = computed
+		}
+		return current.headers.ReplaceLines(options.headers.Lines).Encode(), err
+	}
+	update := object.MetadataRequest{
+		Key: source.storeKey, Client: r, ComputeHeaders: computeHeaders, AdvanceDate: metadata.AdvanceDate, IsAmendment: !options.replacesHeaders,
+	}
+	if options.replacesTags {
+		update.Tags = &options.tags
+	}
+	stored, err := s.config.Store.UpdateMetadata(update)
+	if options.algorithm != checksum.None && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
+		// The hashed version was current during the request, so the copy takes effect just before its replacement.
+		stored = hashed
+		stored.Headers, err = computeHeaders(hashed)
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendCopyResult("CopyObjectResult", &stored)
+}
+
+// computeChecksum reads body, whose CRC64NVME is crc.
+func computeChecksum(body *payload, algorithm checksum.Algorithm, crc uint64) (checksum.Value, error) {
+	body.setAlgorithm(algorithm)
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return checksum.Value{}, err
+	}
+	attributes, err := body.finish(crc)
+	return attributes.Checksum, err
+}

@@ -1,0 +1,29 @@
+package s3_test
+
+import (
+	"encoding/base64"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/proxy/s3/checksum"
+)
+
+func TestSelfCopyReplacesTheChecksum(t *testing.T) {
+	f := newFixture(t)
+	for _, size := range []int{0, 3 << 20} {
+		data := generateBytes(1, size)
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", string(data), "x-amz-meta-a: 1", "x-amz-tagging: t=1"))
+		expected := base64.StdEncoding.EncodeToString(digestBytes(checksum.SHA256, data))
+		copied := f.sendSigned("PUT", "/tiles/a", "", "x-amz-copy-source: tiles/a", "x-amz-checksum-algorithm: SHA256")
+		require.Contains(t, copied.body, expected+"</ChecksumSHA256>")
+		output := f.requireContent("a", data)
+		require.Equal(t, []any{expected, "1", int32(1)}, []any{*output.ChecksumSHA256, output.Metadata["a"], *output.TagCount})
+
+		f.requireStatus(200, f.sendSelfCopy("a"))
+		output = f.requireContent("a", data)
+		require.Equal(t, expected, *output.ChecksumSHA256)
+		require.Empty(t, output.Metadata)
+		require.Empty(t, f.sendSigned("HEAD", "/tiles/a", "").Header.Get("X-Ecstore-Checksum"))
+	}
+}
