@@ -16,6 +16,8 @@ const (
 	MaxBackendRequests = 28
 	dataFragmentCount  = 10
 	replyTimeout       = 2 * time.Second
+	// failedChangeWindow after its end, a refused change is ordered before every change that starts.
+	failedChangeWindow = time.Second
 	// maxHandoffSize is the largest upload whose fragments can all be handed off.
 	maxHandoffSize = 2560 << 10
 )
@@ -26,6 +28,7 @@ type Rule string
 // The rules that Check applies.
 const (
 	// RuleOrder requires each key to be linearizable as data with tags, and as data with headers.
+	// A refused change may take effect once, but not after one that started failedChangeWindow later.
 	RuleOrder Rule = "order"
 	// RuleContent requires the bytes, size and ETag of a response to be those of one write.
 	RuleContent Rule = "content"
@@ -65,6 +68,8 @@ type checker struct {
 	// contents has the content of every attempted write, by ETag.
 	contents map[string]Content
 	digests  map[contentRange]uint64
+	// uploads has the requests that complete or abort each multipart upload.
+	uploads map[Content][]*Request
 }
 
 type contentRange struct {
@@ -74,10 +79,13 @@ type contentRange struct {
 
 // Check applies every Rule to history, whose bucket was empty at the start.
 func Check(history *History) Result {
-	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}}
+	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}, uploads: map[Content][]*Request{}}
 	c.AnswerCounts, c.Refusals = map[Kind]int{}, map[string][]*Request{}
 	etags := map[Content]string{}
-	for _, r := range history.Requests {
+	for index, r := range history.Requests {
+		if r.Content.IsMultipart {
+			c.uploads[r.Content] = append(c.uploads[r.Content], &history.Requests[index])
+		}
 		if r.Kind == KindWrite {
 			etag := r.Content.computeETag()
 			c.contents[etag], etags[r.Content] = r.Content, etag
@@ -93,11 +101,14 @@ func Check(history *History) Result {
 		c.checkContent(r)
 		c.checkDates(r)
 		c.checkPage(r)
+		if r.Kind == KindWrite && r.isSuccess() && slices.ContainsFunc(c.uploads[r.Content], (*Request).isSuccessfulAbort) {
+			c.report(RuleStatus, r, "the upload was both completed and aborted")
+		}
 		if c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests); r.BackendRequests > MaxBackendRequests {
 			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
 		}
 	}
-	c.Violations = append(c.Violations, checkOrder(history, etags)...)
+	c.Violations = append(c.Violations, checkOrder(history, etags, c.uploads)...)
 	return c.Result
 }
 
@@ -118,7 +129,7 @@ func (c *checker) checkStatus(r *Request) {
 	case http.StatusPreconditionFailed:
 		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{}
 	case http.StatusNotFound:
-		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep}, r.Kind)
+		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || len(c.uploads[r.Content]) > 1
 	}
 	if !isValid {
 		c.report(RuleStatus, r, "unexpected status for If-Match=%s If-None-Match=%s range=%v", r.IfMatch, r.IfNoneMatch, r.Range)

@@ -106,6 +106,25 @@ func (s script) refuseAfterEffect(change func()) {
 	s.Recorder.PermitRefusals("test", AllProxies, change)
 }
 
+// refuseLongAgo is refuseAfterEffect, after which the recorder's clock skips failedChangeWindow.
+func (s script) refuseLongAgo(change func()) {
+	s.refuseAfterEffect(change)
+	s.Recorder.started = s.Recorder.started.Add(-failedChangeWindow)
+}
+
+// replayRefused first shows the effect of a refused change after a successful one.
+func (s script) replayRefused(change func()) {
+	s.refuseLongAgo(change)
+	unrecorded := *s.Client
+	unrecorded.Recorder = NewRecorder()
+	unrecorded.GetObject("k", GetOptions{})
+	s.replayGet(change)
+}
+
+func (s script) uploadParts() *Upload {
+	return UploadParts(func() *Client { return s.Client }, "k", 100)
+}
+
 func (s script) putKey()    { s.PutObject("k", 100) }
 func (s script) deleteKey() { s.DeleteObject("k") }
 
@@ -171,6 +190,28 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			s.putKey()
 			s.answerNext(newStatus(404))
 			s.getKey()
+		}},
+		{"refused delete removes a later write", RuleOrder, func(s script) {
+			s.refuseLongAgo(s.deleteKey)
+			s.putKey()
+			s.answerNext(newStatus(404))
+			s.getKey()
+		}},
+		{"refused write replaces a later one", RuleOrder, func(s script) { s.replayRefused(s.putKey) }},
+		{"refused tag update replaces a later one", RuleOrder, func(s script) { s.replayRefused(func() { s.UpdateTag("k") }) }},
+		{"old version after a self-copy", RuleOrder, func(s script) { s.replayGet(func() { s.putKey(); s.UpdateChecksum("k") }) }},
+		{"old tag after a self-copy", RuleOrder, func(s script) { s.replayGet(func() { s.UpdateMetadata("k", "") }) }},
+		{"upload is published twice", RuleOrder, func(s script) {
+			upload := s.uploadParts()
+			s.refuseAfterEffect(func() { s.CompleteUpload(upload) })
+			s.getKey()
+			s.replayGet(func() { s.putKey(); s.CompleteUpload(upload) })
+		}},
+		{"completed upload is aborted", RuleStatus, func(s script) {
+			upload := s.uploadParts()
+			s.CompleteUpload(upload)
+			s.answerNext(newStatus(204))
+			s.AbortUpload(upload)
 		}},
 		{"listing omits a write", RuleOrder, func(s script) { s.replayListing(func() { s.PutObject("z", 100) }) }},
 		{"listing omits an overwrite", RuleOrder, func(s script) { s.replayListing(s.putKey) }},

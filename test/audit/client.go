@@ -89,48 +89,6 @@ func (c *Client) PutObject(key string, size int64) *Request {
 	})
 }
 
-// UploadMultipart writes size new bytes in parts. Each call goes to the proxy that pickClient returns.
-func UploadMultipart(pickClient func() *Client, key string, size int64) {
-	r := &Request{Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size, IsMultipart: true}}
-	var uploadID *string
-	runStep := func(call func(context.Context, *Client) error) bool {
-		c := pickClient()
-		return c.record(&Request{Kind: KindUploadStep, Key: key}, func(ctx context.Context) error { return call(ctx, c) }).isSuccess()
-	}
-	if !runStep(func(ctx context.Context, c *Client) error {
-		output, err := c.S3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.Bucket, Key: &key, Tagging: r.formatTagging(), Metadata: r.formatMetadata()})
-		if err == nil {
-			uploadID = output.UploadId
-		}
-		return err
-	}) {
-		return
-	}
-	var parts []types.CompletedPart
-	for part := range slices.Chunk(r.Content.generateBody(), partSize) {
-		number := aws.Int32(int32(len(parts) + 1))
-		if !runStep(func(ctx context.Context, c *Client) error {
-			output, err := c.S3.UploadPart(ctx, &s3.UploadPartInput{Bucket: &c.Bucket, Key: &key, UploadId: uploadID, PartNumber: number, Body: bytes.NewReader(part)})
-			if err == nil {
-				parts = append(parts, types.CompletedPart{PartNumber: number, ETag: output.ETag})
-			}
-			return err
-		}) {
-			return
-		}
-	}
-	c := pickClient()
-	c.record(r, func(ctx context.Context) error {
-		output, err := c.S3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-			Bucket: &c.Bucket, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
-		})
-		if err == nil {
-			r.ETag = aws.ToString(output.ETag)
-		}
-		return err
-	})
-}
-
 // CopyObject copies sourceKey, which is not multipart, to a key that no other request writes.
 func (c *Client) CopyObject(sourceKey, key string) *Request {
 	r := &Request{Kind: KindCopy, Key: key, SourceKey: sourceKey, Value: generateValue()}
@@ -142,8 +100,23 @@ func (c *Client) UpdateHeader(key string) *Request {
 	return c.recordCopy(&Request{Kind: KindHeader, Key: key, Value: generateValue()}, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + key)})
 }
 
+// UpdateMetadata sets a new tag and header value by one self-copy, if the ETag is ifMatch or that is empty.
+func (c *Client) UpdateMetadata(key, ifMatch string) *Request {
+	r := &Request{Kind: KindMetadata, Key: key, Value: generateValue(), IfMatch: ifMatch}
+	return c.recordCopy(r, &s3.CopyObjectInput{
+		CopySource: aws.String(c.Bucket + "/" + key), CopySourceIfMatch: formatOptional(ifMatch), TaggingDirective: types.TaggingDirectiveReplace, Tagging: r.formatTagging(),
+	})
+}
+
+// UpdateChecksum sends a self-copy that only names a checksum algorithm.
+func (c *Client) UpdateChecksum(key string) *Request {
+	return c.recordCopy(&Request{Kind: KindChecksum, Key: key}, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + key), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c})
+}
+
 func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
-	input.Bucket, input.Key, input.MetadataDirective, input.Metadata = &c.Bucket, &r.Key, types.MetadataDirectiveReplace, r.formatMetadata()
+	if input.Bucket, input.Key = &c.Bucket, &r.Key; r.Value != "" {
+		input.MetadataDirective, input.Metadata = types.MetadataDirectiveReplace, r.formatMetadata()
+	}
 	return c.record(r, func(ctx context.Context) error {
 		output, err := c.S3.CopyObject(ctx, input)
 		if err == nil {

@@ -11,7 +11,7 @@ import (
 	"ecstore/internal/base/fault"
 )
 
-// A delete chooses its timestamp, a proxy with a fast clock dates a self-copy, and then the delete commits.
+// A delete chooses its timestamp, servers with fast clocks date a self-copy, and then the delete commits.
 func TestDateOfSelfCopyInsideDeleteValidatesNoLaterVersion(t *testing.T) {
 	requireAllScenarios(t)
 	c := startCluster(t, 14)
@@ -24,8 +24,9 @@ func TestDateOfSelfCopyInsideDeleteValidatesNoLaterVersion(t *testing.T) {
 	var deleter sync.WaitGroup
 	deleter.Go(func() { normal.DeleteObject(key) })
 	time.Sleep(replyDelay / 6)
-	c.clearFaults(c.servers...)
+	c.setFaults(fault.Settings{ClockSkewMilliseconds: 600_000}, c.servers...)
 	validator := fast.UpdateHeader(key).GetValidator()
+	c.clearFaults(c.servers...)
 	require.Greater(t, time.Until(validator.Date), time.Minute, "the self-copy did not precede the delete's commit")
 	deleter.Wait()
 	// The servers then agree on the tombstone again, and keep it across a restart.

@@ -13,7 +13,7 @@ import (
 // Kind is the effect of a Request on its key.
 type Kind string
 
-// The kinds of requests. KindUploadStep is a multipart call that does not change the key.
+// The kinds of requests. KindUploadStep is a multipart call that precedes KindWrite or KindAbort.
 const (
 	KindWrite      Kind = "write"
 	KindCopy       Kind = "copy"
@@ -25,6 +25,10 @@ const (
 	KindGetTags    Kind = "get-tags"
 	KindList       Kind = "list"
 	KindUploadStep Kind = "upload-step"
+	KindAbort      Kind = "abort"
+	// KindMetadata is a self-copy that sets the tag and the header, and KindChecksum one that sets neither.
+	KindMetadata Kind = "metadata"
+	KindChecksum Kind = "checksum"
 )
 
 // StatusIncomplete is the Status of a request whose response did not arrive, or ended early.
@@ -39,7 +43,7 @@ type Request struct {
 	Key        string
 	Start, End time.Duration
 
-	// Content is the body of a KindWrite, SourceKey the source of a KindCopy, and Value the tag or
+	// Content is the body of a KindWrite or a KindAbort, SourceKey the source of a KindCopy, and Value the tag or
 	// header that a change sets. Both of those kinds set the tag and the header to Value.
 	Content                            Content   `json:",omitzero"`
 	SourceKey, Value                   string    `json:",omitempty"`
@@ -81,6 +85,8 @@ type Entry struct {
 }
 
 func (r *Request) isSuccess() bool { return r.Status >= 200 && r.Status < 300 }
+
+func (r *Request) isSuccessfulAbort() bool { return r.Kind == KindAbort && r.isSuccess() }
 
 // isRefused reports whether the outcome is unknown to the client.
 func (r *Request) isRefused() bool { return r.Status == StatusIncomplete || r.Status >= 500 }

@@ -93,11 +93,37 @@ func (l *load) useSmallKey(key string) {
 }
 
 func (l *load) updateMetadata(key string) {
-	if rand.N(3) == 0 {
-		l.pickClient().UpdateHeader(key)
-	} else {
-		l.pickClient().UpdateTag(key)
+	switch client := l.pickClient(); rand.N(12) {
+	case 0, 1, 2, 3:
+		client.UpdateHeader(key)
+	case 4:
+		client.UpdateMetadata(key, client.HeadObject(key).ETag)
+	case 5:
+		client.UpdateChecksum(key)
+	default:
+		client.UpdateTag(key)
 	}
+}
+
+// raceUpload completes an upload beside a second completion or an abort, and again after another request.
+func (l *load) raceUpload(key string) {
+	upload := UploadParts(l.pickClient, key, pickSmallSize())
+	if upload == nil {
+		return
+	}
+	var rival sync.WaitGroup
+	rival.Go(func() {
+		if client := l.pickClient(); rand.N(3) == 0 {
+			time.Sleep(rand.N(20 * time.Millisecond))
+			client.AbortUpload(upload)
+		} else {
+			client.CompleteUpload(upload)
+		}
+	})
+	l.pickClient().CompleteUpload(upload)
+	l.useSmallKey(key)
+	l.pickClient().CompleteUpload(upload)
+	rival.Wait()
 }
 
 // readKey starts a range below minSize, which every version of key has.
@@ -131,6 +157,8 @@ func (l *load) useChurnKey() {
 		l.pickClient().DeleteObjects(key, fmt.Sprint("churn/", (index+1)%churnKeyCount))
 	case choice < 14:
 		l.pickClient().ListObjects("churn/", 1+rand.Int32N(churnKeyCount))
+	case choice < 17:
+		l.raceUpload(key)
 	default:
 		l.useSmallKey(key)
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"hash/maphash"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -18,7 +19,7 @@ const (
 	// actionReadOther observes any version but step.etag, as a 412 does.
 	actionReadOther
 	// actionOfferWrite and actionOfferDelete are refused changes that no response identifies. Each may
-	// take effect once, at any later time.
+	// take effect once, until a write or a delete is ordered after all such changes.
 	actionOfferWrite
 	actionOfferDelete
 )
@@ -41,18 +42,26 @@ const anonymousETag = "anonymous"
 type keyState struct {
 	etag, value                   string
 	offeredWrites, offeredDeletes int
+	// offerExpiry is the latest expiry of an offered change. versionStart is the latest start of a write
+	// or a delete that has taken effect, and changeStart that of any change.
+	offerExpiry, versionStart, changeStart time.Duration
 }
 
 func (s keyState) applyStep(next step) (keyState, bool) {
+	start, expiry := next.request.Start, next.request.End+failedChangeWindow
 	switch next.action {
-	case actionWrite:
-		s.etag, s.value = next.etag, next.value
-	case actionDelete:
-		s.etag, s.value = "", ""
+	case actionWrite, actionDelete:
+		if expiry < s.versionStart {
+			return s, false
+		}
+		s.etag, s.value, s.versionStart, s.changeStart = next.etag, next.value, max(s.versionStart, start), max(s.changeStart, start)
+		if s.offerExpiry < start {
+			s.offeredWrites, s.offeredDeletes = 0, 0
+		}
 	case actionOfferWrite:
-		s.offeredWrites++
+		s.offeredWrites, s.offerExpiry = s.offeredWrites+1, max(s.offerExpiry, expiry)
 	case actionOfferDelete:
-		s.offeredDeletes++
+		s.offeredDeletes, s.offerExpiry = s.offeredDeletes+1, max(s.offerExpiry, expiry)
 	case actionReadAbsent:
 		if s.etag != "" {
 			s.etag, s.value, s.offeredDeletes = "", "", s.offeredDeletes-1
@@ -67,6 +76,12 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 		}
 		if next.etag != "" && next.etag != s.etag || next.action == actionRead && next.hasValue && next.value != s.value {
 			return s, false
+		}
+		if next.action == actionUpdate {
+			if expiry < s.changeStart {
+				return s, false
+			}
+			s.changeStart = max(s.changeStart, start)
 		}
 		if next.hasValue {
 			s.value = next.value

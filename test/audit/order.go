@@ -30,13 +30,17 @@ type projection struct {
 
 type observation struct{ key, value string }
 
-// checkOrder applies RuleOrder. etags has the ETag of every written content.
-func checkOrder(history *History, etags map[Content]string) (violations []Violation) {
+// checkOrder applies RuleOrder. etags has the ETag of every written content, and uploads has the
+// meaning that it has in checker.
+func checkOrder(history *History, etags map[Content]string, uploads map[Content][]*Request) (violations []Violation) {
 	keys, observers := indexResponses(history)
 	for _, register := range []Kind{KindTag, KindHeader} {
 		p := &projection{register, etags, keys, observers, map[string][]porcupine.Operation{}}
 		for index := range history.Requests {
 			p.addRequest(&history.Requests[index])
+		}
+		for _, requests := range uploads {
+			p.addUpload(requests)
 		}
 		for _, key := range keys {
 			operations := p.operations[key]
@@ -79,17 +83,17 @@ func (p *projection) addStep(key string, r *Request, end time.Duration, next ste
 
 func (p *projection) addRequest(r *Request) {
 	switch {
-	case r.Kind == KindUploadStep:
+	case r.Kind == KindUploadStep, r.Content.IsMultipart:
 	case r.Status == http.StatusNotFound:
 		p.addStep(cmp.Or(r.SourceKey, r.Key), r, r.End, step{action: actionReadAbsent})
 	case r.Status == http.StatusPreconditionFailed:
 		// A date may fail for its own version too, so it only shows that the key exists.
 		p.addStep(r.Key, r, r.End, step{action: actionReadOther, etag: r.IfMatch})
 	case r.Kind == KindWrite:
-		p.addChange(r, step{action: actionWrite, etag: p.etags[r.Content], value: r.Value})
+		p.addWrite(r)
 	case r.Kind == KindCopy:
 		p.addCopy(r)
-	case r.Kind == p.register:
+	case r.Kind == p.register, r.Kind == KindMetadata:
 		p.addChange(r, step{action: actionUpdate, etag: r.ETag, value: r.Value, hasValue: true})
 	case r.Kind == KindDelete && r.isRefused():
 		p.addStep(r.Key, r, r.Start, step{action: actionOfferDelete})
@@ -105,6 +109,29 @@ func (p *projection) addRequest(r *Request) {
 		}
 		p.addStep(r.Key, r, r.End, read)
 	}
+}
+
+func (p *projection) addWrite(r *Request) {
+	p.addChange(r, step{action: actionWrite, etag: p.etags[r.Content], value: r.Value})
+}
+
+// addUpload makes all attempts to complete an upload one write, from the first start to the first
+// success. An upload whose abort succeeded has none.
+func (p *projection) addUpload(requests []*Request) {
+	if slices.ContainsFunc(requests, (*Request).isSuccessfulAbort) {
+		return
+	}
+	attempts := slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Kind != KindWrite })
+	slices.SortFunc(attempts, func(a, b *Request) int { return cmp.Compare(a.End, b.End) })
+	write := *attempts[len(attempts)-1]
+	write.Status = StatusIncomplete
+	if index := slices.IndexFunc(attempts, (*Request).isSuccess); index >= 0 {
+		write = *attempts[index]
+	}
+	for _, attempt := range attempts {
+		write.Start = min(write.Start, attempt.Start)
+	}
+	p.addWrite(&write)
 }
 
 // addChange ends a refused change at the first response that shows its ETag or its value. A refused

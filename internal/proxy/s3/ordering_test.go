@@ -159,7 +159,6 @@ type crashingStore struct{ object.Store }
 
 func (crashingStore) Delete(string, object.Client) error { return object.ErrUnavailable }
 
-//mutation:requires upload has one outcome
 func TestRepeatedCompletionUndoesNoChange(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)

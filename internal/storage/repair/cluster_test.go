@@ -356,7 +356,7 @@ func (c *testCluster) putObjects(prefix string, count int) {
 
 func (c *testCluster) deleteObject(key string) {
 	c.t.Helper()
-	c.retry(func() error { return c.proxy.Delete(key) })
+	c.retry(func() error { return c.proxy.Delete(key, nil) })
 	delete(c.objects, key)
 }
 

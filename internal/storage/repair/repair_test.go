@@ -26,20 +26,19 @@ import (
 
 // composeObject stores key as the concatenation of parts with the given sizes.
 func (c *testCluster) composeObject(key string, sizes ...int) {
-	request := object.ComposeRequest{Key: key, Finish: func(uint64) (string, error) { return "", nil }}
+	request := object.ComposeRequest{Key: key}
 	var whole []byte
 	for index, size := range sizes {
 		partKey, data := object.FormatPartKey(key, string(rune('a'+index))), c.generateBytes(size)
 		c.retry(func() error {
 			info, err := c.tryPut(partKey, data, object.PartIdentity{UploadSeed: 7, Number: index + 1})
-			request.Sources = append(request.Sources[:index], object.Source{Key: partKey, Version: info.Version})
+			request.Sources = append(request.Sources[:index], object.Source{Key: partKey, Size: info.Size, Checksum: info.Checksum})
 			return err
 		})
 		whole = append(whole, data...)
 	}
 	c.retry(func() error {
-		_, err := c.proxy.Compose(request)
-		return err
+		return c.proxy.Compose(request)
 	})
 	c.objects[key] = whole
 }
@@ -51,7 +50,7 @@ func TestWipeFourThenStopFourOthers(t *testing.T) {
 	keys := []string{"b/a b", "b/a%2Fb", "b/a/b", "b/a+b", "b/a?b", "b/a#b", "b/地図"}
 	for index, key := range keys {
 		c.putObject(key, index)
-		c.retry(func() error { return c.proxy.UpdateTags(key, tags+key) })
+		c.retry(func() error { return c.proxy.UpdateTags(key, tags+key, nil) })
 	}
 	c.putObject("b/stripe", erasure.MaxStripeLength)
 	c.putObject("b/large", 5*erasure.MaxStripeLength+1)
@@ -103,7 +102,7 @@ func TestRebuildUnderConstantTagUpdates(t *testing.T) {
 	c.waitForRepair()
 	c.dropFragment(c.servers[0], key)
 	c.waitUntil(func(t require.TestingT) {
-		require.NoError(t, c.proxy.UpdateTags(key, time.Now().String()))
+		require.NoError(t, c.proxy.UpdateTags(key, time.Now().String(), nil))
 		require.Len(t, getState(t, c.servers[0], key).Fragments, 1)
 	})
 }

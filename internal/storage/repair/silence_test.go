@@ -50,7 +50,7 @@ func TestOperationsWithoutVotersDoNotAwaitDeadMachines(t *testing.T) {
 	start := time.Now()
 	for range 20 {
 		c.putObject("b/key", 100)
-		c.retry(func() error { return c.proxy.UpdateTags("b/key", "a=b") })
+		c.retry(func() error { return c.proxy.UpdateTags("b/key", "a=b", nil) })
 		c.deleteObject("b/key")
 		require.Less(t, time.Since(start), time.Minute)
 	}

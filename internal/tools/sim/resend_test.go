@@ -26,6 +26,7 @@ func (r *rule) reset() {
 	r.script.settle()
 }
 
+//mutation:requires fragment is resent after a lost connection
 func TestRequestsOutliveConnectionsThatTimedOut(t *testing.T) {
 	forEachKind(t, func(s *script, kind requestKind) {
 		for _, lostKind := range []protocol.RequestKind{protocol.RequestRead, protocol.RequestLand, protocol.RequestCommit} {
@@ -82,6 +83,7 @@ func (s *script) beginPutWithTwelveFragments() (put *clientRequest, commits *rul
 	return put, commits
 }
 
+//mutation:requires success counts no fragment of a replaced server
 func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2, commits := s.beginPutWithTwelveFragments()
@@ -95,6 +97,7 @@ func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
 	})
 }
 
+//mutation:requires success counts no fragment of a wiped disk
 func TestPutReplacesFragmentsOfDisksWipedDuringCommit(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2, commits := s.beginPutWithTwelveFragments()
@@ -108,6 +111,7 @@ func TestPutReplacesFragmentsOfDisksWipedDuringCommit(t *testing.T) {
 	})
 }
 
+//mutation:requires success waits for resent fragments
 func TestPutIsRefusedIfLostFragmentCannotBeReplaced(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.stop(span(12, 13))

@@ -27,6 +27,7 @@ const (
 	RuleTagVersion      Rule = "tag_version"      // tags were returned with a version they do not belong to
 	RuleFalseNotFound   Rule = "false_not_found"  // 404 although the object existed
 	RuleFalsePresence   Rule = "false_presence"   // a tag update succeeded although the object was absent
+	RuleFailedChange    Rule = "failed_change"    // a failed write replaced a change that started FailedChangeWindow later
 )
 
 // Violation is one broken rule, with the operations that prove it.
@@ -71,7 +72,7 @@ func (c *collector) addViolation(rule Rule, message string, evidence ...*Operati
 // starts absent. It never reports a linearizable history, and it finds every
 // violation with one exception: on a key that is absent at times, it can miss
 // that an acknowledged tag update which no read observed had no object to
-// apply to. See journal/history-checker.md.
+// apply to, or that a failed delete which overlaps a 404 came too late. See journal/history-checker.md.
 func Check(log *Log) Result {
 	violations := &collector{result: Result{OperationCount: log.Len(), CountsByRule: map[Rule]int{}}}
 	groups := groupByKey(log)

@@ -46,6 +46,7 @@ func buildLog(operations []Operation) *Log {
 }
 
 func TestCheck(t *testing.T) {
+	const late = FailedChangeWindow
 	// Every history starts with version 1, written during [0, 1].
 	for name, test := range map[string]struct {
 		operations   []Operation
@@ -87,7 +88,15 @@ func TestCheck(t *testing.T) {
 		"404 after a DELETE that was not sent": {[]Operation{setOutcome(newDelete(2, 3), Unreachable), newNotFound(4, 5)}, RuleFalseNotFound},
 		"refused DELETE takes effect twice": {[]Operation{setOutcome(newDelete(2, 3), Refused), newNotFound(4, 5),
 			newPut(2, 6, 7), newNotFound(8, 9)}, RuleFalseNotFound},
-		"tag update of a deleted object": {[]Operation{newDelete(2, 3), newTagUpdate(2, 4, 5)}, RuleFalsePresence},
+		"refused PUT replaces one within the window": {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+3, late+4), newGet(2, 2, late+5, late+6)}, ""},
+		"refused PUT replaces a later tag update":    {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, ""},
+		"refused PUT is read during a later one":     {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+4, late+9), newGet(1, 1, late+5, late+6), newGet(2, 2, late+7, late+20)}, ""},
+		"refused DELETE is read during a later PUT":  {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+9), newNotFound(late+7, late+20)}, ""},
+		"refused PUT replaces a later one":           {[]Operation{setOutcome(newPut(2, 2, 3), Timeout), newPut(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused PUT replaces a later DELETE":        {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newDelete(late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused tag update replaces a later one":    {[]Operation{setOutcome(newTagUpdate(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(1, 2, late+6, late+7)}, RuleFailedChange},
+		"refused DELETE removes a later PUT":         {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+5), newGet(3, 3, late+6, late+7), newNotFound(late+8, late+9)}, RuleFalseNotFound},
+		"tag update of a deleted object":             {[]Operation{newDelete(2, 3), newTagUpdate(2, 4, 5)}, RuleFalsePresence},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := Check(buildLog(append(test.operations, newPut(1, 0, 1))))

@@ -33,6 +33,7 @@ const (
 	enablerStart eventType = iota
 	disablerEnd
 	enablerEnd
+	overwrittenEnablerEnd
 	observerEnd
 	versionDisables
 )
@@ -68,6 +69,9 @@ func (s *conditionSweep) buildEvents(observers, enablers, disablers []zone) []sw
 	}
 	for index, enabler := range enablers {
 		end := s.newEndEvent(enabler, enablerEnd, index)
+		if enabler.isOverwritten {
+			end.eventType = overwrittenEnablerEnd
+		}
 		start := end
 		start.time, start.eventType = end.start, enablerStart
 		events = append(events, start, end)
@@ -103,6 +107,11 @@ func (s *conditionSweep) applyEvent(event sweepEvent) bool {
 	case enablerEnd:
 		if _, unused := s.enablers.Delete(event); unused {
 			s.enable(event.time)
+		}
+	case overwrittenEnablerEnd:
+		// It can still satisfy the observers that have started.
+		if _, unused := s.enablers.Delete(event); unused && !s.holds {
+			s.lastDisabled = event.time
 		}
 	case disablerEnd:
 		if event.start > s.lastEnabled {

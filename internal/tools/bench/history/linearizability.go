@@ -15,10 +15,11 @@ type write struct {
 // keyChecker checks the operations of one key. Unique write IDs tell which
 // write each read observed, so no search is needed.
 type keyChecker struct {
-	violations *collector
-	failed     bool
-	writes     []write
-	writesByID map[uint32]int
+	violations      *collector
+	failed          bool
+	hasFailedChange bool
+	writes          []write
+	writesByID      map[uint32]int
 	// deletes have no ID, so a 404 does not tell which one it observed.
 	deletes  []zone
 	notFound []zone
@@ -52,6 +53,7 @@ func (c *keyChecker) addWrite(operation *Operation) {
 		return
 	}
 	initial := newZone(operation)
+	c.hasFailedChange = c.hasFailedChange || operation.Outcome != OK
 	if operation.Kind == Delete {
 		c.deletes = append(c.deletes, initial)
 		return
@@ -161,7 +163,7 @@ func (c *keyChecker) checkExistence(versions forwardZones, puts []zone) {
 		}
 	}
 	absence := conditionSweep{versions: versions, holds: true}
-	for _, operation := range absence.findUnsatisfied(outsideVersions, c.deletes, puts) {
+	for _, operation := range absence.findUnsatisfied(outsideVersions, c.checkFailedChanges(), puts) {
 		c.addViolation(RuleFalseNotFound, "404 after a PUT, with no DELETE that can explain it", operation)
 	}
 	presence := conditionSweep{versions: versions}
@@ -176,7 +178,7 @@ func (c *keyChecker) listPutIntervals() []zone {
 	var intervals []zone
 	for _, write := range c.writes {
 		if write.operation.Kind == Put {
-			intervals = append(intervals, zone{maxStart: write.operation.Start, minEnd: write.dataZone.minEnd})
+			intervals = append(intervals, zone{maxStart: write.operation.Start, minEnd: write.dataZone.minEnd, firstEnded: write.dataZone.firstEnded})
 		}
 	}
 	return intervals

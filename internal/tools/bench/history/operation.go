@@ -31,8 +31,8 @@ func (k Kind) IsRead() bool { return k == Get || k == Head }
 type Outcome uint8
 
 // Outcomes. A write with any outcome from Refused to WrongAnswer may take
-// effect once, at any time after its start, or never. The values are part of
-// the history file format.
+// effect once, before the changes that start FailedChangeWindow after its end, or
+// never. The values are part of the history file format.
 const (
 	OK Outcome = iota
 	NotFound

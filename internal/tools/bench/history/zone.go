@@ -28,10 +28,12 @@ func getDeadline(operation *Operation) time.Duration {
 type zone struct {
 	minEnd, maxStart        time.Duration
 	firstEnded, lastStarted *Operation
+	// isOverwritten marks a failed change that need not take effect, and has none after minEnd.
+	isOverwritten bool
 }
 
 func newZone(operation *Operation) zone {
-	return zone{getDeadline(operation), operation.Start, operation, operation}
+	return zone{getDeadline(operation), operation.Start, operation, operation, false}
 }
 
 func (z *zone) merge(other zone) {
