@@ -85,3 +85,13 @@ A large further gain needs fewer or cheaper system calls, such as io_uring, whic
 For a while the three frequent operations let the next request overwrite the memory of their head. It was only ever measured
 together with four other changes, and a handler that kept one string would have read another request's bytes. The head is
 one new string again.
+
+Three alternating runs of the GET benchmark, at a load average of 16, in CPU-µs: 29.9, 29.1 and 36.0 with recycled strings, and
+27.3, 27.4 and 31.1 without them, although the latter also validates the request line and the header names. No gain to keep.
+
+## The loop against fasthttp.Server, again
+
+The same runs repeated the first comparison: fasthttp.Server (bf782f1) took 33.3, 36.0 and 35.5, and the loop (ea72d87) 34.8,
+31.0 and 31.3. The ranges overlap, as they did then, so speed alone does not justify the loop. It stays for the behaviour in the
+table above, and because three later rules need the socket: acknowledged bytes count as progress, a change whose client has gone is
+not started, and TLS handshakes must be shed under overload.
