@@ -137,6 +137,9 @@ type Mutation struct {
 	// Home is the server's slot, whose fragment survives Complete.
 	Home       Slot
 	Abstention ReplicaState
+	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
+	// completion lands an abandoned version again.
+	KeepsLaterLanding bool
 }
 
 // GetMutation returns the change that an admitted request asks of a server with the view p. For a
@@ -175,7 +178,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 	case MutationConfirm:
 		retired, changed = k.applyConfirm(m, retired)
 	case MutationDropFragment:
-		retired = k.retire(retired, m.Fragment.isSameFragment)
+		retired = k.retire(retired, m.dropsFragment)
 		if len(retired) > retiredBefore && m.Fragment.Version == k.State.ID.Version.ID {
 			k.Complete = false
 		}
@@ -221,6 +224,10 @@ func (k *KeyState) markDamaged(damaged *Fragment) (changed bool) {
 		}
 	}
 	return false
+}
+
+func (m *Mutation) dropsFragment(f *Fragment) bool {
+	return f.isSameFragment(&m.Fragment) && (!m.KeepsLaterLanding || f.Landed == m.Fragment.Landed)
 }
 
 func (f *Fragment) isSameFragment(other *Fragment) bool {

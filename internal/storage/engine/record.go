@@ -162,7 +162,9 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	case protocol.MutationConfirm:
 		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
 	case protocol.MutationDropFragment:
-		return appendFragmentID(buffer, &m.Fragment)
+		if buffer = appendFragmentID(buffer, &m.Fragment); m.KeepsLaterLanding {
+			return diskformat.AppendInstant(buffer, m.Fragment.Landed)
+		}
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
@@ -179,7 +181,9 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 	case protocol.MutationConfirm:
 		m.Confirmed, m.Complete, m.Home = reader.ReadStateID(), reader.ReadBool(), reader.ReadSlot()
 	case protocol.MutationDropFragment:
-		readFragmentID(reader, &m.Fragment)
+		if readFragmentID(reader, &m.Fragment); reader.Len() != 0 {
+			m.KeepsLaterLanding, m.Fragment.Landed = true, reader.ReadInstant()
+		}
 	case protocol.MutationAbstain:
 		m.Abstention = reader.ReadReplicaState()
 	case protocol.MutationForget:

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
@@ -63,6 +64,8 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	}
 	o := newOperation(len(key) + getStateBytes(&mutation.State))
 	o.kind, o.key, o.partition, o.mutation, o.entry = recordMutation, key, partition, *mutation, e
+	// Format 1 cannot record it, and at cluster version 1 no abandoned version lands again.
+	o.mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
 	if isAnswered {
 		// The answer does not depend on the record, so a full queue may drop it.
 		o.isLazy = true
