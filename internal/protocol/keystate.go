@@ -22,7 +22,7 @@ type Fragment struct {
 	IsDamaged bool
 	// Timestamp is the data timestamp of the version, once a commit or a confirm has told it.
 	Timestamp DataTimestamp
-	// Landed is when the last piece arrived, and zero in a damaged fragment.
+	// Landed is when the last piece arrived.
 	Landed   Instant
 	Size     int64
 	Location Location
@@ -219,7 +219,7 @@ func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, 
 func (k *KeyState) markDamaged(damaged *Fragment) (changed bool) {
 	for i := range k.Fragments {
 		if f := &k.Fragments[i]; f.isSameFragment(damaged) && f.Landed == damaged.Landed && !f.IsDamaged {
-			f.IsDamaged, f.Landed, k.Complete = true, Instant{}, k.Complete && !k.isDurable(f)
+			f.IsDamaged, k.Complete = true, k.Complete && !k.isDurable(f)
 			return true
 		}
 	}
