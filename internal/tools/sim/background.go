@@ -74,12 +74,12 @@ func (s *server) recordProgress(progress *recovery.Progress) {
 		c.log("%v recovery step failed: %v", s, progress.Err)
 	}
 	s.isRebuilding = progress.Rebuilding
-	s.hasLostData = s.hasLostData && !s.isCaughtUp()
+	s.updateLostData()
 	c.counters.addIf(progress.AbandonedFragments > 0, "collection: dropped abandoned fragments")
 	c.counters.addIf(progress.AbandonedMarkers > 0, "collection: dropped abandoned markers")
 	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
 	if progress.Joined || progress.Copied {
-		report := protocol.Progress{Epoch: progress.Epoch, Joined: progress.Joined, Copied: progress.Copied}
+		report := *progress
 		c.schedule(c.drawMapDelay(), func() { c.handleReport(s, &report) })
 	}
 }
@@ -96,21 +96,4 @@ func (s *server) storeCursors() {
 		}
 	}
 	s.appendToLog(logEntry{apply: func() { s.editDisk().cursors = cursors }})
-}
-
-// startScrub drops the corrupt fragments of the server after a while.
-func (s *server) startScrub() {
-	c := s.cluster
-	s.startTimer(c.drawScale(100*time.Millisecond, 16*time.Second), func() {
-		s.appendToLog(logEntry{apply: func() {
-			for _, k := range c.keys {
-				for _, f := range s.records[k.index].Fragments {
-					if isCorrupt(c.payloads[f.Location.Offset]) {
-						s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: f})
-						s.faultAt = c.now
-					}
-				}
-			}
-		}})
-	})
 }

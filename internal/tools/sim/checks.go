@@ -60,6 +60,7 @@ func (c *cluster) recordCommitted(k *key, version protocol.Version) {
 		c.fail(CheckVotes, "%s v%d is taken as committed with holder_count=%d", k.name, getRequestID(version.ID), count)
 	}
 	k.committed = version
+	c.checkRedundancy(k, "the commit")
 }
 
 func (c *cluster) countPastHolders(k *key, version protocol.Version) (count int) {
@@ -175,29 +176,6 @@ func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protoc
 	return indexes
 }
 
-// checkRetirement requires that the protocol itself never makes the newest committed version
-// impossible to rebuild.
-func (c *cluster) checkRetirement(s *server, k *key, retired []protocol.Fragment) {
-	dropped := c.findIntact(&protocol.KeyState{Fragments: retired}, k.committed.ID)
-	if _, isHolder := c.assignment.FindSlot(s.node); dropped == 0 || !isHolder || c.getRequest(k.committed.ID).mayBeLost {
-		return
-	}
-	newerCount := 0
-	for slot := range protocol.AllSlots.All() {
-		if c.getHolder(slot).records[k.index].State.ID.Version.Compare(k.committed) > 0 {
-			newerCount++
-		}
-	}
-	if newerCount >= commitQuorum {
-		return
-	}
-	c.counters.add("server: dropped a spare fragment of the committed version")
-	if remaining := c.findStored(k, k.committed.ID); remaining.Count() < dataFragmentCount && (remaining|dropped).Count() >= dataFragmentCount {
-		c.fail(CheckDurability, "%v dropped indexes=%s of committed %s v%d, which leaves indexes=%s",
-			s, formatSlots(dropped), k.name, getRequestID(k.committed.ID), formatSlots(remaining))
-	}
-}
-
 // checkWriteBack requires that sender, which began its work at started, spreads the marker of another's
 // uncommitted version only if 10 of its fragments were intact since then. Only while
 // the write was still landing just before may it count, as the writer does, a fragment that was lost
@@ -208,14 +186,16 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 		return
 	}
 	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
-	var indexes protocol.SlotSet
+	var chunks chunkSet
 	for _, s := range c.servers {
 		for r, isOutdated := s.records[k.index], false; r != nil; r, isOutdated = r.previous, isOutdated || r.since < started {
 			for _, f := range r.Fragments {
-				corruptedAt, isCorrupted := c.corruptedAt[f.Location.Offset]
-				isIntact := !isOutdated && (!isCorrupted || corruptedAt >= started)
-				if f.Version == version.ID && (isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot)) {
-					indexes.Add(f.Index)
+				for stripe := range chunks {
+					corruptedAt, isCorrupted := c.corruptedAt[chunkID{f.Location.Offset, stripe}]
+					isIntact := !isOutdated && (!isCorrupted || corruptedAt >= started)
+					if f.Version == version.ID && (isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot)) {
+						chunks[stripe].Add(f.Index)
+					}
 				}
 			}
 		}
@@ -225,9 +205,11 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 		return
 	}
 	c.counters.addIf(!isRecent, "write-back: spread a verified unfinished version")
-	if indexes.Count() < dataFragmentCount {
-		c.fail(CheckDurability, "%s spreads the marker of %s v%d, which has holder_count=%d and intact indexes=%s",
-			sender, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
+	for _, indexes := range chunks {
+		if indexes.Count() < dataFragmentCount {
+			c.fail(CheckDurability, "%s spreads the marker of %s v%d, which has holder_count=%d and intact indexes=%s",
+				sender, k.name, getRequestID(version.ID), holderCount, formatSlots(indexes))
+		}
 	}
 }
 

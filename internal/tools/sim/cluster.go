@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
@@ -16,7 +17,7 @@ var timing = protocol.Timing{Deadline: protocol.DefaultTiming.Deadline, ReclaimA
 
 const (
 	maxKeyCount    = 3
-	maxServerCount = protocol.SlotCount + 4
+	maxServerCount = protocol.SlotCount + 7
 )
 
 // cluster is the whole state of one run.
@@ -31,10 +32,11 @@ type cluster struct {
 	proxies []*proxy
 	keys    []*key
 
-	// These belong to the control plane. slotEpochs says when each slot last changed its holder.
+	controller controller
+	clusterMap *placement.Map
+	// assignment and move are those of clusterMap. slotEpochs says when each slot last changed its holder.
 	assignment protocol.Assignment
 	move       move
-	mapVersion int
 	slotEpochs [protocol.SlotCount]protocol.Epoch
 
 	tasks, idleTasks []*task
@@ -53,8 +55,8 @@ type cluster struct {
 	requests []*clientRequest
 	// payloads holds the bytes of every stored fragment, by Location.Offset.
 	payloads [][]byte
-	// corruptedAt says when each corrupt payload became so.
-	corruptedAt map[uint32]time.Duration
+	// corruptedAt says when each corrupt chunk became so.
+	corruptedAt map[chunkID]time.Duration
 	// sequence orders calls and returns within one virtual instant.
 	sequence int64
 
@@ -83,11 +85,10 @@ type key struct {
 }
 
 func newCluster(random *rand.Rand, config config, trace io.Writer) *cluster {
-	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, corruptedAt: map[uint32]time.Duration{}}
-	c.assignment.Epoch = 1
-	for slot := range c.assignment.Nodes {
-		c.assignment.Nodes[slot] = protocol.NodeID(slot + 1)
-	}
+	c := &cluster{config: config, random: random, trace: trace, counters: Counters{}, corruptedAt: map[chunkID]time.Duration{}}
+	c.clusterMap = buildMap(protocol.SlotCount + config.spareCount)
+	c.assignment = c.clusterMap.Partitions[0]
+	c.controller.process = process{cluster: c, index: len(c.clusterMap.Nodes) + config.proxyCount, name: "control"}
 	for index := range config.keyCount {
 		c.keys = append(c.keys, &key{index: index, name: string(rune('a' + index))})
 	}

@@ -28,6 +28,10 @@ type config struct {
 	hasTinyPages bool
 	cursorRate   float64
 	maxMapDelay  time.Duration
+	// deadTimeout is 0 if dead servers are never replaced.
+	deadTimeout time.Duration
+	// otherPartitionCount is the number of partitions on other servers, which only answer probes.
+	otherPartitionCount int
 
 	hedgeDelay, maxWallSkew, wallResolution time.Duration
 	hasDrift, rotatesSlots, cachesBytes     bool
@@ -79,10 +83,13 @@ func drawConfig(random *rand.Rand) config {
 		confirmLossRate: drawOne(random, 0.2, 1),
 
 		partition:    protocol.PartitionID(random.IntN(protocol.SlotCount)),
-		spareCount:   drawOne(random, 0, 0, 1, 2, maxServerCount-protocol.SlotCount),
+		spareCount:   drawOne(random, 0, 0, 1, 2, 4, maxServerCount-protocol.SlotCount),
 		hasTinyPages: drawFlag(),
 		cursorRate:   drawOne(random, 0, 0.5, 1),
 		maxMapDelay:  drawOne(random, 10*millisecond, 32*time.Second),
+
+		deadTimeout:         drawOne(random, 0, 2*time.Second, 10*time.Second, 45*time.Second),
+		otherPartitionCount: drawOne(random, 0, 8),
 
 		hedgeDelay:     drawOne(random, millisecond, 10*millisecond, 100*millisecond),
 		maxWallSkew:    drawOne(random, 0, 10*millisecond, 5*time.Minute),
@@ -120,7 +127,12 @@ func drawConfig(random *rand.Rand) config {
 		c.focusOnUnfinishedWrites(random)
 	case 3:
 		c.focusOnMembership(random)
+	case 4:
+		c.focusOnUnfinishedRepair(random)
+	case 5:
+		c.focusOnDamage(random)
 	}
+	c.omitReplacements()
 	return c
 }
 
@@ -145,13 +157,29 @@ func (c *config) focusOnUnfinishedWrites(random *rand.Rand) {
 // focusOnMembership changes epochs during requests, with few servers to spare.
 func (c *config) focusOnMembership(random *rand.Rand) {
 	c.spareCount, c.maxFaultsInRound, c.exceedsTolerance = maxServerCount-protocol.SlotCount, 4, random.IntN(2) == 0
-	c.faultWeights[faultReplacedServers], c.faultWeights[faultMovedSlot], c.faultWeights[faultStoppedServers] = 20, 5, 10
+	c.faultWeights[faultReassignedSlots], c.faultWeights[faultMovedSlot], c.faultWeights[faultStoppedServers] = 20, 5, 10
+}
+
+// focusOnUnfinishedRepair lets the planner move and replace servers while objects lack fragments.
+func (c *config) focusOnUnfinishedRepair(random *rand.Rand) {
+	c.spareCount, c.deadTimeout, c.otherPartitionCount = maxServerCount-protocol.SlotCount, 2*time.Second, 8
+	c.requestsPerRound, c.roundCount, c.maxFaultsInRound, c.exceedsTolerance = drawOne(random, 2, 4), 6, 3, false
+	c.longIdleRate, c.maxIdleTime, c.shortFaultRate = 0.3, 3*timing.Deadline, 0.2
+	for _, kind := range []int{faultStoppedServers, faultLongOutage, faultMovedSlot, faultRetiredServers, faultWipedDisks} {
+		c.faultWeights[kind] = drawOne(random, 5, 20)
+	}
+}
+
+// focusOnDamage damages the stripes of large objects that are seldom overwritten, and fails their reads.
+func (c *config) focusOnDamage(random *rand.Rand) {
+	c.streamsFragments, c.requestsPerRound, c.maxFaultsInRound = true, drawOne(random, 2, 4), 3
+	c.faultWeights[faultCorruption], c.faultWeights[faultReadErrors] = drawOne(random, 0, 20, 20), drawOne(random, 0, 20)
 }
 
 // focusOnLostMarkers makes servers forget commits that are still in flight or have few holders.
 func (c *config) focusOnLostMarkers(random *rand.Rand) {
 	c.keyCount, c.interruptionRate, c.maxFaultsInRound, c.shortFaultRate = 1, 0.6, 4, 1
-	c.faultWeights[drawOne(random, faultWipedDisks, faultOldDisks, faultReplacedServers)] = 20
+	c.faultWeights[drawOne(random, faultWipedDisks, faultOldDisks, faultReassignedSlots)] = 20
 	c.faultWeights[faultMassRestart] = drawOne(random, 0, 10)
 	c.rollbackRate, c.exceedsTolerance = drawOne(random, 0, 0.5), random.IntN(2) == 0
 }

@@ -1,10 +1,27 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 )
+
+const (
+	probeInterval = time.Second
+	probeTimeout  = 3 * time.Second
+)
+
+// controller is the leader of the control plane. Its decisions are those of packages health and placement.
+type controller struct {
+	process
+	liveness      health.Liveness
+	isStepPending bool
+}
 
 // move plans to give slot to destination once it has a copy. The zero move is none.
 type move struct {
@@ -12,20 +29,69 @@ type move struct {
 	destination protocol.NodeID
 }
 
+// buildMap returns a map with one partition, in which node i+1 holds slot i.
+func buildMap(serverCount int) *placement.Map {
+	nodes := make([]placement.Node, serverCount)
+	for index := range nodes {
+		nodes[index] = placement.Node{Name: fmt.Sprint("s", index), Address: fmt.Sprint("s", index, ":1")}
+	}
+	m, err := placement.BuildMap(nodes, 1)
+	if err != nil {
+		panic(err)
+	}
+	for slot := range m.Partitions[0].Nodes {
+		m.Partitions[0].Nodes[slot] = protocol.NodeID(slot + 1)
+	}
+	return m
+}
+
 func (c *cluster) drawMapDelay() time.Duration {
 	return c.drawScale(100*time.Microsecond, c.config.maxMapDelay)
 }
 
-// publishMap sends the assignment and the move to every process, with independent delays.
-func (c *cluster) publishMap() {
-	c.log("control: %+v %+v", c.assignment, c.move)
-	c.mapVersion++
+// updateMap is the only way in which the map changes. Every process gets the result, with independent delays.
+func (c *cluster) updateMap(update func(m *placement.Map)) {
+	m := c.clusterMap.Clone()
+	if update(m); m.HasSameContent(c.clusterMap) || !c.tryLoseHolders(m) {
+		return
+	}
+	m.Version++
+	if err := m.Validate(); err != nil {
+		c.fail(CheckPanic, "the map is invalid: %v", err)
+	}
+	c.countMapChanges(m)
+	for slot, node := range m.Partitions[0].Nodes {
+		if node != c.assignment.Nodes[slot] {
+			c.slotEpochs[slot] = m.Partitions[0].Epoch
+		}
+	}
+	c.clusterMap, c.assignment, c.move = m, m.Partitions[0], move{}
+	for _, planned := range m.Moves {
+		c.move = move{planned.Slot, planned.Destination}
+	}
+	if c.trace != nil {
+		c.log("control: %s", formatMap(m))
+	}
+	for _, k := range c.keys {
+		c.checkRedundancy(k, "a change of the map")
+	}
 	for _, s := range c.servers {
+		s.updateLostData()
 		s.fetchMap()
 	}
-	assignment := c.assignment
 	for _, p := range c.proxies {
-		c.schedule(c.drawMapDelay(), func() { p.learnAssignment(&assignment) })
+		c.schedule(c.drawMapDelay(), func() { p.learnAssignment(&m.Partitions[0]) })
+	}
+	c.wakeController()
+}
+
+func (c *cluster) countMapChanges(m *placement.Map) {
+	next := &m.Partitions[0]
+	c.counters.addIf(c.move != move{} && next.Nodes[c.move.slot] == c.move.destination, "membership: move completed")
+	c.counters.addIf(c.assignment.Joining&^next.Joining != 0, "membership: server joined")
+	c.counters.addIf(c.assignment.History != nil && next.History == nil, "membership: former holders left the map")
+	for slot, node := range c.assignment.Nodes {
+		c.counters.addIf(next.Nodes[slot] != node && m.GetNode(node).State == placement.StateDead, "membership: holder replaced after the dead timeout")
 	}
 }
 
@@ -35,7 +101,7 @@ func (s *server) fetchMap() {
 		return
 	}
 	c := s.cluster
-	assignment, move, version := c.assignment, c.move, c.mapVersion
+	assignment, move, version := c.assignment, c.move, c.clusterMap.Version
 	s.startTimer(c.drawMapDelay(), func() {
 		s.appendToLog(logEntry{apply: func() {
 			if version >= s.knownMapVersion {
@@ -47,58 +113,64 @@ func (s *server) fetchMap() {
 	})
 }
 
-// drawSpare returns a server without a slot, which may have held one before, or nil.
-func (c *cluster) drawSpare() *server {
-	var spares []*server
-	for _, s := range c.servers {
-		if _, isHolder := c.assignment.FindSlot(s.node); !isHolder {
-			spares = append(spares, s)
+// wakeController stands in for the periodic probes, which would keep an idle cluster busy. It must follow
+// every event that changes what a probe finds.
+func (c *cluster) wakeController() {
+	if !c.controller.isStepPending {
+		c.controller.isStepPending = true
+		c.schedule(c.drawScale(time.Millisecond, probeInterval), c.runControllerStep)
+	}
+}
+
+func (c *cluster) runControllerStep() {
+	leader := &c.controller
+	leader.isStepPending = false
+	leader.liveness.Observe(c.addOtherPartitions(c.clusterMap), c.answersProbe, c.now)
+	c.counters.addIf(leader.liveness.IsSuspended(), "membership: a probe suspended replacements")
+	c.updateMap(func(m *placement.Map) { m.Advance(leader.liveness.UpdateNodeStates(m, c.config.deadTimeout)) })
+	// Only these two change the outcome of a later step without an event.
+	awaitsTimer := slices.ContainsFunc(c.servers, func(s *server) bool {
+		mayExpire := c.config.deadTimeout > 0 && !leader.liveness.IsSuspended() && !s.getNode().State.IsLost()
+		return leader.liveness.IsDown(s.node) && (mayExpire || s.pausedUntil > c.now)
+	})
+	if awaitsTimer && !leader.isStepPending {
+		leader.isStepPending = true
+		c.schedule(max(probeInterval, c.config.deadTimeout/10), c.runControllerStep)
+	}
+}
+
+// addOtherPartitions returns m as part of a larger cluster, in which more servers may time out together.
+func (c *cluster) addOtherPartitions(m *placement.Map) *placement.Map {
+	m = m.Clone()
+	for range c.config.otherPartitionCount {
+		var assignment protocol.Assignment
+		for slot := range assignment.Nodes {
+			assignment.Nodes[slot] = protocol.NodeID(len(m.Nodes) + 1)
+			m.Nodes = append(m.Nodes, placement.Node{ID: assignment.Nodes[slot]})
 		}
+		m.Partitions = append(m.Partitions, assignment)
 	}
-	if len(spares) == 0 {
-		return nil
-	}
-	return drawOne(c.random, spares...)
+	return m
 }
 
-func (c *cluster) planMove(slot protocol.Slot, destination *server) {
-	if destination != nil && c.move == (move{}) {
-		c.move = move{slot, destination.node}
-		c.publishMap()
+func (c *cluster) answersProbe(node protocol.NodeID) bool {
+	if int(node) > len(c.servers) {
+		return true
 	}
+	s, leader := c.getServer(node), &c.controller.process
+	return s.isUp && s.pausedUntil < c.now+probeTimeout && !s.cutOff.contains(leader) && !leader.cutOff.contains(&s.process)
 }
 
-// tryChangeHolder gives slot to destination in a new epoch, whether or not the holder still runs.
-// To the data that is the loss of a disk, so it has the same limits.
-func (c *cluster) tryChangeHolder(slot protocol.Slot, destination *server) bool {
-	holder := c.getHolder(slot)
-	if destination == nil || (c.assignment.Joining|1<<slot).Count() > protocol.MaxJoiningSlots || !c.tryLoseDisk(holder, -1) {
-		return false
-	}
-	c.assignment.Epoch++
-	c.assignment.Nodes[slot] = destination.node
-	c.assignment.Joining.Add(slot)
-	c.slotEpochs[slot], c.move = c.assignment.Epoch, move{}
-	holder.hasLostData, destination.hasLostData = false, true
-	c.publishMap()
-	return true
-}
+func (s *server) getNode() *placement.Node { return s.cluster.clusterMap.GetNode(s.node) }
 
-// handleReport completes a join or a move.
-func (c *cluster) handleReport(s *server, report *protocol.Progress) {
-	slot, isHolder := c.assignment.FindSlot(s.node)
-	switch {
-	case report.Epoch != c.assignment.Epoch:
-	case report.Joined && isHolder && c.assignment.Joining.Contains(slot):
-		c.assignment.Joining.Remove(slot)
-		c.counters.add("membership: server joined")
-		c.publishMap()
-	case report.Copied && c.move.destination == s.node && c.assignment.Joining == 0:
-		if c.tryChangeHolder(c.move.slot, s) {
-			c.counters.add("membership: move completed")
-		} else {
-			c.move = move{}
-			c.publishMap()
+// handleReport applies what a recovery step of s has reported.
+func (c *cluster) handleReport(s *server, report *recovery.Progress) {
+	c.updateMap(func(m *placement.Map) {
+		if report.Joined {
+			m.MarkJoined(s.node, 0, report.Epoch)
 		}
-	}
+		if report.Copied {
+			m.MarkCopied(s.node, 0, report.Epoch)
+		}
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"ecstore/internal/placement"
 )
 
 // convergenceTimeout bounds the time from the last fault until no process has anything left to do.
@@ -14,7 +16,11 @@ const convergenceTimeout = 15 * time.Minute
 func (c *cluster) checkFinalState() {
 	c.log("healing")
 	c.config.lossRate, c.config.stragglerRate, c.config.duplicationRate, c.config.evictionRate = 0, 0, 0, 1
-	c.config.exceedsTolerance = false // A planned move can still complete.
+	for _, s := range c.servers {
+		if s.restart(); s.isDestroyed {
+			c.retireServer(s, placement.StateRemoved)
+		}
+	}
 	if c.mayLackQuorum {
 		c.counters.add("end: too few disks left to require convergence")
 		c.runUntil(4*timing.Deadline, nil)
@@ -84,7 +90,7 @@ func (c *cluster) checkConvergence() {
 // findDifference describes a way in which the cluster is not fully repaired, or returns "".
 func (c *cluster) findDifference() string {
 	if c.assignment.Joining != 0 || c.move != (move{}) {
-		return fmt.Sprintf("slots %s are joining, and the move is %+v", formatSlots(c.assignment.Joining), c.move)
+		return "the map is still changing: " + formatMap(c.clusterMap)
 	}
 	for _, s := range c.servers {
 		slot, isHolder := c.assignment.FindSlot(s.node)

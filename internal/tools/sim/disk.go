@@ -69,10 +69,14 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 	if c := s.cluster; partition != s.disk.partition {
 		c.counters.addIf(partition.IsVoter() && !s.disk.partition.IsVoter(), "catch-up: became a voter")
 		if c.trace != nil {
-			c.log("%v is %s: %+v", s, formatReplicaState(partition.ReplicaState), *partition)
+			c.log("%v is %s", s, formatPartition(partition))
 		}
 		s.editDisk().partition = partition
+		s.updateLostData()
 		for _, k := range c.keys {
+			if !k.committed.IsZero() {
+				c.raiseTolerance(c.getRequest(k.committed.ID))
+			}
 			c.checkVoters(k)
 		}
 		s.notifyChange()
@@ -85,10 +89,13 @@ func (s *server) replaceDisk(at time.Duration) {
 	c.log("%v gets its disk of %v", s, at)
 	old, disk := s.disk.findAt(at), s.editDisk()
 	disk.partition, disk.move, disk.cursors, disk.boot, disk.bootEnds = old.partition, old.move, old.cursors, old.boot, old.bootEnds
-	for _, k := range c.keys {
-		s.restoreRecord(k, s.records[k.index].findAt(at))
-	}
-	s.hasLostData = true
+	c.destroyData(s.listDiskLosses(), func() {
+		for _, k := range c.keys {
+			s.restoreRecord(k, s.records[k.index].findAt(at))
+		}
+	})
+	s.hasLostData, s.lossEpoch = true, c.assignment.Epoch
+	s.updateLostData()
 }
 
 // retiredFragment has left its record, and is readable until expiry on the server's clock.
@@ -172,7 +179,7 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 		}
 		c.counters.addIf(mutation.State.IsLive() && mutation.State.ID.Version.Compare(k.reclaimed) < 0, "catch-up: dropped a marker whose tombstone is gone")
 	}
-	s.changeRecord(k, state, mutation.Kind != protocol.MutationConfirm)
+	s.changeRecord(k, state, mutation.Kind != protocol.MutationConfirm && mutation.Kind != protocol.MutationMarkDamaged)
 	if c.trace != nil {
 		c.log("%v stores %s: %s", s, k.name, formatKeyState(&state))
 	}
@@ -181,25 +188,38 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	for _, fragment := range retired {
 		s.retired[k.index] = append(s.retired[k.index], retiredFragment{fragment, now + timing.GetGracePeriod()})
 	}
+	if mutation.Kind == protocol.MutationLand {
+		c.raiseTolerance(c.getRequest(mutation.Fragment.Version))
+	}
 	c.checkRetirement(s, k, retired)
 	if mutation.Kind == protocol.MutationAbstain {
 		c.checkVoters(k)
 	}
 }
 
-// verifyFragments withdraws the corrupt ones among fragments from reply, and returns their versions.
-func (s *server) verifyFragments(fragments []protocol.Fragment, reply *protocol.Reply) (withdrawn []protocol.VersionID) {
+// verifyFragments withdraws the unreadable ones among fragments from reply, and returns their versions.
+func (s *server) verifyFragments(k *key, fragments []protocol.Fragment, reply *protocol.Reply) (withdrawn []protocol.VersionID) {
 	for i := range fragments {
-		if f := &fragments[i]; isCorrupt(s.cluster.payloads[f.Location.Offset]) {
+		if f := &fragments[i]; s.failsVerification(f) {
 			s.cluster.counters.add("server: withdrew a corrupt fragment from a report")
 			withdrawn = append(withdrawn, f.Version)
-			reply.OmitFragment(f)
-			reply.Fragments = slices.DeleteFunc(reply.Fragments, func(data protocol.FragmentData) bool {
-				return f.Version == reply.FragmentVersion && f.Index == data.Index
-			})
+			s.withdrawFragment(k, f, reply)
 		}
 	}
 	return withdrawn
+}
+
+func (s *server) withdrawFragment(k *key, f *protocol.Fragment, reply *protocol.Reply) {
+	reply.OmitFragment(f)
+	reply.Fragments = slices.DeleteFunc(reply.Fragments, func(data protocol.FragmentData) bool {
+		return f.Version == reply.FragmentVersion && f.Index == data.Index
+	})
+	if s.hasReadErrors {
+		s.faultAt = s.cluster.now
+	}
+	if !s.cluster.isScrubDisabled {
+		s.markDamaged(k, *f)
+	}
 }
 
 // readFragments adds to reply every readable fragment of version, each index once.
@@ -207,6 +227,10 @@ func (s *server) readFragments(k *key, version protocol.VersionID, reply *protoc
 	var indexes protocol.SlotSet
 	addFragment := func(f *protocol.Fragment) bool {
 		if f.Version != version || indexes.Contains(f.Index) {
+			return false
+		}
+		if s.hasReadErrors {
+			s.withdrawFragment(k, f, reply)
 			return false
 		}
 		indexes.Add(f.Index)

@@ -143,12 +143,18 @@ func TestCollectionBetweenLandAndCommit(t *testing.T) {
 	}
 }
 
-// loseFragments corrupts the fragments on slots, and waits until the scrub has dropped them.
+func (s *server) corruptFragments(k *key, matches func(*protocol.Fragment) bool) {
+	s.corruptStripes(k, allStripes, matches)
+}
+
+// loseFragments destroys the fragments on slots, and leaves their markers.
 func (s *script) loseFragments(slots protocol.SlotSet) {
-	s.forEachHolder(slots, func(holder *server) { holder.corruptFragments(s.key, func(*protocol.Fragment) bool { return true }) })
-	s.waitUntil("the fragments are dropped", func() bool {
-		return slots&s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) > 0 }) == 0
+	s.forEachHolder(slots, func(holder *server) {
+		state := holder.records[0].KeyState
+		state.Fragments, state.Complete = nil, false
+		s.destroyData(holder.listDiskLosses(), func() { holder.changeRecord(s.key, state, true) })
 	})
+	s.wait(recentWriteAge)
 }
 
 func TestRebuildAmongThreeMetadataTimestamps(t *testing.T) {

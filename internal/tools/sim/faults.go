@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
@@ -17,8 +21,12 @@ const (
 	faultMassRestart
 	faultWipedDisks
 	faultOldDisks
-	faultReplacedServers
+	faultDestroyedServer
+	faultLongOutage
+	faultReassignedSlots
+	faultRetiredServers
 	faultMovedSlot
+	faultNewLeader
 	faultLag
 	faultFullDisks
 	faultCutLinks
@@ -28,6 +36,7 @@ const (
 	faultCrashedProxy
 	faultWallClockStep
 	faultCorruption
+	faultReadErrors
 	faultKindCount
 )
 
@@ -48,14 +57,41 @@ var faults = [faultKindCount]fault{
 		}
 		return c.replaceDisks(at)
 	}},
-	faultReplacedServers: {"fault: servers replaced", func(c *cluster) func() {
-		for slot := range c.drawSlots(1 + c.random.IntN(3)).All() {
-			c.tryChangeHolder(slot, c.drawSpare())
+	faultDestroyedServer: {"fault: server destroyed for good", func(c *cluster) func() {
+		s := c.drawServers(1)[0]
+		if s.crash(c.drawChance(0.5)); c.canRetire(s) && c.tryLoseDisk(s, -1) {
+			s.replaceDisk(-1)
+			s.isDestroyed = true
+		}
+		return s.restart
+	}},
+	faultLongOutage: {"fault: outage longer than the dead timeout and the reclaim age", func(c *cluster) func() {
+		restart := c.stopServers(c.drawGroup(), nil)
+		c.schedule(max(c.config.deadTimeout, timing.ReclaimAge)+c.drawDuration(time.Second, timing.ReclaimAge), restart)
+		return nil
+	}},
+	faultReassignedSlots: {"fault: slots reassigned regardless of liveness", func(c *cluster) func() {
+		for range 1 + c.random.IntN(3) {
+			slots := cmp.Or(drawOne(c.random, c.assignment.Joining, 0), protocol.AllSlots)
+			c.tryChangeHolder(drawOne(c.random, slices.Collect(slots.All())...), c.drawSpare())
 		}
 		return nil
 	}},
-	faultMovedSlot: {"fault: slot moved", func(c *cluster) func() {
-		c.planMove(c.drawSlots(1).GetLowest(), c.drawSpare())
+	faultRetiredServers: {"fault: servers drained or removed", func(c *cluster) func() {
+		for _, s := range c.drawServers(drawOne(c.random, 1, 1, 2, 3)) {
+			c.retireServer(s, drawOne(c.random, placement.StateDraining, placement.StateRemoved))
+		}
+		return nil
+	}},
+	faultMovedSlot: {"fault: load unbalanced", func(c *cluster) func() {
+		if destination := c.drawSpare(); destination != nil {
+			c.unbalanceLoad(c.getHolder(c.drawSlots(1).GetLowest()), destination)
+		}
+		return nil
+	}},
+	faultNewLeader: {"fault: control plane elected a new leader", func(c *cluster) func() {
+		c.controller.liveness = health.Liveness{}
+		c.wakeController()
 		return nil
 	}},
 	faultLag: {"fault: servers lagged", func(c *cluster) func() {
@@ -74,6 +110,7 @@ var faults = [faultKindCount]fault{
 		for _, s := range c.drawGroup() {
 			s.pause(c.drawPause())
 		}
+		c.wakeController()
 		return nil
 	}},
 	faultStalledFsyncs: {"fault: fsyncs stalled", func(c *cluster) func() {
@@ -98,19 +135,9 @@ var faults = [faultKindCount]fault{
 		drawOne(c.random, c.proxies...).wallSkew = c.drawDuration(-time.Hour, time.Hour)
 		return nil
 	}},
-	faultCorruption: {"fault: fragments corrupted", func(c *cluster) func() {
-		k, sparesCommitted := drawOne(c.random, c.keys...), c.drawChance(0.3)
-		for _, s := range c.drawGroup() {
-			if c.tryLoseFragments(s, func(other *key) *protocol.KeyState {
-				if other == k {
-					return new(protocol.KeyState)
-				}
-				return &s.records[other.index].KeyState
-			}) {
-				s.corruptFragments(k, func(f *protocol.Fragment) bool { return !sparesCommitted || f.Version != k.committed.ID })
-			}
-		}
-		return nil
+	faultCorruption: {"fault: fragments corrupted", (*cluster).corruptServers},
+	faultReadErrors: {"fault: transient read errors", func(c *cluster) func() {
+		return c.toggleServers("read errors", (*server).setReadErrors)
 	}},
 }
 
@@ -124,12 +151,16 @@ func (c *cluster) drawGroup() []*server {
 	return c.drawServers(drawOne(c.random, 1, 1, 2, 2, 3, 3, 4, 4, 5))
 }
 
+// drawServers returns holders, former holders and the destination of the move.
 func (c *cluster) drawServers(count int) (servers []*server) {
 	for slot := range c.drawSlots(count).All() {
 		servers = append(servers, c.getHolder(slot))
 	}
-	if destination := c.move.destination; destination != 0 && c.drawChance(0.3) {
-		servers[0] = c.getServer(destination)
+	others := append([]protocol.NodeID{c.move.destination}, c.assignment.GetFormerHolders()...)
+	for _, node := range others {
+		if node != 0 && c.drawChance(0.3) {
+			servers[c.random.IntN(count)] = c.getServer(node)
+		}
 	}
 	return servers
 }
@@ -164,16 +195,19 @@ func (c *cluster) toggleServers(name string, set func(s *server, isOn bool)) (en
 		for _, s := range servers {
 			set(s, isOn)
 		}
+		c.wakeController()
 	}
 	setAll(true)
 	return func() { setAll(false) }
 }
 
-// cutLinks separates a few servers from one proxy or from everybody, in one direction or both.
+// cutLinks separates a few servers from one proxy, the control plane or everybody, in one direction or both.
 func (c *cluster) cutLinks() func() {
 	peers := []*process{&drawOne(c.random, c.proxies...).process}
 	if c.drawChance(0.4) {
 		peers = c.getProcesses()
+	} else if c.drawChance(0.3) {
+		peers = []*process{&c.controller.process}
 	}
 	direction := drawOne(c.random, "in", "out", "both")
 	return c.toggleServers("cut "+direction, func(s *server, isOn bool) {
@@ -195,18 +229,5 @@ func (c *cluster) getProcesses() (processes []*process) {
 	for _, p := range c.proxies {
 		processes = append(processes, &p.process)
 	}
-	return processes
-}
-
-func (s *server) corruptFragments(k *key, matches func(*protocol.Fragment) bool) {
-	c := s.cluster
-	c.log("%v has corrupt fragments of %s", s, k.name)
-	for _, f := range s.records[k.index].Fragments {
-		if offset := f.Location.Offset; matches(&f) && !isCorrupt(c.payloads[offset]) {
-			c.payloads[offset], c.corruptedAt[offset] = corruptPayload, c.now
-		}
-	}
-	if s.faultAt = c.now; s.isUp && !c.isScrubDisabled {
-		s.startScrub()
-	}
+	return append(processes, &c.controller.process)
 }

@@ -5,12 +5,40 @@ import (
 	"slices"
 	"strings"
 
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
 // The trace names a version by the ID of the request that wrote it.
 
 func formatSlots(slots protocol.SlotSet) string { return fmt.Sprint(slices.Collect(slots.All())) }
+
+func formatMap(m *placement.Map) string {
+	a := &m.Partitions[0]
+	formatNodes := func(nodes ...protocol.NodeID) (names []string) {
+		for _, node := range nodes {
+			names = append(names, m.GetNode(node).Name)
+		}
+		return names
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "epoch=%d holders=%v joining=%s former=%v", a.Epoch, formatNodes(a.Nodes[:]...), formatSlots(a.Joining), formatNodes(a.GetFormerHolders()...))
+	for _, move := range m.Moves {
+		fmt.Fprintf(&text, " move=%d->%s copied=%t", move.Slot, m.GetNode(move.Destination).Name, move.Copied)
+	}
+	for _, node := range m.Nodes {
+		if node.State != placement.StateActive {
+			fmt.Fprintf(&text, " %s=%v", node.Name, node.State)
+		}
+	}
+	return text.String()
+}
+
+func formatPartition(p *protocol.Partition) string {
+	fields := *p
+	fields.Assignment.History = nil // Its address differs between runs.
+	return fmt.Sprintf("%s: %+v %+v", formatReplicaState(p.ReplicaState), fields, p.Assignment.History)
+}
 
 func formatStateID(id *protocol.StateID) string {
 	if id.Version.IsZero() {
@@ -43,6 +71,9 @@ func formatKeyState(state *protocol.KeyState) string {
 	}
 	for _, f := range state.Fragments {
 		fmt.Fprintf(&text, " v%d/%d", getRequestID(f.Version), f.Index)
+		if f.IsDamaged {
+			text.WriteString("(damaged)")
+		}
 	}
 	return text.String()
 }

@@ -233,7 +233,7 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []recov
 
 // fetchSources routes one slot of a driver to each source, so it asks SlotCount sources at a time.
 func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Rebuild) error {
-	fetch := &fragmentFetch{decoder: decoder{cluster: h.cluster}, rebuild: rebuild}
+	fetch := &fragmentFetch{cluster: h.cluster, rebuild: rebuild}
 	for fetch.sources = range slices.Chunk(rebuild.Sources, protocol.SlotCount) {
 		routing := *assignment
 		for slot, source := range fetch.sources {
@@ -252,7 +252,8 @@ func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Re
 
 // fragmentFetch is the Operation that collects the sources of one Rebuild.
 type fragmentFetch struct {
-	decoder
+	cluster *cluster
+	chunks  chunkSet
 	route   protocol.Route
 	rebuild *recovery.Rebuild
 	// sources is indexed by the slots of route.
@@ -272,9 +273,12 @@ func (f *fragmentFetch) Start() {
 
 func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *protocol.Reply) {
 	f.pending.Remove(slot)
-	for i := range reply.Fragments {
-		if (f.sources[slot].Indexes &^ f.getIndexes()).Contains(reply.Fragments[i].Index) {
-			f.AcceptFragment(slot, &f.rebuild.State, &reply.Fragments[i])
+	for _, fragment := range reply.Fragments {
+		if !hasIdentity(fragment.Data, f.rebuild.State.ID.Version.ID, fragment.Index) {
+			f.cluster.fail(CheckBytes, "source %d gave a rebuild data=%x as index=%d", slot, fragment.Data, fragment.Index)
+		}
+		if f.sources[slot].Indexes.Contains(fragment.Index) {
+			f.chunks.addFragment(fragment.Index, fragment.Data)
 		}
 	}
 }
@@ -287,16 +291,14 @@ func (f *fragmentFetch) HandleTimer(timer protocol.Timer) {
 	}
 }
 
-func (f *fragmentFetch) getIndexes() protocol.SlotSet {
-	return f.received[f.rebuild.State.ID.Version.ID]
-}
-
 func (f *fragmentFetch) IsDone() bool     { return f.pending == 0 || f.Err() == nil }
 func (f *fragmentFetch) IsFinished() bool { return f.IsDone() }
 
 func (f *fragmentFetch) Err() error {
-	if indexes := f.getIndexes(); indexes.Contains(f.rebuild.Index) && !f.rebuild.VerifyOnly || indexes.Count() >= dataFragmentCount {
-		return nil
+	for _, indexes := range f.chunks {
+		if canCopy := indexes.Contains(f.rebuild.Index) && !f.rebuild.VerifyOnly; !canCopy && indexes.Count() < dataFragmentCount {
+			return protocol.ErrFewFragments
+		}
 	}
-	return protocol.ErrFewFragments
+	return nil
 }

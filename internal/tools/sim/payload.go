@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"ecstore/internal/protocol"
 )
@@ -16,19 +17,68 @@ func (c *cluster) drawVersionID(requestID int) (id protocol.VersionID) {
 // getRequestID returns the ID of the request that wrote version, or 0 for the zero version.
 func getRequestID(version protocol.VersionID) int { return int(binary.BigEndian.Uint64(version[8:])) }
 
-// encodeFragment stands in for the erasure code: the bytes of a fragment are its identity, so that
-// a fragment stored or decoded under another identity is noticed.
-func encodeFragment(version protocol.VersionID, index protocol.Slot) []byte {
-	return append(append(make([]byte, 0, len(version)+1), version[:]...), byte(index))
+// stripeCount is the number of chunks in a fragment. Those of a small object are only damaged together.
+const stripeCount = 3
+
+// stripeSet is a set of the stripes of one fragment.
+type stripeSet uint8
+
+const allStripes stripeSet = 1<<stripeCount - 1
+
+func (s stripeSet) contains(stripe int) bool { return s>>stripe&1 != 0 }
+
+// chunkID names one stripe of the payload at offset.
+type chunkID struct {
+	offset uint32
+	stripe int
 }
 
-// corruptPayload fails every checksum.
-var corruptPayload = []byte("corrupt")
+// chunkSet holds the fragment indexes with an intact chunk, by stripe.
+type chunkSet [stripeCount]protocol.SlotSet
 
-func isCorrupt(data []byte) bool { return string(data) == string(corruptPayload) }
+func (s *chunkSet) addFragment(index protocol.Slot, data []byte) {
+	for stripe := range s {
+		if !getDamage(data).contains(stripe) {
+			s[stripe].Add(index)
+		}
+	}
+}
+
+// encodeFragment stands in for the erasure code: the bytes of a fragment are its identity, so that
+// a fragment stored or decoded under another identity is noticed. The last byte is for getDamage.
+func encodeFragment(version protocol.VersionID, index protocol.Slot) []byte {
+	return append(append(make([]byte, 0, len(version)+2), version[:]...), byte(index), 0)
+}
+
+// getDamage returns the stripes whose chunks fail their checksums. An opened stream has no data, and shows none.
+func getDamage(data []byte) stripeSet {
+	if data == nil {
+		return 0
+	}
+	return stripeSet(data[len(data)-1])
+}
+
+// addDamage returns a copy of data in which stripes are damaged too.
+func addDamage(data []byte, stripes stripeSet) []byte {
+	data = slices.Clone(data)
+	data[len(data)-1] |= byte(stripes)
+	return data
+}
+
+func isCorrupt(data []byte) bool { return getDamage(data) != 0 }
 
 func hasIdentity(data []byte, version protocol.VersionID, index protocol.Slot) bool {
-	return len(data) == len(version)+1 && protocol.VersionID(data) == version && data[len(version)] == byte(index)
+	return len(data) == len(version)+2 && protocol.VersionID(data) == version && data[len(version)] == byte(index)
+}
+
+// findChunks returns the intact chunks of version in state.
+func (c *cluster) findChunks(state *protocol.KeyState, version protocol.VersionID) (chunks chunkSet) {
+	for i := range state.Fragments {
+		if f := &state.Fragments[i]; f.Version == version {
+			chunks.addFragment(f.Index, c.payloads[f.Location.Offset])
+		}
+	}
+	return chunks
 }
 
 // findIntact returns the indexes of version in state that pass their checksums.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
@@ -22,6 +23,10 @@ func (s *script) removeHolder(slot protocol.Slot) *server {
 	require.True(s.t, s.tryChangeHolder(slot, s.servers[14]))
 	s.settle()
 	return former
+}
+
+func (s *script) planMove(slot protocol.Slot, destination *server) {
+	s.updateMap(func(m *placement.Map) { m.Moves = []placement.Move{{Slot: slot, Destination: destination.node}} })
 }
 
 func TestCopyKeepsFragmentOfEarlierAssignmentPeriod(t *testing.T) {

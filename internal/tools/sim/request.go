@@ -84,9 +84,9 @@ type clientRequest struct {
 	landBoots         [protocol.SlotCount]protocol.BootID
 	// landedAt is the last time at which a server stored a fragment of a PUT.
 	landedAt time.Duration
-	// lossCount is the number of faults that have destroyed fragments of a PUT.
-	lossCount int
-	// mayBeLost says that they destroyed more than the protocol tolerates.
+	// toleratedLosses is the number of further servers whose chunks each stripe of a PUT must be able to lose.
+	toleratedLosses [stripeCount]int
+	// mayBeLost says that faults have destroyed more than that.
 	mayBeLost bool
 	// reportedVersions has the versions in all replies.
 	reportedVersions []protocol.VersionID
@@ -136,6 +136,9 @@ func (r *clientRequest) formatOutcome() string {
 // newRequest returns a request that proxy.startRequest has yet to send.
 func (c *cluster) newRequest(kind requestKind, k *key) *clientRequest {
 	r := &clientRequest{decoder: decoder{cluster: c}, id: len(c.requests) + 1, kind: kind, key: k}
+	for stripe := range r.toleratedLosses {
+		r.toleratedLosses[stripe] = landingTolerance
+	}
 	c.requests = append(c.requests, r)
 	return r
 }

@@ -17,14 +17,18 @@ type server struct {
 
 	disk *diskHeader
 	// records is indexed by key.
-	records      []*record
-	stalledUntil time.Duration
-	isDiskFull   bool
+	records       []*record
+	stalledUntil  time.Duration
+	isDiskFull    bool
+	hasReadErrors bool
+	// isDestroyed says that the server never starts again.
+	isDestroyed bool
 
 	// faultAt is the last time at which the server stopped, started or lost a fragment.
 	faultAt time.Duration
-	// hasLostData is set until the server has caught up on every key.
+	// hasLostData is set from the loss of a disk, in lossEpoch, until nothing relies on what it had.
 	hasLostData bool
+	lossEpoch   protocol.Epoch
 }
 
 // memory is what a server loses in a crash.
@@ -38,7 +42,7 @@ type memory struct {
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
 
-	knownMapVersion int
+	knownMapVersion uint64
 
 	changeHistory               recovery.ChangeHistory
 	changeCount                 int
@@ -73,7 +77,7 @@ func (s *server) start(partition *protocol.Partition) {
 }
 
 func (s *server) restart() {
-	if s.isUp {
+	if s.isUp || s.isDestroyed {
 		return
 	}
 	s.cluster.log("%v restarts", s)
@@ -84,6 +88,7 @@ func (s *server) restart() {
 	s.start(partition)
 	s.fetchMap()
 	s.startScrub()
+	s.cluster.wakeController()
 }
 
 func (s *server) crash(isSilent bool) {
@@ -94,6 +99,7 @@ func (s *server) crash(isSilent bool) {
 	c.log("%v crashes, silent=%t", s, isSilent)
 	s.halt(isSilent)
 	s.loseUnsyncedChanges()
+	c.wakeController()
 	for _, call := range s.waiting {
 		if !isSilent {
 			c.schedule(c.config.baseLatency, call.refuse)
@@ -178,7 +184,7 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, version, reply)
 		}
-		withdrawn := s.verifyFragments(state.SelectUnverified(nil, request, reply), reply)
+		withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)
 		call.hasFailedProbe = request.Verify && slices.Contains(withdrawn, request.Known.Version.ID)
 		if s.cluster.config.streamsFragments && call.driver.opensStreams {
 			for i := range reply.Fragments {

@@ -41,8 +41,10 @@ func TestSeedsPass(t *testing.T) {
 		"membership: operation followed a new epoch", "write: committed a multipart part",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
-	for _, f := range faults {
-		expected = append(expected, f.name)
+	for kind, f := range faults {
+		if kind != faultDestroyedServer && kind != faultRetiredServers {
+			expected = append(expected, f.name)
+		}
 	}
 	for _, name := range expected {
 		require.Positive(t, summary.Counters[name], name)

@@ -7,98 +7,121 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// The functions in this file keep destructive faults within what the protocol promises to survive,
-// so that every loss of data is a defect.
+// The functions in this file keep the faults that destroy data within what the protocol promises to
+// survive, so that every loss is a defect. No other fault, and no decision of the system, is limited.
 
-// tryLoseDisk reports whether s may go back to its disk of time at, or to an empty one if at is
-// negative, and if so accounts for the loss.
+// tryLoseDisk reports whether s may go back to its disk of time at, or to an empty one if at is negative.
 func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
-	staleCount, emptyCount := 0, 0
-	for slot := range protocol.AllSlots.All() {
-		holder, diskTime := c.getHolder(slot), c.now
-		if holder == s {
-			diskTime = at
-		}
-		isEmpty := c.assignment.Joining.Contains(slot) || holder.isEmptyAt(slot, diskTime)
-		if isEmpty {
-			emptyCount++
-		}
-		if isEmpty || holder.hasLostData || holder == s {
-			staleCount++
+	stale := c.findServers(func(other *server) bool { return other.hasLostData || other == s })
+	var empty protocol.SlotSet
+	for slot := range (protocol.AllSlots &^ c.assignment.Joining).All() {
+		if holder := c.getHolder(slot); holder == s && s.isEmptyAt(slot, at) || holder != s && holder.isEmptyAt(slot, c.now) {
+			empty.Add(slot)
 		}
 	}
-	// Catch-up is certain only while commitQuorum servers count as having a disk.
-	mayLackQuorum := emptyCount > protocol.SlotCount-commitQuorum
-	if slot, isHolder := c.assignment.FindSlot(s.node); isHolder && !s.heldSlotAt(slot, at) {
-		at = -1 // The server drops what it has from before its assignment period, unless it learns the map first.
+	for _, other := range stale {
+		empty |= other.findAnsweredSlot() & c.assignment.Joining
 	}
-	if staleCount > maxStaleServers || mayLackQuorum && !c.config.exceedsTolerance ||
-		!c.tryLoseFragments(s, func(k *key) *protocol.KeyState { return &s.records[k.index].findAt(at).KeyState }) {
+	// Catch-up is certain only while commitQuorum slots have their disks.
+	mayLackQuorum := empty.Count() > protocol.SlotCount-commitQuorum
+	if len(stale) > maxStaleServers || !c.config.exceedsTolerance && (mayLackQuorum || !isTolerated(s.listDiskLosses())) {
 		return false
 	}
 	c.mayLackQuorum = c.mayLackQuorum || mayLackQuorum
-	c.hasReachedStaleLimit = c.hasReachedStaleLimit || staleCount == maxStaleServers
+	c.hasReachedStaleLimit = c.hasReachedStaleLimit || len(stale) == maxStaleServers
 	return true
 }
 
-// heldSlotAt reports whether the disk of time at is from the server's present assignment period of slot.
-func (s *server) heldSlotAt(slot protocol.Slot, at time.Duration) bool {
-	p := s.disk.findAt(at).partition
-	return p != nil && p.IsHolder && p.Slot == slot && p.Assignment.Epoch >= s.cluster.slotEpochs[slot]
+// findAnsweredSlot returns the slot, if any, that relies on the acknowledgements of s.
+func (s *server) findAnsweredSlot() protocol.SlotSet {
+	if slot, isHolder := s.cluster.assignment.FindSlot(s.node); isHolder {
+		return 1 << slot
+	}
+	if predecessor, isPredecessor := s.cluster.assignment.FindPredecessor(s.node); isPredecessor {
+		return 1 << predecessor.Slot
+	}
+	return 0
+}
+
+// updateLostData clears hasLostData once s has stored the epoch of its loss again, and has caught up or
+// is no longer relied on.
+func (s *server) updateLostData() {
+	p := s.disk.partition
+	hasEpoch := p == nil || p.Assignment.Epoch >= s.lossEpoch
+	s.hasLostData = s.hasLostData && !(hasEpoch && (s.isCaughtUp() || s.findAnsweredSlot() == 0))
 }
 
 // isEmptyAt reports whether the disk of time at counts as empty for some key of slot.
 func (s *server) isEmptyAt(slot protocol.Slot, at time.Duration) bool {
-	return !s.heldSlotAt(slot, at) || s.disk.findAt(at).partition.ReplicaState > protocol.ReplicaStale ||
+	p := s.disk.findAt(at).partition
+	heldSlot := p != nil && p.IsHolder && p.Slot == slot && p.Assignment.Epoch >= s.cluster.slotEpochs[slot]
+	return !heldSlot || p.ReplicaState > protocol.ReplicaStale ||
 		slices.ContainsFunc(s.records, func(r *record) bool { return r.findAt(at).Abstention > protocol.ReplicaStale })
 }
 
-// tryLoseFragments reports whether s may be left with getRemaining of each key, and if so accounts
-// for the loss. Each version that is or may yet become the current one must stay rebuildable,
-// unless the run exceeds the tolerance on purpose.
-func (c *cluster) tryLoseFragments(s *server, getRemaining func(*key) *protocol.KeyState) bool {
-	var affected []*clientRequest
-	for _, k := range c.keys {
-		for _, put := range k.history {
-			isLanding := !put.isCommitSent && put.outcome == outcomePending
-			if put.kind != requestPut || !isLanding && (!put.isCommitSent || put.version.Compare(k.committed) < 0) {
-				continue
-			}
-			// Fragments may still be on their way, so s need not hold one yet.
-			affected = append(affected, put)
-			if isLanding && put.lossCount < 2 || c.countDependable(k, put.version.ID, s, getRemaining(k)) >= dataFragmentCount {
-				continue
-			}
-			if !isLanding && c.findStored(k, put.version.ID) == 0 {
-				continue // The version was abandoned and collected.
-			}
-			if !c.config.exceedsTolerance {
-				return false
-			}
-			k.mayBeUnreadable, put.mayBeLost = true, true
-		}
-	}
-	for _, put := range affected {
-		put.lossCount++
-	}
-	return true
+// loss is the destruction of some stripes of the fragments that one server has of a PUT.
+type loss struct {
+	put     *clientRequest
+	stripes stripeSet
 }
 
-// countDependable counts the intact indexes of version if changed held remaining instead. A slot
-// that has lost its home fragment counts as a loss even if a handoff fragment has the same index,
-// because that one is dropped once every slot has reported its own.
-func (c *cluster) countDependable(k *key, version protocol.VersionID, changed *server, remaining *protocol.KeyState) int {
-	var indexes, lostHomes protocol.SlotSet
-	for slot := range protocol.AllSlots.All() {
-		s := c.getHolder(slot)
-		intact := c.findIntact(&s.records[k.index].KeyState, version)
-		if s == changed {
-			intact &= c.findIntact(remaining, version)
+func matchAnyFragment(*protocol.Fragment) bool { return true }
+
+// listLosses returns what destroying stripes of the matching fragments of k on s would cost.
+func (s *server) listLosses(k *key, stripes stripeSet, matches func(*protocol.Fragment) bool) (losses []loss) {
+	c := s.cluster
+	for _, put := range k.history {
+		var destroyed stripeSet
+		for _, f := range s.records[k.index].Fragments {
+			if f.Version == put.version.ID && matches(&f) {
+				destroyed |= stripes &^ getDamage(c.payloads[f.Location.Offset])
+			}
 		}
-		hadHome := s.records[k.index].findLatest(func(r *record) bool { return r.GetHeld(version).Contains(slot) }) != nil
-		if indexes |= intact; !intact.Contains(slot) && (hadHome || c.assignment.Joining.Contains(slot)) {
-			lostHomes.Add(slot)
+		if destroyed != 0 && put.mayBecomeCurrent() {
+			losses = append(losses, loss{put, destroyed})
 		}
 	}
-	return min(indexes.Count(), protocol.SlotCount-lostHomes.Count())
+	return losses
+}
+
+func (s *server) listDiskLosses() (losses []loss) {
+	for _, k := range s.cluster.keys {
+		losses = append(losses, s.listLosses(k, allStripes, matchAnyFragment)...)
+	}
+	return losses
+}
+
+// mayBecomeCurrent reports whether the version of a PUT is, or may yet be, the newest committed one.
+func (r *clientRequest) mayBecomeCurrent() bool {
+	if r.isCommitSent {
+		return r.version.Compare(r.key.committed) >= 0
+	}
+	return r.outcome == outcomePending
+}
+
+func (l loss) exceedsTolerance() bool {
+	for stripe, count := range l.put.toleratedLosses {
+		if l.stripes.contains(stripe) && count <= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func isTolerated(losses []loss) bool { return !slices.ContainsFunc(losses, loss.exceedsTolerance) }
+
+// destroyData calls destroy, and charges losses, its cost, to the tolerated ones.
+func (c *cluster) destroyData(losses []loss, destroy func()) {
+	destroy()
+	for _, l := range losses {
+		if l.exceedsTolerance() {
+			l.put.key.mayBeUnreadable, l.put.mayBeLost = true, true
+		}
+		for stripe := range l.put.toleratedLosses {
+			if l.stripes.contains(stripe) {
+				l.put.toleratedLosses[stripe]--
+			}
+		}
+		c.raiseTolerance(l.put)
+	}
 }

@@ -19,10 +19,17 @@ func (s *script) corrupt(put *clientRequest, slots protocol.SlotSet) {
 	})
 }
 
-// waitForScrub returns when slots have dropped their corrupt fragments of put.
+// waitForScrub returns when slots have found their corrupt fragments of put, and removes those.
 func (s *script) waitForScrub(put *clientRequest, slots protocol.SlotSet) {
-	s.waitUntil("the fragments are dropped", func() bool {
+	s.waitUntil("the fragments are marked", func() bool {
 		return slots&s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.getHeld(put) != 0 }) == 0
+	})
+	s.forEachHolder(slots, func(holder *server) {
+		for _, f := range holder.records[0].Fragments {
+			if f.Version == put.version.ID {
+				holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: f})
+			}
+		}
 	})
 }
 
