@@ -12,14 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
-	"ecstore/internal/protocol"
 )
 
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, add and remove storage servers",
 		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeReplaceCommand(),
-		newNodeWaitCommand(), newOKToStopCommand(), newDeadTimeoutCommand())
+		newNodeWaitCommand(), newOKToStopCommand(), newSafeToDestroyCommand(), newDeadTimeoutCommand())
 }
 
 var completeNodeNames = completeNodeField(func(node placement.Node) string { return node.Name })
@@ -41,28 +41,30 @@ func completeNodeField(getValue func(placement.Node) string) cobra.CompletionFun
 
 func newNodeListCommand() *cobra.Command {
 	return newOperatorCommand("list", "List the storage servers", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		health, err := s.ReadHealth(ctx)
+		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{})
 		if err != nil {
 			return err
 		}
-		return s.printResult(health.Nodes, func(w io.Writer) { writeNodeTable(w, health.Nodes) })
+		return s.printResult(answer.Nodes, func(w io.Writer) { writeNodeTable(w, answer.Nodes) })
 	})
 }
 
-func writeNodeTable(w io.Writer, nodes []control.NodeHealth) {
-	fmt.Fprintln(w, "NAME\tADDRESS\tZONE\tRACK\tHOST\tWEIGHT\tSTATE\tSLOTS\tUP\tVOTER\tUNSETTLED\tLIVE\tDISK")
+func writeNodeTable(w io.Writer, nodes []health.Node) {
+	fmt.Fprintln(w, "NAME\tADDRESS\tZONE\tRACK\tHOST\tWEIGHT\tSTATE\tSLOTS\tUP\tVOTER\tUNSETTLED\tLIVE\tDISK\tCONDITION")
 	for _, node := range nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%d\t", node.Name, node.Address,
-			cmp.Or(node.Zone, "-"), cmp.Or(node.Rack, "-"), cmp.Or(node.Host, "-"), node.Weight, node.State, node.Slots)
-		switch status := node.Status; {
-		case status != nil:
-			fmt.Fprintf(w, "yes\t%d/%d\t%d\t%s\t%s\n", status.VoterPartitions, status.Partitions, status.UnsettledKeys,
+			cmp.Or(node.Zone, "-"), cmp.Or(node.Rack, "-"), cmp.Or(node.GetHost(), "-"), node.Weight, node.State, node.Slots)
+		isUp := map[health.Condition]string{health.ConditionDown: "no", health.ConditionUnused: "-"}[node.Condition]
+		figures := "-\t-\t-\t-"
+		if status := node.Status; status != nil {
+			figures = fmt.Sprintf("%d/%d\t%d\t%s\t%s", status.VoterPartitions, status.Partitions, status.UnsettledKeys,
 				formatBytes(status.LiveBytes), formatBytes(status.DiskBytes))
-		case node.Error != "":
-			fmt.Fprintln(w, "no\t-\t-\t-\t-")
-		default:
-			fmt.Fprintln(w, "-\t-\t-\t-\t-")
 		}
+		fmt.Fprintf(w, "%s\t%s\t%s", cmp.Or(isUp, "yes"), figures, node.Condition)
+		if node.Error != "" {
+			fmt.Fprintf(w, ": %q", node.Error)
+		}
+		fmt.Fprintln(w)
 	}
 }
 
@@ -92,17 +94,14 @@ func newNodeWaitCommand() *cobra.Command {
 }
 
 func waitForMembership(ctx context.Context, s *operatorSession, _ []string) error {
-	var m *placement.Map
-	err := s.waitWithProgress(ctx, "Moving slots", func() (_ int64, err error) {
-		if m, err = s.ReadMap(ctx); err != nil {
-			return 0, err
-		}
-		return int64(m.EstimateRemainingSlots()), nil
+	answer, err := s.waitWithProgress(ctx, "Moving slots", control.HealthQuery{WithMembership: true}, func(answer *control.HealthAnswer) int64 {
+		return int64(answer.RemainingSlots)
 	})
 	if err != nil {
 		return err
 	}
-	return s.printMessage(map[string]any{"map_version": m.Version}, "All slots are in place in map version %d.", m.Version)
+	version := answer.Status.MapVersion
+	return s.printMessage(map[string]any{"map_version": version}, "All slots are in place in map version %d.", version)
 }
 
 func newNodeAddCommand() *cobra.Command {
@@ -158,58 +157,6 @@ func newNodeReplaceCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("with", "address", "admin-address")
 	command.ValidArgsFunction = completeNodeNames
 	return command
-}
-
-func newOKToStopCommand() *cobra.Command {
-	var rack, host string
-	var maxUnavailable int
-	command := newOperatorCommand("ok-to-stop [NAME...]", "Exit with 0 if the servers can stop now without making an object unavailable",
-		cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) error {
-			health, err := s.ReadHealth(ctx)
-			if err != nil {
-				return err
-			}
-			stopping, err := selectNodes(health.Map, names, rack, host)
-			if err != nil {
-				return err
-			}
-			if err := health.CheckStop(stopping, maxUnavailable); err != nil {
-				return errors.Join(s.printMessage(map[string]any{"ok": false, "reason": err.Error()}, "Not safe to stop."), err)
-			}
-			return s.printMessage(map[string]any{"ok": true}, "Safe to stop %d of %d servers.", len(stopping), health.Summarize().Nodes)
-		})
-	command.Flags().StringVar(&rack, "rack", "", "also select every server in this rack")
-	command.Flags().StringVar(&host, "host", "", "also select every server on this host")
-	command.Flags().IntVar(&maxUnavailable, "max-unavailable", protocol.ToleratedLossCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("rack", completeNodeField(func(node placement.Node) string { return node.Rack })))
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("host", completeNodeField(func(node placement.Node) string { return node.Host })))
-	command.ValidArgsFunction = completeNodeNames
-	return command
-}
-
-// selectNodes fails on a name, rack or host that matches nothing, so that a typo is not approved.
-func selectNodes(m *placement.Map, names []string, rack, host string) (map[protocol.NodeID]bool, error) {
-	selected := make(map[protocol.NodeID]bool)
-	var err error
-	selectMatches := func(kind, value string, getValue func(placement.Node) string) {
-		matches := slices.DeleteFunc(slices.Clone(m.Nodes), func(node placement.Node) bool { return getValue(node) != value })
-		if len(matches) == 0 {
-			err = errors.Join(err, fmt.Errorf("no node has the %s %q", kind, value))
-		}
-		for _, node := range matches {
-			selected[node.ID] = true
-		}
-	}
-	for _, name := range names {
-		selectMatches("name", name, func(node placement.Node) string { return node.Name })
-	}
-	if rack != "" {
-		selectMatches("rack", rack, func(node placement.Node) string { return node.Rack })
-	}
-	if host != "" {
-		selectMatches("host", host, func(node placement.Node) string { return node.Host })
-	}
-	return selected, err
 }
 
 func newDeadTimeoutCommand() *cobra.Command {

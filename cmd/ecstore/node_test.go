@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -22,7 +22,7 @@ func TestMembershipChangesKeepFullRedundancy(t *testing.T) {
 	cluster.RunCommand("node", "replace", "storage-1", "--wait")
 	cluster.RunCommand("repair", "status", "--wait")
 	cluster.RunCommand("scrub", "--wait")
-	for index, node := range runJSONCommand[[]control.NodeHealth](t, cluster, "node", "list") {
+	for index, node := range runJSONCommand[[]health.Node](t, cluster, "node", "list") {
 		if index < 2 {
 			require.Equal(t, placement.StateRemoved, node.State)
 			require.Zero(t, node.Slots)

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"ecstore/internal/control"
 
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -11,25 +14,31 @@ import (
 
 const progressPollInterval = time.Second
 
-// waitWithProgress polls countRemaining until it returns 0. On a terminal it draws a bar whose
-// total is the highest count so far. Interrupting the wait does not stop the work in the cluster.
-func (s *operatorSession) waitWithProgress(ctx context.Context, label string, countRemaining func() (int64, error)) error {
+// waitWithProgress repeats query until countRemaining returns 0, and fails once waiting cannot help. On a
+// terminal it draws a bar whose total is the highest count so far. Interrupting the wait does not stop the
+// work in the cluster.
+func (s *operatorSession) waitWithProgress(ctx context.Context, label string, query control.HealthQuery, countRemaining func(*control.HealthAnswer) int64) (*control.HealthAnswer, error) {
+	query.WithObstacle = true
 	container := mpb.New(mpb.WithOutput(s.errorOutput), mpb.WithWidth(50))
 	defer container.Wait()
 	bar := container.AddBar(0, mpb.PrependDecorators(decor.Name(label+" ")),
 		mpb.AppendDecorators(decor.CountersNoUnit("%d/%d "), decor.Elapsed(decor.ET_STYLE_GO)))
 	defer bar.Abort(false)
 	for total := int64(0); ; {
-		remaining, err := countRemaining()
+		answer, err := s.QueryHealth(ctx, s.credentials, query)
 		if err != nil {
-			return fmt.Errorf("stopped waiting, and the cluster continues the work: %w", err)
+			return nil, fmt.Errorf("stopped waiting, and the cluster continues the work: %w", err)
 		}
+		remaining := countRemaining(answer)
 		total = max(total, remaining)
 		bar.SetTotal(total, false)
 		bar.SetCurrent(total - remaining)
 		if remaining == 0 {
 			bar.SetTotal(total, true)
-			return nil
+			return answer, nil
+		}
+		if answer.Obstacle != "" {
+			return nil, errors.New(answer.Obstacle)
 		}
 		select {
 		case <-ctx.Done():

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/health"
 )
 
 func newRepairCommand() *cobra.Command {
@@ -19,33 +21,32 @@ func newRepairCommand() *cobra.Command {
 func newRepairStatusCommand() *cobra.Command {
 	var wait bool
 	command := newOperatorCommand("status", "Show the repair backlog and the servers that have one", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		health, err := s.ReadHealth(ctx)
-		if err == nil && wait {
-			err = s.waitWithProgress(ctx, "Repairing keys", func() (_ int64, err error) {
-				if health, err = s.ReadHealth(ctx); err != nil {
-					return 0, err
-				}
-				summary := health.Summarize()
-				return summary.UnsettledKeys + int64(summary.CatchingUpNodes+summary.DegradedPartitions), nil
-			})
+		var answer *control.HealthAnswer
+		var err error
+		if wait {
+			answer, err = waitForRepair(ctx, s)
+		} else {
+			answer, err = s.QueryHealth(ctx, s.credentials, control.HealthQuery{})
 		}
 		if err != nil {
 			return err
 		}
-		return printRepairStatus(ctx, s, health)
+		return printRepairStatus(s, answer)
 	})
 	command.Flags().BoolVar(&wait, "wait", false, "first wait until every slot is up and caught up, and no key is unsettled")
 	return command
 }
 
-func printRepairStatus(ctx context.Context, s *operatorSession, health *control.Health) error {
-	settings, err := s.ReadSettings(ctx)
-	if err != nil {
-		return err
-	}
-	summary := health.Summarize()
-	pendingNodes := slices.DeleteFunc(slices.Clone(health.Nodes), func(node control.NodeHealth) bool {
-		return node.Slots == 0 || node.IsCaughtUp() && node.Status.UnsettledKeys == 0
+func waitForRepair(ctx context.Context, s *operatorSession) (*control.HealthAnswer, error) {
+	return s.waitWithProgress(ctx, "Repairing keys", control.HealthQuery{}, func(answer *control.HealthAnswer) int64 {
+		return answer.Status.UnsettledKeys + int64(answer.Status.DegradedPartitions)
+	})
+}
+
+func printRepairStatus(s *operatorSession, answer *control.HealthAnswer) error {
+	summary, settings := answer.Status.Summary, answer.Status.Settings
+	pendingNodes := slices.DeleteFunc(answer.Nodes, func(node health.Node) bool {
+		return node.Slots == 0 || node.Condition == health.ConditionUp && node.Status.UnsettledKeys == 0
 	})
 	result := map[string]any{"summary": summary, "repair_bytes_per_second": settings.RepairBytesPerSecond, "nodes": pendingNodes}
 	return s.printResult(result, func(w io.Writer) {
@@ -88,7 +89,8 @@ func newRepairThrottleCommand() *cobra.Command {
 func newScrubCommand() *cobra.Command {
 	var wait bool
 	command := newOperatorCommand("scrub", "Make every server verify its checksums and repair what is damaged", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		settings, err := s.UpdateSettings(ctx, func(settings *control.Settings) { settings.ScrubGeneration++ })
+		// The step is random, so that a control plane restored from a backup repeats no generation.
+		settings, err := s.UpdateSettings(ctx, func(settings *control.Settings) { settings.ScrubGeneration += 1 + rand.Uint64N(1<<24) })
 		if err != nil {
 			return err
 		}
@@ -96,24 +98,24 @@ func newScrubCommand() *cobra.Command {
 		if !wait {
 			return s.printMessage(result, "Requested scrub %d.", settings.ScrubGeneration)
 		}
-		if err := s.waitWithProgress(ctx, "Scrubbing servers", func() (int64, error) { return countUnscrubbedNodes(ctx, s, settings.ScrubGeneration) }); err != nil {
+		if _, err := s.waitWithProgress(ctx, "Scrubbing servers", control.HealthQuery{}, countUnscrubbedNodes); err != nil {
+			return err
+		}
+		if _, err := waitForRepair(ctx, s); err != nil {
 			return err
 		}
 		return s.printMessage(result, "Every server has completed scrub %d.", settings.ScrubGeneration)
 	})
-	command.Flags().BoolVar(&wait, "wait", false, "wait until every server that holds a slot has finished")
+	command.Flags().BoolVar(&wait, "wait", false, "wait until every server that holds a slot has finished and the damage is repaired; fail if an object is lost")
 	return command
 }
 
-func countUnscrubbedNodes(ctx context.Context, s *operatorSession, generation uint64) (count int64, err error) {
-	health, err := s.ReadHealth(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, node := range health.Nodes {
-		if node.Slots > 0 && (node.Status == nil || node.Status.ScrubGeneration < generation) {
+// countUnscrubbedNodes follows a scrub that is requested later, because that replaces the earlier one.
+func countUnscrubbedNodes(answer *control.HealthAnswer) (count int64) {
+	for _, node := range answer.Nodes {
+		if node.Slots > 0 && (node.Status == nil || node.Status.ScrubGeneration != answer.Status.Settings.ScrubGeneration) {
 			count++
 		}
 	}
-	return count, nil
+	return count
 }

@@ -4,68 +4,48 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/health"
 )
-
-type clusterStatus struct {
-	// Health is "ok", "degraded" or "unavailable".
-	Health     string `json:"health"`
-	ClusterID  string `json:"cluster_id"`
-	MapVersion uint64 `json:"map_version"`
-	control.Summary
-	ControlMembers []control.Member  `json:"control_members"`
-	Settings       *control.Settings `json:"settings"`
-}
 
 func newStatusCommand() *cobra.Command {
 	return newOperatorCommand("status", "Show the health of the cluster", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		health, err := s.ReadHealth(ctx)
+		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithControlPlane: true})
 		if err != nil {
 			return err
 		}
-		status := clusterStatus{Health: "ok", ClusterID: health.Map.ClusterID, MapVersion: health.Map.Version, Summary: health.Summarize()}
-		if status.ControlMembers, err = s.ListMembers(ctx); err != nil {
-			return err
-		}
-		if status.Settings, err = s.ReadSettings(ctx); err != nil {
-			return err
-		}
-		if status.UnavailablePartitions > 0 {
-			status.Health = "unavailable"
-		} else if status.DegradedPartitions+status.CatchingUpNodes > 0 || status.countReachableMembers() < len(status.ControlMembers) {
-			status.Health = "degraded"
-		}
-		return s.printResult(status, status.writeText)
+		return s.printResult(answer.Status, func(w io.Writer) { writeStatus(w, &answer.Status) })
 	})
 }
 
-func (s *clusterStatus) countReachableMembers() int {
-	count := 0
-	for _, member := range s.ControlMembers {
-		if member.Reachable {
-			count++
+func writeStatus(w io.Writer, s *control.ClusterStatus) {
+	fmt.Fprintf(w, "Health:\t%s\n", s.Health)
+	for _, problem := range s.Problems {
+		fmt.Fprintf(w, "Warning:\t%s\n", problem.Message)
+	}
+	fmt.Fprintf(w, "Cluster:\t%s, map version %d\n", s.ClusterID, s.MapVersion)
+	fmt.Fprintf(w, "Version:\t%s\n", s.Upgrade)
+	reachable := slices.DeleteFunc(slices.Clone(s.ControlMembers), func(member control.Member) bool { return !member.Reachable })
+	fmt.Fprintf(w, "Control:\t%d of %d members reachable\n", len(reachable), len(s.ControlMembers))
+	var conditions []string
+	for _, condition := range slices.Backward(health.Conditions) {
+		if count := s.NodesByCondition[condition]; count > 0 {
+			conditions = append(conditions, fmt.Sprint(count, " ", condition))
 		}
 	}
-	return count
-}
-
-func (s *clusterStatus) writeText(w io.Writer) {
-	fmt.Fprintf(w, "Health:\t%s\n", s.Health)
-	fmt.Fprintf(w, "Cluster:\t%s, map version %d\n", s.ClusterID, s.MapVersion)
-	fmt.Fprintf(w, "Control:\t%d of %d members reachable\n", s.countReachableMembers(), len(s.ControlMembers))
-	fmt.Fprintf(w, "Nodes:\t%d (%d down, %d catching up)\n", s.Nodes, s.DownNodes, s.CatchingUpNodes)
+	fmt.Fprintf(w, "Nodes:\t%d (%s)\n", s.Nodes, strings.Join(conditions, ", "))
+	fmt.Fprintf(w, "Can lose:\t%s\n", s.DomainTolerances)
 	fmt.Fprintf(w, "Partitions:\t%d (%d degraded, %d unavailable)\n", s.Partitions, s.DegradedPartitions, s.UnavailablePartitions)
 	replacement := "automatic replacement off"
 	if timeout := s.Settings.DeadServerTimeout; timeout != 0 {
 		replacement = "dead-server timeout " + timeout.String()
 	}
 	fmt.Fprintf(w, "Membership:\t%d planned moves, %d joining slots, %s\n", s.PendingMoves, s.JoiningSlots, replacement)
-	fmt.Fprintf(w, "Repair:\t%d unsettled keys, %s\n", s.UnsettledKeys, formatRepairRate(s.Settings.RepairBytesPerSecond))
+	fmt.Fprintf(w, "Repair:\t%d unsettled keys, about %d missing fragments, %s\n", s.UnsettledKeys, s.MissingFragments, formatRepairRate(s.Settings.RepairBytesPerSecond))
 	fmt.Fprintf(w, "Data:\t%s live, %s on disk\n", formatBytes(s.LiveBytes), formatBytes(s.DiskBytes))
-	if s.Settings.MembershipPaused {
-		fmt.Fprintln(w, "Warning:\tmembership changes are paused until `ecstore control resume`")
-	}
 }

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
-	"ecstore/internal/protocol"
 )
 
 const (
@@ -19,21 +16,13 @@ const (
 	maxReportsPerStep = 1000
 	// stepIntervalPerNode spaces map versions, each of which every process must apply.
 	stepIntervalPerNode = 2 * time.Millisecond
-	// probeIntervalPerNode bounds probes to 200 per second while membership is changing.
-	probeIntervalPerNode = 5 * time.Millisecond
-	minProbeInterval     = time.Second
-	idleProbeInterval    = 30 * time.Second
 )
 
 // controller advances membership while its member leads etcd. Every change is a compare-and-swap
 // of the map, so a deposed leader that is still running cannot break an invariant.
 type controller struct {
 	database
-	liveness        health.Liveness
-	probeTime       time.Time
-	probedNodeCount int
-	// observe receives the result of each step.
-	observe func(*placement.Map, *health.Liveness)
+	monitor *monitor
 }
 
 // run returns when ctx ends.
@@ -42,7 +31,7 @@ func (c *controller) run(ctx context.Context) {
 	go c.forwardEvents(ctx, reportPrefix, events)
 	go c.forwardEvents(ctx, clusterPrefix, events)
 	for {
-		m, timeout, err := c.runStep(ctx)
+		m, err := c.runStep(ctx)
 		if err != nil {
 			if !errors.Is(err, ErrNotInitialized) && ctx.Err() == nil {
 				slog.Warn("membership step failed", "error", err)
@@ -52,20 +41,19 @@ func (c *controller) run(ctx context.Context) {
 			}
 			continue
 		}
-		c.observe(m, &c.liveness)
 		sleep(ctx, time.Duration(len(m.Nodes))*stepIntervalPerNode)
 		select {
 		case <-ctx.Done():
 			return
 		case <-events:
-		case <-time.After(c.getPollInterval(m, timeout)):
+		case <-c.monitor.observed:
 		}
 	}
 }
 
-func (c *controller) forwardEvents(ctx context.Context, prefix string, events chan<- struct{}) {
+func (d database) forwardEvents(ctx context.Context, prefix string, events chan<- struct{}) {
 	for {
-		for range c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify()) {
+		for range d.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify()) {
 			notify(events)
 		}
 		if !sleep(ctx, time.Second) {
@@ -74,50 +62,27 @@ func (c *controller) forwardEvents(ctx context.Context, prefix string, events ch
 	}
 }
 
-func getProbeInterval(m *placement.Map) time.Duration {
-	return max(minProbeInterval, time.Duration(len(m.Nodes))*probeIntervalPerNode)
-}
-
-// getPollInterval returns the time until the next step if no event arrives.
-func (c *controller) getPollInterval(m *placement.Map, deadServerTimeout time.Duration) time.Duration {
-	isChanging := len(m.Moves) > 0 || slices.ContainsFunc(m.Nodes, func(node placement.Node) bool {
-		return node.State == placement.StateDraining || c.liveness.IsDown(node.ID) && node.State == placement.StateActive
-	})
-	switch {
-	case isChanging:
-		return getProbeInterval(m)
-	case deadServerTimeout == 0:
-		return idleProbeInterval
-	}
-	return max(getProbeInterval(m), min(idleProbeInterval, deadServerTimeout/10))
-}
-
-// runStep probes the servers if that is due, applies their reports and advances the map. It returns
-// the map and the dead-server timeout.
-func (c *controller) runStep(ctx context.Context) (*placement.Map, time.Duration, error) {
+// runStep applies the servers' reports and the latest observation of the monitor, and returns the map.
+func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	m, err := c.readMap(ctx)
 	if err != nil {
-		return nil, 0, err
-	}
-	if time.Since(c.probeTime) >= getProbeInterval(m) || len(m.Nodes) != c.probedNodeCount {
-		versions := probeNodes(ctx, m)
-		c.liveness.Observe(m, func(id protocol.NodeID) bool { return versions[id] != 0 }, time.Since(processStart))
-		c.probeTime, c.probedNodeCount = time.Now(), len(m.Nodes)
+		return nil, err
 	}
 	settings, err := c.readSettings(ctx)
-	if err != nil || settings.MembershipPaused {
-		return m, 0, err
+	latest := c.monitor.latest.Load()
+	if err != nil || latest == nil || settings.MembershipPaused {
+		return m, err
 	}
 	reports, deletions, err := c.readReports(ctx)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	m, err = c.updateMap(ctx, func(m *placement.Map) error {
 		applyReports(m, reports)
-		m.Advance(c.liveness.UpdateNodeStates(m, settings.DeadServerTimeout))
+		m.Advance(latest.liveness.UpdateNodeStates(m, settings.DeadServerTimeout))
 		return nil
 	}, deletions...)
-	return m, settings.DeadServerTimeout, err
+	return m, err
 }
 
 // readReports returns pending reports and the operations that delete them.

@@ -25,14 +25,14 @@ func TestControllerAddsDrainsAndReplacesServers(t *testing.T) {
 	m := c.waitForMap("drain", func(m *placement.Map) bool { return m.GetNode(1).State == placement.StateRemoved })
 	require.Zero(t, m.CountSlots()[1])
 
-	c.servers[1].admin.Close()
+	c.servers[1].stop()
 	_, err = c.UpdateSettings(ctx, func(settings *Settings) { settings.DeadServerTimeout = 2 * time.Second })
 	require.NoError(t, err)
 	c.waitForMap("replacement", func(m *placement.Map) bool {
 		return m.GetNode(2).State == placement.StateDead && m.CountSlots()[2] == 0
 	})
 
-	c.servers[1].startAdmin(t)
+	c.servers[1].listen(t, m)
 	m = c.waitForMap("return", func(m *placement.Map) bool { return m.CountSlots()[2] > 0 })
 	for _, server := range c.servers {
 		client := server.client.Load()
@@ -90,9 +90,9 @@ func TestRestoreRecoversEpochsNewerThanTheBackup(t *testing.T) {
 	require.ErrorIs(t, err, errMembershipPaused)
 	c.waitForMap("upload", newest.HasSameContent)
 
-	c.servers[0].admin.Close()
+	c.servers[0].stop()
 	require.ErrorContains(t, c.ResumeMembership(ctx, false), "storage-0")
-	c.servers[0].startAdmin(t)
+	c.servers[0].listen(t, newest)
 	waitUntil(t, "resume", func() bool { return c.ResumeMembership(ctx, false) == nil })
 	newest = c.addServer()
 	waitUntil(t, "delivery of the map", func() bool { return proxy.GetMap().HasSameContent(newest) })

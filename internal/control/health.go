@@ -1,149 +1,130 @@
 package control
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
-	"ecstore/internal/base/admin"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
-	"ecstore/internal/protocol"
 )
 
-// NodeHealth is a node with what its server reports.
-type NodeHealth struct {
-	placement.Node
-	Slots int `json:"slots"`
-	// Status is nil, and Error is set, if the server is down or still starting.
-	Status *admin.StorageStatus `json:"status"`
-	Error  string               `json:"error,omitempty"`
+// HealthQuery selects the optional parts of a HealthAnswer.
+type HealthQuery struct {
+	// Stop asks whether these servers can stop, with MaxUnavailable as in health.Cluster.CheckStop.
+	Stop           *health.Selection `json:"stop,omitempty"`
+	MaxUnavailable int               `json:"max_unavailable,omitempty"`
+	// Destroy asks instead whether their disks can be destroyed.
+	Destroy *health.Selection `json:"destroy,omitempty"`
+	// WithControlPlane adds the members, their alarms, the upgrade and the failure domains to Status.
+	WithControlPlane bool `json:"with_control_plane,omitempty"`
+	WithMembership   bool `json:"with_membership,omitempty"`
+	// WithObstacle is for commands that wait.
+	WithObstacle   bool `json:"with_obstacle,omitempty"`
+	WithPartitions bool `json:"with_partitions,omitempty"`
 }
 
-// IsCaughtUp reports whether the server responds and votes in all of its partitions.
-func (n *NodeHealth) IsCaughtUp() bool {
-	return n.Status != nil && n.Status.VoterPartitions == n.Status.Partitions
+// HealthAnswer stems from probes that were sent after its query arrived.
+type HealthAnswer struct {
+	Status ClusterStatus `json:"status"`
+	Nodes  []health.Node `json:"nodes"`
+	// Refusal is empty if the servers that the query selects can be stopped or destroyed.
+	Refusal       string `json:"refusal,omitempty"`
+	SelectedCount int    `json:"selected_count,omitempty"`
+	// RemainingSlots is the result of health.Cluster.CountRemainingSlots.
+	RemainingSlots int `json:"remaining_slots,omitempty"`
+	// Obstacle, if not empty, is why the cluster cannot finish its work without an operator.
+	Obstacle   string             `json:"obstacle,omitempty"`
+	Partitions []health.Partition `json:"partitions,omitempty"`
 }
 
-// Health is the map together with the state of every server, as seen from the caller.
-type Health struct {
-	Map *placement.Map
-	// Nodes is in the order of Map.Nodes.
-	Nodes []NodeHealth
+// ClusterStatus is the output of `ecstore status`.
+type ClusterStatus struct {
+	Health     health.State     `json:"health"`
+	Problems   []health.Problem `json:"problems"`
+	ClusterID  string           `json:"cluster_id"`
+	MapVersion uint64           `json:"map_version"`
+	health.Summary
+	Settings *Settings `json:"settings"`
+
+	ControlMembers   []Member                   `json:"control_members"`
+	Upgrade          UpgradeStatus              `json:"upgrade"`
+	DomainTolerances placement.DomainTolerances `json:"domain_tolerances"`
 }
 
-// ReadHealth reads the map and asks every server that is in use for its status.
-func (o *Operator) ReadHealth(ctx context.Context) (*Health, error) {
+// answerHealthQuery probes the storage servers from this process.
+func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query HealthQuery) (*HealthAnswer, error) {
 	m, err := o.readMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	health, slotCounts := &Health{Map: m, Nodes: make([]NodeHealth, len(m.Nodes))}, m.CountSlots()
-	runConcurrently(len(m.Nodes), func(index int) {
-		node := NodeHealth{Node: m.Nodes[index], Slots: slotCounts[index+1]}
-		var err error
-		if node.isInUse() {
-			node.Status, err = admin.GetStorageStatus(ctx, node.AdminAddress)
+	answer := &HealthAnswer{Status: ClusterStatus{ClusterID: m.ClusterID, MapVersion: m.Version}}
+	status := &answer.Status
+	if status.Settings, err = o.readSettings(ctx); err != nil {
+		return nil, err
+	}
+	cluster := prober.probeCluster(ctx, m)
+	answer.Nodes, status.Summary = cluster.Nodes, cluster.Summarize()
+	status.Health, status.Problems = status.GetState(), cluster.ListProblems(&status.Summary)
+	if status.Settings.MembershipPaused {
+		status.Problems = append(status.Problems, health.Problem{Code: "membership-paused", Message: errMembershipPaused.Error()})
+	}
+	if selection := cmp.Or(query.Stop, query.Destroy); selection != nil {
+		selected, err := selection.FindNodes(m)
+		if err != nil {
+			return nil, err
+		}
+		if answer.SelectedCount = len(selected); query.Stop != nil {
+			err = cluster.CheckStop(selected, query.MaxUnavailable)
+		} else {
+			err = cluster.CheckDestroy(selected)
 		}
 		if err != nil {
-			node.Error = err.Error()
+			answer.Refusal = err.Error()
 		}
-		health.Nodes[index] = node
-	})
-	return health, ctx.Err()
+	}
+	if query.WithMembership {
+		answer.RemainingSlots, answer.Obstacle = cluster.CountRemainingSlots()
+	}
+	if query.WithObstacle {
+		answer.Obstacle = cmp.Or(cluster.DescribeLoss(), answer.Obstacle)
+	}
+	if query.WithPartitions {
+		answer.Partitions = cluster.Partitions
+	}
+	if query.WithControlPlane {
+		status.DomainTolerances = m.GetDomainTolerances()
+		err = o.describeControlPlane(ctx, status)
+	}
+	return answer, err
 }
 
-func (n *NodeHealth) isInUse() bool { return n.State != placement.StateRemoved || n.Slots > 0 }
-
-// Summary is the totals of a Health. Nodes that are removed and empty do not count.
-type Summary struct {
-	Nodes           int   `json:"nodes"`
-	DownNodes       int   `json:"down_nodes"`
-	CatchingUpNodes int   `json:"catching_up_nodes"`
-	UnsettledKeys   int64 `json:"unsettled_keys"`
-	LiveBytes       int64 `json:"live_bytes"`
-	DiskBytes       int64 `json:"disk_bytes"`
-	Partitions      int   `json:"partitions"`
-	// DegradedPartitions have a slot that is down or joining. In UnavailablePartitions there are
-	// more than protocol.MaxUnavailableSlots such slots.
-	DegradedPartitions    int `json:"degraded_partitions"`
-	UnavailablePartitions int `json:"unavailable_partitions"`
-	JoiningSlots          int `json:"joining_slots"`
-	PendingMoves          int `json:"pending_moves"`
-}
-
-// Summarize returns the totals.
-func (h *Health) Summarize() Summary {
-	summary := Summary{Partitions: len(h.Map.Partitions), JoiningSlots: h.Map.CountJoiningSlots(), PendingMoves: len(h.Map.Moves)}
-	for _, node := range h.Nodes {
-		if !node.isInUse() {
-			continue
-		}
-		summary.Nodes++
-		if node.Status == nil {
-			summary.DownNodes++
-			continue
-		}
-		if !node.IsCaughtUp() {
-			summary.CatchingUpNodes++
-		}
-		summary.UnsettledKeys += node.Status.UnsettledKeys
-		summary.LiveBytes += node.Status.LiveBytes
-		summary.DiskBytes += node.Status.DiskBytes
+// describeControlPlane adds to status, and lowers its health if the control plane is impaired.
+func (o *Operator) describeControlPlane(ctx context.Context, status *ClusterStatus) (err error) {
+	if status.Upgrade, err = o.ReadUpgradeStatus(ctx); err != nil {
+		return err
 	}
-	for _, assignment := range h.Map.Partitions {
-		missing := assignment.Joining | h.selectSlots(assignment, func(node *NodeHealth) bool { return node.Status == nil })
-		if missing != 0 {
-			summary.DegradedPartitions++
-		}
-		if missing.Count() > protocol.MaxUnavailableSlots {
-			summary.UnavailablePartitions++
+	if status.ControlMembers, err = o.ListMembers(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	alarms, err := o.etcd.AlarmList(ctx)
+	if err != nil {
+		return o.wrapError(err)
+	}
+	problemCount := len(status.Problems)
+	for _, member := range status.ControlMembers {
+		if !member.Reachable {
+			status.Problems = append(status.Problems, health.Problem{Code: "control-member-down", Message: "control member " + cmp.Or(member.Name, member.PeerAddress) + " does not answer"})
 		}
 	}
-	return summary
-}
-
-func (h *Health) selectSlots(assignment protocol.Assignment, matches func(*NodeHealth) bool) protocol.SlotSet {
-	var slots protocol.SlotSet
-	for slot, id := range assignment.Nodes {
-		if matches(&h.Nodes[id-1]) {
-			slots.Add(protocol.Slot(slot))
-		}
+	for _, alarm := range alarms.Alarms {
+		message := fmt.Sprintf("the control plane refuses changes: member %x has raised etcd's alarm %s", alarm.MemberID, alarm.Alarm)
+		status.Problems = append(status.Problems, health.Problem{Code: "control-alarm", Message: message})
 	}
-	return slots
-}
-
-// CheckStop returns nil if every partition of the stopping nodes would then have at most
-// maxUnavailable slots that are stopped, down, catching up or joining.
-func (h *Health) CheckStop(stopping map[protocol.NodeID]bool, maxUnavailable int) error {
-	if maxUnavailable < 1 || maxUnavailable > protocol.MaxUnavailableSlots {
-		return fmt.Errorf("the limit of unavailable slots is %d: expected 1 to %d", maxUnavailable, protocol.MaxUnavailableSlots)
-	}
-	if len(stopping) == 0 {
-		return errors.New("no node is selected")
-	}
-	for partition, assignment := range h.Map.Partitions {
-		stopped := h.selectSlots(assignment, func(node *NodeHealth) bool { return stopping[node.ID] })
-		if stopped == 0 {
-			continue
-		}
-		unavailable := stopped | assignment.Joining | h.selectSlots(assignment, func(node *NodeHealth) bool { return !node.IsCaughtUp() })
-		if unavailable.Count() > maxUnavailable {
-			return fmt.Errorf("partition %d would have %d unavailable servers %v, above the limit of %d",
-				partition, unavailable.Count(), h.listNames(assignment, unavailable), maxUnavailable)
-		}
-		repairing := h.selectSlots(assignment, func(node *NodeHealth) bool { return node.Status != nil && node.Status.UnsettledKeys > 0 })
-		if unavailable.Count() > protocol.ToleratedLossCount && repairing != 0 {
-			return fmt.Errorf("partition %d would have %d unavailable servers while %v have unsettled keys, which may lack fragments",
-				partition, unavailable.Count(), h.listNames(assignment, repairing))
-		}
+	if len(status.Problems) > problemCount && status.Health == health.StateOK {
+		status.Health = health.StateDegraded
 	}
 	return nil
-}
-
-func (h *Health) listNames(assignment protocol.Assignment, slots protocol.SlotSet) []string {
-	var names []string
-	for slot := range slots.All() {
-		names = append(names, h.Map.GetNode(assignment.Nodes[slot]).Name)
-	}
-	return names
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,8 +15,10 @@ import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 	"ecstore/internal/testutil/testport"
 )
 
@@ -49,7 +50,7 @@ type testMember struct {
 type fakeServer struct {
 	node   placement.Node
 	client atomic.Pointer[Client]
-	admin  *http.Server
+	stop   func()
 }
 
 func (c *testCluster) allocateAddress() string {
@@ -80,8 +81,7 @@ func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 	c.Operator, err = NewOperator(c.access)
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
-	_, err = c.Initialize(t.Context(), c.createServers(nodeCount), 16, c.accessKey)
-	require.NoError(t, err)
+	c.startServers(c.Initialize(t.Context(), c.createServers(nodeCount), 16, c.accessKey))
 	return c
 }
 
@@ -104,31 +104,52 @@ func (m *testMember) start(t *testing.T) {
 	t.Cleanup(m.stop)
 }
 
-// createServers starts the admin endpoints of count more servers and returns their nodes.
+// createServers returns the nodes of count more servers.
 func (c *testCluster) createServers(count int) (nodes []placement.Node) {
 	for range count {
 		name := fmt.Sprint("storage-", len(c.servers))
-		server := &fakeServer{node: placement.Node{Name: name, Address: name + ".invalid:1", AdminAddress: c.allocateAddress(), Rack: name}}
-		server.startAdmin(c.t)
+		server := &fakeServer{node: placement.Node{Name: name, Address: c.allocateAddress(), AdminAddress: c.allocateAddress(), Rack: name}}
 		c.servers, nodes = append(c.servers, server), append(nodes, server.node)
 	}
 	return nodes
 }
 
-func (s *fakeServer) startAdmin(t *testing.T) {
-	listener, err := net.Listen("tcp", s.node.AdminAddress)
+func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
+	listener, err := net.Listen("tcp", s.node.Address)
 	require.NoError(t, err)
-	server := admin.Start(listener, admin.Options{
-		Name: s.node.Name, Metrics: prometheus.NewRegistry(),
-		GetMapVersion: func() uint64 {
-			if client := s.client.Load(); client != nil {
-				return client.GetMap().Version
-			}
-			return 1
-		},
-	})
-	s.admin = server
-	t.Cleanup(func() { server.Close() })
+	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(m.FindNode(s.node.Name).ID), Credentials: testCredentials}, s)
+	go transport.Serve(listener)
+	adminListener, err := net.Listen("tcp", s.node.AdminAddress)
+	require.NoError(t, err)
+	adminServer := admin.Start(adminListener, admin.Options{Name: s.node.Name, Metrics: prometheus.NewRegistry(), GetMapVersion: s.getMapVersion})
+	s.stop = func() {
+		adminServer.Close()
+		transport.Close()
+		listener.Close()
+	}
+	t.Cleanup(s.stop)
+}
+
+// Handle implements rpc.Handler.
+func (s *fakeServer) Handle(call rpc.Call, _ []byte) {
+	call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getMapVersion()})
+}
+
+func (s *fakeServer) getMapVersion() uint64 {
+	if client := s.client.Load(); client != nil {
+		return client.GetMap().Version
+	}
+	return 1
+}
+
+// startServers makes the servers listen that m has added.
+func (c *testCluster) startServers(m *placement.Map, err error) {
+	require.NoError(c.t, err)
+	for _, server := range c.servers {
+		if server.stop == nil {
+			server.listen(c.t, m)
+		}
+	}
 }
 
 func (c *testCluster) connect(directory string, withCatalog bool) *Client {
@@ -185,8 +206,7 @@ func (c *testCluster) waitForMap(description string, condition func(*placement.M
 }
 
 func (c *testCluster) addServer() *placement.Map {
-	_, err := c.ChangeNodes(c.t.Context(), NodeChanges{Add: c.createServers(1)})
-	require.NoError(c.t, err)
+	c.startServers(c.ChangeNodes(c.t.Context(), NodeChanges{Add: c.createServers(1)}))
 	c.startReporting()
 	return c.waitForMap("rebalancing", func(m *placement.Map) bool { return m.CountSlots()[len(c.servers)] > 0 })
 }

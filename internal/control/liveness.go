@@ -7,9 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/admin"
-	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
-	"ecstore/internal/protocol"
 )
 
 const (
@@ -45,19 +43,4 @@ func probeNodes(ctx context.Context, m *placement.Map) []uint64 {
 		}
 	})
 	return versions
-}
-
-// countPartitionsBySlots returns the number of partitions for each number of available slots.
-func countPartitionsBySlots(m *placement.Map, l *health.Liveness) []int {
-	partitionCounts := make([]int, protocol.SlotCount+1)
-	for _, assignment := range m.Partitions {
-		missing := assignment.Joining
-		for slot, id := range assignment.Nodes {
-			if l.IsDown(id) {
-				missing.Add(protocol.Slot(slot))
-			}
-		}
-		partitionCounts[protocol.SlotCount-missing.Count()]++
-	}
-	return partitionCounts
 }

@@ -4,38 +4,68 @@ import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"ecstore/internal/control/health"
 )
 
-var partitionsDescription = prometheus.NewDesc("ecstore_control_partitions",
-	"Partitions by their slots that are neither down nor joining; only on the leader.", []string{"available_slots"}, nil)
-
-// partitionCollector publishes ServerStatus.PartitionsBySlots.
-type partitionCollector struct{ server *Server }
-
-// Describe implements prometheus.Collector.
-func (partitionCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	descriptions <- partitionsDescription
+// ServerStatus is the /status document of a member. Only the leader fills in more than HasQuorum.
+type ServerStatus struct {
+	HasQuorum  bool   `json:"has_quorum"`
+	Leader     bool   `json:"leader"`
+	MapVersion uint64 `json:"map_version"`
+	// ReplacementSuspended is set while too many servers are down to replace any automatically.
+	ReplacementSuspended bool `json:"replacement_suspended"`
+	health.Summary
 }
 
-// Collect implements prometheus.Collector.
-func (c partitionCollector) Collect(samples chan<- prometheus.Metric) {
-	for slotCount, partitionCount := range c.server.GetStatus().PartitionsBySlots {
-		samples <- prometheus.MustNewConstMetric(partitionsDescription, prometheus.GaugeValue, float64(partitionCount), strconv.Itoa(slotCount))
+// GetStatus returns the current status of the member.
+func (s *Server) GetStatus() ServerStatus {
+	var status ServerStatus
+	if monitor := s.monitor.Load(); monitor != nil {
+		status.Leader = true
+		if latest := monitor.latest.Load(); latest != nil {
+			status.MapVersion, status.ReplacementSuspended, status.Summary = latest.cluster.Map.Version, latest.liveness.IsSuspended(), latest.summary
+		}
 	}
+	select {
+	case <-s.etcd.Server.ReadyNotify():
+		status.HasQuorum = s.etcd.Server.Leader() != 0
+	default:
+	}
+	return status
 }
 
 // RegisterMetrics publishes the fields of ServerStatus as gauges.
 func (s *Server) RegisterMetrics(registerer prometheus.Registerer) {
-	register := func(name, help string, getValue func(ServerStatus) int) {
-		options := prometheus.GaugeOpts{Namespace: "ecstore", Subsystem: "control", Name: name, Help: help}
-		registerer.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue(s.GetStatus())) }))
+	registerer.MustRegister(prometheus.CollectorFunc(s.collectMetrics))
+}
+
+func (s *Server) collectMetrics(samples chan<- prometheus.Metric) {
+	emit := func(name string, labels prometheus.Labels, value int64, help string) {
+		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("ecstore_control_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}
-	registerer.MustRegister(partitionCollector{s})
-	toInteger := map[bool]int{true: 1}
-	register("has_quorum", "1 if this member knows a leader.", func(s ServerStatus) int { return toInteger[s.HasQuorum] })
-	register("leader", "1 if this member runs the controller.", func(s ServerStatus) int { return toInteger[s.Leader] })
-	register("down_nodes", "Storage servers that failed their last probe; 0 on followers.", func(s ServerStatus) int { return s.DownNodes })
-	register("joining_slots", "Slots whose new holder has not caught up; 0 on followers.", func(s ServerStatus) int { return s.JoiningSlots })
-	register("pending_moves", "Planned moves in progress; 0 on followers.", func(s ServerStatus) int { return s.PendingMoves })
-	register("replacement_suspended", "1 while too many servers are down for automatic replacement.", func(s ServerStatus) int { return toInteger[s.ReplacementSuspended] })
+	status, toInteger := s.GetStatus(), map[bool]int64{true: 1}
+	emit("has_quorum", nil, toInteger[status.HasQuorum], "1 if this member knows a leader.")
+	emit("leader", nil, toInteger[status.Leader], "1 if this member runs the controller.")
+	emit("alarms", nil, int64(len(s.etcd.Server.Alarms())), "Alarms of etcd, which refuses changes while it has one.")
+	emit("database_bytes", nil, s.etcd.Server.Backend().Size(), "Size of this member's database.")
+	emit("down_nodes", nil, int64(status.DownNodes), "Storage servers that did not answer their last probe; 0 on followers.")
+	emit("joining_slots", nil, int64(status.JoiningSlots), "Slots whose new holder has not caught up; 0 on followers.")
+	emit("pending_moves", nil, int64(status.PendingMoves), "Planned moves in progress; 0 on followers.")
+	emit("replacement_suspended", nil, toInteger[status.ReplacementSuspended], "1 while too many servers are down for automatic replacement.")
+	// Without a round of probes, a 0 would claim health that nobody has seen.
+	if status.Partitions == 0 {
+		return
+	}
+	emit("degraded_partitions", nil, int64(status.DegradedPartitions), "Partitions in which an object may lack a fragment, or a write a slot.")
+	emit("unavailable_partitions", nil, int64(status.UnavailablePartitions), "Partitions that refuse writes.")
+	emit("missing_fragments", nil, status.MissingFragments, "Upper estimate of the fragments on servers that are down, or that are not yet rebuilt.")
+	emit("unfound_objects", nil, status.UnfoundObjects, "Objects of which repair reaches fewer than 10 fragments.")
+	emit("near_full_nodes", nil, int64(status.NearFullNodes), "Storage servers that are close to refusing fragments.")
+	for slotCount, partitionCount := range status.PartitionsBySlots {
+		emit("partitions", prometheus.Labels{"available_slots": strconv.Itoa(slotCount)}, int64(partitionCount), "Partitions by their slots that vote, have their fragments and accept writes.")
+	}
+	for _, condition := range health.Conditions {
+		emit("nodes", prometheus.Labels{"condition": string(condition)}, int64(status.NodesByCondition[condition]), "Storage servers by their condition.")
+	}
 }

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -21,8 +23,6 @@ import (
 	"google.golang.org/grpc"
 
 	"ecstore/internal/base/security"
-	"ecstore/internal/control/health"
-	"ecstore/internal/placement"
 )
 
 // ServerOptions configures one member of the control plane.
@@ -38,30 +38,20 @@ type ServerOptions struct {
 	// Join adds this member to a running control plane, after Operator.AddMember.
 	Join        bool
 	Credentials *security.Credentials
-}
-
-// ServerStatus is the /status document of a member. Only the leader fills in more than HasQuorum.
-type ServerStatus struct {
-	HasQuorum    bool   `json:"has_quorum"`
-	Leader       bool   `json:"leader"`
-	MapVersion   uint64 `json:"map_version"`
-	DownNodes    int    `json:"down_nodes"`
-	JoiningSlots int    `json:"joining_slots"`
-	PendingMoves int    `json:"pending_moves"`
-	// ReplacementSuspended is set while too many servers are down to replace any automatically.
-	ReplacementSuspended bool `json:"replacement_suspended"`
-	// PartitionsBySlots counts the partitions by their slots that are neither down nor joining.
-	PartitionsBySlots []int `json:"partitions_by_available_slots,omitempty"`
+	// quotaBytes defaults to defaultQuotaBytes.
+	quotaBytes int64
 }
 
 // Server is one etcd member, which also runs the controller while it leads.
 type Server struct {
 	etcd *embed.Etcd
 	// local is a client inside the process.
-	local        database
-	etcdLogLevel zap.AtomicLevel
-	// leaderStatus is nil unless the controller is running.
-	leaderStatus atomic.Pointer[ServerStatus]
+	local         database
+	etcdLogLevel  zap.AtomicLevel
+	name, address string
+	credentials   *security.Credentials
+	// monitor is nil unless the member leads.
+	monitor atomic.Pointer[monitor]
 }
 
 // StartServer binds the addresses and returns without waiting for a quorum. The caller must call Run.
@@ -75,13 +65,16 @@ func StartServer(options ServerOptions) (*Server, error) {
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
 	filter := &clientFilter{started: make(chan struct{})}
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest)}
+	s := &Server{etcdLogLevel: logLevel, name: options.Name, address: options.Address, credentials: options.Credentials}
+	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
 	filter.local = database{etcd: v3client.New(etcd.Server)}
 	close(filter.started)
-	return &Server{etcd: etcd, local: filter.local, etcdLogLevel: logLevel}, nil
+	s.etcd, s.local = etcd, filter.local
+	return s, nil
 }
 
 func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
@@ -109,6 +102,7 @@ func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
 	config.TlsMinVersion = "TLS1.3"
 	config.EnableGRPCGateway = false
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
+	config.QuotaBackendBytes = cmp.Or(options.quotaBytes, defaultQuotaBytes)
 	config.MaxRequestBytes = maxValueSize
 	config.MaxTxnOps = 2 * maxReportsPerStep
 	// A log entry can hold a whole map, so etcd's defaults would keep gigabytes in memory.
@@ -139,11 +133,12 @@ func formatInitialCluster(options ServerOptions) (string, error) {
 // Run serves until ctx ends or etcd fails, and then stops the member.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.stop()
-	var upgrade sync.WaitGroup
-	defer upgrade.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	upgrade.Go(func() { s.runUpgrade(ctx) })
+	tasks.Go(func() { s.maintainSpace(ctx) })
+	tasks.Go(func() { s.runUpgrade(ctx) })
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()
 		stopController := func() {}
@@ -179,43 +174,16 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 	slog.Info("leading the control plane")
 	ctx, cancel := context.WithCancel(ctx)
 	client := v3client.New(s.etcd.Server)
-	done := make(chan struct{})
-	s.leaderStatus.Store(&ServerStatus{Leader: true})
-	go func() {
-		defer close(done)
-		(&controller{database: database{client}, observe: s.recordStatus}).run(ctx)
-	}()
+	m := &monitor{database: database{etcd: client}, prober: &prober{name: s.name, credentials: s.credentials}, observed: make(chan struct{}, 1)}
+	s.monitor.Store(m)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.run(ctx) })
+	tasks.Go(func() { (&controller{database: m.database, monitor: m}).run(ctx) })
 	return func() {
+		s.monitor.Store(nil)
 		cancel()
-		<-done
+		tasks.Wait()
+		m.prober.close()
 		client.Close()
-		s.leaderStatus.Store(nil)
 	}
-}
-
-func (s *Server) recordStatus(m *placement.Map, l *health.Liveness) {
-	status := &ServerStatus{
-		Leader: true, MapVersion: m.Version, JoiningSlots: m.CountJoiningSlots(), PendingMoves: len(m.Moves),
-		ReplacementSuspended: l.IsSuspended(), PartitionsBySlots: countPartitionsBySlots(m, l),
-	}
-	for _, node := range m.Nodes {
-		if l.IsDown(node.ID) && node.State != placement.StateRemoved {
-			status.DownNodes++
-		}
-	}
-	s.leaderStatus.Store(status)
-}
-
-// GetStatus returns the current status of the member.
-func (s *Server) GetStatus() ServerStatus {
-	var status ServerStatus
-	if leaderStatus := s.leaderStatus.Load(); leaderStatus != nil {
-		status = *leaderStatus
-	}
-	select {
-	case <-s.etcd.Server.ReadyNotify():
-		status.HasQuorum = s.etcd.Server.Leader() != 0
-	default:
-	}
-	return status
 }

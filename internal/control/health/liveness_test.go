@@ -12,7 +12,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-func buildTestMap(t *testing.T, nodeCount int) *placement.Map {
+func buildTestMap(t testing.TB, nodeCount int) *placement.Map {
 	nodes := make([]placement.Node, nodeCount)
 	for index := range nodes {
 		nodes[index] = placement.Node{Name: fmt.Sprint("storage-", index), Address: fmt.Sprint("storage.invalid:", index)}

@@ -143,6 +143,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Server.RegisterHandler(wire.MessageRecoveryScan, rpc.HandlerFunc(s.handleScan))
+	s.Server.RegisterHandler(wire.MessageHealth, newHealthReporter(s))
 	s.recordHistory()
 	changes, unsubscribe := s.Control.Subscribe()
 	isAdopted := s.adoptMap()

@@ -1,0 +1,122 @@
+package health
+
+import (
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// Cluster is the redundancy of a cluster after one round of probes. It is immutable.
+type Cluster struct {
+	Map *placement.Map
+	// Nodes is in the order of Map.Nodes, and Partitions in that of Map.Partitions.
+	Nodes      []Node
+	Partitions []Partition
+}
+
+// Partition holds what the holders of one partition have shown. Its zero value, for a partition of which
+// nothing is known, is the worst.
+type Partition struct {
+	// Counted holds the slots whose servers work and have joined.
+	Counted protocol.SlotSet
+	// Voters and Witnesses are as in protocol.HasCurrentQuorum.
+	Voters, Witnesses protocol.SlotSet
+	// Writable holds the slots whose acknowledgement a write can get and count.
+	Writable protocol.SlotSet
+	// Complete holds the voters that have the home fragment of every version that they know to be committed.
+	Complete protocol.SlotSet
+	// Unsettled holds the slots that have keys which are not known to be complete on all slots.
+	Unsettled protocol.SlotSet
+	// KeyCount and UnfoundCount are the highest that a slot reported.
+	KeyCount, UnfoundCount int64
+	// rebuildCount is the sum of the backlogs of the voters that lack fragments.
+	rebuildCount int64
+}
+
+// Assess evaluates probes, which is in the order of m.Nodes.
+func Assess(m *placement.Map, probes []Probe) *Cluster {
+	c := &Cluster{Map: m, Nodes: ListNodes(m), Partitions: make([]Partition, len(m.Partitions))}
+	for index, probe := range probes {
+		if c.Nodes[index].applyProbe(probe); probe.Report != nil {
+			c.applySlots(&c.Nodes[index], probe.Report.Slots)
+		}
+	}
+	return c
+}
+
+// applySlots counts only the slots that the map gives to n, whose server may have an older or a newer map.
+func (c *Cluster) applySlots(n *Node, reports []SlotReport) {
+	voterCount, completeCount := 0, 0
+	for _, report := range reports {
+		if int(report.Partition) >= len(c.Partitions) {
+			continue
+		}
+		assignment, p := &c.Map.Partitions[report.Partition], &c.Partitions[report.Partition]
+		slot, isHolder := assignment.FindSlot(n.ID)
+		if !isHolder {
+			continue
+		}
+		// The report of a joining slot may stem from an earlier assignment period of the same server.
+		report.LacksFragments = report.LacksFragments || assignment.Joining.Contains(slot) || n.mayLackAnyFragment()
+		p.applySlot(slot, &report, n)
+		if p.Voters.Contains(slot) {
+			voterCount++
+		}
+		if p.Complete.Contains(slot) {
+			completeCount++
+		}
+	}
+	if n.Condition == ConditionUp && voterCount < n.Slots {
+		n.Condition = ConditionCatchingUp
+	} else if n.Condition == ConditionUp && completeCount < n.Slots {
+		n.Condition = ConditionRebuilding
+	}
+}
+
+func (p *Partition) applySlot(slot protocol.Slot, report *SlotReport, n *Node) {
+	addIf := func(slots *protocol.SlotSet, condition bool) {
+		if condition {
+			slots.Add(slot)
+		}
+	}
+	isVoter := report.ReplicaState == protocol.ReplicaVoter
+	addIf(&p.Counted, n.IsWorking() && report.ReplicaState != protocol.ReplicaJoining)
+	addIf(&p.Voters, isVoter)
+	addIf(&p.Witnesses, isVoter || report.ReplicaState == protocol.ReplicaStale)
+	addIf(&p.Writable, p.Counted.Contains(slot) && n.Condition != ConditionFull)
+	addIf(&p.Complete, isVoter && !report.LacksFragments)
+	addIf(&p.Unsettled, report.UnsettledKeyCount > 0)
+	p.KeyCount, p.UnfoundCount = max(p.KeyCount, report.KeyCount), max(p.UnfoundCount, report.UnfoundCount)
+	if isVoter && report.LacksFragments {
+		p.rebuildCount += report.UnsettledKeyCount
+	}
+}
+
+// GetAvailable returns the slots on which both reads and writes can rely.
+func (p *Partition) GetAvailable() protocol.SlotSet { return p.Complete & p.Writable }
+
+// IsDegraded reports whether an object may lack a fragment, or a write a slot.
+func (p *Partition) IsDegraded() bool {
+	return p.GetAvailable() != protocol.AllSlots || p.Unsettled != 0
+}
+
+// IsUnavailable reports whether no write can succeed.
+func (p *Partition) IsUnavailable() bool {
+	return p.Writable.Count() < protocol.CommitQuorum || !p.HasQuorum()
+}
+
+// HasQuorum reports whether the slots can establish the current state of a key, as catch-up requires too.
+func (p *Partition) HasQuorum() bool { return protocol.HasCurrentQuorum(p.Voters, p.Witnesses, true) }
+
+// countMissingFragments estimates from above: it counts every key for a slot that does not vote.
+func (p *Partition) countMissingFragments() int64 {
+	return p.KeyCount*int64(protocol.SlotCount-p.Voters.Count()) + p.rebuildCount
+}
+
+// countUnfoundObjects ignores the count of a repair pass from before the servers returned: every
+// acknowledged write survives the loss of protocol.ToleratedLossCount slots.
+func (p *Partition) countUnfoundObjects() int64 {
+	if protocol.SlotCount-p.Complete.Count() <= protocol.ToleratedLossCount {
+		return 0
+	}
+	return p.UnfoundCount
+}

@@ -1,0 +1,99 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+const (
+	// probeIntervalPerNode bounds the monitor's probes to 200 per second.
+	probeIntervalPerNode = 5 * time.Millisecond
+	minProbeInterval     = time.Second
+	idleProbeInterval    = 15 * time.Second
+)
+
+// observation is the immutable result of one of the monitor's rounds.
+type observation struct {
+	cluster  *health.Cluster
+	summary  health.Summary
+	liveness health.Liveness
+}
+
+// monitor probes the storage servers while its member leads, for the controller and the metrics.
+type monitor struct {
+	database
+	prober *prober
+	// latest is nil before the first round.
+	latest atomic.Pointer[observation]
+	// observed receives a value after each round.
+	observed chan struct{}
+}
+
+// run returns when ctx ends.
+func (m *monitor) run(ctx context.Context) {
+	changes := make(chan struct{}, 1)
+	go m.forwardEvents(ctx, clusterPrefix, changes)
+	for ctx.Err() == nil {
+		clusterMap, err := m.readMap(ctx)
+		settings, settingsErr := m.readSettings(ctx)
+		if errors.Join(err, settingsErr) != nil {
+			sleep(ctx, time.Second) // The controller logs the same error.
+			continue
+		}
+		next := m.runRound(ctx, clusterMap)
+		minInterval := max(minProbeInterval, time.Duration(len(clusterMap.Nodes))*probeIntervalPerNode)
+		sleep(ctx, minInterval)
+		select {
+		case <-ctx.Done():
+		case <-changes:
+		case <-time.After(next.getMaxInterval(settings.DeadServerTimeout) - minInterval):
+		}
+	}
+}
+
+func (m *monitor) runRound(ctx context.Context, clusterMap *placement.Map) *observation {
+	cluster := m.prober.probeCluster(ctx, clusterMap)
+	previous := cmp.Or(m.latest.Load(), &observation{cluster: new(health.Cluster)})
+	next := &observation{cluster, cluster.Summarize(), previous.liveness}
+	next.liveness.Observe(clusterMap, func(id protocol.NodeID) bool { return cluster.Nodes[id-1].IsWorking() }, time.Since(processStart))
+	if ctx.Err() == nil {
+		next.logChanges(previous)
+		m.latest.Store(next)
+		notify(m.observed)
+	}
+	return next
+}
+
+func (o *observation) logChanges(previous *observation) {
+	for index, before := range previous.cluster.Nodes[:min(len(previous.cluster.Nodes), len(o.cluster.Nodes))] {
+		if node := &o.cluster.Nodes[index]; node.Condition != before.Condition || node.State != before.State {
+			slog.Info("a server has changed", "node", node.Name, "state", node.State, "condition", node.Condition, "error", node.Error)
+		}
+	}
+	if o.liveness.IsSuspended() && !previous.liveness.IsSuspended() {
+		slog.Warn("automatic replacement is suspended", "down_count", o.summary.DownNodes)
+	}
+}
+
+// getMaxInterval returns the time until the next round if the map and the settings do not change.
+func (o *observation) getMaxInterval(deadServerTimeout time.Duration) time.Duration {
+	isChanging := o.summary.PendingMoves+o.summary.DegradedPartitions > 0 || slices.ContainsFunc(o.cluster.Nodes, func(node health.Node) bool {
+		return node.State == placement.StateDraining || node.State == placement.StateActive && !node.IsWorking()
+	})
+	switch {
+	case isChanging:
+		return 0
+	case deadServerTimeout == 0:
+		return idleProbeInterval
+	}
+	return min(idleProbeInterval, deadServerTimeout/10)
+}

@@ -1,0 +1,128 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/base/admin"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+const (
+	// ReportTimeout bounds the work of a storage server on one health.Report.
+	ReportTimeout = 4 * time.Second
+	// reportReplyTimeout is the time after which a server that has not sent its report counts as down.
+	reportReplyTimeout = ReportTimeout + time.Second
+)
+
+// prober keeps one connection to each storage server. It is safe for concurrent use.
+type prober struct {
+	name        string
+	credentials *security.Credentials
+	// client is created with the first map, which has the cluster ID.
+	once   sync.Once
+	client *rpc.Client
+}
+
+func (p *prober) getClient(clusterID string) *rpc.Client {
+	p.once.Do(func() {
+		p.client = rpc.NewClient(rpc.ClientConfig{Name: p.name, Credentials: p.credentials})
+	})
+	return p.client
+}
+
+func (p *prober) close() { p.getClient("").Close() }
+
+// probeCluster asks all servers that are in use for their reports, at once.
+func (p *prober) probeCluster(ctx context.Context, m *placement.Map) *health.Cluster {
+	client := p.getClient(m.ClusterID)
+	ctx, cancel := context.WithTimeout(ctx, reportReplyTimeout)
+	defer cancel()
+	probes := make([]health.Probe, len(m.Nodes))
+	var pending sync.WaitGroup
+	for index, node := range health.ListNodes(m) {
+		if node.Condition != health.ConditionUnused {
+			pending.Go(func() { probes[index].Report, probes[index].Err = fetchReport(ctx, client, m, &m.Nodes[index]) })
+		}
+	}
+	pending.Wait()
+	return health.Assess(m, probes)
+}
+
+func fetchReport(ctx context.Context, client *rpc.Client, m *placement.Map, node *placement.Node) (*health.Report, error) {
+	peer := client.GetPeer(uint32(node.ID), node.Address)
+	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes{byte(wire.MessageHealth)})
+	if err != nil {
+		return nil, err
+	}
+	if wire.GetMessageType(payload) != wire.MessageReply {
+		return health.DecodeReport(payload)
+	}
+	// A server that supports only version 1 refuses the message, which proves that it is alive.
+	report, err := assembleVersion1Report(ctx, peer, m, node)
+	if err != nil {
+		return &health.Report{}, err
+	}
+	return report, nil
+}
+
+// assembleVersion1Report uses the totals on the server's admin address. Unless those show every slot to be
+// complete, it probes the partitions one by one. Such a server reports nothing about its disk.
+func assembleVersion1Report(ctx context.Context, peer *rpc.Peer, m *placement.Map, node *placement.Node) (_ *health.Report, err error) {
+	report := new(health.Report)
+	if report.MapVersion, err = admin.GetMapVersion(ctx, node.AdminAddress, node.Name); err != nil {
+		return nil, err
+	}
+	if report.Status, err = admin.GetStorageStatus(ctx, node.AdminAddress); err != nil {
+		return nil, err
+	}
+	status := report.Status
+	for index := range m.Partitions {
+		if _, isHolder := m.Partitions[index].FindSlot(node.ID); isHolder {
+			report.Slots = append(report.Slots, health.SlotReport{Partition: protocol.PartitionID(index)})
+		}
+	}
+	if len(report.Slots) == 0 || status.VoterPartitions == len(report.Slots) && status.UnsettledKeys == 0 {
+		return report, nil
+	}
+	// The totals name no partition, so they count against all.
+	for fragmentCount := range protocol.DataFragmentCount {
+		report.Slots[0].UnfoundCount += int64(status.Repair.ObjectsByFragments[fragmentCount])
+	}
+	hasUnresolvedKeys := report.Slots[0].UnfoundCount > 0 || status.Repair.AbstainingKeys > 0
+	var probes errgroup.Group
+	for index := range report.Slots {
+		probes.Go(func() error {
+			slot := &report.Slots[index]
+			reply, err := probePartition(ctx, peer, m, slot.Partition)
+			if err == nil {
+				slot.ReplicaState, slot.LacksFragments = reply.ReplicaState, reply.Rebuilding || hasUnresolvedKeys
+				slot.UnsettledKeyCount = (status.UnsettledKeys + int64(len(report.Slots)) - 1) / int64(len(report.Slots))
+			}
+			return err
+		})
+	}
+	return report, probes.Wait()
+}
+
+func probePartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, partition protocol.PartitionID) (*protocol.ScanReply, error) {
+	request := wire.AppendScanRequest(nil, &protocol.ScanRequest{Partition: partition, Assignment: m.Partitions[partition]})
+	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(request))
+	if err != nil {
+		return nil, err
+	}
+	reply, err := wire.DecodeScanReply(payload)
+	if err == nil && reply.Status != protocol.StatusOK {
+		err = fmt.Errorf("the probe of partition %d got status=%s", partition, reply.Status)
+	}
+	return reply, err
+}

@@ -1,0 +1,138 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/health"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/storage/engine"
+)
+
+const (
+	// settleTimeout is how long a report waits for the confirms of the writes in flight.
+	settleTimeout         = time.Second
+	minSettlePollInterval = 25 * time.Millisecond
+	backlogPageSize       = 512
+)
+
+// healthReporter answers wire.MessageHealth. It reads the backlog itself, so that a report does not
+// depend on the pace of repair.
+type healthReporter struct {
+	*Service
+	// mutex guards cursors, and is held while the backlog is read.
+	mutex   sync.Mutex
+	cursors map[protocol.PartitionID]defectCursor
+}
+
+// defectCursor says that in epoch no record of the backlog up to sequence is defective. Every change gives
+// a record a new sequence, so that stays true, and each record is read once however long the backlog lasts.
+type defectCursor struct {
+	epoch    protocol.Epoch
+	sequence uint64
+}
+
+func newHealthReporter(s *Service) *healthReporter {
+	return &healthReporter{Service: s, cursors: map[protocol.PartitionID]defectCursor{}}
+}
+
+// Handle implements rpc.Handler.
+func (r *healthReporter) Handle(call rpc.Call, _ []byte) {
+	r.startTask(func() { call.Reply(r.buildReport()) })
+}
+
+func (r *healthReporter) buildReport() *health.Report {
+	ctx, cancel := context.WithTimeout(r.ctx, control.ReportTimeout)
+	defer cancel()
+	writeErrors := make(chan error, 1)
+	r.startTask(func() { writeErrors <- r.store.CheckWrites() })
+	report := &health.Report{MapVersion: r.Control.GetMap().Version, Status: new(r.GetStatus())}
+	report.Slots = r.describeSlots()
+	var err error
+	select {
+	case err = <-writeErrors:
+	case <-ctx.Done():
+		err = fmt.Errorf("a write did not finish within %s", control.ReportTimeout)
+	}
+	if errors.Is(err, engine.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) {
+		report.Status.Full = true
+	} else if err != nil {
+		report.DiskError = err.Error()
+	}
+	return report
+}
+
+// describeSlots reports a slot as incomplete unless it sees the opposite within settleTimeout.
+func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
+	requestSequence, deadline := uint64(r.store.GetPosition().Sequence), time.Now().Add(settleTimeout)
+	// The views are loaded first, so that the backlog of a voter includes what its catch-up has adopted.
+	for id, view := range r.listPartitions() {
+		if stats := r.store.GetPartitionStats(id); view.IsHolder {
+			slots = append(slots, health.SlotReport{
+				Partition: id, ReplicaState: view.ReplicaState, KeyCount: stats.KeyCount - stats.ReclaimableCount,
+				LacksFragments: stats.NeedsRepairCount > 0, UnsettledKeyCount: stats.NeedsRepairCount,
+			})
+		}
+	}
+	isOpen := func(slot health.SlotReport) bool { return slot.LacksFragments || slot.UnsettledKeyCount > 0 }
+	for interval := minSettlePollInterval; ; interval *= 2 {
+		for index := range slots {
+			if isOpen(slots[index]) && time.Now().Before(deadline) {
+				r.examineBacklog(&slots[index], requestSequence, deadline)
+			}
+		}
+		if !slices.ContainsFunc(slots, isOpen) || time.Until(deadline) < interval || !r.waitFor(nil, interval) {
+			break
+		}
+	}
+	for index := range slots {
+		if slot := &slots[index]; isOpen(*slot) {
+			counts := r.getWorker(slot.Partition).getProgress().Backlog.ByFragments
+			for _, count := range counts[:protocol.DataFragmentCount] {
+				slot.UnfoundCount += int64(count)
+			}
+		}
+	}
+	return slots
+}
+
+// examineBacklog clears the fields of slot that the backlog disproves. A read error disproves nothing.
+func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence uint64, deadline time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	w := r.getWorker(slot.Partition)
+	slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline)
+	if oldest, _, err := w.ListBacklog(0, 1); err == nil && !slot.LacksFragments && (len(oldest) == 0 || oldest[0].Sequence > requestSequence) {
+		slot.UnsettledKeyCount = 0
+	}
+}
+
+// mayHaveDefect advances the partition's cursor to the first defective record, or until deadline.
+func (r *healthReporter) mayHaveDefect(w *worker, deadline time.Time) bool {
+	view, cursor := w.GetPartition(), r.cursors[w.id]
+	if cursor.epoch != view.Assignment.Epoch {
+		cursor = defectCursor{epoch: view.Assignment.Epoch}
+	}
+	defer func() { r.cursors[w.id] = cursor }()
+	// During a rebuild the first record is defective.
+	for limit := 1; time.Now().Before(deadline); limit = backlogPageSize {
+		records, more, err := w.ListBacklog(cursor.sequence, limit)
+		for index := range records {
+			if records[index].IsDefective(view.Slot) {
+				return true
+			}
+			cursor.sequence = records[index].Sequence
+		}
+		if err != nil || !more {
+			return err != nil
+		}
+	}
+	return true
+}
