@@ -45,13 +45,19 @@ func runScript(t *testing.T, body func(s *script)) {
 }
 
 func runEmptyScript(t *testing.T, body func(s *script)) {
+	runConfiguredScript(t, func(*config) {}, body)
+}
+
+func runConfiguredScript(t *testing.T, configure func(*config), body func(s *script)) {
 	for seed := range uint64(scriptSeedCount) {
 		t.Run(fmt.Sprint("order", seed), func(t *testing.T) {
-			c := newCluster(rand.New(rand.NewPCG(seed, 0)), config{
+			config := config{
 				keyCount: 1, proxyCount: 2, spareCount: 2, baseLatency: 100 * time.Microsecond, jitter: 200 * time.Microsecond,
 				fsyncDelay: time.Millisecond, hedgeDelay: 10 * time.Millisecond, wallResolution: 1, maxMapDelay: time.Millisecond,
 				evictionRate: 1, cachesBytes: true, rotatesSlots: seed%2 == 1, hasDrift: true,
-			}, nil)
+			}
+			configure(&config)
+			c := newCluster(rand.New(rand.NewPCG(seed, 0)), config, nil)
 			defer c.stopTasks()
 			if *tracesScripts {
 				c.trace = os.Stdout

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts show that a fragment which fails a read stays a source of its intact chunks.
+
+func (s *script) setReadErrors(slots protocol.SlotSet, isOn bool) {
+	s.forEachHolder(slots, func(holder *server) { holder.setReadErrors(isOn) })
+}
+
+func TestTransientReadErrorsDestroyNothing(t *testing.T) {
+	for name, test := range map[string]struct{ failing, wiped protocol.SlotSet }{
+		"five servers":                {span(0, 4), 0},
+		"all servers":                 {allSlots, 0},
+		"one beside four empty disks": {only(0), span(10, 13)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.wipeDisks(test.wiped)
+				s.setReadErrors(test.failing, true)
+				s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+				s.enableRepair()
+				s.wait(time.Minute)
+				s.setReadErrors(test.failing, false)
+				s.requireData(s.v1)
+				s.requireConvergence()
+			})
+		})
+	}
+}
+
+func TestObjectIsRebuiltStripeByStripe(t *testing.T) {
+	for _, damaged := range []protocol.SlotSet{span(0, 4), span(0, 11)} {
+		runScript(t, func(s *script) {
+			s.forEachHolder(damaged, func(holder *server) { holder.corruptStripes(s.key, 1<<(holder.index%stripeCount), matchAnyFragment) })
+			require.False(s.t, s.v1.mayBeLost)
+			s.wait(time.Minute)
+			s.requireConvergence()
+			s.requireData(s.v1)
+		})
+	}
+}
+
+func TestDamagedFragmentOfPendingPutIsNotCollected(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.wait(3 * timing.Deadline)
+		v2, commits := s.beginPutWithTwelveFragments()
+		s.forEachHolder(span(0, 2), func(holder *server) { holder.markDamaged(s.key, holder.records[0].Fragments[1]) })
+		s.wait(timing.Deadline - time.Second)
+		commits.release()
+		s.requireOutcome(v2, outcomeSuccess)
+		require.Equal(s.t, span(0, 11), s.findFragments(v2))
+	})
+}
