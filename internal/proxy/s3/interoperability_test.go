@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"encoding/xml"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -122,4 +123,24 @@ func TestHarmlessValuesAreAccepted(t *testing.T) {
 	require.Equal(t, "ETag, Content-Range", f.sendSigned("GET", "/tiles/a", "", "Origin: http://viewer.test").Header.Get("Access-Control-Expose-Headers"))
 	f.requireStatus(200, f.sendSigned("POST", "/tiles?delete", declaration+"<Delete><Object><Key>a</Key></Object></Delete>"))
 	f.requireStatus(404, f.sendSigned("GET", "/tiles/a", ""))
+}
+
+func TestListingWithMetadataHasWhatTheCallerMayRead(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"private", "public"} {
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/"+key, "tile", "x-amz-tagging: a=1&b="+key, "x-amz-meta-layer: <"+key+">", "x-amz-meta-a&b: c"))
+	}
+	listing := f.requireStatus(200, f.sendSigned("GET", "/tiles?list-type=2&metadata=true", "")).body
+	require.NoError(t, xml.Unmarshal([]byte(listing), new(struct{})))
+	require.Contains(t, listing, "<UserTags>a=1&amp;b=private</UserTags>")
+	require.Contains(t, listing, "<X-Amz-Meta-Layer>&lt;private&gt;</X-Amz-Meta-Layer>")
+	require.NotContains(t, f.sendSigned("GET", "/tiles?list-type=2", "").body, "<User")
+
+	f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", `{"Version": "2012-10-17", "Statement": [
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::tiles/public"},
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::tiles"}]}`))
+	listing = f.requireStatus(200, f.sendRequest(f.newRequest("GET", "/tiles?list-type=2&metadata=true", ""))).body
+	require.Contains(t, listing, "&lt;public&gt;")
+	require.NotContains(t, listing, "&lt;private&gt;")
+	require.NotContains(t, listing, "UserTags")
 }

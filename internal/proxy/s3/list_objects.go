@@ -101,6 +101,8 @@ type objectElement struct {
 	Size               int64
 	StorageClass       string
 	Owner              *ownerElement
+	UserMetadata       *metadataElement
+	UserTags           string `xml:",omitempty"`
 }
 
 // objectPage is one page of objects.
@@ -112,10 +114,17 @@ type objectPage struct {
 }
 
 // listPage fills the fields of each object that template leaves open.
-func (s *Server) listPage(l *listing, template objectElement) (page objectPage, err error) {
+func (s *Server) listPage(r *request, l *listing, template objectElement) (page objectPage, err error) {
 	var stored object.ListPage
+	hasMetadata := strings.EqualFold(r.query.Get("metadata"), "true")
+	if hasMetadata {
+		l.limit = min(l.limit, maxMetadataPageSize)
+	}
 	if l.limit > 0 {
-		if stored, err = s.config.Store.List(l.getStoreRequest()); err != nil {
+		if stored, err = s.config.Store.List(l.getStoreRequest()); err == nil && hasMetadata {
+			err = s.readTags(stored.Entries)
+		}
+		if err != nil {
 			return page, err
 		}
 	}
@@ -137,6 +146,9 @@ func (s *Server) listPage(l *listing, template objectElement) (page objectPage, 
 		template.Key, template.Size, template.StorageClass = l.encodeKey(key), listed.size, storageClass
 		template.LastModified, template.ETag = formatXMLTime(listed.headers.LastModified), listed.attributes.FormatETag()
 		page.objects = append(page.objects, template)
+		if hasMetadata {
+			s.addListedMetadata(r, &page.objects[len(page.objects)-1], key, &listed)
+		}
 	}
 	return page, nil
 }
@@ -146,7 +158,7 @@ func (s *Server) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	page, err := s.listPage(&l, objectElement{Owner: owner})
+	page, err := s.listPage(r, &l, objectElement{Owner: owner})
 	if err != nil {
 		return err
 	}
@@ -180,7 +192,7 @@ func (s *Server) listObjectsV2(r *request) error {
 	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
 		template.Owner = owner
 	}
-	page, err := s.listPage(&l, template)
+	page, err := s.listPage(r, &l, template)
 	if err != nil {
 		return err
 	}
@@ -219,7 +231,7 @@ func (s *Server) listObjectVersions(r *request) error {
 	if versionMarker != "" && versionMarker != nullVersion {
 		return s3err.InvalidArgument.Errorf("version-id-marker %.64q is not %s", versionMarker, nullVersion)
 	}
-	page, err := s.listPage(&l, objectElement{VersionID: nullVersion, IsLatest: true, Owner: owner})
+	page, err := s.listPage(r, &l, objectElement{VersionID: nullVersion, IsLatest: true, Owner: owner})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,65 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/policy"
+)
+
+const (
+	// maxMetadataPageSize bounds a page with metadata=true, MinIO's extension, which costs one read per key.
+	maxMetadataPageSize    = 100
+	maxMetadataConcurrency = 16
+)
+
+type metadataElement struct {
+	Headers []namedElement `xml:",any"`
+}
+
+// elementNamePattern matches the header names that are XML names too.
+var elementNamePattern = regexp.MustCompile(`^[\w.-]+$`)
+
+// readTags replaces the Info of each listed object, which lacks tags, by the current one. An object that was
+// deleted meanwhile keeps its own.
+func (s *Server) readTags(entries []object.ListEntry) error {
+	var group errgroup.Group
+	group.SetLimit(maxMetadataConcurrency)
+	for index, entry := range entries {
+		if entry.IsPrefix {
+			continue
+		}
+		group.Go(func() error {
+			result, err := s.config.Store.Get(object.GetRequest{Key: entry.Key, MetadataOnly: true})
+			if err == nil {
+				entries[index].Info = result.Info
+			} else if !errors.Is(err, object.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// addListedMetadata adds the headers and tags of v, as far as the caller may read them.
+func (s *Server) addListedMetadata(r *request, element *objectElement, key string, v *version) {
+	if s.isAllowed(r.accessKey, r.bucket, policy.GetObjectTagging, key) {
+		element.UserTags = v.tags.Query
+	}
+	if !s.isAllowed(r.accessKey, r.bucket, policy.GetObject, key) {
+		return
+	}
+	element.UserMetadata = new(metadataElement)
+	for line := range strings.Lines(v.headers.Lines) {
+		if name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": "); elementNamePattern.MatchString(name) {
+			element.UserMetadata.Headers = append(element.UserMetadata.Headers, namedElement{xml.Name{Local: http.CanonicalHeaderKey(name)}, value})
+		}
+	}
+}
