@@ -40,6 +40,14 @@ func (s *Stripe) Encode(fragments *Chunks, data []byte) {
 	}
 }
 
+// AppendChunk appends the stripe's chunk of fragment index, and its checksum, to fragment.
+func (s *Stripe) AppendChunk(fragment []byte, index protocol.Slot, chunk []byte) []byte {
+	stored := s.extendFragment(&fragment)
+	copy(stored, chunk)
+	s.writeChecksum(index, stored)
+	return fragment
+}
+
 // extendFragment lengthens fragment by one stored chunk, which it returns uninitialized.
 func (s *Stripe) extendFragment(fragment *[]byte) []byte {
 	start := len(*fragment)

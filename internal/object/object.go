@@ -21,6 +21,8 @@ var (
 	ErrUnavailable = errors.New("object unavailable")
 	// ErrOverloaded is a retryable refusal issued before any work was done.
 	ErrOverloaded = errors.New("proxy overloaded")
+	// ErrNoSpace refuses a write, which has no effect, because the disks are full.
+	ErrNoSpace error = protocol.ErrNoSpace
 	// ErrSourceChanged means that a source of Compose no longer has the requested bytes.
 	ErrSourceChanged = errors.New("source object changed")
 	// ErrAbandoned means that a change was not committed because its Client had disconnected.

@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // Location says where a store keeps a fragment. It is opaque to the protocol.
@@ -183,7 +185,9 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 			k.Complete = false
 		}
 	case MutationMarkDamaged:
-		changed = k.markDamaged(&m.Fragment)
+		if changed = k.markDamaged(&m.Fragment); changed && mutation.IsDisabled("a damaged fragment is kept") {
+			retired = k.retire(retired, m.Fragment.isSameFragment)
+		}
 	case MutationAbstain:
 		changed = k.Abstention != m.Abstention
 		k.Abstention = m.Abstention

@@ -5,6 +5,17 @@ import "ecstore/internal/base/mutation"
 // maxHandoffsPerSlot bounds the handoff fragments that one Write sends to a slot.
 const maxHandoffsPerSlot = 3
 
+// ErrNoSpace is ErrNotLanded for a Write that full disks have refused.
+const ErrNoSpace Refusal = "too many servers have no free disk space"
+
+// GetLandingFailure returns the error for too many failed slots, of which full answered StatusNoSpace.
+func GetLandingFailure(failed, full SlotSet) error {
+	if 2*full.Count() > failed.Count() {
+		return ErrNoSpace
+	}
+	return ErrNotLanded
+}
+
 // WriteOptions configures a Write.
 type WriteOptions struct {
 	Version VersionID
@@ -42,7 +53,7 @@ type Write struct {
 	// These hold fragment indexes by slot. The others are subsets of sent.
 	sent, outstanding, landed, resent Placements
 	boots                             [SlotCount]BootID
-	failed                            SlotSet
+	failed, full                      SlotSet
 	timedOut                          bool
 	// unreclaimed holds the slots that have reclaimed no tombstone at or above options.Position.
 	unreclaimed SlotSet
@@ -144,7 +155,9 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 	case w.claimResend(slot, reply):
 		w.sendFragment(slot, index)
 	default:
-		w.failed.Add(slot)
+		if w.failed.Add(slot); reply.Status == StatusNoSpace {
+			w.full.Add(slot)
+		}
 	}
 }
 
@@ -232,7 +245,7 @@ func (w *Write) advanceLanding() {
 	case isSafe && waiting == 0:
 		w.end(ErrNoQuorum)
 	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots:
-		w.end(ErrNotLanded)
+		w.end(GetLandingFailure(w.failed, w.full))
 	}
 }
 

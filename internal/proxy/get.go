@@ -158,7 +158,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		}
 		download, err := call.OpenDownload(p.cluster, p.streamBudget, call.getStreams(), state)
 		if err == nil {
-			result.Body = download
+			result.Body, download.Fetcher.OnCorruptChunk = download, p.metrics.corruptFragments.Inc
 		}
 		return err
 	}

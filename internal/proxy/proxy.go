@@ -116,7 +116,7 @@ func classifyError(err error) error {
 		return nil
 	case errors.Is(err, protocol.ErrNotFound):
 		return object.ErrNotFound
-	case isRefusal:
+	case isRefusal && !errors.Is(err, object.ErrNoSpace):
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return err

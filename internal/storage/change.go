@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
@@ -48,7 +47,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 	}
 	var completion engine.Completion
 	if !call.IsOneWay() {
-		c := prefetch.GetFromPool[pendingChange](&pendingChanges)
+		c := pendingChanges.Get().(*pendingChange)
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
@@ -59,8 +58,16 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 	return s.classifyError(request.Key, err), err == nil && completion != nil
 }
 
-// Prefetch implements store.Prefetcher.
-func (c *pendingChange) Prefetch() { prefetch.OwnValue(c) }
+// SubmitInEpoch is the admission of the changes that repair decides locally. It calls submit, which must
+// not wait for the disk, under the lock of every other change, unless the server has left epoch.
+func (s *Server) SubmitInEpoch(partition protocol.PartitionID, epoch protocol.Epoch, submit func() error) error {
+	s.admission.RLock()
+	defer s.admission.RUnlock()
+	if err := s.GetPartition(partition).CheckEpoch(epoch); err != nil {
+		return err
+	}
+	return submit()
+}
 
 // Complete implements store.Completion.
 func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flusher {

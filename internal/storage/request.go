@@ -88,7 +88,7 @@ func (s *Server) Prefetch(payloads [][]byte) {
 		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
 			hints = append(hints, engine.PrefetchHint{
 				Key: buffer.AliasString(key), NeedsValues: needsMarker,
-				IsChange: kind != protocol.RequestRead, IsConfirm: kind == protocol.RequestConfirm,
+				IsChange: kind != protocol.RequestRead,
 			})
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -170,6 +171,10 @@ func (s *Server) classifyError(key string, err error) protocol.Status {
 		return protocol.StatusOverloaded
 	}
 	s.logWarning("request failed", key, err)
+	// A server with store format 2 accepts no connection of version 1, which lacks the status.
+	if errors.Is(err, engine.ErrNoSpace) && s.store.GetFormat() >= format.Version2 {
+		return protocol.StatusNoSpace
+	}
 	return protocol.StatusFailed
 }
 

@@ -29,6 +29,8 @@ func classifyError(err error) *s3err.Error {
 		return clientError
 	}
 	switch {
+	case errors.Is(err, object.ErrNoSpace):
+		return &s3err.Error{Code: s3err.InsufficientStorage, Message: "the storage servers have no free disk space; delete objects or add servers"}
 	case errors.Is(err, object.ErrOverloaded):
 		return errSlowDown
 	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):

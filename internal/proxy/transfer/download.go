@@ -1,39 +1,28 @@
 package transfer
 
 import (
+	"context"
 	"fmt"
 	"io"
-	"sync"
-	"time"
 
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
+	"ecstore/internal/fetch"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
 // Download reads ranges of one version from open streams. It fetches only the data chunks that a
 // range covers, and decodes from other slots when one fails or stalls. It implements object.Body.
 type Download struct {
-	cluster   *coordinator.Cluster
-	budget    *Budget
-	transport streamTransport
-	stream    protocol.StreamID
-	version   protocol.VersionID
-	marker    *protocol.Marker
-	layout    erasure.Layout
-	// wake tells the reading goroutine that a reply arrived.
-	wake chan struct{}
-
-	// mutex guards the fields below and every stripeFetch.
-	mutex   sync.Mutex
+	// Fetcher may be configured further before the first WriteRange.
+	Fetcher *fetch.Fetcher
+	budget  *Budget
+	marker  *protocol.Marker
+	layout  erasure.Layout
 	streams Streams
-	sources [protocol.SlotCount]source
-	// slow holds the slots to avoid, and opening those whose reply to an open is outstanding.
-	slow, opening           protocol.SlotSet
-	keepAlive               *time.Timer
-	hasOpenedSpares, closed bool
 }
 
 // OpenDownload takes over the streams of a finished read that returned the streamed version state.
@@ -41,36 +30,56 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, stream
 	if err := budget.reserveRelay(); err != nil {
 		return nil, err
 	}
-	a := s.getAssembly(state)
-	d := &Download{
-		cluster: cluster, budget: budget, stream: s.stream, version: a.version, marker: state.Marker,
-		layout: erasure.NewLayout(state.Marker), wake: make(chan struct{}, 1), streams: *streams,
+	a, route := s.getAssembly(state), &streams.Route
+	d := &Download{budget: budget, marker: state.Marker, layout: erasure.NewLayout(state.Marker), streams: *streams}
+	d.streams.Route.Sender = nil
+	config := fetch.Config{
+		Transport: &d.streams, Latency: cluster, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
+		Version: a.version, Stream: s.stream, Slots: protocol.AllSlots | streams.Contacted, Contacted: streams.Contacted,
 	}
-	d.transport, d.streams.Route.Sender = &d.streams, nil
 	for index := range a.present.All() {
-		d.sources[a.sources[index]].open.Add(index)
+		config.Sources[a.sources[index]].Open.Add(index)
 	}
 	for slot := range streams.Spare.All() {
-		if d.sources[slot].remainingRequests = protocol.MaxRequestsPerSlot; streams.Contacted.Contains(slot) {
-			d.sources[slot].remainingRequests = 1
+		if config.Sources[slot].RemainingOpens = protocol.MaxRequestsPerSlot; streams.Contacted.Contains(slot) {
+			config.Sources[slot].RemainingOpens = 1
 		}
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.keepAlive = time.AfterFunc(spareOpenDelay, d.keepStreamsOpen)
+	d.Fetcher = fetch.NewFetcher(&config)
 	return d, nil
 }
 
 // Close implements object.Body.
 func (d *Download) Close() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.closed {
-		d.closed = true
-		d.keepAlive.Stop()
-		d.transport.closeStream(d.stream)
+	if d.Fetcher.Close() {
 		d.budget.releaseRelay()
 	}
+}
+
+// rangeFetch is the fetch of the bytes from start to end of one stripe.
+type rangeFetch struct {
+	*fetch.StripeFetch
+	start, end int
+}
+
+func (d *Download) startFetch(stripe erasure.Stripe, start, end int) rangeFetch {
+	var needed protocol.SlotSet
+	for index := start / stripe.ChunkLength; index <= (end-1)/stripe.ChunkLength; index++ {
+		needed.Add(protocol.Slot(index))
+	}
+	return rangeFetch{d.Fetcher.StartStripe(stripe, needed), start, end}
+}
+
+// awaitBytes returns bytes that are valid until Release.
+func (f rangeFetch) awaitBytes() ([]byte, error) {
+	if err := f.Wait(context.Background(), true); err != nil {
+		return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	data, err := f.GetData()
+	if err != nil {
+		return nil, err
+	}
+	return data[f.start:f.end], nil
 }
 
 // WriteRange implements object.Body. A whole object is checked against its checksum before its

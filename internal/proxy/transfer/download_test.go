@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
@@ -58,8 +59,8 @@ func TestDownloadFindsTheTenthIndex(t *testing.T) {
 			s.stopServers(0b10|threeParitySlots, s.clientDelay)
 		},
 		"a spare slot restarts during its first request": func(s *downloadScenario) {
-			s.servers[10] = mockServer{held: 1 << 10, outage: outageReset, outageEnd: 2 * spareOpenDelay, isRestart: true}
-			s.clientDelay = 3 * spareOpenDelay
+			s.servers[10] = mockServer{held: 1 << 10, outage: outageReset, outageEnd: 2 * fetch.SpareOpenDelay, isRestart: true}
+			s.clientDelay = 3 * fetch.SpareOpenDelay
 			s.stopServers(0b1|threeParitySlots, s.clientDelay)
 		},
 		"a connection is reset": func(s *downloadScenario) {

@@ -55,7 +55,7 @@ type mockServer struct {
 	isRestart bool
 }
 
-// downloadScenario is a streamTransport in virtual time.
+// downloadScenario is a fetch.Transport in virtual time.
 type downloadScenario struct {
 	servers [protocol.SlotCount]mockServer
 	// firstReporter is the slot whose reply the read saw first. The others follow in cyclic order.
@@ -68,7 +68,6 @@ type downloadScenario struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	started     time.Time
-	streams     *Streams
 	fragments   erasure.Chunks
 	windowCount int
 }
@@ -89,6 +88,14 @@ func (s *downloadScenario) stopServers(slots protocol.SlotSet, start time.Durati
 		server := &s.servers[slot]
 		server.outage, server.outageStart, server.outageEnd = outageReset, start, permanentOutage
 	}
+}
+
+func (s *downloadScenario) CallOpen(slot protocol.Slot, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
+	return s.callSlot(slot, rpc.LaneInteractive, message, receiver, token)
+}
+
+func (s *downloadScenario) CallWindow(slot protocol.Slot, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
+	return s.callSlot(slot, rpc.LaneBulk, message, receiver, token)
 }
 
 func (s *downloadScenario) callSlot(slot protocol.Slot, lane rpc.Lane, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
@@ -159,10 +166,10 @@ func (s *downloadScenario) handleWindow(server *mockServer, message []byte, stat
 	return wire.AppendStreamData(nil, reply)
 }
 
-func (s *downloadScenario) closeStream(protocol.StreamID) {
+func (s *downloadScenario) CloseStream(_ protocol.StreamID, sources protocol.SlotSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for slot := range (protocol.AllSlots &^ s.streams.Contacted).All() {
+	for slot := range (protocol.AllSlots &^ sources).All() {
 		assert.Zero(s.t, s.servers[slot].requestCount, "seed=%d: the stream of slot=%d is not closed", s.seed, slot)
 	}
 }
@@ -226,7 +233,7 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 		budget := NewBudget(64<<20, "")
 		download, err := sink.OpenDownload(&coordinator.Cluster{}, budget, &streams, state)
 		require.NoError(t, err)
-		download.transport, s.streams = s, &download.streams
+		download.Fetcher.Transport = s
 		client := delayedWriter{delay: s.clientDelay}
 		result = download.WriteRange(&client, offset, state.Marker.Size-offset)
 		download.Close()

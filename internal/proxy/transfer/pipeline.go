@@ -28,9 +28,10 @@ type pipeline struct {
 	delays  [protocol.SlotCount]time.Duration
 	wake    chan struct{}
 
-	mutex      sync.Mutex
-	placements protocol.Placements
-	inFlight   [protocol.SlotCount]int
+	mutex        sync.Mutex
+	placements   protocol.Placements
+	failed, full protocol.SlotSet
+	inFlight     [protocol.SlotCount]int
 }
 
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
@@ -90,6 +91,9 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 	p.inFlight[slot]--
 	if !isStored {
 		p.placements[slot] = 0
+		if p.failed.Add(protocol.Slot(slot)); reply.Status == protocol.StatusNoSpace {
+			p.full.Add(protocol.Slot(slot))
+		}
 	}
 	p.mutex.Unlock()
 	signal(p.wake)
@@ -102,7 +106,7 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 		all, ready := p.getPlacements()
 		switch {
 		case !all.SurvivesTwoLosses():
-			return all, protocol.ErrNotLanded
+			return all, p.getFailure()
 		case all == ready:
 			return all, nil
 		case time.Since(start) > timeout:
@@ -117,6 +121,12 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 			p.addSlotDelays(&all, &ready, time.Since(waitStart))
 		}
 	}
+}
+
+func (p *pipeline) getFailure() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return protocol.GetLandingFailure(p.failed, p.full)
 }
 
 func (p *pipeline) getPlacements() (all, ready protocol.Placements) {

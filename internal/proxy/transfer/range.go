@@ -34,7 +34,7 @@ type rangeWriter struct {
 	// mutex guards the fields below while writeStart is not zero, when stallTimer may use them.
 	mutex sync.Mutex
 	// queue holds fetches of stripeMemory each. With isPinned, the client is reading the first one.
-	queue                []*stripeFetch
+	queue                []rangeFetch
 	writeStart           time.Time
 	isPinned, hasStalled bool
 }
@@ -51,7 +51,7 @@ func (w *rangeWriter) writeRange() error {
 		if err := w.fillQueue(); err != nil {
 			return err
 		}
-		data, err := w.download.awaitFetch(w.queue[0])
+		data, err := w.queue[0].awaitBytes()
 		if err == nil {
 			err = w.writeFetch(data)
 		}
@@ -152,7 +152,7 @@ func (w *rangeWriter) dropFetches(keptCount int) {
 	w.queue = w.queue[:keptCount]
 }
 
-func (w *rangeWriter) dropFetch(fetch *stripeFetch) {
-	w.download.releaseFetch(fetch)
+func (w *rangeWriter) dropFetch(fetch rangeFetch) {
+	fetch.Release()
 	w.download.budget.release(stripeMemory)
 }

@@ -8,6 +8,7 @@ import (
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/erasure"
+	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -18,49 +19,13 @@ func IsInline(marker *protocol.Marker) bool {
 	return marker.Size <= erasure.MaxStripeLength && len(marker.Parts) <= 1
 }
 
-// stripeBuffer holds the chunks of one stripe: the data chunks in object order, then the parity.
-type stripeBuffer struct {
-	stripe erasure.Stripe
-	memory []byte
-}
-
-func getStripeMemory(stripe *erasure.Stripe) int { return protocol.SlotCount * stripe.ChunkLength }
-
-func newStripeBuffer(stripe erasure.Stripe) stripeBuffer {
-	return stripeBuffer{stripe, buffer.Get(getStripeMemory(&stripe))}
-}
-
-func (b *stripeBuffer) getChunk(index protocol.Slot) []byte {
-	return b.memory[int(index)*b.stripe.ChunkLength:][:b.stripe.ChunkLength]
-}
-
-// storeChunk verifies and copies a chunk that is followed by its checksum.
-func (b *stripeBuffer) storeChunk(index protocol.Slot, stored []byte) bool {
-	if !b.stripe.VerifyChunk(index, stored) {
-		return false
-	}
-	if b.memory != nil {
-		copy(b.getChunk(index), stored)
-	}
-	return true
-}
-
-// decode returns the object bytes of the stripe, which alias the buffer.
-func (b *stripeBuffer) decode(present protocol.SlotSet) ([]byte, error) {
-	var chunks erasure.Chunks
-	for index := range present.All() {
-		chunks[index] = b.getChunk(index)
-	}
-	return b.stripe.Decode(b.memory[:b.stripe.GetPaddedLength()], &chunks, present)
-}
-
 // assembly is what a Sink has of one version.
 type assembly struct {
 	version protocol.VersionID
 	present protocol.SlotSet
-	// stripeBuffer is used for an inline version, and sources for a streamed one. Its memory is nil if
+	// Buffer is used for an inline version, and sources for a streamed one. Its memory is nil if
 	// the budget had none.
-	stripeBuffer
+	fetch.Buffer
 	sources [protocol.SlotCount]protocol.Slot
 }
 
@@ -81,8 +46,8 @@ type Sink struct {
 // Reset frees the buffers, and prepares the Sink for a read within budget.
 func (s *Sink) Reset(budget *AssemblyBudget) {
 	for i := range s.assemblies {
-		s.budget.releaseMemory(len(s.assemblies[i].memory))
-		buffer.Put(s.assemblies[i].memory)
+		s.budget.releaseMemory(len(s.assemblies[i].Memory))
+		buffer.Put(s.assemblies[i].Memory)
 	}
 	if s.estimatedSize > 0 {
 		s.budget.releaseEstimate(s.estimatedSize, s.neededSize)
@@ -105,7 +70,7 @@ func (s *Sink) AcceptFragment(slot protocol.Slot, state *protocol.State, fragmen
 	a := s.getAssembly(state)
 	if !IsInline(state.Marker) {
 		a.sources[fragment.Index], s.hasStreams = slot, true
-	} else if !a.storeChunk(fragment.Index, fragment.Data) {
+	} else if !a.StoreChunk(fragment.Index, fragment.Data) {
 		s.CorruptFragments++
 		return false
 	}
@@ -122,10 +87,10 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 	a := assembly{version: state.ID.Version.ID}
 	if IsInline(state.Marker) {
 		layout := erasure.NewLayout(state.Marker)
-		a.stripe = layout.GetFirstStripe()
-		size := getStripeMemory(&a.stripe)
+		a.Stripe = layout.GetFirstStripe()
+		size := fetch.GetStripeMemory(&a.Stripe)
 		if s.neededSize += size; s.budget.claimMemory(size) {
-			a.stripeBuffer = newStripeBuffer(a.stripe)
+			a.Buffer = fetch.NewBuffer(a.Stripe)
 		}
 	}
 	s.assemblies = append(s.assemblies, a)
@@ -135,10 +100,10 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 // DecodeObject returns the verified bytes of an inline version, with one reference.
 func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 	a := s.getAssembly(state)
-	if a.memory == nil {
+	if a.Memory == nil {
 		return nil, fmt.Errorf("%w: reads use all %d bytes of buffer memory", object.ErrOverloaded, s.budget.limit)
 	}
-	data, err := a.decode(a.present)
+	data, err := a.Decode(a.present)
 	if err == nil {
 		err = verifyChecksum(crc64nvme.Checksum(data), state.Marker)
 	}

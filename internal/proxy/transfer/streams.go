@@ -21,21 +21,26 @@ type Streams struct {
 func (s *Sink) HasStreams() bool { return s.hasStreams }
 
 // CloseStreams releases what a read opened, when it does not lead to a Download.
-func (s *Sink) CloseStreams(streams *Streams) { streams.closeStream(s.stream) }
+func (s *Sink) CloseStreams(streams *Streams) { streams.CloseStream(s.stream, streams.Contacted) }
 
-// streamTransport is a *Streams, except in tests.
-type streamTransport interface {
-	callSlot(slot protocol.Slot, lane rpc.Lane, message rpc.Bytes, receiver rpc.Receiver, token uint32) (isSent bool)
-	closeStream(stream protocol.StreamID)
+// CallOpen implements fetch.Transport.
+func (s *Streams) CallOpen(source protocol.Slot, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
+	return s.callSlot(source, s.ControlLane, message, receiver, token)
+}
+
+// CallWindow implements fetch.Transport.
+func (s *Streams) CallWindow(source protocol.Slot, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
+	return s.callSlot(source, s.DataLane, message, receiver, token)
 }
 
 func (s *Streams) callSlot(slot protocol.Slot, lane rpc.Lane, message rpc.Bytes, receiver rpc.Receiver, token uint32) bool {
 	return s.Nodes[slot] != nil && s.Nodes[slot].Peer.Call(lane, &message, receiver, token) == nil
 }
 
-func (s *Streams) closeStream(stream protocol.StreamID) {
+// CloseStream implements fetch.Transport.
+func (s *Streams) CloseStream(stream protocol.StreamID, sources protocol.SlotSet) {
 	message := rpc.Bytes(wire.AppendStreamClose(nil, stream))
-	for slot := range s.Contacted.All() {
+	for slot := range sources.All() {
 		// A server that misses the message closes the stream after its idle timeout.
 		_ = s.Nodes[slot].Peer.Notify(s.ControlLane, &message)
 	}

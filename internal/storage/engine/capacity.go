@@ -55,7 +55,7 @@ func (s *Store) checkFreeSpace() *diskSpace {
 		spareBytes = usableBytes - controlBytes - reserveSegmentCount*segmentBytes
 		disk.compactionBytes, disk.headroomBytes = usableBytes-controlBytes/2, headroomSegmentCount*segmentBytes+liveBytes/headroomDivisor
 		growthBytes := spareBytes + garbageBytes - headroomSegmentCount*segmentBytes - liveBytes/garbageDivisor
-		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes
+		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes/4
 		disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
 	}
 	s.spareBytes.Store(spareBytes)

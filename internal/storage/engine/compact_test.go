@@ -68,7 +68,8 @@ func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
 
 func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
-	requestCheckpoint(t, s)
+	// The checkpointer must be idle, because only one goroutine may write the index.
+	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
 	getSublevelCount := func() int32 { return s.index.current.db.Metrics().Levels[0].Sublevels }
 	writeBatches := func(count int) {
 		for range count {

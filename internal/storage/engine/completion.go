@@ -16,12 +16,6 @@ type Completion interface {
 	Complete(state *protocol.KeyState, err error) Flusher
 }
 
-// Prefetcher is an optional interface of a Completion.
-type Prefetcher interface {
-	// Prefetch is called shortly before Complete, to load what that will read into the processor cache.
-	Prefetch()
-}
-
 // Flusher sends the replies that the completions of one group have buffered. Implementations must
 // be comparable, such as pointers.
 type Flusher interface {

@@ -36,9 +36,8 @@ func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged boo
 
 // PrefetchHint names a key that is about to be viewed or changed.
 type PrefetchHint struct {
-	Key string
-	// IsConfirm says that the change is applied on arrival.
-	IsChange, IsConfirm bool
+	Key      string
+	IsChange bool
 	// NeedsValues says that the whole marker and the register values will be read.
 	NeedsValues bool
 }
@@ -109,11 +108,7 @@ func prefetchOperations(operations []*operation) {
 		prefetch.OwnValue(operations[3*prefetchDistance])
 	}
 	if len(operations) > 2*prefetchDistance {
-		o := operations[2*prefetchDistance]
-		prefetch.OwnValue(o.entry)
-		if prefetcher, isPrefetcher := o.completion.(Prefetcher); isPrefetcher {
-			prefetcher.Prefetch()
-		}
+		prefetch.OwnValue(operations[2*prefetchDistance].entry)
 	}
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {

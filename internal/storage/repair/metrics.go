@@ -18,13 +18,13 @@ import (
 
 // metrics holds the counters of one boot.
 type metrics struct {
-	scannedEntryCount, examinedKeyCount              atomic.Int64
-	abandonedFragmentCount, reclaimedTombstoneCount  atomic.Int64
-	abandonedMarkerCount                             atomic.Int64
-	rebuiltFragmentCount, failedRebuildCount         atomic.Int64
-	rebuiltBytes, fetchedBytes                       atomic.Int64
-	scrubbedBytes, scrubProgressBytes                atomic.Int64
-	damagedFragmentCount, failureCount, catchUpNanos atomic.Int64
+	scannedEntryCount, examinedKeyCount             atomic.Int64
+	abandonedFragmentCount, reclaimedTombstoneCount atomic.Int64
+	abandonedMarkerCount                            atomic.Int64
+	rebuiltFragmentCount, failedRebuildCount        atomic.Int64
+	rebuiltBytes, fetchedBytes                      atomic.Int64
+	scrubbedBytes, scrubProgressBytes               atomic.Int64
+	failureCount, catchUpNanos                      atomic.Int64
 
 	scrubGeneration atomic.Uint64
 	isScrubbing     atomic.Bool
@@ -79,9 +79,10 @@ func (s *Service) countUnsettledKeys() (count int64) {
 // GetStatus returns the /status document of the storage server.
 func (s *Service) GetStatus() admin.StorageStatus {
 	m, status := &s.metrics, s.Server.GetStatus()
-	// The generation is loaded first, so that the count includes what that scrub has dropped.
+	// The generation is loaded first, so that the count includes what that scrub has marked.
 	status.ScrubGeneration = m.scrubGeneration.Load()
-	status.UnsettledKeys = s.countUnsettledKeys()
+	// The keys of a missing segment enter the backlog only as the store finds them.
+	status.UnsettledKeys = max(s.countUnsettledKeys(), min(status.MissingBytes, 1))
 	status.Repair = admin.RepairStatus{
 		CatchUpSeconds:     time.Duration(m.catchUpNanos.Load()).Seconds(),
 		CatchUpEntries:     m.scannedEntryCount.Load(),
@@ -90,7 +91,7 @@ func (s *Service) GetStatus() admin.StorageStatus {
 		RebuiltBytes:       m.rebuiltBytes.Load(),
 		FetchedBytes:       m.fetchedBytes.Load(),
 		BytesPerSecond:     int64(s.pacer.getRate()),
-		DamagedFragments:   m.damagedFragmentCount.Load(),
+		DamagedFragments:   s.store.GetStats().DamagedFragmentCount,
 		Failures:           m.failureCount.Load(),
 		ObjectsByFragments: make(map[int]int),
 	}
@@ -147,7 +148,7 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(counter, "abandoned_markers_total", float64(m.abandonedMarkerCount.Load()), "Markers of failed writes that were collected.")
 	emit(counter, "reclaimed_tombstones_total", float64(m.reclaimedTombstoneCount.Load()), "Tombstones that were reclaimed.")
 	emit(counter, "scrubbed_bytes_total", float64(m.scrubbedBytes.Load()), "Bytes that scrub verified.")
-	emit(counter, "damaged_fragments_total", float64(status.DamagedFragments), "Fragments that scrub found damaged.")
+	emit(counter, "damaged_fragments_total", float64(status.DamagedFragments), "Fragments that a read or a scrub found damaged or missing.")
 	emit(counter, "failures_total", float64(status.Failures), "Steps that failed and will be retried.")
 	for fragmentCount := range protocol.SlotCount + 1 {
 		samples <- prometheus.MustNewConstMetric(objectsDescription, gauge, float64(status.ObjectsByFragments[fragmentCount]), strconv.Itoa(fragmentCount))

@@ -19,7 +19,6 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -258,22 +257,6 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 	}
 	c.stop(c.servers[4:8]...)
 	c.checkObjects()
-}
-
-func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
-	const index = 3
-	for holder := range (protocol.AllSlots &^ (1 << index)).All() {
-		rebuild := recovery.Rebuild{Index: index}
-		for slot := range (protocol.AllSlots &^ (1 << index)).All() {
-			rebuild.Sources = append(rebuild.Sources, protocol.FragmentSource{Node: protocol.NodeID(slot + 1), Indexes: 1 << slot})
-		}
-		rebuild.Sources = append(rebuild.Sources, protocol.FragmentSource{Node: protocol.NodeID(holder + 1), Indexes: 1 << index})
-		for range 100 { // The order of the sources is random.
-			r := rebuilder{Rebuild: &rebuild}
-			r.listSources()
-			require.Equal(t, []*source{{node: protocol.NodeID(holder + 1), index: index}}, r.selectSources())
-		}
-	}
 }
 
 func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {

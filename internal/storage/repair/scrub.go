@@ -114,8 +114,6 @@ func (s *Service) scrubStore(state *scrubState) error {
 	s.metrics.scrubProgressBytes.Store(0)
 	s.metrics.isScrubbing.Store(true)
 	defer s.metrics.isScrubbing.Store(false)
-	countBefore := s.store.GetStats().DamagedFragmentCount
-	defer func() { s.metrics.damagedFragmentCount.Add(s.store.GetStats().DamagedFragmentCount - countBefore) }()
 	return s.store.Scrub(s.ctx, engine.ScrubOptions{
 		Start: state.nextKey,
 		Pace: func(key string, byteCount int) error {

@@ -1,4 +1,4 @@
-// Package faultfs is an in-memory file system with a capacity and injectable read errors.
+// Package faultfs gives a file system a capacity and injectable read errors.
 package faultfs
 
 import (
@@ -13,8 +13,6 @@ import (
 // FS is safe for concurrent use.
 type FS struct {
 	vfs.FS
-	// Memory holds the files, and has no faults.
-	Memory *vfs.MemFS
 	// CapacityBytes, if not 0, makes writes fail with ENOSPC once the files have that size.
 	CapacityBytes atomic.Int64
 	// RefusedWriteCount counts those failures.
@@ -28,10 +26,13 @@ type readFault struct {
 	err      error
 }
 
-// New returns an empty file system without faults.
-func New() *FS {
-	f := &FS{Memory: vfs.NewMem()}
-	f.FS = errorfs.Wrap(f.Memory, errorfs.InjectorFunc(f.injectError))
+// New returns an empty file system in memory.
+func New() *FS { return Wrap(vfs.NewMem()) }
+
+// Wrap returns an FS with the files of inner, and without faults.
+func Wrap(inner vfs.FS) *FS {
+	f := new(FS)
+	f.FS = errorfs.Wrap(inner, errorfs.InjectorFunc(f.injectError))
 	return f
 }
 
@@ -65,14 +66,14 @@ func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // sumFileSizes skips the files that are deleted concurrently.
 func (f *FS) sumFileSizes(path string) (byteCount uint64) {
-	info, err := f.Memory.Stat(path)
+	info, err := f.Stat(path)
 	if err != nil {
 		return 0
 	}
 	if !info.IsDir() {
 		return uint64(info.Size())
 	}
-	names, _ := f.Memory.List(path)
+	names, _ := f.List(path)
 	for _, name := range names {
 		byteCount += f.sumFileSizes(f.PathJoin(path, name))
 	}

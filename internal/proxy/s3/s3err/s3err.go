@@ -36,6 +36,7 @@ var (
 	EntityTooSmall                       = Code{"EntityTooSmall", 400}
 	IllegalLocationConstraintException   = Code{"IllegalLocationConstraintException", 400}
 	IncompleteBody                       = Code{"IncompleteBody", 400}
+	InsufficientStorage                  = Code{"InsufficientStorage", 507}
 	InternalError                        = Code{"InternalError", 500}
 	InvalidAccessKeyID                   = Code{"InvalidAccessKeyId", 403}
 	InvalidArgument                      = Code{"InvalidArgument", 400}
