@@ -48,7 +48,7 @@ func (s *server) findAnsweredSlot() protocol.SlotSet {
 func (s *server) updateLostData() {
 	p := s.disk.partition
 	hasEpoch := p == nil || p.Assignment.Epoch >= s.lossEpoch
-	s.hasLostData = s.hasLostData && !(hasEpoch && (s.isCaughtUp() || s.findAnsweredSlot() == 0))
+	s.hasLostData = s.hasLostData && !(hasEpoch && (s.isUp && s.isCaughtUp() || s.findAnsweredSlot() == 0))
 }
 
 // isEmptyAt reports whether the disk of time at counts as empty for some key of slot.
