@@ -10,10 +10,10 @@ type evidence struct {
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
 
-	// reports and inventory come from the latest reply of each slot that has an inventory.
-	reports   [SlotCount]fragmentReport
+	// reports and inventory come from the latest reply of each source that has an inventory.
+	reports   [MaxSourceCount]fragmentReport
 	inventory []InventoryEntry
-	// verified holds the slots whose report had Reply.IsVerified.
+	// verified holds the sources whose report had Reply.IsVerified.
 	verified SlotSet
 }
 

@@ -1,8 +1,11 @@
 package protocol
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
+
+	"ecstore/internal/base/invariants"
+	"ecstore/internal/base/mutation"
 )
 
 // The tags of all Operations in this file and its neighbours. A land has tagLand plus its index.
@@ -21,7 +24,7 @@ type FragmentSink interface {
 	NeedsBytes(state State) bool
 	// AcceptFragment verifies and copies one fragment of state's version, and reports whether it
 	// is intact. It is not called again for an index that it has accepted.
-	AcceptFragment(slot Slot, state *State, fragment *FragmentData) bool
+	AcceptFragment(source Slot, state *State, fragment *FragmentData) bool
 }
 
 // ReadOptions configures a Read.
@@ -32,7 +35,7 @@ type ReadOptions struct {
 	Known State
 	// KnownBytes says that Sink has the bytes of Known.
 	KnownBytes bool
-	// Conditional says that the bytes are probably not needed, so first requests ask for none.
+	// Conditional says that the bytes are probably not needed, so the read begins without asking for any.
 	Conditional bool
 	// SpareVotes is the number of voters asked beyond VoteQuorum, so that a slow one costs nothing.
 	SpareVotes int
@@ -42,92 +45,66 @@ type ReadOptions struct {
 	needsWallClock bool
 }
 
-// candidate is a version that some reply reported.
+// candidate is a version that some reply described.
 type candidate struct {
-	version Version
-	// reporter is a slot whose first reply has the marker of the version, unless all such slots have
-	// changed their server.
-	reporter Slot
-	// probedState is set if the reply to a probe had the marker before any first reply.
-	probedState *State
-	// isRecent says that a reply with the marker had Reply.IsRecent.
-	isRecent bool
+	// described is the first such state.
+	described State
+	// isEligible says that a slot with a vote has the marker, and isRecent that one of those sent Reply.IsRecent.
+	isEligible, isRecent bool
 	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
 	// streams, and retired ones, which will not last.
 	received, checksummed SlotSet
-	// fetched holds the slots whose follow-up asked for this version's bytes, and delivered the slots
-	// that have sent what they hold of it.
-	fetched, delivered SlotSet
-	// probing holds the slots that were sent a probe for this version, and probed those that answered.
-	probing, probed SlotSet
-	// writtenBack holds the slots that were sent a write-back of this version.
-	writtenBack SlotSet
+	// requested holds the sources whose outstanding request has this version as its target, delivered those
+	// that have sent what they hold of it, and queried those that have answered a query about it.
+	requested, delivered, queried SlotSet
 }
 
-// Read finds a state that is current, committed and, for a GET, rebuildable. A slot's reply to its
-// first request is its vote. Follow-up requests serve a single target, within MaxReadRequests in all.
+// Read finds a state that is current, committed and, for a GET, rebuildable. This file records what the
+// sources say. After each event, decideResult and planRequests derive the next step from that record alone.
 type Read struct {
 	exchange
 	evidence
 	options ReadOptions
-
+	sources sourceTable
 	// candidates is in ascending order of version.
-	candidates      []candidate
-	candidateBuffer [3]candidate
-
-	// A slot in failed gave an error, and is not asked again. Those in disconnected are, as a last resort.
-	firstSent, firstPending, followUpPending, failed, disconnected SlotSet
-	requestCount                                                   int
-	// unjoined holds the slots that replied as joining. They are asked again only when all else has failed.
-	unjoined SlotSet
-	// stalled holds the slots whose follow-up has outlasted the reply timeout. No plan relies on them.
-	// overdue is the subset that has outlasted both timeouts.
-	stalled, overdue SlotSet
-	// slotRequestCounts adds up to requestCount.
-	slotRequestCounts [SlotCount]uint8
-	hedged, timedOut  bool
-
-	// target is the version of the follow-ups, once hasTarget.
-	target    Version
-	hasTarget bool
-
-	result State
+	candidates []candidate
+	// targets is the buffer for decideResult.
+	targets                []target
+	hasHedged, hasTimedOut bool
+	result                 State
 }
 
 // Init prepares r, which may have been used before, for Start.
 func (r *Read) Init(route Route, options ReadOptions) {
-	inventory := r.inventory[:0]
+	inventory, candidates, targets := r.inventory[:0], r.candidates[:0], r.targets[:0]
 	*r = Read{} // With a field set, the compiler builds the value on the stack, which doubles that stack.
-	r.options = options
-	r.Route, r.inventory, r.confirmed = route, inventory, options.Known.ID
-	r.candidates = r.candidateBuffer[:0]
+	r.Route, r.options, r.confirmed = route, options, options.Known.ID
+	r.inventory, r.candidates, r.targets = inventory, candidates, targets
+	r.sources.setState(AllSlots, sourceUnasked)
 }
 
 // Result returns the state that a successful Read chose. It is not live for an absent key.
 func (r *Read) Result() *State { return &r.result }
 
 // GetRequestCount returns the number of requests sent so far.
-func (r *Read) GetRequestCount() int { return r.requestCount }
+func (r *Read) GetRequestCount() int { return r.sources.requestCount }
 
 // GetVersionCount returns the number of data versions that the read considered.
 func (r *Read) GetVersionCount() int { return len(r.candidates) }
 
-// getUsable returns the slots that have replied, and can be expected to reply again.
-func (r *Read) getUsable() SlotSet { return r.replied &^ r.failed &^ r.stalled }
-
 // GetSpareSlots returns the slots that may still get one request, to resume a stream.
-func (r *Read) GetSpareSlots() SlotSet {
-	spare, excessCount := AllSlots&^r.replaced, 0
-	for slot, count := range r.slotRequestCounts {
-		if count >= MaxRequestsPerSlot {
-			spare.Remove(Slot(slot))
-			excessCount += int(count) - MaxRequestsPerSlot
+func (r *Read) GetSpareSlots() (spare SlotSet) {
+	budget := r.sources.getBudget()
+	for _, slots := range [...]SlotSet{r.replied, AllSlots &^ r.replied} {
+		for slot := range (slots &^ r.replaced).All() {
+			share := MaxRequestsPerSlot - int(r.sources.requestCounts[slot])
+			if share > 0 && (share <= budget || mutation.IsDisabled("a download gets only the requests that its read has left")) {
+				spare.Add(slot)
+				budget -= share
+			}
 		}
 	}
-	// Each excess request has used the share of another slot, if possible one that is of no use.
-	withheld := r.chooseSlots(spare&^r.replied, excessCount)
-	withheld |= r.chooseSlots(spare&^withheld, excessCount-withheld.Count())
-	return spare &^ withheld
+	return spare
 }
 
 // IsFinished implements Operation.
@@ -135,58 +112,54 @@ func (r *Read) IsFinished() bool { return r.done }
 
 // Start implements Operation.
 func (r *Read) Start() {
-	count := VoteQuorum + r.options.SpareVotes
-	if r.options.Sink != nil && !r.options.KnownBytes && !r.options.Conditional {
-		count = DataFragmentCount
-	}
-	if !r.sendFirstRequests(r.chooseSlots(AllSlots, count), nil) {
-		r.advance()
-	}
-}
-
-// HandleReply implements Operation.
-func (r *Read) HandleReply(slot Slot, tag Tag, reply *Reply) {
-	replicaState, usable := r.screenReply(slot, reply)
-	if changed := r.reroute(); changed != 0 {
-		if r.forgetSlots(changed); changed.Contains(slot) {
-			r.advance()
-			return
-		}
-	}
-	if tag == tagFirst {
-		reply.State.replaceKnown(&r.options.Known.ID, &r.options.Known)
-		usable = usable && (reply.State.Marker != nil) != reply.State.ID.Version.IsZero()
-	}
-	if !usable || replicaState == ReplicaJoining {
-		if r.cancelRequest(slot); !r.claimResend(slot, reply) {
-			r.failed.Add(slot)
-		}
-		// A second reply would repeat the fragments of the first.
-		if usable && len(reply.Fragments) == 0 && r.claimReconnect(slot) {
-			r.disconnected.Add(slot)
-			r.unjoined.Add(slot)
-		}
-		r.advance()
-		return
-	}
-	r.clearPending(slot)
-	r.Slow.Remove(slot)
-	r.recordReply(slot, replicaState, reply)
-	if tag == tagFirst {
-		c := r.addCandidate(r.first[slot].ID.Version)
-		c.reporter, c.isRecent = slot, c.isRecent || reply.IsRecent
-	} else {
-		r.recordProbe(slot, reply)
-	}
-	r.receiveFragments(slot, reply)
+	r.bindFormerHolders()
 	r.advance()
 }
 
+// HandleReply implements Operation.
+func (r *Read) HandleReply(source Slot, tag Tag, reply *Reply) {
+	defer r.advance()
+	nodes := r.Assignment.Nodes
+	replicaState, _ := r.screenReply(source, reply)
+	if reply.Assignment != nil {
+		source = r.followEpoch(&nodes, source)
+	}
+	s := &r.sources
+	isAwaited := s.isAwaited(source, tag)
+	isDescribed := !isAwaited || !s.writing.Contains(source)
+	if isDescribed {
+		reply.State.replaceKnown(&r.options.Known.ID, &r.options.Known)
+	}
+	if source >= SlotCount {
+		replicaState = ReplicaJoining
+	}
+	isValid := reply.Status == StatusOK && (!isDescribed || (reply.State.Marker != nil) != reply.State.ID.Version.IsZero())
+	switch {
+	case !isAwaited:
+		if isValid && (s.getOutstanding() &^ s.reported).Contains(source) {
+			r.recordDescription(source, replicaState, reply)
+		}
+	case isValid:
+		r.recordAnswer(source, replicaState, reply)
+		r.endRequest(source, sourceReady)
+	case !isDescribed && source < SlotCount && r.claimResend(source, reply) && !mutation.IsDisabled("a refused write-back is repeated"):
+		r.endRequest(source, sourceReady)
+	case !isDescribed && !mutation.IsDisabled("a slot that refuses a write-back remains a source"):
+		s.readOnly.Add(source)
+		r.endRequest(source, sourceReady)
+	default:
+		r.endRequest(source, sourceFailed)
+	}
+}
+
 // HandleError implements Operation.
-func (r *Read) HandleError(slot Slot, _ Tag) {
-	r.cancelRequest(slot)
-	if r.failed.Add(slot); r.claimReconnect(slot) {
-		r.disconnected.Add(slot)
+func (r *Read) HandleError(source Slot, tag Tag) {
+	switch {
+	case !r.sources.isAwaited(source, tag):
+	case r.claimReconnect(source):
+		r.endRequest(source, sourceDisconnected)
+	default:
+		r.endRequest(source, sourceFailed)
 	}
 	r.advance()
 }
@@ -197,142 +170,190 @@ func (r *Read) HandleTimer(timer Timer) {
 		r.finish(ErrDeadline)
 		return
 	}
-	r.hedged = true
-	if timer == TimerReplyTimeout {
-		r.overdue = r.stalled
-		r.timedOut, r.stalled = true, r.followUpPending
-	}
-	r.Slow |= r.firstPending | r.followUpPending
+	r.hasHedged, r.hasTimedOut = true, r.hasTimedOut || timer == TimerReplyTimeout
+	r.Slow |= r.sources.getOutstanding() & AllSlots
+	r.sources.ageRequests(timer)
 	r.advance()
 }
 
-// clearPending relies on a slot never having two requests outstanding.
-func (r *Read) clearPending(slot Slot) {
-	r.firstPending.Remove(slot)
-	r.followUpPending.Remove(slot)
-	r.stalled.Remove(slot)
-	r.overdue.Remove(slot)
-}
-
-// cancelRequest makes the outstanding request of slot count as never sent, except in the budget.
-func (r *Read) cancelRequest(slot Slot) {
-	if r.firstPending.Contains(slot) {
-		r.firstSent.Remove(slot)
-	}
-	r.clearPending(slot)
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		c.fetched.Remove(slot)
-		c.probing.Remove(slot)
-	}
-}
-
-// forgetSlots discards what the former servers of slots have said, except the fragments that they sent.
-func (r *Read) forgetSlots(slots SlotSet) {
-	for slot := range slots.All() {
-		r.cancelRequest(slot)
-	}
-	r.discardVotes(slots)
-	r.firstSent, r.unjoined = r.firstSent&^slots, r.unjoined&^slots
-	// A joining server probably counts for nothing yet, so it is a last resort too.
-	joining := slots & r.Assignment.Joining
-	r.disconnected = r.disconnected&^slots | joining&^r.replaced
-	r.failed = r.failed&^slots | joining | r.replaced
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		c.delivered, c.probed = c.delivered&^slots, c.probed&^slots
-		if reporters := r.findReporters(c.version); reporters != 0 {
-			c.reporter = reporters.GetLowest()
+// advance returns the result if the evidence allows one, and otherwise sends what can bring it
+// closer. It fails the read once nothing is outstanding.
+func (r *Read) advance() {
+	for !r.done {
+		var isDecided bool
+		if r.targets, isDecided = r.decideResult(r.targets[:0], &r.result); isDecided {
+			r.finish(nil)
+		} else if batch := r.planRequests(r.targets); batch.sources != 0 && r.sources.getBudget() > 0 {
+			r.sendBatch(&batch)
+		} else if r.sources.getOutstanding() == 0 {
+			r.finish(chooseRefusal(r.targets))
+		} else {
+			return
 		}
 	}
 }
 
-// addCandidate returns the candidate of version. If that is new, it invalidates every assessment.
-func (r *Read) addCandidate(version Version) *candidate {
-	position, found := slices.BinarySearchFunc(r.candidates, version, func(c candidate, version Version) int {
-		return c.version.Compare(version)
-	})
-	if !found {
-		r.candidates = slices.Insert(r.candidates, position, candidate{version: version})
+func (r *Read) sendBatch(batch *requestBatch) {
+	s := &r.sources
+	if batch.sources.Count() > s.getBudget() {
+		batch.sources = r.limitSources(batch.sources, s.getBudget())
 	}
-	return &r.candidates[position]
-}
-
-// hasState reports whether a state of c is known, with its marker.
-func (r *Read) hasState(c *candidate) bool {
-	return c.probedState != nil || r.findReporters(c.version) != 0
-}
-
-// recordProbe takes the inventory of reply, and the marker of a new version, if it answers a probe.
-func (r *Read) recordProbe(slot Slot, reply *Reply) {
-	isProbe := false
-	for i := range r.candidates {
-		if c := &r.candidates[i]; (c.probing &^ c.probed).Contains(slot) {
-			isProbe = true
-			c.probed.Add(slot)
-			r.recordReport(slot, reply)
+	if invariants.Enabled {
+		r.checkBatch(batch)
+	}
+	for source := range batch.sources.All() {
+		request, bit := r.prepareRequest(RequestRead), SlotSet(1)<<source
+		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
+			request.Kind, request.State = RequestCommit, batch.target.state
+		} else {
+			request.Describe, request.Verify = true, batch.verifies
+			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
 		}
-	}
-	if version := reply.State.ID.Version; isProbe && reply.State.Marker != nil && r.findReporters(version) == 0 {
-		c := r.addCandidate(version)
-		c.probedState, c.isRecent = cmp.Or(c.probedState, new(reply.State)), c.isRecent || reply.IsRecent
-	}
-}
-
-func (r *Read) receiveFragments(slot Slot, reply *Reply) {
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		if c.fetched.Contains(slot) {
-			c.delivered.Add(slot)
+		if batch.fetching.Contains(source) {
+			request.Fetch = batch.fetch
 		}
-		state := cmp.Or(c.probedState, &r.first[c.reporter])
-		if len(reply.Fragments) == 0 || c.version.ID != reply.FragmentVersion || !state.IsLive() || r.options.Sink == nil ||
-			state.ID.Version != c.version {
+		if !r.sendRequest(source, s.getNextTag(source)) {
+			r.endRequest(source, sourceFailed)
 			continue
 		}
-		c.delivered.Add(slot)
-		for f := range reply.Fragments {
-			fragment := &reply.Fragments[f]
-			if !c.received.Contains(fragment.Index) && r.options.Sink.AcceptFragment(slot, state, fragment) {
-				c.received.Add(fragment.Index)
-				if len(fragment.Data) > 0 {
-					c.checksummed |= r.findListed(slot, c.version.ID) & (1 << fragment.Index)
-				}
-			}
+		s.recordRequest(source, r.Slow.Contains(source))
+		s.fetching, s.writing = s.fetching&^bit|batch.fetching&bit, s.writing&^bit|batch.writing&bit
+		if batch.target != nil {
+			batch.target.requested.Add(source)
 		}
 	}
 }
 
-// sendFirstRequests reports whether every request was sent. If preferred is not nil, it is a committed
-// state, whose bytes are more useful than those of each server's own durable version.
-func (r *Read) sendFirstRequests(slots SlotSet, preferred *State) bool {
-	if slots == 0 {
-		return true
+// checkBatch panics if the source table is inconsistent, or if batch breaks a rule.
+func (r *Read) checkBatch(batch *requestBatch) {
+	s := &r.sources
+	s.checkStates()
+	if busy := batch.sources &^ s.getIdle() &^ s.getRepeatable(); busy != 0 {
+		panic(fmt.Sprintf("read of key=%q asks sources=%#b in states=%#b", r.Key, busy, s.byState))
 	}
-	request := r.prepareRequest(RequestRead)
-	request.Describe, request.Known, request.NeedsWallClock = true, r.options.Known.ID, r.options.needsWallClock
-	switch {
-	case r.options.Sink == nil:
-	case preferred != nil:
-		request.Fetch = Fetch{Mode: FetchTarget, Version: preferred.ID.Version.ID}
-	case r.options.KnownBytes:
-		request.Fetch = Fetch{Mode: FetchDurable, Version: r.options.Known.ID.Version.ID}
-	case !r.options.Conditional:
-		request.Fetch.Mode = FetchDurable
+	if writing := batch.sources & batch.writing; writing != 0 {
+		if intact := r.findIntact(batch.target, s.reported); writing&^r.replied != 0 || !r.mayWriteBack(&batch.target.state, intact) {
+			panic(fmt.Sprintf("read of key=%q writes state=%+v back to slots=%#b with replied=%#b intact=%#b", r.Key, batch.target.state.ID, writing, r.replied, intact))
+		}
 	}
-	r.firstSent |= slots
-	for slot := range slots.All() {
-		r.sendCounted(slot, tagFirst, &r.firstPending)
-	}
-	return r.failed&slots == 0
 }
 
-func (r *Read) sendCounted(slot Slot, tag Tag, pending *SlotSet) {
-	if r.requestCount == MaxReadRequests || !r.sendRequest(slot, tag) {
-		r.failed.Add(slot)
+func (r *Read) endRequest(source Slot, state sourceState) {
+	r.sources.setState(1<<source, state)
+	for i := range r.candidates {
+		r.candidates[i].requested.Remove(source)
+	}
+}
+
+// recordAnswer takes the valid reply to the outstanding request of source.
+func (r *Read) recordAnswer(source Slot, replicaState ReplicaState, reply *Reply) {
+	s, bit := &r.sources, SlotSet(1)<<source
+	// A fragment can land just after a slot's first reply, so only a later reply is final.
+	final := bit & (s.reported | ^AllSlots)
+	switch {
+	case !s.writing.Contains(source):
+		r.recordDescription(source, replicaState, reply)
+	case replicaState == ReplicaJoining:
+		s.readOnly.Add(source)
+	default:
+		r.recordReply(source, replicaState, reply)
+	}
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		c.delivered |= c.requested & final & s.fetching
+		c.queried |= c.requested & final &^ s.writing
+		if len(reply.Fragments) > 0 && c.described.ID.Version.ID == reply.FragmentVersion && c.described.IsLive() && r.options.Sink != nil {
+			r.receiveFragments(source, c, reply.Fragments)
+		}
+	}
+}
+
+// recordDescription takes a reply to a request with Describe. Of a source without a vote, only the fragments count.
+func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *Reply) {
+	hasVote := replicaState != ReplicaJoining
+	if !hasVote || r.replied.Contains(source) {
+		r.recordReport(source, reply)
+	}
+	if r.sources.reported.Add(source); source >= SlotCount {
 		return
 	}
-	pending.Add(slot)
-	r.requestCount++
-	r.slotRequestCounts[slot]++
+	index, isFound := r.findCandidate(reply.State.ID.Version)
+	if !isFound {
+		r.candidates = slices.Insert(r.candidates, index, candidate{described: reply.State})
+	}
+	if c := &r.candidates[index]; hasVote {
+		if r.recordReply(source, replicaState, reply); !c.isEligible {
+			c.described, c.isEligible = reply.State, true
+		}
+		c.isRecent = c.isRecent || reply.IsRecent
+	}
+}
+
+func (r *Read) findCandidate(version Version) (index int, isFound bool) {
+	for ; index < len(r.candidates); index++ {
+		if order := r.candidates[index].described.ID.Version.Compare(version); order >= 0 {
+			return index, order == 0
+		}
+	}
+	return index, false
+}
+
+func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentData) {
+	c.delivered.Add(source)
+	for i := range fragments {
+		f := &fragments[i]
+		if c.received.Contains(f.Index) || !r.options.Sink.AcceptFragment(source, &c.described, f) {
+			continue
+		}
+		c.received.Add(f.Index)
+		if (len(f.Data) > 0 || mutation.IsDisabled("an opened stream is not verified")) &&
+			(r.findListed(source, c.described.ID.Version.ID).Contains(f.Index) || mutation.IsDisabled("a read does not count a retired copy as intact")) {
+			c.checksummed.Add(f.Index)
+		}
+	}
+}
+
+// bindFormerHolders adds the former holders as sources, the latest first.
+func (r *Read) bindFormerHolders() {
+	for _, node := range slices.Backward(r.Assignment.GetFormerHolders()) {
+		if source, isNew := r.sources.addFormerHolder(node); isNew && r.Sender.BindSource(source, node) && !mutation.IsDisabled("a read asks former holders") {
+			r.sources.setState(1<<source, sourceUnasked)
+		}
+	}
+}
+
+// followEpoch follows screenReply. Each slot whose holder is no longer the one in previous loses its vote and
+// is asked anew. What that server has said about its fragments passes to its source as a former holder.
+// The result is the source that now stands for the server of replying.
+func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {
+	s := &r.sources
+	r.bindFormerHolders()
+	for slot := range r.reroute().All() {
+		former, isListed := s.findFormerHolder(previous[slot])
+		var heir SlotSet
+		if isListed && s.byState[sourceUnasked].Contains(former) && (slot == replying || s.reported.Contains(slot)) {
+			heir, r.reports[former], s.requestCounts[former] = 1<<former, r.reports[slot], s.requestCounts[slot]
+			if s.setState(heir, sourceReady); slot == replying {
+				s.setState(heir, sourcePending)
+				replying = former
+			}
+		}
+		moveSource(slot, heir, &s.reported, &s.fetching, &s.writing, &r.verified)
+		moveSource(slot, 0, &s.readOnly)
+		for i := range r.candidates {
+			moveSource(slot, heir, &r.candidates[i].delivered, &r.candidates[i].queried)
+		}
+		r.discardVotes(1 << slot)
+		r.endRequest(slot, sourceUnasked)
+	}
+	return replying
+}
+
+// moveSource replaces source by replacement in each of sets that contains it.
+func moveSource(source Slot, replacement SlotSet, sets ...*SlotSet) {
+	for _, set := range sets {
+		if set.Contains(source) {
+			*set = *set&^(1<<source) | replacement
+		}
+	}
 }

@@ -1,346 +1,394 @@
 package protocol
 
-// assessment is what the evidence says about the oldest current state of one candidate.
-type assessment struct {
-	*candidate
-	state State
-	// needsBytes says that the state cannot be returned without more fragments.
-	needsBytes   bool
-	committed    bool
-	mayWriteBack bool
-	// counted holds the indexes that are received, or known to be on slots that can still be asked.
-	counted SlotSet
-	// isListed says that counted suffices without the slot list, which also names lost fragments. It is
-	// computed only if there is a choice of candidates.
-	isListed bool
-	// intact holds the indexes that count for a write-back, and verifiable adds those that a probe can
-	// make count. Both are empty for a committed state.
-	intact, verifiable SlotSet
+import "ecstore/internal/base/mutation"
+
+// This file decides how a Read spends its MaxReadRequests. A bad plan can cause a refusal, but no wrong
+// answer. No function changes the Read.
+
+// requestBatch is one request to each of sources.
+type requestBatch struct {
+	// target is nil for requests that do not depend on the choice of a version.
+	target *target
+	// fetching holds the sources that get fetch, and writing those that get a write-back of target. The
+	// others get a query: a read with Describe. Both sets may exceed sources.
+	sources, fetching, writing SlotSet
+	fetch                      Fetch
+	verifies                   bool
 }
 
-// isAttainable reports whether follow-ups make the state returnable, if they find what was reported.
-func (a *assessment) isAttainable() bool {
-	mayCommit := a.committed || a.mayWriteBack || a.verifiable.Count() >= DataFragmentCount
-	return mayCommit && (!a.needsBytes || a.counted.Count() >= DataFragmentCount)
+// plan is a way to return one target.
+type plan struct {
+	// requestBatch is the next step, which may have to wait for sources that owe another reply.
+	requestBatch
+	// cost is the number of further requests, those of later steps included.
+	cost int
+	// spares holds the sources that can replace one of the batch.
+	spares SlotSet
 }
 
-// isBetterTarget compares a with an older attainable state. A committed state needs no fsync.
-func (a *assessment) isBetterTarget(older *assessment) bool {
-	if a.committed && older.committed && a.isListed != older.isListed {
-		return a.isListed
+// planRequests returns the requests to send now.
+func (r *Read) planRequests(targets []target) requestBatch {
+	s := &r.sources
+	prompt := s.byState[sourcePending] &^ s.reported & AllSlots
+	shortfall := r.countShortfall(targets)
+	if !r.hasHedged && 0 < shortfall && shortfall <= prompt.Count() {
+		return requestBatch{}
 	}
-	return a.committed && (!older.committed || a.received.Count() > older.received.Count())
-}
-
-// readPlan is the outcome of looking at all candidates.
-type readPlan struct {
-	// oldest is the oldest current state, if hasCurrent.
-	oldest     assessment
-	hasCurrent bool
-	// target is an attainable state, if hasTarget.
-	target    assessment
-	hasTarget bool
-	// fallback is the oldest current state that unlisted fragments could make attainable, or oldest.
-	fallback    assessment
-	hasFallback bool
-	// wasExhausted is isExhausted at the time of the plan. Without it, the plan has counted on no probe.
-	wasExhausted bool
-}
-
-// advance returns the result if the evidence allows one, and otherwise sends what can bring it
-// closer. It fails the read once nothing is outstanding.
-func (r *Read) advance() {
-	for !r.done {
-		var plan readPlan
-		if r.buildPlan(&plan); r.done {
-			return
-		}
-		firstSent := r.firstSent
-		if r.reconnectSlots(r.findLastResorts(&plan)) {
-			continue
-		}
-		if !r.extendFirstRound(&plan) || !r.startFollowUps(&plan) {
-			continue // A send failed at once or added a candidate, which changes the plan.
-		}
-		switch {
-		case r.followUpPending == r.stalled && r.reconnectSlots(r.disconnected&^r.findPostponed()):
-		case r.firstPending|r.followUpPending != 0:
-			return
-		case firstSent != r.firstSent:
-		case !plan.hasCurrent:
-			r.finish(ErrNoQuorum)
-		case plan.oldest.committed:
-			r.finish(ErrFewFragments)
-		default:
-			r.finish(ErrUncommitted)
+	completion := r.chooseCompletion(targets)
+	t := completion.target
+	// Prompt votes can make a write-back unnecessary, and they carry fragments.
+	if t != nil && (prompt == 0 || t.isCommitted && t.received.Count()+(prompt&s.fetching).Count() < DataFragmentCount) {
+		if batch := r.addSpares(&completion); batch.sources != 0 {
+			return batch
 		}
 	}
-}
-
-// findLastResorts returns the disconnected slots without which plan cannot succeed. Beside a target that
-// merely lacks budget or holders, only joining slots are worth a request: the others may be down for every retry,
-// and each retry has to commit a part of that target.
-func (r *Read) findLastResorts(plan *readPlan) SlotSet {
-	slots := r.disconnected &^ r.unjoined
-	if !plan.hasTarget {
-		return slots
-	}
-	if joining := slots & r.Assignment.Joining; joining != 0 && !(r.canReachQuorum(&plan.target) && r.canAffordProbes(&plan.target)) {
-		return joining
-	}
-	return 0
-}
-
-// findPostponed returns the unjoined slots while a probe is outstanding. Even a stalled probe is more
-// likely to be answered than they are to have joined, and its write-back needs the requests.
-func (r *Read) findPostponed() SlotSet {
-	for i := range r.candidates {
-		if c := &r.candidates[i]; c.probing&^c.probed != 0 {
-			return r.unjoined
-		}
-	}
-	return 0
-}
-
-// reconnectSlots lets slots, which are disconnected, be asked again once no other can answer, and reports
-// whether there were any. Doing so earlier would spend the budget on servers that are really down.
-func (r *Read) reconnectSlots(slots SlotSet) bool {
-	if slots == 0 || !r.isExhausted() {
-		return false
-	}
-	r.failed, r.disconnected = r.failed&^slots, r.disconnected&^slots
-	// The budget may not allow for a later fetch.
-	r.options.Conditional = false
-	return true
-}
-
-func (r *Read) getUnasked() SlotSet { return AllSlots &^ r.firstSent &^ r.failed }
-
-// isExhausted reports whether no more first replies can be expected.
-func (r *Read) isExhausted() bool {
-	return r.getUnasked() == 0 && (r.firstPending == 0 || r.timedOut)
-}
-
-// buildPlan assesses the current candidates, oldest first, and finishes the read with the first one
-// that meets all conditions.
-func (r *Read) buildPlan(plan *readPlan) {
-	exhausted := r.isExhausted()
-	plan.wasExhausted = exhausted
-	if !r.hasQuorum(exhausted) {
-		return
-	}
-	floors := [RegisterCount]*State{r.findFloor(RegisterHeaders, exhausted), r.findFloor(RegisterTags, exhausted)}
-	keepsTarget := false
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		if c.version.Compare(floors[0].ID.Version) < 0 || !r.hasState(c) {
-			continue
-		}
-		if r.mayBeReclaimed(c.version) {
-			if r.provesAbsence(c.version) {
-				r.finish(nil)
-				return
-			}
-			continue
-		}
-		a := assessment{candidate: c, state: r.assembleState(c.version, &floors, c.probedState)}
-		if r.assess(&a); a.committed && !a.needsBytes {
-			r.result = a.state
-			r.finish(nil)
-			return
-		}
-		if !plan.hasCurrent {
-			plan.oldest, plan.fallback, plan.hasCurrent = a, a, true
-		}
-		if !r.canAfford(&a) {
-			continue
-		}
-		if exhausted && !plan.hasFallback && r.mayHaveUnlisted(&a) {
-			plan.fallback, plan.hasFallback = a, true
-		}
-		// Follow-ups stay with one target, because two targets would split their budget.
-		isTarget := r.hasTarget && c.version == r.target
-		if a.isAttainable() && !keepsTarget && (isTarget || !plan.hasTarget || a.isBetterTarget(&plan.target)) {
-			plan.target, plan.hasTarget, keepsTarget = a, true, isTarget
-		}
-	}
-}
-
-func (r *Read) assess(a *assessment) {
-	if r.options.versionOnly {
-		a.committed = r.isCommitted(&StateID{Version: a.version})
-	} else {
-		a.committed = r.isCommitted(&a.state.ID)
-	}
-	a.needsBytes = r.lacksBytes(a.candidate, &a.state)
-	if a.committed && !a.needsBytes {
-		return
-	}
-	if a.state.IsLive() {
-		a.counted = r.countObtainable(a.candidate, &a.state)
-		a.isListed = len(r.candidates) > 1 && (a.received|r.countListed(r.getUsable()&^a.delivered, a.version.ID)).Count() >= DataFragmentCount
-	}
-	if a.committed {
-		return
-	}
-	if a.state.IsLive() {
-		a.intact = a.checksummed | r.countListed(r.verified&^r.failed, a.version.ID)&a.counted
-		unprobed := r.countExpected(r.getUsable()&^a.probed, a.candidate, &a.state) & a.counted
-		if a.isRecent {
-			a.intact |= unprobed | r.countListed(a.probed&^r.failed, a.version.ID)&a.counted
-		}
-		// Probes use most of the budget, so they wait while a first reply can still make them unnecessary.
-		if a.verifiable = a.intact; r.isExhausted() {
-			a.verifiable |= unprobed
-		}
-	}
-	a.mayWriteBack = r.mayWriteBack(&a.state, a.intact)
-}
-
-// mayHaveUnlisted reports whether a has enough indexes if each slot that reported another version has
-// its home fragment too: one that has landed since, or one that is retired.
-func (r *Read) mayHaveUnlisted(a *assessment) bool {
-	indexes := a.counted
-	for slot := range (r.getUsable() &^ a.delivered &^ a.probed).All() {
-		if r.first[slot].ID.Version != a.version {
-			indexes.Add(slot)
-		}
-	}
-	return indexes.Count() >= DataFragmentCount
-}
-
-func (r *Read) lacksBytes(c *candidate, state *State) bool {
-	return r.options.Sink != nil && state.IsLive() && c.received.Count() < DataFragmentCount && r.options.Sink.NeedsBytes(*state)
-}
-
-// countObtainable trusts a slot's listing of a fragment only until the slot has been asked for it.
-func (r *Read) countObtainable(c *candidate, state *State) SlotSet {
-	return c.received | r.countExpected(r.getUsable()&^c.delivered, c, state)
-}
-
-// findExpected returns the indexes of c, which has the live state, that a fetch from slot should deliver.
-func (r *Read) findExpected(slot Slot, c *candidate, state *State) SlotSet {
-	if r.latest[slot].Version == c.version && r.reports[slot].durable != c.version.ID {
-		// A follow-up has shown what landed after the inventory. A listed fragment that has gone may be retired.
-		return r.latestHeld[slot] | r.findListed(slot, c.version.ID)
-	}
-	// If no fragment is landing and none is retired, one that only the slot list names has been lost.
-	if !c.isRecent && r.confirmed.Version.Compare(c.version) < 0 || c.probed.Contains(slot) {
-		return r.findListed(slot, c.version.ID)
-	}
-	return r.findIndexes(slot, state)
-}
-
-// countExpected returns the union of findExpected for those of slots that replied.
-func (r *Read) countExpected(slots SlotSet, c *candidate, state *State) (indexes SlotSet) {
-	for slot := range (slots & r.replied).All() {
-		indexes |= r.findExpected(slot, c, state)
-	}
-	return indexes
-}
-
-// extendFirstRound sends more first requests if the outstanding ones cannot suffice, and reports
-// whether every request was sent.
-func (r *Read) extendFirstRound(plan *readPlan) bool {
-	unasked := r.getUnasked()
-	if unasked == 0 {
-		return true
-	}
-	expected := r.firstPending &^ r.Slow
-	shortfall := r.findShortfall(plan) - expected.Count()
+	unasked := s.byState[sourceUnasked] & AllSlots
 	healthy := unasked &^ r.Slow
-	var slots SlotSet
-	switch {
-	case r.hedged:
-		slots = unasked
-	case shortfall > 0 && healthy != 0 && r.isUnanimous():
-		slots = r.chooseSlots(healthy, shortfall)
-	case shortfall > 0 && healthy != 0:
-		// With all replies in hand, the oldest current state is always committed: it is the fifth
+	switch missingCount := shortfall - prompt.Count(); {
+	case unasked == 0:
+	case s.requestCount == 0:
+		return r.planVotes(targets, r.chooseSlots(unasked, shortfall))
+	case r.hasHedged:
+		return r.planVotes(targets, unasked)
+	case t != nil && t.isCommitted:
+	case missingCount > 0 && healthy != 0 && r.isUnanimous():
+		return r.planVotes(targets, r.chooseSlots(healthy, missingCount))
+	case missingCount > 0 && healthy != 0:
+		// With all votes in hand, the oldest current state is always committed: it is the fifth
 		// oldest of 14. Asking everybody is therefore quicker than a write-back and its fsync.
-		slots = healthy
-	case expected != 0 || r.followUpPending != 0:
-	case !plan.hasTarget || !r.canAdvance(&plan.target):
-		slots = unasked
+		return r.planVotes(targets, healthy)
+	case t == nil && prompt == 0:
+		return r.planVotes(targets, unasked)
 	}
-	var preferred *State
-	if plan.hasCurrent && plan.oldest.committed && plan.oldest.needsBytes {
-		preferred = &plan.oldest.state
+	switch {
+	case t != nil:
+		return requestBatch{}
+	case r.isExhausted():
+		return r.planSearch(targets)
 	}
-	return r.sendFirstRequests(slots, preferred)
+	return r.planEarlyFetches(targets)
 }
 
-// canAdvance reports whether the slots that have replied suffice to commit target.
-func (r *Read) canAdvance(target *assessment) bool {
-	return r.planFollowUps(target).slots != 0 && r.canReachQuorum(target)
+// countShortfall returns the least number of further first replies that the oldest current version needs.
+func (r *Read) countShortfall(targets []target) (count int) {
+	var lacking *candidate
+	switch options := &r.options; {
+	case len(targets) > 0:
+		if t := &targets[0]; !t.isCommitted {
+			count = CommitQuorum - r.findHolders(&t.state.ID).Count()
+		}
+		if targets[0].lacksBytes {
+			lacking = targets[0].candidate
+		}
+	case len(r.candidates) > 0:
+		count = max(VoteQuorum-r.voters.Count(), 1)
+		// One reply suffices to show that the cached version, or the client's, is outdated.
+		if c := &r.candidates[0]; len(r.candidates) == 1 && r.lacksBytes(c, &c.described) {
+			lacking = c
+		}
+	case options.Sink != nil && !options.KnownBytes && !options.Conditional:
+		count = DataFragmentCount
+	default:
+		count = VoteQuorum + options.SpareVotes
+	}
+	if lacking == nil {
+		return count
+	}
+	indexes := lacking.received
+	for source := range (r.getUsable() &^ lacking.delivered).All() {
+		indexes |= r.findHeld(source, lacking, true)
+	}
+	return max(count, DataFragmentCount-indexes.Count())
 }
 
-func (r *Read) canReachQuorum(target *assessment) bool {
-	return target.committed || (r.getUsable()|r.findHolders(&target.state.ID)).Count() >= CommitQuorum
-}
-
-// findShortfall returns the least number of further first replies that the read needs.
-func (r *Read) findShortfall(plan *readPlan) int {
-	if plan.hasTarget && plan.target.committed {
-		return 0
-	}
-	if plan.hasCurrent {
-		shortfall := 0
-		if !plan.oldest.committed {
-			shortfall = CommitQuorum - r.findHolders(&plan.oldest.state.ID).Count()
-		}
-		if plan.oldest.needsBytes {
-			shortfall = max(shortfall, DataFragmentCount-plan.oldest.counted.Count())
-		}
-		return shortfall
-	}
-	shortfall := max(VoteQuorum-r.voters.Count(), 1)
-	// Fragments are requested as soon as one reply shows that the cached version is outdated.
-	if len(r.candidates) == 1 {
-		if c := &r.candidates[0]; !r.options.Conditional && r.lacksBytes(c, &r.first[c.reporter]) {
-			shortfall = max(shortfall, DataFragmentCount-r.countObtainable(c, &r.first[c.reporter]).Count())
-		}
-	}
-	return shortfall
+// getUsable returns the sources that have reported, and can be expected to reply again.
+func (r *Read) getUsable() SlotSet {
+	return r.sources.reported & (r.sources.byState[sourceReady] | r.sources.getExpected())
 }
 
 func (r *Read) isUnanimous() bool {
-	if len(r.candidates) != 1 {
-		return len(r.candidates) == 0
-	}
-	id := &r.first[r.candidates[0].reporter].ID
 	for slot := range r.replied.All() {
-		if r.first[slot].ID != *id {
+		if r.first[slot].ID != r.first[r.replied.GetLowest()].ID {
 			return false
 		}
 	}
 	return true
 }
 
-// startFollowUps sends follow-ups unless prompt first replies can make them unnecessary, and
-// reports whether plan is still valid.
-func (r *Read) startFollowUps(plan *readPlan) bool {
-	expected := (r.firstPending &^ r.Slow).Count()
-	switch {
-	case plan.hasTarget && plan.target.committed:
-		if plan.target.received.Count()+expected >= DataFragmentCount {
-			return true
-		}
-		return r.sendFollowUps(&plan.target)
-	case plan.hasTarget && expected == 0:
-		return r.sendFollowUps(&plan.target)
-	case !plan.hasTarget && plan.hasCurrent && plan.wasExhausted:
-		if !plan.hasFallback && plan.oldest.needsBytes {
-			// No candidate has enough fragments, so a newer version has the first claim on the budget.
-			if r.awaitsMarker() {
-				return true
-			}
-			if r.probeNewerVersion() {
-				return false
-			}
-		}
-		// Inventories are bounded and fragments land late, so asking can still find enough.
-		return r.sendFollowUps(&plan.fallback)
+// planVotes returns first requests to slots. They ask for bytes unless no reply can be expected to need them.
+func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
+	batch := requestBatch{sources: slots, fetch: Fetch{Mode: FetchDurable}}
+	if len(targets) > 0 && targets[0].isCommitted {
+		return r.buildBatch(&targets[0], slots)
 	}
-	return true
+	needsBytes := !r.options.Conditional || len(r.candidates) == 0 && r.hasHedged || r.reconnected&slots != 0
+	for i := range r.candidates {
+		c := &r.candidates[i]
+		needsBytes = needsBytes || r.lacksBytes(c, &c.described)
+	}
+	if r.options.Sink != nil && needsBytes && !(r.options.Conditional && mutation.IsDisabled("later first requests of a conditional read fetch")) {
+		batch.fetching = AllSlots
+	}
+	if r.options.KnownBytes {
+		batch.fetch.Version = r.options.Known.ID.Version.ID
+	}
+	return batch
+}
+
+// planEarlyFetches saves a round trip while votes are late. It leaves the budget for fetching another version.
+func (r *Read) planEarlyFetches(targets []target) requestBatch {
+	if !r.hasHedged || len(targets) == 0 || !targets[0].isCommitted || mutation.IsDisabled("a read fetches before late votes arrive") {
+		return requestBatch{}
+	}
+	s := &r.sources
+	return r.buildBatch(&targets[0], r.limitSources(s.getRepeatable()|s.byState[sourceUnasked], s.getBudget()-DataFragmentCount))
+}
+
+// buildBatch returns queries about t, which fetch what sources have not delivered yet.
+func (r *Read) buildBatch(t *target, sources SlotSet) requestBatch {
+	batch := requestBatch{target: t, sources: sources, fetch: Fetch{Mode: FetchTarget, Version: t.state.ID.Version.ID}}
+	if t.lacksBytes {
+		if batch.fetching = ^t.delivered; mutation.IsDisabled("a source sends a version once") {
+			batch.fetching = AllSlots
+		}
+	}
+	return batch
+}
+
+// limitSources returns up to count of sources, former holders last.
+func (r *Read) limitSources(sources SlotSet, count int) SlotSet {
+	chosen := r.chooseSlots(sources&AllSlots, count)
+	for source := range (sources &^ AllSlots).All() {
+		if chosen.Count() < count {
+			chosen.Add(source)
+		}
+	}
+	return chosen
+}
+
+// chooseCompletion returns the best affordable plan that relies only on what the sources have reported. Its
+// target is nil if there is none.
+func (r *Read) chooseCompletion(targets []target) (best plan) {
+	bestRank := 0
+	for i := range targets {
+		t := &targets[i]
+		if !r.mayCommit(t, r.getUsable()) {
+			continue
+		}
+		// In order of weight: a plan that is under way, one without an fsync, one without the slot list, a cheap one.
+		p, isSufficient := r.planCompletion(t, r.getUsable(), 0, mutation.IsDisabled("a read prefers listed fragments to the slot list"))
+		rank := p.cost
+		if !isSufficient {
+			p, isSufficient = r.planCompletion(t, r.getUsable(), 0, true)
+			rank = p.cost + MaxReadRequests
+		}
+		if !t.isCommitted {
+			rank += 2 * MaxReadRequests
+		}
+		if p.cost == 0 {
+			rank = 0
+		}
+		if isSufficient && p.cost <= r.sources.getBudget() && (best.target == nil || rank < bestRank) {
+			best, bestRank = p, rank
+		}
+	}
+	return best
+}
+
+// mayCommit reports whether t is committed, or the fragments on sources allow its write-back.
+func (r *Read) mayCommit(t *target, sources SlotSet) bool {
+	return t.isCommitted || r.mayWriteBack(&t.state, r.findIntact(t, sources|r.sources.getOutstanding()&r.sources.reported))
+}
+
+// planCompletion returns the fewest fetches and write-backs to sources that make t the result, given
+// that the indexes in promised arrive anyway.
+func (r *Read) planCompletion(t *target, sources, promised SlotSet, trustsSlotList bool) (_ plan, isSufficient bool) {
+	s := &r.sources
+	p, need, inFlight := plan{requestBatch: r.buildBatch(t, 0)}, demand{indexes: AllSlots}, t.requested&sources
+	if !t.isCommitted {
+		holders := r.findHolders(&t.state.ID) | inFlight&s.writing
+		need.holderCount, need.writable = CommitQuorum-holders.Count(), sources&r.replied&^holders&^s.readOnly
+		p.writing, p.spares = need.writable, need.writable
+	}
+	if t.lacksBytes {
+		need.indexes = t.received | promised
+		for source := range sources.All() {
+			if indexes := r.findHeld(source, t.candidate, trustsSlotList) &^ t.received; (inFlight & s.fetching).Contains(source) {
+				need.indexes |= indexes
+			} else if need.offers[source] = indexes; indexes != 0 {
+				p.spares.Add(source)
+			}
+		}
+	}
+	p.sources = need.cover(p.spares, s.getIdle()&^r.Slow&AllSlots)
+	p.cost = p.sources.Count() + max(need.holderCount, 0)
+	return p, need.isCovered()
+}
+
+// addSpares returns the part of p that can be sent now. Spares get the rest of the budget, so that the slowest
+// source does not matter.
+func (r *Read) addSpares(p *plan) requestBatch {
+	s, batch := &r.sources, p.requestBatch
+	spares := p.spares &^ p.sources & s.getIdle()
+	if p.target.requested&s.byState[sourceLate] == 0 {
+		if spares &= AllSlots; p.cost == 0 {
+			spares = 0
+		}
+	}
+	batch.sources &= s.getIdle()
+	reserved := p.cost + (s.byState[sourceUnasked] & AllSlots).Count()
+	if mutation.IsDisabled("spares leave a request for each necessary source that is busy") {
+		reserved = batch.sources.Count()
+	}
+	batch.sources |= r.limitSources(spares, s.getBudget()-reserved)
+	return batch
+}
+
+// planSearch returns the requests that may still find a result when the reports show none.
+func (r *Read) planSearch(targets []target) requestBatch {
+	s := &r.sources
+	var best plan
+	for i := range targets {
+		if p, isSufficient := r.planDiscovery(&targets[i]); isSufficient && (best.target == nil || p.cost < best.cost) {
+			best = p
+		}
+	}
+	switch unanswered := s.byState[sourceDisconnected] &^ s.reported & AllSlots; {
+	case best.target != nil && best.cost <= s.getBudget() && best.sources&(s.getIdle()|s.getExpected()) != 0:
+	case s.getOutstanding()&^s.byState[sourceOverdue]&s.reported != 0 && !mutation.IsDisabled("outstanding follow-ups keep the budget of their next step"):
+		return requestBatch{}
+	case unanswered != 0:
+		return r.planVotes(targets, unanswered)
+	default:
+		if batch := r.planNewerVersion(); batch.sources != 0 {
+			return batch
+		}
+		// An unaffordable plan commits a part of its target for the retry. Without one, anything new may help.
+		switch {
+		case best.sources&s.getIdle() != 0:
+		case len(targets) == 0:
+			best.sources = r.findUnjoined()
+		case (s.reported | s.byState[sourceUnasked]).Count() >= CommitQuorum:
+			t := &targets[len(targets)-1]
+			best.requestBatch = r.buildBatch(t, ^t.queried)
+			best.verifies = !r.mayCommit(t, s.reported)
+		}
+	}
+	best.sources &= s.getIdle()
+	return best.requestBatch
+}
+
+// findUnjoined returns the slots whose only reply came while they were joining.
+func (r *Read) findUnjoined() (slots SlotSet) {
+	for slot := range (r.sources.byState[sourceReady] & AllSlots &^ r.replied).All() {
+		if r.sources.requestCounts[slot] <= MaxRequestsPerSlot {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+// planDiscovery returns the fewest queries that can give t a completion: those that verify a fragment, that reach
+// another source, or that may find a home fragment which was not listed.
+func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
+	s := &r.sources
+	sources := r.getUsable() | s.byState[sourceDisconnected]&s.reported
+	mayCommit := r.mayCommit(t, sources)
+	if p, isSufficient := r.planCompletion(t, sources, 0, true); isSufficient && mayCommit {
+		return p, true
+	}
+	need := demand{indexes: AllSlots}
+	open := (s.getIdle() | s.getOutstanding()) &^ (t.queried &^ t.requested)
+	if !t.isCommitted {
+		holders := r.findHolders(&t.state.ID) | sources&r.replied&^s.readOnly
+		need.holderCount, need.writable = CommitQuorum-holders.Count(), AllSlots&^holders&^s.readOnly
+	}
+	obtainable, unverified := t.received, SlotSet(0)
+	for source := range (open | sources).All() {
+		var held SlotSet
+		if s.reported.Contains(source) {
+			held = r.findHeld(source, t.candidate, true)
+		}
+		if need.offers[source] = held; held == 0 && !t.delivered.Contains(source) && (AllSlots | ^s.reported).Contains(source) {
+			// For a former holder, this bit stands for an unknown index.
+			need.offers[source].Add(source)
+		}
+		if sources.Contains(source) {
+			if obtainable |= held; held != 0 {
+				unverified.Add(source)
+			}
+		}
+	}
+	if t.lacksBytes {
+		need.indexes &= obtainable
+	}
+	if !mayCommit {
+		need.indexes &= r.findIntact(t, sources)
+	}
+	var chosen, promised SlotSet
+	asked := s.getOutstanding() & (t.requested | ^sources)
+	for _, tier := range [...]SlotSet{asked & s.byState[sourcePending], unverified &^ asked, s.byState[sourceUnasked], s.getIdle() &^ r.replied, ^asked, asked} {
+		chosen |= need.cover(tier&open&^chosen, ^r.findReporters(t.state.ID.Version))
+	}
+	for source := range chosen.All() {
+		promised |= need.offers[source]
+	}
+	completion, _ := r.planCompletion(t, sources, promised, true)
+	p := plan{requestBatch: r.buildBatch(t, chosen), cost: (chosen &^ asked).Count() + completion.cost}
+	p.verifies = !mayCommit
+	return p, need.isCovered()
+}
+
+// planNewerVersion asks for the marker of a version that only the reply to a write-back has shown.
+func (r *Read) planNewerVersion() (batch requestBatch) {
+	for slot := range (r.sources.byState[sourceReady] & r.replied).All() {
+		version := r.latest[slot].Version
+		if index, _ := r.findCandidate(version); index == len(r.candidates) && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
+			if batch.sources, batch.fetch = 1<<slot, (Fetch{Mode: FetchTarget, Version: version.ID}); r.options.Sink != nil {
+				batch.fetching = AllSlots
+			}
+		}
+	}
+	return batch
+}
+
+// demand is what a target lacks, and what each source can contribute to it.
+type demand struct {
+	// indexes must reach DataFragmentCount, and holderCount further slots must store the target.
+	indexes     SlotSet
+	holderCount int
+	offers      [MaxSourceCount]SlotSet
+	writable    SlotSet
+}
+
+func (d *demand) isCovered() bool {
+	return d.indexes.Count() >= DataFragmentCount && d.holderCount <= 0
+}
+
+// cover is a greedy set cover. It reduces d by the source that contributes most, until none of sources
+// contributes, and returns the chosen ones. preferred breaks ties.
+func (d *demand) cover(sources, preferred SlotSet) (chosen SlotSet) {
+	for !d.isCovered() {
+		best, bestScore := Slot(0), 1
+		for source := range (sources &^ chosen).All() {
+			score := 2 * min((d.offers[source]&^d.indexes).Count(), max(DataFragmentCount-d.indexes.Count(), 0))
+			if d.holderCount > 0 && d.writable.Contains(source) {
+				score += 2
+			}
+			if preferred.Contains(source) {
+				score++
+			}
+			if score > bestScore {
+				best, bestScore = source, score
+			}
+		}
+		if bestScore == 1 {
+			break
+		}
+		chosen.Add(best)
+		if d.indexes |= d.offers[best]; d.writable.Contains(best) {
+			d.holderCount--
+		}
+	}
+	return chosen
 }

@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // A write-back commits a version in place of its writer, and so gives up the older one. It needs
@@ -31,7 +33,7 @@ func (k *KeyState) isConfirmed(f *Fragment) bool {
 // hasRecentCommit reports whether the marker is unconfirmed, and its writer has only just landed a
 // fragment here. Repair lands no fragment of an uncommitted version.
 func (k *KeyState) hasRecentCommit(now Instant) bool {
-	if k.Confirmed.Version == k.State.ID.Version {
+	if k.Confirmed.Version == k.State.ID.Version || mutation.IsDisabled("a recent write needs no verification") {
 		return false
 	}
 	for i := range k.Fragments {
@@ -45,10 +47,10 @@ func (k *KeyState) hasRecentCommit(now Instant) bool {
 // SelectUnverified follows Report. It appends to fragments those that the server must verify before
 // it sends reply, and pass to Reply.OmitFragment if that fails.
 //
-// A non-voter verifies without being asked. A read may have to write back to 9 non-voters, and
-// cannot afford another request to each.
+// A server verifies small fragments without being asked, so that one follow-up of a read can both fetch and
+// write back. A voter of cluster version 1 does not, which Reply.IsVerified tells the read.
 func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, reply *Reply) []Fragment {
-	if !request.Describe || !request.Verify && reply.ReplicaState == ReplicaVoter {
+	if !request.Describe || !request.Verify && mutation.IsDisabled("a first reply verifies old unconfirmed fragments") {
 		return fragments
 	}
 	remainingBytes := int64(maxUnrequestedVerifyBytes)

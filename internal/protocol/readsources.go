@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"ecstore/internal/base/mutation"
+)
+
+// sourceState is the state of a Read's exchange with one source: a slot or a former holder.
+type sourceState uint8
+
+const (
+	sourceUnasked sourceState = iota
+	// sourcePending owes a reply. It becomes sourceLate at a hedge, sourceStalled at a reply timeout, and
+	// sourceOverdue at the second one.
+	sourcePending
+	sourceLate
+	sourceStalled
+	sourceOverdue
+	// sourceReady has answered its last request.
+	sourceReady
+	// sourceDisconnected has lost a connection, and is asked again if the others do not suffice.
+	sourceDisconnected
+	sourceFailed
+	sourceStateCount
+)
+
+// sourceTable holds the sources of a Read, each in one state.
+type sourceTable struct {
+	byState [sourceStateCount]SlotSet
+	// reported holds the sources that have listed their fragments, and readOnly those that have refused a write-back.
+	reported, readOnly SlotSet
+	// fetching and writing hold the sources whose last request asked for bytes, or was a write-back.
+	fetching, writing SlotSet
+	requestCount      int
+	requestCounts     [MaxSourceCount]uint8
+	formerHolders     [MaxSourceCount - SlotCount]NodeID
+}
+
+func (s *sourceTable) setState(sources SlotSet, state sourceState) {
+	for i := range s.byState {
+		s.byState[i] &^= sources
+	}
+	s.byState[state] |= sources
+}
+
+// getBudget returns the number of requests that the read may still send.
+func (s *sourceTable) getBudget() int { return MaxReadRequests - s.requestCount }
+
+// getExpected returns the sources that owe a reply, and have not timed out.
+func (s *sourceTable) getExpected() SlotSet { return s.byState[sourcePending] | s.byState[sourceLate] }
+
+func (s *sourceTable) getOutstanding() SlotSet {
+	return s.getExpected() | s.byState[sourceStalled] | s.byState[sourceOverdue]
+}
+
+// getIdle returns the sources that can take a request.
+func (s *sourceTable) getIdle() SlotSet {
+	return s.byState[sourceUnasked] | s.byState[sourceReady] | s.byState[sourceDisconnected]
+}
+
+// getRepeatable returns the late slots whose first request asked for no bytes. Only those can take a second
+// request before they reply.
+func (s *sourceTable) getRepeatable() (slots SlotSet) {
+	for slot := range (s.byState[sourceLate] &^ s.fetching & AllSlots).All() {
+		if s.requestCounts[slot] == 1 {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+func (s *sourceTable) getNextTag(source Slot) Tag {
+	if s.requestCounts[source] == 0 {
+		return tagFirst
+	}
+	return tagFollowUp
+}
+
+// isAwaited reports whether tag belongs to the last request of source, and that is outstanding.
+func (s *sourceTable) isAwaited(source Slot, tag Tag) bool {
+	return s.getOutstanding().Contains(source) && (tag == tagFirst) == (s.requestCounts[source] == 1)
+}
+
+// recordRequest counts a request. The first one to a source that isSlow is late from the start.
+func (s *sourceTable) recordRequest(source Slot, isSlow bool) {
+	state := sourcePending
+	if isSlow && s.requestCounts[source] == 0 {
+		state = sourceLate
+	}
+	s.setState(1<<source, state)
+	s.requestCount++
+	s.requestCounts[source]++
+}
+
+func (s *sourceTable) ageRequests(timer Timer) {
+	s.setState(s.byState[sourcePending], sourceLate)
+	if timer == TimerReplyTimeout && !mutation.IsDisabled("a read does not rely on stalled sources") {
+		s.setState(s.byState[sourceStalled], sourceOverdue)
+		s.setState(s.byState[sourceLate], sourceStalled)
+	}
+}
+
+func (s *sourceTable) findFormerHolder(node NodeID) (source Slot, isFound bool) {
+	index := slices.Index(s.formerHolders[:], node)
+	return Slot(SlotCount + index), index >= 0
+}
+
+// addFormerHolder gives node a source, in no state yet. The table has room for as many as the budget can ask.
+func (s *sourceTable) addFormerHolder(node NodeID) (source Slot, isNew bool) {
+	source, hasRoom := s.findFormerHolder(0)
+	if !hasRoom || slices.Contains(s.formerHolders[:], node) {
+		return 0, false
+	}
+	s.formerHolders[source-SlotCount] = node
+	return source, true
+}
+
+// checkStates panics unless each slot has exactly one state, and each ready source has reported.
+func (s *sourceTable) checkStates() {
+	all, count := SlotSet(0), 0
+	for _, sources := range s.byState {
+		all, count = all|sources, count+sources.Count()
+	}
+	if all&AllSlots != AllSlots || count != all.Count() || s.byState[sourceReady]&^s.reported != 0 {
+		panic(fmt.Sprintf("read has sources in states=%#b with reported=%#b", s.byState, s.reported))
+	}
+}
