@@ -38,7 +38,7 @@ func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
 // RepeatReplyTimeout returns the time of the next reply timeout after one at now, or deadline if there is none.
 // The second timeout covers the follow-ups that were sent after the first, and leaves time to replace them.
 func (t Timing) RepeatReplyTimeout(now, deadline time.Duration) time.Duration {
-	if second := deadline - t.Deadline*3/10; now+t.Deadline/10 <= second {
+	if second := deadline - t.Deadline*3/10; now+t.Deadline/10 <= second && !mutation.IsDisabled("a second reply timeout follows") {
 		return second
 	}
 	return deadline
@@ -48,11 +48,14 @@ func (t Timing) RepeatReplyTimeout(now, deadline time.Duration) time.Duration {
 // at now. A coordinator that was paused has yet to send some first requests, and to read some replies. If they
 // counted as lost, a read would spend its budget on a version that only the earliest replies suggest.
 func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Duration) time.Duration {
-	if now-due < t.Deadline/10 {
+	if now-due < t.Deadline/10 || mutation.IsDisabled("a pause postpones the reply timeout") {
 		return replyTimeout
 	}
-	// What follows the timeout still needs a round trip.
-	return max(replyTimeout, min(now+(deadline-now)/4, deadline-t.Deadline/10))
+	latest := deadline - t.Deadline/10
+	if mutation.IsDisabled("a postponed reply timeout leaves time for a round trip") {
+		latest = deadline
+	}
+	return max(replyTimeout, min(now+(deadline-now)/4, latest))
 }
 
 // GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of

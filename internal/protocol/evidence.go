@@ -1,5 +1,7 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // evidence extends votes with what decides whether a state is committed, and where its fragments
 // are.
 type evidence struct {
@@ -99,11 +101,12 @@ func (e *evidence) findIndexes(slot Slot, state *State) SlotSet {
 	indexes := e.findListed(slot, version)
 	// A server confirms a version after every land in its slot list, and has then retired none of
 	// them but handoff fragments.
-	if report.durable == version || report.confirmed == version && report.end-report.start < MaxInventory {
+	if report.durable == version || report.confirmed == version && report.end-report.start < MaxInventory &&
+		!mutation.IsDisabled("the slot list does not count a dropped handoff fragment") {
 		return indexes
 	}
 	for index, holder := range &state.Marker.Holders {
-		if holder == (Holder{slot, report.boot}) {
+		if holder == (Holder{slot, report.boot}) || mutation.IsDisabled("the slot list counts within one boot") && holder.Slot == slot && holder.Boot != 0 {
 			indexes.Add(Slot(index))
 		}
 	}
@@ -113,5 +116,6 @@ func (e *evidence) findIndexes(slot Slot, state *State) SlotSet {
 // mayWriteBack is the write-back rule. Spreading the marker of an uncommitted version that cannot
 // be rebuilt would turn a readable object into an error.
 func (e *evidence) mayWriteBack(state *State, intact SlotSet) bool {
-	return !state.IsLive() || intact.Count() >= DataFragmentCount || e.isCommitted(&StateID{Version: state.ID.Version})
+	return !state.IsLive() || intact.Count() >= DataFragmentCount || e.isCommitted(&StateID{Version: state.ID.Version}) ||
+		mutation.IsDisabled("a write-back needs 10 intact fragments")
 }

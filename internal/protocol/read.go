@@ -209,8 +209,8 @@ func (r *Read) sendBatch(batch *requestBatch) {
 			request.Describe, request.Verify = true, batch.verifies
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
 		}
-		if batch.fetching.Contains(source) {
-			request.Fetch = batch.fetch
+		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
+			request.Fetch.Mode = FetchNothing
 		}
 		if !r.sendRequest(source, s.getNextTag(source)) {
 			r.endRequest(source, sourceFailed)

@@ -1,6 +1,10 @@
 package protocol
 
-import "ecstore/internal/base/mutation"
+import (
+	"cmp"
+
+	"ecstore/internal/base/mutation"
+)
 
 // This file decides how a Read spends its MaxReadRequests. A bad plan can cause a refusal, but no wrong
 // answer. No function changes the Read.
@@ -22,6 +26,8 @@ type plan struct {
 	requestBatch
 	// cost is the number of further requests, those of later steps included.
 	cost int
+	// risk ranks the plans of one function by what they rely on. Lower is better.
+	risk int
 	// spares holds the sources that can replace one of the batch.
 	spares SlotSet
 }
@@ -169,30 +175,35 @@ func (r *Read) limitSources(sources SlotSet, count int) SlotSet {
 // chooseCompletion returns the best affordable plan that relies only on what the sources have reported. Its
 // target is nil if there is none.
 func (r *Read) chooseCompletion(targets []target) (best plan) {
-	bestRank := 0
 	for i := range targets {
 		t := &targets[i]
 		if !r.mayCommit(t, r.getUsable()) {
 			continue
 		}
-		// In order of weight: a plan that is under way, one without an fsync, one without the slot list, a cheap one.
 		p, isSufficient := r.planCompletion(t, r.getUsable(), 0, mutation.IsDisabled("a read prefers listed fragments to the slot list"))
-		rank := p.cost
 		if !isSufficient {
 			p, isSufficient = r.planCompletion(t, r.getUsable(), 0, true)
-			rank = p.cost + MaxReadRequests
+			p.risk++
 		}
 		if !t.isCommitted {
-			rank += 2 * MaxReadRequests
+			p.risk += 2 // A write-back waits for an fsync.
 		}
 		if p.cost == 0 {
-			rank = 0
+			p.risk = 0 // A plan that is under way continues.
 		}
-		if isSufficient && p.cost <= r.sources.getBudget() && (best.target == nil || rank < bestRank) {
-			best, bestRank = p, rank
+		if isSufficient && p.cost <= r.sources.getBudget() {
+			r.keepBetterPlan(&best, &p)
 		}
 	}
 	return best
+}
+
+// keepBetterPlan prefers an affordable plan, then the lower risk, then the lower cost.
+func (r *Read) keepBetterPlan(best, other *plan) {
+	budget := r.sources.getBudget()
+	if best.target == nil || cmp.Or(max(other.cost, budget)-max(best.cost, budget), other.risk-best.risk, other.cost-best.cost) < 0 {
+		*best = *other
+	}
 }
 
 // mayCommit reports whether t is committed, or the fragments on sources allow its write-back.
@@ -248,14 +259,21 @@ func (r *Read) addSpares(p *plan) requestBatch {
 func (r *Read) planSearch(targets []target) requestBatch {
 	s := &r.sources
 	var best plan
+	followUps := s.getOutstanding() &^ s.byState[sourceOverdue] & s.reported
+	if mutation.IsDisabled("outstanding follow-ups keep the budget of their next step") {
+		followUps = 0
+	}
 	for i := range targets {
-		if p, isSufficient := r.planDiscovery(&targets[i]); isSufficient && (best.target == nil || p.cost < best.cost) {
-			best = p
+		if followUps != 0 && targets[i].requested&followUps == 0 {
+			continue
+		}
+		if p, isSufficient := r.planDiscovery(&targets[i]); isSufficient && p.sources&(s.getIdle()|s.getExpected()) != 0 {
+			r.keepBetterPlan(&best, &p)
 		}
 	}
 	switch unanswered := s.byState[sourceDisconnected] &^ s.reported & AllSlots; {
-	case best.target != nil && best.cost <= s.getBudget() && best.sources&(s.getIdle()|s.getExpected()) != 0:
-	case s.getOutstanding()&^s.byState[sourceOverdue]&s.reported != 0 && !mutation.IsDisabled("outstanding follow-ups keep the budget of their next step"):
+	case best.target != nil && best.cost <= s.getBudget():
+	case followUps != 0:
 		return requestBatch{}
 	case unanswered != 0:
 		return r.planVotes(targets, unanswered)
@@ -325,17 +343,19 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	if !mayCommit {
 		need.indexes &= r.findIntact(t, sources)
 	}
-	var chosen, promised SlotSet
+	p := plan{requestBatch: r.buildBatch(t, 0)}
 	asked := s.getOutstanding() & (t.requested | ^sources)
-	for _, tier := range [...]SlotSet{asked & s.byState[sourcePending], unverified &^ asked, s.byState[sourceUnasked], s.getIdle() &^ r.replied, ^asked, asked} {
-		chosen |= need.cover(tier&open&^chosen, ^r.findReporters(t.state.ID.Version))
+	for risk, tier := range [...]SlotSet{asked & s.byState[sourcePending], unverified &^ asked, s.byState[sourceUnasked], s.getIdle() &^ r.replied, ^asked, asked} {
+		if chosen := need.cover(tier&open&^p.sources, ^r.findReporters(t.state.ID.Version)); chosen != 0 {
+			p.sources, p.risk = p.sources|chosen, risk
+		}
 	}
-	for source := range chosen.All() {
+	var promised SlotSet
+	for source := range p.sources.All() {
 		promised |= need.offers[source]
 	}
 	completion, _ := r.planCompletion(t, sources, promised, true)
-	p := plan{requestBatch: r.buildBatch(t, chosen), cost: (chosen &^ asked).Count() + completion.cost}
-	p.verifies = !mayCommit
+	p.cost, p.verifies = (p.sources&^asked).Count()+completion.cost, !mayCommit
 	return p, need.isCovered()
 }
 

@@ -175,14 +175,14 @@ func TestUnconfirmedMarkerIsRecentAfterItsLand(t *testing.T) {
 	require.Equal(t, reply.Clock.Uptime-landed.Uptime < time.Second, reply.IsRecent)
 }
 
-func TestUnfinishedVersionsAreVerifiedForProbesAndByNonVoters(t *testing.T) {
+func TestUnfinishedVersionsAreVerifiedIfSmallOrProbed(t *testing.T) {
 	const largeSize = 2 << 20
 	for _, c := range []struct {
 		replicaState       protocol.ReplicaState
 		size               int
 		verify, isVerified bool
 	}{
-		{protocol.ReplicaVoter, 100, false, false},
+		{protocol.ReplicaVoter, 100, false, true},
 		{protocol.ReplicaVoter, 100, true, true},
 		{protocol.ReplicaVoter, largeSize, true, true},
 		{protocol.ReplicaStale, 100, false, true},

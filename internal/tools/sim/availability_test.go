@@ -131,6 +131,7 @@ func TestEverybodyRestartsBesideFiveUnrebuildableMarkers(t *testing.T) {
 	})
 }
 
+//mutation:requires a read resolves a partly reclaimed tombstone
 func TestEverybodyRestartsDuringReclaim(t *testing.T) {
 	for remainingCount := range protocol.Slot(protocol.SlotCount - 1) {
 		runScript(t, func(s *script) {
@@ -179,6 +180,7 @@ func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list does not count a dropped handoff fragment
 func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		late := s.hold(landsTo(span(10, 13)))
@@ -239,10 +241,11 @@ func TestSpentSlotsDoNotMakeAnotherTargetAttainable(t *testing.T) {
 		toHost := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(host))))
 		toLast := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(9))))
 		get := s.begin(1, requestConditionalGet)
-		s.put()
+		v2 := s.put()
 		toHost.release()
 		toLast.release()
-		s.requireState(get, v1, v1)
+		// In some orders, handoff fragments make V2 readable without the last slot.
+		require.Contains(s.t, []int{v1.id, v2.id}, s.requireOutcome(get, outcomeSuccess).observedData)
 	})
 }
 

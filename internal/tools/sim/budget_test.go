@@ -20,7 +20,7 @@ func (s *script) addFragment(slot protocol.Slot, put *clientRequest, index proto
 }
 
 func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Slots 4-13 have ten indexes. After the probe of slot 12, 13 requests remain for 14 slots.
 		v2 := s.interrupt(requestPut, allSlots, span(4, 11))
 		s.corrupt(v2, span(0, 3))
@@ -33,7 +33,7 @@ func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
 }
 
 func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// One write-back suffices, but only the last of five slots answers it.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		s.wait(2 * time.Second)
@@ -44,7 +44,7 @@ func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
 }
 
 func TestSpareProbeReplacesLostOne(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Handoff fragments make seven of 13 probes suffice. They leave at the first reply timeout.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		for slot := range protocol.Slot(3) {
@@ -59,8 +59,9 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 	})
 }
 
+//mutation:requires spares leave a request for each necessary source that is busy
 func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
 		s.wait(2 * time.Second)
 		s.restart(span(0, 1) | only(10))
@@ -73,8 +74,9 @@ func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 	})
 }
 
+//mutation:requires a pause postpones the reply timeout
 func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Any five consecutive slots suggest V2, and all of them together make V1 current.
 		s.interrupt(requestPut, allSlots, 0b01010101010101)
 		s.wait(2 * time.Second)
@@ -88,6 +90,7 @@ func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
 	})
 }
 
+//mutation:requires a postponed reply timeout leaves time for a round trip
 func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
 	runScript(t, func(s *script) {
 		// Without voters, the delete commits only after the reply timeout.
@@ -102,6 +105,7 @@ func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list of an old unconfirmed version does not count
 func TestSlotListOfOldUnconfirmedVersionDoesNotCount(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V2 is committed, and its slot list names a fragment that slot 0 has lost.
@@ -129,7 +133,7 @@ func TestReadAsksAgainWhenSlotHasJoined(t *testing.T) {
 }
 
 func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Ten probes stall. With the two that replace them, they leave just the two write-backs that V2 needs.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.wait(2 * time.Second)
@@ -142,7 +146,7 @@ func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
 }
 
 func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.
 		s.loseFragments(only(10))
 		s.interrupt(requestPut, allSlots, only(0))
@@ -158,7 +162,7 @@ func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
 }
 
 func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// The new holder of slot 9 is the tenth server. It verifies its fragment unasked, which saves a probe.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 4))
 		s.addFragment(0, v2, 10)
@@ -180,7 +184,7 @@ func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
 
 func TestProbesLeaveBudgetForSlotThatHasYetToReply(t *testing.T) {
 	for _, lag := range []time.Duration{0, 400 * time.Millisecond} {
-		runScript(t, func(s *script) {
+		runProbeScript(t, func(s *script) {
 			// Eight of nine probes suffice. The former holder of slot 9 costs a request, and the new one is the tenth server.
 			v2 := s.interrupt(requestPut, allSlots, span(0, 4))
 			s.addFragment(0, v2, 10)
@@ -202,7 +206,7 @@ func TestProbesLeaveBudgetForSlotThatHasYetToReply(t *testing.T) {
 
 // Until the probes return, this run equals one in which V2 is intact and probing it is right.
 func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		s.interrupt(requestPut, allSlots, only(0))
 		s.wait(2 * time.Second)
@@ -214,6 +218,7 @@ func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
 	})
 }
 
+//mutation:requires a read asks for a version that a write-back has shown
 func TestReadTurnsToVersionThatOnlyFollowUpsReport(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The four write-backs of V2 deliver too few fragments, and find V3.
@@ -231,7 +236,7 @@ func TestReadTurnsToVersionThatOnlyFollowUpsReport(t *testing.T) {
 }
 
 func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// V2 has lost too many fragments for a write-back, and V3 reaches only one slot that lacks V2.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
 		s.corrupt(v2, span(0, 1))
@@ -247,6 +252,7 @@ func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
 	})
 }
 
+//mutation:requires a read prefers listed fragments to the slot list
 func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The confirm of V4 on slot 0 commits V2 and V3, and makes their slot lists count.
@@ -266,7 +272,7 @@ func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
 }
 
 func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Slots 4-13 have ten indexes, and the slot list names another on slot 0. After the probe of
 		// slot 5, 13 requests remain for 14 slots.
 		v2 := s.interrupt(requestPut, allSlots&^span(2, 3), span(6, 13))
@@ -278,8 +284,9 @@ func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
 	})
 }
 
+//mutation:requires a second reply timeout follows
 func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Ten of twelve slots are probed at the first reply timeout, which leaves four write-backs. Two suffice.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.wait(2 * time.Second)
@@ -290,8 +297,9 @@ func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
 	})
 }
 
+//mutation:requires outstanding follow-ups keep the budget of their next step
 func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// Ten probes stall. The four other slots cannot verify V2, and their probes would leave no write-back.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.corrupt(v2, span(10, 13))
@@ -330,50 +338,17 @@ func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
 }
 
 func TestLostProbeLeavesPartOfWriteBackForRetry(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// V1 is lost. Ten probes leave the four write-backs of V2, and one of them is never answered.
 		s.loseFragments(span(0, 4))
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
 		s.wait(2 * time.Second)
 		var lost *rule
 		lost = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(lost.held) == 0 }))
+		s.config.streamsFragments = true // A fetch then verifies nothing.
 		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
 		require.Equal(s.t, 9, s.findMarkers(v2).Count())
 		s.requireData(v2)
-	})
-}
-
-func TestSpareFetchesLeaveBudgetForDeferredFetch(t *testing.T) {
-	runScript(t, func(s *script) {
-		// The fetches of the corrupt V1 leave four requests, and V2 has four sources. Slot 9 still owes V1,
-		// and slot 10 only has a duplicate.
-		s.loseFragments(span(10, 13))
-		s.hold(landsTo(only(10)|only(12)), handoffs)
-		commits := s.hold(s.via(0, commitsTo(allSlots&^0b10101000001010)))
-		v2 := s.begin(0, requestPut)
-		s.isScrubDisabled, v2.mayBeLost = true, true
-		s.corrupt(s.v1, only(8))
-		lost := span(0, 5) | span(10, 13)
-		s.corrupt(v2, lost)
-		s.forEachHolder(lost, func(holder *server) {
-			home := protocol.Fragment{Version: v2.version.ID, Index: holder.disk.partition.Slot}
-			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: home})
-		})
-		for index := range span(0, 5).All() {
-			s.addFragment(6+index/2, v2, index)
-		}
-		s.addFragment(10, v2, 0)
-		s.setLag(allSlots, 8*time.Millisecond)
-		late, corrupt, others := s.hold(s.via(1, fetchesFrom(only(9)))), s.hold(s.via(1, fetchesFrom(only(8)))), s.hold(s.via(1, fetchesFrom(allSlots)))
-		get := s.newRequest(requestConditionalGet, s.key)
-		s.proxies[1].startRequest(get)
-		s.waitUntil("the read fetches V1", func() bool { return len(late.held) > 0 })
-		s.setLag(allSlots, 0)
-		for _, held := range []*rule{commits, others, corrupt, late} {
-			held.deliver()
-			s.wait(3 * time.Millisecond) // All four precede the next hedge.
-		}
-		s.requireState(get, v2, v2)
 	})
 }
 

@@ -40,6 +40,8 @@ type config struct {
 
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool
+	// version1ServerCount servers verify, as voters, only for a probe. So do all servers for large fragments.
+	version1ServerCount int
 	// partRate is the share of PUTs that are multipart parts.
 	partRate float64
 
@@ -101,8 +103,9 @@ func drawConfig(random *rand.Rand) config {
 		wrongHintRate:  drawOne(random, 0, 0.2, 1),
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 
-		streamsFragments: random.IntN(4) == 0,
-		partRate:         drawOne(random, 0, 0, 0.1, 0.5),
+		streamsFragments:    random.IntN(4) == 0,
+		version1ServerCount: drawOne(random, 0, 0, 0, protocol.SlotCount/2, maxServerCount),
+		partRate:            drawOne(random, 0, 0, 0.1, 0.5),
 
 		maxFaultsInRound: drawOne(random, 0, 1, 2, 4, 8),
 		shortFaultRate:   drawOne(random, 0.2, 0.5, 1),

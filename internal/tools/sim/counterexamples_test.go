@@ -47,6 +47,7 @@ func TestRepairDoesNotCountScrubbedFragments(t *testing.T) {
 	})
 }
 
+//mutation:requires a write-back needs 10 intact fragments
 func TestReaderThatMissesSlotLeavesOldVersionReadable(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
@@ -167,6 +168,7 @@ func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 	})
 }
 
+//mutation:requires a read does not write back a tombstone that may be reclaimed
 func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()

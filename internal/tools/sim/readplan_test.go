@@ -16,10 +16,10 @@ import (
 //mutation:requires a read fetches before late votes arrive
 func TestStaleConditionalGetWaitsOnceForLaggingSlots(t *testing.T) {
 	for _, lag := range []time.Duration{2200 * time.Millisecond, 2600 * time.Millisecond, 4500 * time.Millisecond} {
-		for _, lagging := range []protocol.SlotSet{span(0, 4), span(3, 7), span(9, 13), allSlots} {
+		for _, lagging := range []protocol.SlotSet{span(0, 4), span(3, 7), span(9, 13), span(0, 8)} {
 			t.Run(fmt.Sprint(lag, formatSlots(lagging)), func(t *testing.T) {
 				runScript(t, func(s *script) {
-					s.setLag(lagging, lag)
+					s.setLag(lagging, lag/2) // It delays the request and the reply.
 					get := s.begin(1, requestConditionalGet)
 					s.requireState(get, s.v1, s.v1)
 					require.Less(s.t, get.ended-get.started, lag+200*time.Millisecond)
@@ -34,6 +34,7 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 	for _, kind := range []requestKind{requestGet, requestConditionalGet, requestHead} {
 		for _, full := range []protocol.SlotSet{span(0, 4), span(9, 13)} {
 			runScript(t, func(s *script) {
+				s.loseFragments(only(6))
 				s.forEachHolder(full, func(holder *server) { holder.isDiskFull = true })
 				s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
 				// Until the fifth vote for V1 arrives, only the tombstone is current, and its write-backs fail.
@@ -46,14 +47,50 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 	}
 }
 
-func TestConditionalGetKeepsBudgetForSecondVersion(t *testing.T) {
+func TestConditionalGetFinishesVersionThatLateVoteCompletes(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		// V1's slot list has a handoff fragment, long dropped, so nine slots seem to have ten indexes.
+		lands := s.hold(landsTo(span(10, 13)))
+		v1 := s.put()
+		host := only(v1.marker.Holders[10].Slot)
+		lands.release()
+		s.requireConvergence()
+		s.isRepairDisabled = true
+		s.wait(2 * timing.GetGracePeriod())
+
+		early := span(0, 9) &^ host
+		early.Remove(early.GetLowest())
+		toHost := s.hold(s.via(1, requestsTo(protocol.RequestRead, host)))
+		toOthers := s.hold(s.via(1, requestsTo(protocol.RequestRead, allSlots&^early&^host)))
+		s.setLag(allSlots, 8*time.Millisecond) // The hedge asks all slots before the first reply.
+		get := s.begin(1, requestConditionalGet)
+		s.setLag(allSlots, 0)
+		// Duplicate fragments make V2 seem to need only five requests.
+		v2 := s.put()
+		for slot := range early.All() {
+			s.addFragment(slot, v2, 13)
+		}
+		toHost.release()
+		toOthers.release()
+		s.requireOutcome(get, outcomeSuccess)
+	})
+}
+
+//mutation:requires a first reply verifies old unconfirmed fragments
+func TestOneReadCommitsUnfinishedVersionBesideUnrebuildableOne(t *testing.T) {
 	runScript(t, func(s *script) {
-		// V1 lists ten fragments, of which one is corrupt. All slots are asked before the read can know that.
-		s.loseFragments(span(10, 13))
-		s.isScrubDisabled = true
-		s.corrupt(s.v1, only(2))
-		v2 := s.interrupt(requestPut, allSlots, span(6, 13))
-		s.setLag(allSlots, 12*time.Millisecond)
-		s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+		s.loseFragments(only(9))
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+// runProbeScript is runScript with voters that verify only for a probe.
+func runProbeScript(t *testing.T, body func(s *script)) {
+	runScript(t, func(s *script) {
+		s.config.version1ServerCount = maxServerCount
+		body(s)
 	})
 }

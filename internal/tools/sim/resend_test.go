@@ -129,6 +129,7 @@ func TestPutIsRefusedIfLostFragmentCannotBeReplaced(t *testing.T) {
 	})
 }
 
+//mutation:requires a refused write-back is repeated
 func TestWriteBackIsRepeatedInNewEpoch(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
@@ -161,13 +162,14 @@ func TestReadKeepsFragmentsWhenTheirOnlyReporterIsReplaced(t *testing.T) {
 	})
 }
 
+//mutation:requires a read does not rely on stalled sources
 func TestReadChangesTargetWhenFollowUpsStall(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V1 is committed and has ten fragments, one of them on a server that falls silent.
 		s.loseFragments(span(0, 3))
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		s.hold(s.via(1, func(m *message) bool {
-			return requestsTo(protocol.RequestRead, only(8))(m) && m.call.request.Fetch.Mode == protocol.FetchTarget && !m.call.request.Describe
+			return requestsTo(protocol.RequestRead, only(8))(m) && m.call.request.Fetch.Mode == protocol.FetchTarget && m.call.tag != 0
 		}))
 		s.requireState(s.begin(1, requestGet), v2, v2)
 	})

@@ -184,8 +184,10 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, version, reply)
 		}
-		withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)
-		call.hasFailedProbe = request.Verify && slices.Contains(withdrawn, request.Known.Version.ID)
+		if request.Verify || reply.ReplicaState != protocol.ReplicaVoter || s.index >= s.cluster.config.version1ServerCount {
+			withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)
+			call.hasFailedProbe = request.Verify && slices.Contains(withdrawn, request.Fetch.Version)
+		}
 		if s.cluster.config.streamsFragments && call.driver.opensStreams {
 			for i := range reply.Fragments {
 				reply.Fragments[i].Data = nil

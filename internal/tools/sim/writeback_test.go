@@ -38,15 +38,19 @@ func forEachRead(t *testing.T, body func(s *script, kind requestKind)) {
 	for _, kind := range []requestKind{requestGet, requestConditionalGet, requestHead, requestUpdateTags} {
 		for _, isStreamed := range []bool{false, true} {
 			t.Run(fmt.Sprint(kind, " streamed=", isStreamed), func(t *testing.T) {
-				runScript(t, func(s *script) {
-					s.config.streamsFragments = isStreamed
-					body(s, kind)
-				})
+				for _, run := range []func(*testing.T, func(*script)){runScript, runProbeScript} {
+					run(t, func(s *script) {
+						s.config.streamsFragments = isStreamed
+						body(s, kind)
+					})
+				}
 			})
 		}
 	}
 }
 
+//mutation:requires an opened stream is not verified
+//mutation:requires a read counts old fragments only after their verification
 func TestReadDoesNotCommitCorruptVersion(t *testing.T) {
 	forEachRead(t, func(s *script, kind requestKind) {
 		for _, corrupted := range []protocol.SlotSet{span(0, 2), span(9, 11)} {
@@ -98,6 +102,7 @@ func TestNonVotersVerifyWithoutProbe(t *testing.T) {
 	})
 }
 
+//mutation:requires a recent write needs no verification
 func TestReadThatOverlapsWriteSendsNoProbe(t *testing.T) {
 	forEachRead(t, func(s *script, kind requestKind) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
@@ -111,6 +116,7 @@ func TestReadThatOverlapsWriteSendsNoProbe(t *testing.T) {
 	})
 }
 
+//mutation:requires a read does not count a retired copy as intact
 func TestRetiredCopyDoesNotCountForWriteBack(t *testing.T) {
 	runScript(t, func(s *script) {
 		// A repeated land retires the first copy on slot 9, which stays readable for the grace period.
@@ -134,6 +140,7 @@ func TestRetiredCopyDoesNotCountForWriteBack(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list counts within one boot
 func TestRecentSlotListDoesNotCountWipedDisks(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
@@ -146,7 +153,7 @@ func TestRecentSlotListDoesNotCountWipedDisks(t *testing.T) {
 
 // Ten probes and nine write-backs exceed the budget. V1 is not rebuildable, so promise 4 applies.
 func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		s.loseFragments(only(9))
 		v2 := s.interrupt(requestPut, allSlots, only(0))
 		s.wait(2 * time.Second)
@@ -158,7 +165,7 @@ func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T)
 }
 
 func TestProbesLeaveBudgetForWriteBack(t *testing.T) {
-	runScript(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// V1 has nine reachable fragments. Twelve probes would leave two requests for four write-backs.
 		s.config.streamsFragments = true
 		s.loseFragments(span(9, 11))
