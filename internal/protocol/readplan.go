@@ -180,7 +180,7 @@ func (r *Read) chooseCompletion(targets []target) (best plan) {
 		if !r.mayCommit(t, r.getUsable()) {
 			continue
 		}
-		p, isSufficient := r.planCompletion(t, r.getUsable(), 0, mutation.IsDisabled("a read prefers listed fragments to the slot list"))
+		p, isSufficient := r.planCompletion(t, r.getUsable(), 0, false)
 		if !isSufficient {
 			p, isSufficient = r.planCompletion(t, r.getUsable(), 0, true)
 			p.risk++
@@ -248,9 +248,6 @@ func (r *Read) addSpares(p *plan) requestBatch {
 	}
 	batch.sources &= s.getIdle()
 	reserved := p.cost + (s.byState[sourceUnasked] & AllSlots).Count()
-	if mutation.IsDisabled("spares leave a request for each necessary source that is busy") {
-		reserved = batch.sources.Count()
-	}
 	batch.sources |= r.limitSources(spares, s.getBudget()-reserved)
 	return batch
 }
@@ -277,6 +274,9 @@ func (r *Read) planSearch(targets []target) requestBatch {
 		return requestBatch{}
 	case unanswered != 0:
 		return r.planVotes(targets, unanswered)
+	case r.reconnected.Count() > MaxUnavailableSlots && s.getOutstanding()&^r.reconnected&^s.byState[sourceOverdue] != 0:
+		// The other connections are likely to fail too, and their resends settle the read.
+		return requestBatch{}
 	default:
 		if batch := r.planNewerVersion(); batch.sources != 0 {
 			return batch
@@ -327,7 +327,7 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 		if s.reported.Contains(source) {
 			held = r.findHeld(source, t.candidate, true)
 		}
-		if need.offers[source] = held; held == 0 && !t.delivered.Contains(source) && (AllSlots | ^s.reported).Contains(source) {
+		if need.offers[source] = held; held == 0 && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
 			// For a former holder, this bit stands for an unknown index.
 			need.offers[source].Add(source)
 		}
@@ -357,6 +357,12 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	completion, _ := r.planCompletion(t, sources, promised, true)
 	p.cost, p.verifies = (p.sources&^asked).Count()+completion.cost, !mayCommit
 	return p, need.isCovered()
+}
+
+// mayHoldUnlisted reports whether source has yet to report, or a fragment of t may have been landing or retired
+// at its report.
+func (r *Read) mayHoldUnlisted(source Slot, t *target) bool {
+	return !r.sources.reported.Contains(source) || source < SlotCount && r.reports[source].confirmed != t.state.ID.Version.ID
 }
 
 // planNewerVersion asks for the marker of a version that only the reply to a write-back has shown.

@@ -180,7 +180,6 @@ func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	})
 }
 
-//mutation:requires the slot list does not count a dropped handoff fragment
 func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		late := s.hold(landsTo(span(10, 13)))

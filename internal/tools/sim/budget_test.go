@@ -59,7 +59,6 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 	})
 }
 
-//mutation:requires spares leave a request for each necessary source that is busy
 func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 	runProbeScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
@@ -252,7 +251,6 @@ func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
 	})
 }
 
-//mutation:requires a read prefers listed fragments to the slot list
 func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The confirm of V4 on slot 0 commits V2 and V3, and makes their slot lists count.
@@ -284,7 +282,6 @@ func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
 	})
 }
 
-//mutation:requires a second reply timeout follows
 func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
 	runProbeScript(t, func(s *script) {
 		// Ten of twelve slots are probed at the first reply timeout, which leaves four write-backs. Two suffice.
@@ -310,6 +307,7 @@ func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list does not count a dropped handoff fragment
 func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The fetches of the corrupt V1 leave five requests, and show a second fragment of V2 on five slots.
@@ -337,6 +335,7 @@ func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
 	})
 }
 
+//mutation:requires a second reply timeout follows
 func TestLostProbeLeavesPartOfWriteBackForRetry(t *testing.T) {
 	runProbeScript(t, func(s *script) {
 		// V1 is lost. Ten probes leave the four write-backs of V2, and one of them is never answered.
