@@ -3,23 +3,24 @@ package proxy
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/storagetest"
 )
 
-// Attempts to complete one upload share a version, so a read may combine linked and copied fragments.
-func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
-	t.Parallel()
-	p, cluster := newSmallProxy(t, t.TempDir())
-	request := object.ComposeRequest{Key: "b/layer"}
-	var whole []byte
-	for index, size := range []int{erasure.MaxStripeLength + 5, 5 * erasure.MaxStripeLength, 0} {
+// putParts returns the request that joins parts of the given sizes, and the bytes of the result.
+func putParts(t *testing.T, p *Proxy, sizes ...int) (request object.ComposeRequest, whole []byte) {
+	request = object.ComposeRequest{Key: "b/layer", RecordKey: object.FormatUploadKey("b/layer", "")}
+	require.NoError(t, putBody(p, request.RecordKey, bytes.NewReader(nil), 0))
+	for index, size := range sizes {
 		data, key := generateBody(size), object.FormatPartKey(request.Key, fmt.Sprint(index))
 		info, err := p.Put(object.PutRequest{
 			Key: key, Body: bytes.NewReader(data), Size: int64(size), Part: object.PartIdentity{UploadSeed: 7, Number: 2*index + 1},
@@ -28,6 +29,54 @@ func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 		require.NoError(t, err)
 		request.Sources, whole = append(request.Sources, object.Source{Key: key, Size: info.Size, Checksum: info.Checksum}), slices.Concat(whole, data)
 	}
+	return request, whole
+}
+
+// flipStoredBit changes the first bit of content in the segments of node.
+func flipStoredBit(t *testing.T, node *storagetest.Node, content []byte) {
+	const directory = "store/segments/"
+	names, err := node.FS.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := node.FS.OpenReadWrite(directory+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		defer file.Close()
+		stored, err := io.ReadAll(file)
+		require.NoError(t, err)
+		if offset := bytes.Index(stored, content); offset >= 0 {
+			_, err = file.WriteAt([]byte{content[0] ^ 1}, int64(offset))
+			require.NoError(t, err)
+			return
+		}
+	}
+	t.Fatalf("node=%d does not store the content", node.ID)
+}
+
+func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
+	t.Parallel()
+	p, cluster := newSmallProxy(t, t.TempDir())
+	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
+	for slot := range protocol.Slot(3) {
+		flipStoredBit(t, cluster.GetHolder(request.Key, slot), whole[int(slot)*erasure.MaxChunkLength:][:32])
+	}
+	stopped := []*storagetest.Node{cluster.GetHolder(request.Key, 3), cluster.GetHolder(request.Key, 4)}
+	for _, node := range stopped {
+		node.Stop()
+	}
+	require.ErrorIs(t, p.Compose(request), object.ErrUnavailable)
+	for _, node := range stopped {
+		node.Start(protocol.ReplicaVoter)
+	}
+	require.NoError(t, p.Compose(request))
+	require.NoError(t, p.Delete(request.Sources[0].Key, nil))
+	checkContent(t, p, request.Key, whole, func(int) {})
+}
+
+// Attempts to complete one upload share a version, so a read may combine linked and copied fragments.
+func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
+	t.Parallel()
+	p, cluster := newSmallProxy(t, t.TempDir())
+	request, whole := putParts(t, p, erasure.MaxStripeLength+5, 5*erasure.MaxStripeLength, 0)
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
 	version := generateVersionID()
