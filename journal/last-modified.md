@@ -31,6 +31,16 @@ same or an earlier second. It therefore commits its headers with the old second 
 unfinished write, every later write sees its timestamp, and a second update publishes the new second. That update takes the
 timestamp directly after the first, so it cannot undo a concurrent self-copy. It runs at most once per key and second.
 
+A self-copy with tags and a precondition, or with a checksum algorithm, used to read the object and write a new version. It undid a
+concurrent PUT, DELETE or update in 18 to 30 of 30 races. Without a precondition the tags were a second update, which landed on a
+concurrent PUT's version in 25 of 30.
+
+| Option | Verdict |
+|---|---|
+| Write the copy as the direct successor of the version read | Not built. It still undoes a concurrent tag update |
+| A third register for the checksum | Not built. Every state and message grows, for a rare call |
+| **One commit for both registers, with the checksum as a stored header line** | Chosen. Older proxies can read it. Repeated headers take the timestamp directly after those read, so a concurrent replacement wins, with the checksum that it read |
+
 A delete lands nothing either. Both updates of a self-copy and a GET can fit between a delete's query and its commit, and the
 tombstone then hid the self-copy's second from the next write. This was first left open, as needing a stalled proxy and a wrong clock
 together. It needs neither: the next write only has to fall into the self-copy's second, and a failed delete can spread at any later time.
