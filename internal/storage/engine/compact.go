@@ -172,7 +172,7 @@ func (c *compaction) hasLiveRecords(g *segment) bool {
 	return g.liveBytes != 0
 }
 
-// copyIfLive verifies only the records that it copies, and leaves damaged ones where they are.
+// copyIfLive verifies only the records that it copies, and marks the fragments of corrupt ones.
 func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
 	var r record
 	if len(encoded) <= recordHeaderBytes {
@@ -182,7 +182,14 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 		return nil
 	}
 	isLive, err := c.isRecordLive(&r, location)
-	if !isLive || verifyChecksum(encoded, location) != nil {
+	if !isLive {
+		return err
+	}
+	if cause := verifyChecksum(encoded, location); cause != nil {
+		state, err := c.store.GetState(r.key)
+		if index := findSameFragment(state.Fragments, &r.mutation.Fragment); index >= 0 {
+			err = c.store.MarkDamaged(r.key, &state.Fragments[index], cause)
+		}
 		return err
 	}
 	o := newOperation(len(r.key) + len(r.data))

@@ -283,6 +283,6 @@ func TestCompactionDoesNotCopyDamagedRecord(t *testing.T) {
 	s.mutex.Unlock()
 	require.ErrorIs(t, s.compactSegment(g), ErrCorrupt)
 	require.NotEqual(t, damaged.Segment, getState(t, s, "key2").Fragments[0].Location.Segment)
-	require.Equal(t, []string{"key1"}, scrubAll(t, s))
+	require.Equal(t, []string{"key1"}, listDamagedKeys(t, s))
 	requireNoLeak(t, s)
 }

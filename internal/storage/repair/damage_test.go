@@ -116,6 +116,26 @@ func TestMissingSegmentsAreRebuiltWithoutARead(t *testing.T) {
 	}
 }
 
+func TestLostIndexesLoseNoObject(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putEachKind()
+	c.putObject("b/garbage", 30<<20)
+	c.deleteObject("b/garbage")
+	damaged := c.servers[:damagedServerCount]
+	c.waitUntil(func(t require.TestingT) {
+		for _, s := range damaged {
+			stats := s.server.GetStore().GetStats()
+			require.True(t, stats.CompactedBytes > 0 && stats.DiskBytes < 2<<20, "%+v", stats)
+		}
+	})
+	c.stop(damaged...)
+	for _, s := range damaged {
+		require.NoError(t, s.disk.RemoveAll(storePath+"/index"))
+	}
+	c.start(damaged...)
+	c.requireIntactFragments()
+}
+
 func TestScrubRunsAfterTheGenerationIsRestored(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/tile", 20_000)

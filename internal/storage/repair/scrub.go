@@ -82,7 +82,11 @@ func (s *Service) runScrubs() {
 	if err != nil {
 		s.recordFailure("loading the scrub progress", err)
 	}
+	if state.started.IsZero() {
+		state.started = time.Now()
+	}
 	s.metrics.scrubGeneration.Store(state.completed)
+	s.saveScrubState(&state)
 	for delay, saved := time.Duration(0), time.Now(); s.waitFor(s.scrubDue, delay); {
 		if state.startIfDue(s.Control.GetSettings().ScrubGeneration, s.Server.Now().Uptime); !state.isRunning {
 			if delay = scrubAgeSaveInterval - time.Since(saved); delay <= 0 {
