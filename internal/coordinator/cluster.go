@@ -36,6 +36,8 @@ type Cluster struct {
 	latencies [trafficClassCount]latencyEstimate
 	// overloadEnd is the uptime at which the last ReportOverload expires.
 	overloadEnd atomic.Int64
+	// lagEnd is the latest Node.lagEnd, or 0 once that has passed.
+	lagEnd atomic.Int64
 }
 
 // view pairs a map with its nodes, which are created on first use and indexed by ID.
@@ -120,13 +122,37 @@ func (c *Cluster) findAssignment(clusterMap *placement.Map, partition protocol.P
 // protocol.CommitQuorum of them will probably last until its deadline. It does not wait for a whole reply
 // timeout, in which such operations can use up a memory budget (journal/review.md).
 func (c *Cluster) IsUnresponsive(key string) bool {
-	v, silentCount := c.getView(), 0
+	return c.needsAnyNode(key, func(node *Node) bool {
+		return node.isSilentFor(rpc.LaneInteractive, c.config.Timing.GetReplyTimeout()/4)
+	})
+}
+
+// IsLagging reports whether an operation that needs protocol.CommitQuorum servers of key has to wait for one that
+// has recently owed a reply for minLag.
+func (c *Cluster) IsLagging(key string) bool {
+	lagEnd := c.lagEnd.Load()
+	if lagEnd == 0 {
+		return false
+	}
+	now := int64(getUptime())
+	if now >= lagEnd {
+		c.lagEnd.CompareAndSwap(lagEnd, 0)
+		return false
+	}
+	return c.needsAnyNode(key, func(node *Node) bool {
+		return now < node.lagEnd.Load() || condition(node.conditions.Load())&conditionDown != 0
+	})
+}
+
+// needsAnyNode reports whether every commit quorum of key has a server that matches or is unknown.
+func (c *Cluster) needsAnyNode(key string, matches func(*Node) bool) bool {
+	v, count := c.getView(), 0
 	for _, id := range c.findAssignment(v.clusterMap, v.clusterMap.GetPartition(key)).Nodes {
-		if node := c.findNode(v, id); node == nil || node.isSilentFor(rpc.LaneInteractive, c.config.Timing.GetReplyTimeout()/4) {
-			silentCount++
+		if node := c.findNode(v, id); node == nil || matches(node) {
+			count++
 		}
 	}
-	return silentCount > protocol.MaxUnavailableSlots
+	return count > protocol.MaxUnavailableSlots
 }
 
 // LearnAssignment routes later operations by assignment, unless a newer one is known.

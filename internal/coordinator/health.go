@@ -65,3 +65,17 @@ func (r *Run) markStragglers(class trafficClass, slowness condition) {
 		}
 	}
 }
+
+// minLag is far above the latency of a busy server.
+const minLag = 100 * time.Millisecond
+
+// markLagging makes the servers that have owed a read its reply for minLag count as lagging, for one deadline.
+func (r *Run) markLagging() {
+	lagEnd := int64(r.now + r.cluster.config.Timing.Deadline)
+	for slot := range r.outstanding[classRead].All() {
+		if r.now-r.sentAt[slot] >= minLag {
+			r.Nodes[slot].lagEnd.Store(lagEnd)
+			r.cluster.lagEnd.Store(lagEnd)
+		}
+	}
+}

@@ -38,7 +38,9 @@ type Node struct {
 	cluster *Cluster
 
 	conditions atomic.Uint32
-	clock      atomic.Pointer[clockSample]
+	// lagEnd is the uptime until which the server counts as lagging.
+	lagEnd atomic.Int64
+	clock  atomic.Pointer[clockSample]
 
 	// probing admits one probe at a time, and guards probeSent and probeInterval.
 	probing       atomic.Bool

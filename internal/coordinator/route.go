@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )
@@ -68,6 +70,10 @@ func (r *Run) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) (
 	r.joining |= assignment.Joining
 	for slot := range slots.All() {
 		r.reroutes[slot]++
+		// The server may have opened a stream, which a download then reaches through its source as a former holder.
+		if index := slices.Index(r.Nodes[protocol.SlotCount:], r.Nodes[slot]); index >= 0 && r.contacted.Contains(slot) {
+			r.contacted.Add(protocol.Slot(protocol.SlotCount + index))
+		}
 		for class := range r.outstanding {
 			r.outstanding[class].Remove(slot)
 		}

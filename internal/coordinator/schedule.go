@@ -70,6 +70,7 @@ func (r *Run) handleTimer() {
 	case r.now >= s.hedge:
 		r.markStragglers(classRead, conditionSlowReads)
 		r.markStragglers(classWrite, conditionSlowWrites)
+		r.markLagging()
 		r.postponeHedge(2 * s.hedgeDelay)
 		r.operation.HandleTimer(protocol.TimerHedge)
 		if !s.hasTimedOut && !r.operation.IsDone() && r.awaitsOnlySilentServers() {

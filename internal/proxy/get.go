@@ -17,12 +17,27 @@ import (
 type readCall struct {
 	transfer.Sink
 	run   coordinator.Run
-	read  protocol.Read
+	read  budgetedRead
 	entry *cacheEntry
 	// cachedBytes, if not nil, is a reference to the bytes of cachedVersion.
 	cachedBytes   *buffer.Shared
 	cachedVersion protocol.Version
 	needsBody     func(object.Info) bool
+}
+
+// budgetedRead is a Read that gives up its memory estimate once it has to wait for lagging servers.
+type budgetedRead struct {
+	protocol.Read
+	cluster *coordinator.Cluster
+	sink    *transfer.Sink
+}
+
+// HandleTimer implements protocol.Operation.
+func (r *budgetedRead) HandleTimer(timer protocol.Timer) {
+	if r.cluster.IsLagging(r.Key) {
+		r.sink.ReleaseEstimate()
+	}
+	r.Read.HandleTimer(timer)
 }
 
 var readCalls = sync.Pool{New: func() any { return new(readCall) }}
@@ -71,6 +86,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.Reset(p.assemblyBudget)
 	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
 	call.run.Attacher, call.run.Recycler = call, call
+	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
 	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
 	call.cachedVersion = options.Known.ID.Version
@@ -116,7 +132,14 @@ func (p *Proxy) waitForMemory(call *readCall, key string) error {
 	if p.assemblyBudget.IsScarce() && p.cluster.IsUnresponsive(key) {
 		return errUnresponsive
 	}
-	return call.WaitForMemory()
+	if !p.cluster.IsLagging(key) {
+		// The reads ahead of this one may show that the servers lag.
+		if err := call.WaitForMemory(false); err != nil || !p.cluster.IsLagging(key) {
+			return err
+		}
+		call.ReleaseEstimate()
+	}
+	return call.WaitForMemory(true)
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.

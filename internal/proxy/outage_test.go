@@ -25,12 +25,12 @@ func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 		cluster.Nodes[index].Stop()
 		p.cluster.GetNode(cluster.Nodes[index].ID).MarkDown()
 	}
-	// The budget has estimates for three reads, and two are in progress.
-	p.assemblyBudget = transfer.NewAssemblyBudget(9 * erasure.MaxStripeLength)
+	// The budget has estimates for three lagging reads, and two are in progress.
+	p.assemblyBudget = transfer.NewAssemblyBudget(18 * erasure.MaxStripeLength)
 	var sinks [2]transfer.Sink
 	for index := range sinks {
 		sinks[index].Reset(p.assemblyBudget)
-		require.NoError(t, sinks[index].WaitForMemory())
+		require.NoError(t, sinks[index].WaitForMemory(true))
 	}
 	// An upload whose body has been read holds more than half of the other budget.
 	p.inlineBudget = transfer.NewBudget(2<<20, "")

@@ -33,8 +33,9 @@ type assembly struct {
 // protocol.FragmentSink, and is the coordinator.Attacher of the read's Run.
 type Sink struct {
 	budget *AssemblyBudget
-	// estimatedSize is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
-	estimatedSize, neededSize int
+	// estimate is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
+	estimate   estimate
+	neededSize int
 
 	stream     protocol.StreamID
 	assemblies []assembly
@@ -49,17 +50,25 @@ func (s *Sink) Reset(budget *AssemblyBudget) {
 		s.budget.releaseMemory(len(s.assemblies[i].Memory))
 		buffer.Put(s.assemblies[i].Memory)
 	}
-	if s.estimatedSize > 0 {
-		s.budget.releaseEstimate(s.estimatedSize, s.neededSize)
+	if s.estimate.size > 0 {
+		s.budget.releaseEstimate(s.estimate, s.neededSize)
 	}
 	clear(s.assemblies)
 	*s = Sink{budget: budget, stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
 }
 
 // WaitForMemory precedes a read that will probably fetch fragments.
-func (s *Sink) WaitForMemory() (err error) {
-	s.estimatedSize, err = s.budget.reserveEstimate()
+func (s *Sink) WaitForMemory(isLagging bool) (err error) {
+	s.estimate, err = s.budget.reserveEstimate(isLagging)
 	return err
+}
+
+// ReleaseEstimate undoes WaitForMemory(false) for a read that has proved to lag. It keeps the memory that it has.
+func (s *Sink) ReleaseEstimate() {
+	if s.estimate.budget == s.budget.estimates {
+		s.estimate.budget.release(s.estimate.size)
+		s.estimate = estimate{}
+	}
 }
 
 // Attach implements coordinator.Attacher.

@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"bytes"
+	"log/slog"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+	"ecstore/internal/erasure"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/storage/storagetest"
+)
+
+func TestReadsOfLaggingPartitionLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
+	cluster := storagetest.StartCluster(t, protocol.SlotCount+1, 16)
+	p := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
+	const laggingCount = protocol.MaxUnavailableSlots + 1
+	// Each partition leaves out one server, so some need a lagging one and some do not.
+	keys, body := map[int]string{}, generateBody(erasure.MaxStripeLength)
+	for index := 0; len(keys) < 2; index++ {
+		key, count := "b/"+strconv.Itoa(index), 0
+		for slot := range protocol.AllSlots.All() {
+			if cluster.GetHolder(key, slot).ID <= laggingCount {
+				count++
+			}
+		}
+		keys[count] = key
+	}
+	for _, key := range keys {
+		require.NoError(t, putBody(p, key, bytes.NewReader(body), len(body)))
+		require.Eventually(t, func() bool {
+			result, err := p.Get(object.GetRequest{Key: key})
+			defer result.Close()
+			return err == nil && result.BackendRequests == protocol.DataFragmentCount
+		}, time.Minute, time.Millisecond)
+	}
+	p.assemblyBudget = transfer.NewAssemblyBudget(12 * erasure.MaxStripeLength)
+	for _, node := range cluster.Nodes[:laggingCount] {
+		node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 3000})
+	}
+
+	var slowReads sync.WaitGroup
+	for range 16 {
+		slowReads.Go(func() {
+			// A condition keeps the reads from sharing a round.
+			if result, err := p.Get(object.GetRequest{Key: keys[laggingCount], NeedsBody: func(object.Info) bool { return true }}); err == nil {
+				result.Close()
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() {
+		slowReads.Wait()
+		close(done)
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(50 * time.Millisecond):
+			checkContent(t, p, keys[laggingCount-1], body, func(int) {})
+		}
+	}
+}
