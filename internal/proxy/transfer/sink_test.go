@@ -45,7 +45,7 @@ func TestSinkBeyondItsBudgetVerifiesFragmentsAndFailsAsOverloaded(t *testing.T) 
 
 func TestMoreReadsRunAtOnceWhenObjectsProveSmall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewAssemblyBudget(12 * erasure.MaxStripeLength)
+		budget := NewAssemblyBudget(12 * stripeMemory)
 		countConcurrentReads := func() (readCount int) {
 			for ; ; readCount++ {
 				var sink Sink
