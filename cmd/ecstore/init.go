@@ -1,14 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 )
 
 func newInitCommand() *cobra.Command {
@@ -17,6 +22,9 @@ func newInitCommand() *cobra.Command {
 	command := newOperatorCommand("init", "Create the first cluster map and the first access key", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
 		nodes, err := readNodesFile(nodesFile)
 		if err != nil {
+			return err
+		}
+		if err := s.checkServersAreUnused(ctx, nodes); err != nil {
 			return err
 		}
 		key := control.GenerateAccessKey("created by ecstore init")
@@ -37,4 +45,27 @@ func newInitCommand() *cobra.Command {
 	command.Flags().IntVar(&partitionCount, "partitions", placement.DefaultPartitionCount, "number of partitions, which cannot be changed later")
 	markFlagsRequired(command, "nodes-file")
 	return command
+}
+
+// checkServersAreUnused keeps a second cluster from being created over one whose control plane was lost.
+// A server opens its RPC port only once it belongs to a cluster.
+func (s *operatorSession) checkServersAreUnused(ctx context.Context, nodes []placement.Node) error {
+	if _, err := s.ReadMap(ctx); !errors.Is(err, control.ErrNotInitialized) {
+		return cmp.Or(err, control.ErrAlreadyInitialized)
+	}
+	client := rpc.NewClient(rpc.ClientConfig{Name: "init", Credentials: s.credentials})
+	defer client.Close()
+	probes, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		probes.Go(func() error {
+			// No server has the ID 0.
+			_, err := client.GetPeer(0, node.Address).Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendPing(nil)))
+			if !errors.Is(err, rpc.ErrWrongNode) {
+				return nil
+			}
+			return fmt.Errorf("server %q at %s belongs to an existing cluster: recover that with `ecstore control restore` from a backup or a proxy's %s, "+
+				"or stop its processes and empty their directories first", node.Name, node.Address, control.CacheFileName)
+		})
+	}
+	return probes.Wait()
 }

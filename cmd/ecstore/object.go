@@ -32,7 +32,7 @@ func inspectObject(ctx context.Context, s *operatorSession, arguments []string) 
 	if err != nil {
 		return err
 	}
-	client := rpc.NewClient(rpc.ClientConfig{Name: "operator", Credentials: s.credentials})
+	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()

@@ -18,7 +18,7 @@ import (
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
-	"ecstore/internal/placement"
+	"ecstore/internal/rpc"
 )
 
 // process holds the flags and services that the control, storage and proxy roles share.
@@ -69,7 +69,18 @@ func newDataPathCommand(use, short string, withCatalog bool, serve serveFunc) *c
 			return err
 		}
 		defer p.control.Close()
-		return p.serveWithAdmin(ctx, func() uint64 { return p.control.GetMap().Version }, serve)
+		ctx, stop := context.WithCancel(ctx)
+		mismatches := make(chan error, 1)
+		go func() {
+			mismatches <- p.control.WaitForMismatch(ctx)
+			stop()
+		}()
+		err = p.serveWithAdmin(ctx, func() uint64 { return p.control.GetMap().Version }, serve)
+		stop()
+		if mismatch := <-mismatches; mismatch != ctx.Err() {
+			return mismatch
+		}
+		return err
 	})
 	command.Flags().StringSliceVar(&p.controlEndpoints, "control", nil, "HOST:PORT of each control member, comma-separated")
 	command.Flags().StringVar(&p.faultFile, "fault-file", "", "file of faults to inject, reloaded on SIGUSR1 (tests on loopback only)")
@@ -136,21 +147,42 @@ func (p *process) setAdminHandlers(checkReady func() error, getStatus func() any
 	p.handlers.Store(&adminHandlers{checkReady, getStatus})
 }
 
-// waitForOwnNode returns the entry of a storage server in the map, once an operator has added it.
-func (p *process) waitForOwnNode(ctx context.Context) (placement.Node, error) {
-	changes, unsubscribe := p.control.Subscribe()
-	defer unsubscribe()
-	for {
-		if node := p.control.GetMap().FindNode(p.name); node != nil {
-			return *node, nil
-		}
-		slog.Warn("waiting for `ecstore node add`: the cluster map has no node with this name")
-		select {
-		case <-changes:
-		case <-ctx.Done():
-			return placement.Node{}, ctx.Err()
+func (p *process) listen() (net.Listener, error) {
+	listener, err := net.Listen("tcp", p.listenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	return listener, nil
+}
+
+// watchControl yields at once, and then after every change of the cluster state, until ctx ends.
+func (p *process) watchControl(ctx context.Context) func(yield func() bool) {
+	return func(yield func() bool) {
+		changes, unsubscribe := p.control.Subscribe()
+		defer unsubscribe()
+		for yield() {
+			select {
+			case <-changes:
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
+}
+
+// newRPCClient adds the identity of the process to config. Until ctx ends, the client learns of the
+// servers' boots from the control plane.
+func (p *process) newRPCClient(ctx context.Context, config rpc.ClientConfig) *rpc.Client {
+	config.ClusterID, config.Name, config.Credentials, config.Faults = p.control.GetMap().ClusterID, p.name, p.credentials, p.faults
+	client := rpc.NewClient(config)
+	go func() {
+		for range p.watchControl(ctx) {
+			for node, incarnation := range p.control.GetIncarnations() {
+				client.ObserveIncarnation(uint32(node), incarnation)
+			}
+		}
+	}()
+	return client
 }
 
 func isLoopback(address string) bool {

@@ -24,6 +24,8 @@ const (
 type ClientConfig struct {
 	// Name identifies this process to servers. It is truncated to 255 bytes.
 	Name string
+	// ClusterID must equal that of the servers.
+	ClusterID string
 	// Credentials is required.
 	Credentials *security.Credentials
 	// Faults may be nil.
@@ -53,8 +55,10 @@ type Client struct {
 	mutex       sync.RWMutex
 	peers       map[peerKey]*Peer
 	connections map[*clientConnection]struct{}
-	hasWatchdog bool
-	isClosed    bool
+	// incarnations holds the newest known incarnation of each server.
+	incarnations map[uint32]uint64
+	hasWatchdog  bool
+	isClosed     bool
 }
 
 type peerKey struct {
@@ -74,11 +78,12 @@ func NewClient(config ClientConfig) *Client {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
 	stop := make(chan struct{})
 	return &Client{
-		config:      config,
-		flushers:    flusherPool{stop: stop, deferDelay: notificationDelay},
-		stop:        stop,
-		peers:       map[peerKey]*Peer{},
-		connections: map[*clientConnection]struct{}{},
+		config:       config,
+		flushers:     flusherPool{stop: stop, deferDelay: notificationDelay},
+		stop:         stop,
+		incarnations: map[uint32]uint64{},
+		peers:        map[peerKey]*Peer{},
+		connections:  map[*clientConnection]struct{}{},
 	}
 }
 

@@ -34,6 +34,8 @@ var errIdle = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
 type clientConnection struct {
 	peer   *Peer
 	config *ClientConfig
+	// incarnation is the server's. Client.mutex protects it.
+	incarnation uint64
 	// redialTime is the readClock value at which the dial back-off ends.
 	redialTime atomic.Int64
 	// blocker is inactive until the handshake supplies the server's name. link.mutex protects it.
@@ -131,13 +133,17 @@ func (c *clientConnection) connectSocket() error {
 		return err
 	}
 	tcp.SetDeadline(time.Now().Add(c.config.StallTimeout))
-	serverName, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.peer.id, name: c.config.Name})
+	identity := newHelloIdentity(c.config.ClusterID, c.peer.client.getIncarnation(c.peer.id))
+	server, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.peer.id, name: c.config.Name, helloIdentity: identity})
+	if err == nil {
+		err = c.peer.client.admitConnection(c, server.Incarnation)
+	}
 	if err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	c.socket = socket
-	c.blocker.initializeBlocker(&c.link, c.config.Faults, serverName)
+	c.blocker.initializeBlocker(&c.link, c.config.Faults, server.name)
 	if c.blocker.shouldDropOutbound() {
 		c.discardFramesLocked()
 		c.queuedSize.Store(0)

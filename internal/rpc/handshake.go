@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -30,13 +31,25 @@ type greeting struct {
 	Nonce      [16]byte
 }
 
-// helloHeader starts a hello. NameSize bytes of name and a MAC follow it.
+// helloHeader starts a hello. NameSize bytes of name follow it, then from version 2 on a
+// helloIdentity, and a MAC.
 type helloHeader struct {
 	Version  format.Version
 	Lane     Lane
 	NodeID   uint32
 	Nonce    [16]byte
 	NameSize uint8
+}
+
+// helloIdentity distinguishes processes that have the same secret, node id and address.
+type helloIdentity struct {
+	ClusterDigest [sha256.Size]byte
+	// Incarnation is the server's: the newest known one in the client's hello.
+	Incarnation uint64
+}
+
+func newHelloIdentity(clusterID string, incarnation uint64) helloIdentity {
+	return helloIdentity{sha256.Sum256([]byte(clusterID)), incarnation}
 }
 
 // hello identifies one side. NodeID is the server's id: the expected one in
@@ -46,6 +59,18 @@ type hello struct {
 	lane    Lane
 	nodeID  uint32
 	name    string
+	helloIdentity
+}
+
+// compareHellos returns an error unless the client has reached the server that it expects.
+func compareHellos(client, server hello) error {
+	if client.version >= format.Version2 && client.ClusterDigest != server.ClusterDigest {
+		return fmt.Errorf("%w: client %q and server %q belong to different clusters", ErrWrongNode, client.name, server.name)
+	}
+	if client.nodeID != server.nodeID {
+		return fmt.Errorf("%w: server has node_id=%d, expected %d", ErrWrongNode, server.nodeID, client.nodeID)
+	}
+	return nil
 }
 
 // handshake is one side's state. Each MAC covers the transcript of all earlier
@@ -56,34 +81,34 @@ type handshake struct {
 	transcript  []byte
 }
 
-// runClientHandshake authenticates both sides and returns the server's name.
-func runClientHandshake(s *socket, credentials *security.Credentials, local hello) (string, error) {
+// runClientHandshake authenticates both sides and returns the server's hello.
+func runClientHandshake(s *socket, credentials *security.Credentials, local hello) (hello, error) {
 	h := handshake{stream: s.tcp, credentials: credentials}
 	var offer greeting
 	err := h.readValue(&offer)
 	if err != nil {
-		return "", fmt.Errorf("read greeting: %w", err)
+		return hello{}, fmt.Errorf("read greeting: %w", err)
 	}
 	if err := offer.validateOffer(s.tcp.RemoteAddr()); err != nil {
-		return "", err
+		return hello{}, err
 	}
 	local.version = min(offer.MaxVersion, format.Latest)
 	if offer.UsesTLS {
 		if h.stream, err = s.startTLS(tls.Client, credentials.NewClientTLSConfig()); err != nil {
-			return "", classifyTLSError(err)
+			return hello{}, classifyTLSError(err)
 		}
 	}
 	if err := h.writeHello(local, clientMACPurpose); err != nil {
-		return "", err
+		return hello{}, err
 	}
 	remote, err := h.readHello(serverMACPurpose, local.version)
 	if err != nil {
-		return "", err
+		return hello{}, err
 	}
-	if remote.nodeID != local.nodeID {
-		return "", fmt.Errorf("%w: server has node_id=%d, expected %d", ErrWrongNode, remote.nodeID, local.nodeID)
+	if err := compareHellos(local, remote); err != nil {
+		return hello{}, err
 	}
-	return remote.name, s.finishHandshake()
+	return remote, s.finishHandshake()
 }
 
 // runServerHandshake authenticates both sides and returns the client's hello.
@@ -107,11 +132,16 @@ func runServerHandshake(s *socket, config *ServerConfig, minVersion format.Versi
 	if err != nil {
 		return hello{}, err
 	}
-	if err := h.writeHello(hello{remote.version, remote.lane, config.NodeID, config.Name}, serverMACPurpose); err != nil {
+	local := hello{remote.version, remote.lane, config.NodeID, config.Name, newHelloIdentity(config.ClusterID, config.Incarnation)}
+	if err := h.writeHello(local, serverMACPurpose); err != nil {
 		return hello{}, err
 	}
-	if remote.nodeID != config.NodeID {
-		return hello{}, fmt.Errorf("%w: client expected node_id=%d, server has %d", ErrWrongNode, remote.nodeID, config.NodeID)
+	if err := compareHellos(remote, local); err != nil {
+		return hello{}, err
+	}
+	if isSuperseded(local.Incarnation, remote.Incarnation) {
+		config.OnSuperseded(remote.Incarnation)
+		return hello{}, ErrSuperseded
 	}
 	return remote, s.finishHandshake()
 }
@@ -134,6 +164,9 @@ func (h *handshake) writeHello(local hello, purpose string) error {
 	rand.Read(header.Nonce[:])
 	start := len(h.transcript)
 	h.transcript = append(appendValue(h.transcript, header), name...)
+	if local.version >= format.Version2 {
+		h.transcript = appendValue(h.transcript, local.helloIdentity)
+	}
 	h.transcript = append(h.transcript, h.credentials.ComputeMAC(purpose, h.transcript)...)
 	_, err := h.stream.Write(h.transcript[start:])
 	return err
@@ -146,18 +179,26 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 	if err := h.readValue(&header); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	trailer := make([]byte, int(header.NameSize)+security.MACSize)
-	if err := h.readValue(trailer); err != nil {
+	name, mac := make([]byte, header.NameSize), make([]byte, security.MACSize)
+	var identity helloIdentity
+	err := h.readValue(name)
+	if err == nil && header.Version >= format.Version2 {
+		err = h.readValue(&identity)
+	}
+	if err == nil {
+		err = h.readValue(mac)
+	}
+	if err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	if !h.credentials.VerifyMAC(purpose, h.transcript[:len(h.transcript)-security.MACSize], trailer[header.NameSize:]) {
+	if !h.credentials.VerifyMAC(purpose, h.transcript[:len(h.transcript)-security.MACSize], mac) {
 		return hello{}, errSecretMismatch
 	}
 	if header.Version < minVersion || header.Version > format.Latest || header.Lane >= laneCount {
 		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version from %d to %d and lane below %d",
 			ErrProtocol, header.Version, header.Lane, minVersion, format.Latest, laneCount)
 	}
-	return hello{header.Version, header.Lane, header.NodeID, string(trailer[:header.NameSize])}, nil
+	return hello{header.Version, header.Lane, header.NodeID, string(name), identity}, nil
 }
 
 // readValue reads a fixed-size value and adds its bytes to the transcript.
@@ -171,7 +212,7 @@ func (h *handshake) readValue(value any) error {
 	return err
 }
 
-func appendValue[T greeting | helloHeader](destination []byte, value T) []byte {
+func appendValue[T greeting | helloHeader | helloIdentity](destination []byte, value T) []byte {
 	// Append fails only for types without a fixed size.
 	destination, _ = binary.Append(destination, binary.LittleEndian, value)
 	return destination

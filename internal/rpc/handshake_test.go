@@ -15,6 +15,8 @@ import (
 	"ecstore/internal/base/security"
 )
 
+var testHello = hello{nodeID: testNodeID, helloIdentity: newHelloIdentity("", 0)}
+
 func newForbiddenHandler(t *testing.T) Handler {
 	return HandlerFunc(func(Call, []byte) { t.Error("the handler received a message") })
 }
@@ -36,7 +38,7 @@ func requireClosed(t *testing.T, tcp net.Conn) {
 // dialAuthenticated returns a plaintext connection that has completed the handshake.
 func dialAuthenticated(t *testing.T, address string) net.Conn {
 	tcp := dialTestServer(t, address)
-	_, err := runClientHandshake(&socket{tcp: tcp}, testCredentials, hello{nodeID: testNodeID})
+	_, err := runClientHandshake(&socket{tcp: tcp}, testCredentials, testHello)
 	require.NoError(t, err)
 	require.NoError(t, tcp.SetDeadline(time.Now().Add(testTimeout)))
 	return tcp
@@ -71,6 +73,46 @@ func TestWrongNodeIDIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "node_id=7, expected 8")
 }
 
+func TestOtherClusterIsRefused(t *testing.T) {
+	address := startServer(t, ServerConfig{ClusterID: "a"}, newForbiddenHandler(t))
+	for _, clusterID := range []string{"b", ""} {
+		err := awaitCall(t, newTestPeer(t, ClientConfig{ClusterID: clusterID}, address), "request")
+		require.ErrorIs(t, err, ErrWrongNode)
+		require.ErrorContains(t, err, "different clusters")
+	}
+}
+
+func TestNewerBootSupersedesAnOlderOne(t *testing.T) {
+	reported := make(chan uint64, 1)
+	config := ServerConfig{Incarnation: 1, OnSuperseded: func(incarnation uint64) { reported <- incarnation }}
+	original := newTestPeer(t, ClientConfig{}, startServer(t, config, echoHandler))
+	require.NoError(t, awaitCall(t, original, "request"))
+	config.Incarnation = 2
+	require.NoError(t, awaitCall(t, original.client.GetPeer(testNodeID, startServer(t, config, echoHandler)), "request"))
+	require.ErrorIs(t, awaitCall(t, original, "request"), ErrSuperseded)
+	require.EqualValues(t, 2, <-reported)
+}
+
+func TestRaisedMinVersionDisconnectsVersion1(t *testing.T) {
+	listener, server := listenOnLoopback(t), NewServer(ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, echoHandler)
+	defer server.Close()
+	go server.Serve(listener)
+	dialVersion1 := func() (net.Conn, error) {
+		h := handshake{stream: dialTestServer(t, listener.Addr().String()), credentials: testCredentials}
+		require.NoError(t, h.readValue(new(greeting)))
+		require.NoError(t, h.writeHello(hello{version: format.Version1, nodeID: testNodeID}, clientMACPurpose))
+		_, err := h.readHello(serverMACPurpose, format.Version1)
+		return h.stream, err
+	}
+	old, err := dialVersion1()
+	require.NoError(t, err)
+	server.RaiseMinVersion(format.Version2)
+	requireClosed(t, old)
+	_, err = dialVersion1()
+	require.Error(t, err)
+	require.NoError(t, awaitCall(t, newTestPeer(t, ClientConfig{}, listener.Addr().String()), "request"))
+}
+
 func TestFramesWithoutHandshakeAreRefused(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config ServerConfig) {
 		tcp := dialTestServer(t, startServer(t, config, newForbiddenHandler(t)))
@@ -99,7 +141,7 @@ func (c *recordingConnection) Write(data []byte) (int, error) {
 func TestReplayedHelloIsRefused(t *testing.T) {
 	address := startServer(t, ServerConfig{}, newForbiddenHandler(t))
 	first := &recordingConnection{Conn: dialTestServer(t, address)}
-	_, err := runClientHandshake(&socket{tcp: first}, testCredentials, hello{nodeID: testNodeID})
+	_, err := runClientHandshake(&socket{tcp: first}, testCredentials, testHello)
 	require.NoError(t, err)
 	second := dialTestServer(t, address)
 	_, err = second.Write(append(first.written, encodeTestFrame(t, kindRequest, 1, nil)...))

@@ -106,8 +106,10 @@ var (
 	ErrMessageTooLarge = errors.New("rpc: message is too large")
 	// ErrAuthentication means that the two sides do not hold the same cluster secret.
 	ErrAuthentication = errors.New("rpc: authentication failed")
-	// ErrWrongNode means that the server at the address has another node id.
-	ErrWrongNode = errors.New("rpc: unexpected node id")
+	// ErrWrongNode means that the server at the address has another node id or cluster ID.
+	ErrWrongNode = errors.New("rpc: unexpected server")
+	// ErrSuperseded means that a newer boot of the server is known.
+	ErrSuperseded = errors.New("rpc: a newer boot of the server has run")
 	// ErrProtocol means an unsupported wire version, or malformed or corrupt data.
 	ErrProtocol = errors.New("rpc: protocol error")
 )

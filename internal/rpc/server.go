@@ -30,6 +30,13 @@ const (
 type ServerConfig struct {
 	// NodeID is the id that clients must expect.
 	NodeID uint32
+	// ClusterID must equal that of each client.
+	ClusterID string
+	// Incarnation, unless it is 0, is higher than that of every earlier boot of the server.
+	Incarnation uint64
+	// OnSuperseded is called when a client knows a higher Incarnation, and required with one. The
+	// server may then lack acknowledged writes, and must stop. It must not block.
+	OnSuperseded func(incarnation uint64)
 	// Name identifies this process in the fault settings of clients. It is
 	// truncated to 255 bytes. Default: "storage-" followed by NodeID.
 	Name string

@@ -80,7 +80,7 @@ func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 	defer operator.Close()
 	h.clusterMap, err = operator.ReadMap(t.Context())
 	require.NoError(t, err)
-	h.rpc = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: credentials})
+	h.rpc = rpc.NewClient(rpc.ClientConfig{ClusterID: h.clusterMap.ClusterID, Name: "test", Credentials: credentials})
 	t.Cleanup(h.rpc.Close)
 	h.servers = coordinator.NewCluster(coordinator.Config{
 		Client: h.rpc, GetMap: func() *placement.Map { return h.clusterMap }, Timing: protocol.DefaultTiming,

@@ -56,13 +56,21 @@ func GenerateCredentials() *Credentials {
 	return deriveCredentials(generateSecret())
 }
 
-// LoadCredentials reads the secret file at path; see ParseCredentials.
+// LoadCredentials reads the secret file at path; see ParseCredentials. Only its owner and its group
+// may have access to it.
 func LoadCredentials(path string) (*Credentials, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster secret: %w", err)
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("read cluster secret: %w", err)
+	}
+	if mode := info.Mode(); mode.IsRegular() && mode&0o006 != 0 {
+		return nil, fmt.Errorf("cluster secret file %s has mode %04o, which gives every user access: run `chmod o-rwx` on it", path, mode.Perm())
+	}
 	content, err := io.ReadAll(io.LimitReader(file, maxSecretFileSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read cluster secret: %w", err)

@@ -90,3 +90,16 @@ func TestTLSFilesAuthenticateAMember(t *testing.T) {
 	clientConfig := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, ServerName: ServerName}
 	require.NoError(t, runTLSHandshake(parseSecret(t, testSecret).NewServerTLSConfig(), clientConfig))
 }
+
+func TestSecretFileThatEveryUserCanAccessIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, GenerateSecretFile(path))
+	for mode, isValid := range map[os.FileMode]bool{0o400: true, 0o600: true, 0o640: true, 0o644: false, 0o602: false} {
+		require.NoError(t, os.Chmod(path, mode))
+		if _, err := LoadCredentials(path); isValid {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "chmod o-rwx")
+		}
+	}
+}

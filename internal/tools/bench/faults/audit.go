@@ -98,7 +98,7 @@ func (a *Audit) inspectKeys(ctx context.Context, server *clusterfile.Process, ke
 	if err != nil {
 		return nil, err
 	}
-	client := rpc.NewClient(rpc.ClientConfig{Name: "audit", Credentials: credentials})
+	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "audit", Credentials: credentials})
 	defer client.Close()
 	a.IncompleteSamples = nil
 	for batch := range slices.Chunk(keys, auditConcurrency) {
