@@ -219,7 +219,8 @@ func TestNewerBootFencesAResumedServer(t *testing.T) {
 		process := *h.GetProcess(name)
 		require.NoError(t, os.CopyFS(process.DataDirectory+"-copy", os.DirFS(process.DataDirectory)))
 		process.ID, process.DataDirectory, process.Address = name+"-copy", process.DataDirectory+"-copy", formatAddress(index, 1)
-		process.Argv = append(slices.Clone(process.Argv), "--dir", process.DataDirectory, "--listen", process.Address, "--admin-address", formatAddress(index, 2))
+		process.Argv = replaceFlag(replaceFlag(process.Argv, "--dir", process.DataDirectory), "--listen", process.Address)
+		process.Argv = replaceFlag(process.Argv, "--admin-address", formatAddress(index, 2))
 		h.Processes, copies = append(h.Processes, process), append(copies, process.ID)
 	}
 	targetOffset.Store(1)

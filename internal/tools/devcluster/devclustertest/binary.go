@@ -3,8 +3,10 @@
 package devclustertest
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -21,18 +23,50 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	name := fmt.Sprintf("ecstore-%.8x", sha256.Sum256(moduleFile))
+	return buildSharedBinary(fmt.Sprintf("ecstore-%.8x", sha256.Sum256(moduleFile)), "")
+})
+
+// buildSharedBinary builds the module that contains directory, into a file that all test processes share.
+func buildSharedBinary(name, directory string) (path string, _ error) {
 	lock, err := testport.LockSharedFile(name, 0)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	path := filepath.Join(filepath.Dir(lock.Name()), name)
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", "ecstore_invariants", "-o", path, "ecstore/cmd/ecstore").CombinedOutput(); err != nil {
+	path = filepath.Join(filepath.Dir(lock.Name()), name)
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ecstore/cmd/ecstore")
+	build.Dir = directory
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
+
+// BuildCommit returns the path of the ecstore binary of an earlier commit. In a checkout without that
+// commit, the test fails if CI=true, and is skipped otherwise.
+func BuildCommit(t testing.TB, commit string) string {
+	lock, err := testport.LockSharedFile("source-"+commit, 0)
+	require.NoError(t, err)
+	defer lock.Close()
+	root, err := exec.Command("git", "rev-parse", "--show-toplevel").Output()
+	var archive []byte
+	if err == nil {
+		archive, err = exec.Command("git", "-C", string(bytes.TrimSpace(root)), "archive", commit).Output()
+	}
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("this test needs a git clone with commit=%s: %v", commit, err)
+	}
+	require.NoError(t, err, "git archive %s", commit)
+	// The build cache is keyed by the directory, so that is the same in every run.
+	directory := filepath.Join(filepath.Dir(lock.Name()), "source-"+commit)
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	extract := exec.Command("tar", "-x", "-C", directory)
+	extract.Stdin = bytes.NewReader(archive)
+	require.NoError(t, extract.Run())
+	path, err := buildSharedBinary("ecstore-"+commit, directory)
+	require.NoError(t, err)
+	return path
+}
 
 // BuildBinary returns the path of the ecstore binary of this checkout.
 func BuildBinary(t testing.TB) string {

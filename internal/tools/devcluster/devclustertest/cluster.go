@@ -31,6 +31,8 @@ const (
 
 // Options configures Start.
 type Options struct {
+	// Binary runs the cluster. Default: that of BuildBinary, which RunCommand always uses.
+	Binary string
 	// NodeCount defaults to 14.
 	NodeCount int
 	// Arguments are further flags of `ecstore dev`.
@@ -46,6 +48,7 @@ type Cluster struct {
 	Directory string
 
 	t              testing.TB
+	binary         string
 	arguments      []string
 	launcher       *exec.Cmd
 	launcherExited chan struct{}
@@ -55,7 +58,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	nodeCount := cmp.Or(options.NodeCount, devcluster.DefaultConfig.NodeCount)
 	basePort := testport.Reserve(t, devcluster.CountPorts(nodeCount+spareNodeCount))
-	c := &Cluster{Directory: t.TempDir(), t: t}
+	c := &Cluster{Directory: t.TempDir(), t: t, binary: cmp.Or(options.Binary, BuildBinary(t))}
 	c.arguments = append([]string{"dev", "--dir", c.Directory, "--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(basePort)}, options.Arguments...)
 	if options.PrepareDirectory != nil {
 		options.PrepareDirectory(c.Directory, basePort)
@@ -70,7 +73,7 @@ func (c *Cluster) Launch() {
 	path := filepath.Join(c.Directory, clusterfile.FileName)
 	require.NoError(c.t, os.RemoveAll(path))
 	var output bytes.Buffer
-	launcher, exited := exec.Command(BuildBinary(c.t), c.arguments...), make(chan struct{})
+	launcher, exited := exec.Command(c.binary, c.arguments...), make(chan struct{})
 	launcher.Stdout, launcher.Stderr = &output, &output
 	require.NoError(c.t, launcher.Start())
 	c.launcher, c.launcherExited = launcher, exited
@@ -125,10 +128,15 @@ func (c *Cluster) GetProcess(name string) *clusterfile.Process {
 }
 
 // Kill sends SIGKILL to those of the named processes that run, and waits until they have ended.
-func (c *Cluster) Kill(names ...string) {
+func (c *Cluster) Kill(names ...string) { c.endProcesses(syscall.SIGKILL, names) }
+
+// Terminate is Kill with SIGTERM.
+func (c *Cluster) Terminate(names ...string) { c.endProcesses(syscall.SIGTERM, names) }
+
+func (c *Cluster) endProcesses(signal syscall.Signal, names []string) {
 	for _, name := range names {
 		if pid := fsutil.FindLockHolder(c.GetProcess(name).DataDirectory); pid != 0 {
-			require.NoError(c.t, syscall.Kill(pid, syscall.SIGKILL))
+			require.NoError(c.t, syscall.Kill(pid, signal))
 		}
 	}
 	for _, name := range names {

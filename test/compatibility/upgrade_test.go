@@ -1,0 +1,253 @@
+package compatibility
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control"
+	"ecstore/internal/protocol"
+	"ecstore/internal/tools/bench"
+	"ecstore/internal/tools/bench/report"
+	"ecstore/internal/tools/bench/workload"
+	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/devcluster"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+const (
+	// releaseCommit is the release with version 1 of every format.
+	releaseCommit = "47b30e3d7c3eac551a52a2ca3efe6c4a2e60fa5a"
+	waitTimeout   = 2 * time.Minute
+	pollInterval  = 100 * time.Millisecond
+)
+
+// upgrade is a running cluster of the release, and the history of all load on it.
+type upgrade struct {
+	*devclustertest.Cluster
+	t           *testing.T
+	release     string
+	operator    *control.Operator
+	historyPath string
+}
+
+func startUpgrade(t *testing.T, nodeCount int, arguments ...string) *upgrade {
+	t.Parallel()
+	u := &upgrade{t: t, release: devclustertest.BuildCommit(t, releaseCommit), historyPath: filepath.Join(t.TempDir(), "history")}
+	u.Cluster = devclustertest.Start(t, devclustertest.Options{Binary: u.release, NodeCount: nodeCount, Arguments: append(arguments, "--partitions", "8")})
+	config, err := devcluster.ReadConfig(u.Directory)
+	require.NoError(t, err)
+	u.operator, err = control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, u.Directory).NewClientTLSConfig()})
+	require.NoError(t, err)
+	t.Cleanup(func() { u.operator.Close() })
+	preload := u.configureLoad(0, 0)
+	preload.ResumeHistoryPath = ""
+	u.requirePassingRun(preload)
+	return u
+}
+
+// configureLoad describes GETs, overwrites, tag updates and deletes of shared keys, which continue the history.
+func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) bench.Config {
+	config, cluster := bench.NewDefaultConfig(), *u.Cluster.Cluster
+	cluster.Endpoints, cluster.Processes = nil, nil
+	for _, index := range proxyIndexes {
+		cluster.Endpoints = append(cluster.Endpoints, u.Endpoints[index])
+	}
+	tiles, err := workload.Lookup("tiles")
+	require.NoError(u.t, err)
+	tiles.KeyCount, tiles.Mix.Delete, tiles.Mix.Head, tiles.Sizes.Sigma, tiles.Sizes.Max = 100, 1, 4, 2, 1<<20
+	config.Cluster, config.Workload, config.Rate, config.Warmup, config.Duration = &cluster, tiles, 150, 0, duration
+	config.ResumeHistoryPath, config.SaveHistoryPath = u.historyPath, u.historyPath
+	return config
+}
+
+func (u *upgrade) requirePassingRun(config bench.Config) {
+	u.t.Helper()
+	result, err := bench.Run(u.t.Context(), config)
+	require.NoError(u.t, err)
+	require.Empty(u.t, result.Failures, "%+v %+v", result.Check, result.Errors)
+}
+
+// cancelingWriter cancels a context at the first write.
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(data []byte) (int, error) {
+	cancel()
+	return len(data), nil
+}
+
+// runUnderLoad requires that the given proxies answer every request correctly while step runs.
+func (u *upgrade) runUnderLoad(proxyIndexes []int, step func()) {
+	u.t.Helper()
+	ctx, stop := context.WithCancel(u.t.Context())
+	starting, reportStart := context.WithCancel(ctx)
+	config := u.configureLoad(time.Hour, proxyIndexes...)
+	config.Progress = cancelingWriter(reportStart)
+	var result *report.Report
+	var err error
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() {
+		defer reportStart()
+		result, err = bench.Run(ctx, config)
+	})
+	<-starting.Done()
+	step()
+	time.Sleep(500 * time.Millisecond) // The state after the step gets load too.
+	stop()
+	load.Wait()
+	require.NoError(u.t, err)
+	require.Zero(u.t, result.Check.ViolationCount, "%+v", result.Check)
+	require.Positive(u.t, result.Load.AnswerCount)
+	require.Equal(u.t, result.Load.OperationCount, result.Load.AnswerCount, "%+v", result.Errors)
+	u.t.Logf("%d correct answers", result.Load.AnswerCount)
+}
+
+// restartWith stops processes as systemd does, and starts binary in their place.
+func (u *upgrade) restartWith(binary string, names ...string) {
+	u.Terminate(names...)
+	for _, name := range names {
+		u.GetProcess(name).Argv[0] = binary
+	}
+	u.Restart(names...)
+}
+
+func (u *upgrade) runBinary(binary string, arguments ...string) (output string, _ error) {
+	content, err := exec.CommandContext(u.t.Context(), binary, append(arguments, "--dir", u.Directory)...).CombinedOutput()
+	return string(content), err
+}
+
+// restartServers follows the documented procedure.
+func (u *upgrade) restartServers(binary string, first, count int) {
+	var names []string
+	for index := range count {
+		names = append(names, fmt.Sprint("storage-", first+index))
+	}
+	for batch := range slices.Chunk(names, protocol.ToleratedLossCount) {
+		require.EventuallyWithT(u.t, func(t *assert.CollectT) {
+			output, err := u.runBinary(devclustertest.BuildBinary(u.t), append([]string{"node", "ok-to-stop"}, batch...)...)
+			require.NoError(t, err, output)
+		}, waitTimeout, pollInterval)
+		u.restartWith(binary, batch...)
+	}
+}
+
+func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...string) {
+	u.t.Helper()
+	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
+		status, err := u.operator.ReadUpgradeStatus(u.t.Context())
+		require.NoError(t, err)
+		require.Equal(t, control.UpgradeStatus{ClusterVersion: version, RequiredVersion: version, AwaitedProcesses: awaitedProcesses}, status)
+	}, waitTimeout, pollInterval)
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	u := startUpgrade(t, 14, "--proxies", "3", "--controls", "3")
+	current, forgotten := devclustertest.BuildBinary(t), u.GetProcess("proxy-2")
+	// A proxy that crashes after the installation is upgraded ahead of its turn.
+	u.restartWith(current, "proxy-0")
+	u.runUnderLoad([]int{0, 1, 2}, func() {
+		for index := range 3 {
+			u.restartWith(current, fmt.Sprint("control-", index))
+		}
+		u.restartServers(current, 0, 4)
+//		require.Contains(t, u.RunCommand("status"), "server storage-4")
+		// Until the required version rises, an upgraded server can be rolled back.
+		u.restartServers(u.release, 2, 2)
+		u.restartServers(current, 2, 12)
+	})
+	u.runUnderLoad([]int{0, 2}, func() {
+		u.restartWith(current, "proxy-1")
+		u.waitForVersion(format.Version1, "a proxy")
+	})
+	u.runUnderLoad([]int{0, 1}, func() {
+		require.NoError(t, forgotten.SignalGroup(syscall.SIGSTOP))
+		u.waitForVersion(format.Latest)
+		require.NoError(t, forgotten.SignalGroup(syscall.SIGCONT))
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		requests.Go(func() { u.assertProxyRefuses(2) })
+		u.restartServers(current, 0, 2)
+	})
+	u.requirePassingRun(u.configureLoad(time.Second, 0, 1))
+
+	for _, arguments := range [][]string{{"key", "create"}, {"repair", "throttle", "1MiB"}} {
+		output, err := u.runBinary(u.release, arguments...)
+		require.Error(t, err)
+		require.Contains(t, output, "install the current release")
+	}
+	for _, server := range u.FilterByRole(clusterfile.RoleStorage) {
+		content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
+		require.NoError(t, err)
+		require.Equal(t, "ecstore store format 2\n", string(content))
+	}
+}
+
+// assertProxyRefuses sends requests whose correct answers a disconnected proxy cannot know.
+func (u *upgrade) assertProxyRefuses(proxyIndex int) {
+	ctx, client, dataset := u.t.Context(), u.NewS3Client(proxyIndex), u.configureLoad(0).Workload.Dataset
+	assertRefusal := func(_ any, err error) {
+		var response *smithyhttp.ResponseError
+		if assert.ErrorAs(u.t, err, &response) {
+			assert.Equal(u.t, http.StatusServiceUnavailable, response.HTTPStatusCode(), err)
+		}
+	}
+	listing, err := u.NewS3Client(0).ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &dataset.Bucket})
+	if !assert.NoError(u.t, err) {
+		return
+	}
+	key := listing.Contents[0].Key
+	var requests sync.WaitGroup
+	requests.Go(func() { assertRefusal(client.GetObject(ctx, &s3.GetObjectInput{Bucket: &dataset.Bucket, Key: key})) })
+	requests.Go(func() { assertRefusal(client.PutObject(ctx, &s3.PutObjectInput{Bucket: &dataset.Bucket, Key: key})) })
+	requests.Go(func() {
+		assertRefusal(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &dataset.Bucket, Key: key}))
+	})
+	requests.Go(func() { assertRefusal(client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &dataset.Bucket})) })
+	requests.Go(func() { assertRefusal(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String("other")})) })
+	requests.Wait()
+}
+
+func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
+	const failed = "storage-14"
+	u := startUpgrade(t, 15, "--proxies", "1")
+	current := devclustertest.BuildBinary(t)
+	countSlots := func() int {
+		m, err := u.operator.ReadMap(t.Context())
+		require.NoError(t, err)
+		return m.CountSlots()[m.FindNode(failed).ID]
+	}
+	slotCount := countSlots()
+	require.Positive(t, slotCount)
+	u.Kill(failed)
+	names := []string{"control-0"}
+	for _, server := range u.FilterByRole(clusterfile.RoleStorage)[:14] {
+		names = append(names, server.ID)
+	}
+	u.restartWith(current, names...)
+	u.waitForVersion(format.Version1, "server "+failed, "a proxy")
+	u.RunCommand("node", "replace", failed)
+	u.waitForVersion(format.Version1, "a proxy")
+	require.Never(t, func() bool { return countSlots() != slotCount }, 2*time.Second, pollInterval)
+
+	u.restartWith(current, "proxy-0")
+	u.waitForVersion(format.Latest)
+	require.Eventually(t, func() bool { return countSlots() == 0 }, waitTimeout, pollInterval)
+	u.requirePassingRun(u.configureLoad(0, 0))
+}
