@@ -92,7 +92,7 @@ func newKeyRevokeCommand() *cobra.Command {
 func mirrorRevocation(ctx context.Context, s *operatorSession, id string) error {
 	clusterMap, err := s.ReadMap(ctx)
 	if err == nil {
-		client := rpc.NewClient(rpc.ClientConfig{Name: "operator", Credentials: s.credentials})
+		client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
 		defer client.Close()
 		cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
 		err = mirror.StoreRevocation(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}), id)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,14 +62,11 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	if config.TLS, err = watchCertificate(&f.certificate, p.metrics); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", p.listenAddress)
+	listener, err := p.listen()
 	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
+		return err
 	}
-	client := rpc.NewClient(rpc.ClientConfig{
-		Name: p.name, Credentials: p.credentials, Faults: p.faults,
-		MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls,
-	})
+	client := p.newRPCClient(ctx, rpc.ClientConfig{MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls})
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
 	store := proxy.New(proxy.Config{

@@ -80,7 +80,7 @@ func requireMirror(t *testing.T, cluster *devclustertest.Cluster, expected *mani
 	defer client.Close()
 	current, err := client.GetBucket(t.Context(), bucket)
 	require.NoError(t, err)
-	transport := rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: loadCredentials(t, cluster.Directory)})
+	transport := rpc.NewClient(rpc.ClientConfig{ClusterID: client.GetMap().ClusterID, Name: "test", Credentials: loadCredentials(t, cluster.Directory)})
 	defer transport.Close()
 	store := proxy.New(proxy.Config{
 		Cluster: coordinator.NewCluster(coordinator.Config{Client: transport, GetMap: client.GetMap, Timing: protocol.DefaultTiming}),

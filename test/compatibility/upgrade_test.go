@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -36,6 +37,8 @@ const (
 	waitTimeout   = 2 * time.Minute
 	pollInterval  = 100 * time.Millisecond
 )
+
+var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which waits about 90 s for servers to catch up")
 
 // upgrade is a running cluster of the release, and the history of all load on it.
 type upgrade struct {
@@ -158,6 +161,9 @@ func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...str
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	if !*runsRollingUpgrade {
+		t.Skip("needs -rolling-upgrade")
+	}
 	u := startUpgrade(t, 14, "--proxies", "3", "--controls", "3")
 	current, forgotten := devclustertest.BuildBinary(t), u.GetProcess("proxy-2")
 	// A proxy that crashes after the installation is upgraded ahead of its turn.
@@ -167,7 +173,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			u.restartWith(current, fmt.Sprint("control-", index))
 		}
 		u.restartServers(current, 0, 4)
-//		require.Contains(t, u.RunCommand("status"), "server storage-4")
+		require.Contains(t, u.RunCommand("status"), "server storage-4")
 		// Until the required version rises, an upgraded server can be rolled back.
 		u.restartServers(u.release, 2, 2)
 		u.restartServers(current, 2, 12)
