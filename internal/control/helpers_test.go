@@ -117,7 +117,7 @@ func (c *testCluster) createServers(count int) (nodes []placement.Node) {
 func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 	listener, err := net.Listen("tcp", s.node.Address)
 	require.NoError(t, err)
-	transport := rpc.NewServer(rpc.ServerConfig{NodeID: uint32(m.FindNode(s.node.Name).ID), Credentials: testCredentials}, s)
+	transport := rpc.NewServer(rpc.ServerConfig{ClusterID: m.ClusterID, NodeID: uint32(m.FindNode(s.node.Name).ID), Credentials: testCredentials}, s)
 	go transport.Serve(listener)
 	adminListener, err := net.Listen("tcp", s.node.AdminAddress)
 	require.NoError(t, err)

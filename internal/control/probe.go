@@ -35,7 +35,7 @@ type prober struct {
 
 func (p *prober) getClient(clusterID string) *rpc.Client {
 	p.once.Do(func() {
-		p.client = rpc.NewClient(rpc.ClientConfig{Name: p.name, Credentials: p.credentials})
+		p.client = rpc.NewClient(rpc.ClientConfig{ClusterID: clusterID, Name: p.name, Credentials: p.credentials})
 	})
 	return p.client
 }
