@@ -102,3 +102,20 @@ func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.
 		require.EqualValues(t, fragmentCount, landCount)
 	}
 }
+
+// A server has only its own fragments of the parts, so a handoff of a link would fail and be logged.
+func TestWriteThatNeedsAllSlotsHandsNothingOff(t *testing.T) {
+	var queue landQueue
+	var write Write
+	const slow = SlotSet(0b111)
+	write.Init(Route{Sender: &queue, Slow: slow}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, NeedsAllSlots: true})
+	write.Start()
+	for slot := Slot(1); slot < SlotCount; slot++ {
+		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+	}
+	write.HandleTimer(TimerHedge)
+	require.False(t, write.IsDone())
+	write.HandleTimer(TimerReplyTimeout)
+	require.ErrorIs(t, write.Err(), ErrNotLanded)
+	require.Len(t, queue, SlotCount)
+}

@@ -125,6 +125,7 @@ func TestChangeOfDisconnectedClientIsNotExecuted(t *testing.T) {
 			"self-copy": func(key string) *http.Request {
 				return f.newRequest("PUT", "/tiles/"+key, "", "x-amz-copy-source: tiles/"+key, "x-amz-metadata-directive: REPLACE")
 			},
+			"bucket": func(key string) *http.Request { return f.newRequest("PUT", "/"+key, "") },
 			"batch": func(key string) *http.Request {
 				return f.newRequest("POST", "/tiles?delete", "<Delete><Object><Key>"+key+"</Key></Object></Delete>")
 			},
@@ -151,6 +152,7 @@ func TestChangeOfDisconnectedClientIsNotExecuted(t *testing.T) {
 	for _, key := range keys {
 		actual := f.sendSigned("GET", "/tiles/"+key, "")
 		assert.Equal(t, "new t=new new", actual.body+" "+actual.Header.Get("X-Ecstore-Tagging")+" "+actual.Header.Get("x-amz-meta-a"), key)
+		f.requireStatus(404, f.sendSigned("HEAD", "/"+key, ""))
 	}
 }
 
