@@ -49,8 +49,10 @@ type ReadOptions struct {
 type candidate struct {
 	// described is the first such state.
 	described State
-	// isEligible says that a slot with a vote has the marker, and isRecent that one of those sent Reply.IsRecent.
-	isEligible, isRecent bool
+	// describers holds the slots with a vote that have sent the marker. Without one, the version cannot be returned.
+	describers SlotSet
+	// isRecent says that one of them sent Reply.IsRecent.
+	isRecent bool
 	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
 	// streams, and retired ones, which will not last.
 	received, checksummed SlotSet
@@ -122,7 +124,9 @@ func (r *Read) HandleReply(source Slot, tag Tag, reply *Reply) {
 	nodes := r.Assignment.Nodes
 	replicaState, _ := r.screenReply(source, reply)
 	if reply.Assignment != nil {
-		source = r.followEpoch(&nodes, source)
+		if former := r.followEpoch(&nodes, source); former != source {
+			source, tag = former, tagFirst
+		}
 	}
 	s := &r.sources
 	isAwaited := s.isAwaited(source, tag)
@@ -282,9 +286,10 @@ func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *
 		r.candidates = slices.Insert(r.candidates, index, candidate{described: reply.State})
 	}
 	if c := &r.candidates[index]; hasVote {
-		if r.recordReply(source, replicaState, reply); !c.isEligible {
-			c.described, c.isEligible = reply.State, true
+		if r.recordReply(source, replicaState, reply); c.describers == 0 {
+			c.described = reply.State
 		}
+		c.describers.Add(source)
 		c.isRecent = c.isRecent || reply.IsRecent
 	}
 }
@@ -330,18 +335,19 @@ func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {
 	r.bindFormerHolders()
 	for slot := range r.reroute().All() {
 		former, isListed := s.findFormerHolder(previous[slot])
-		var heir SlotSet
+		var moved SlotSet
 		if isListed && s.byState[sourceUnasked].Contains(former) && (slot == replying || s.reported.Contains(slot)) {
-			heir, r.reports[former], s.requestCounts[former] = 1<<former, r.reports[slot], s.requestCounts[slot]
-			if s.setState(heir, sourceReady); slot == replying {
-				s.setState(heir, sourcePending)
+			moved, r.reports[former], s.requestCounts[former] = 1<<former, r.reports[slot], 1
+			if s.setState(moved, sourceReady); slot == replying {
+				s.setState(moved, sourcePending)
 				replying = former
 			}
 		}
-		moveSource(slot, heir, &s.reported, &s.fetching, &s.writing, &r.verified)
-		moveSource(slot, 0, &s.readOnly)
+		moveSource(slot, moved, &s.reported, &s.fetching, &s.writing, &r.verified)
+		s.readOnly.Remove(slot)
 		for i := range r.candidates {
-			moveSource(slot, heir, &r.candidates[i].delivered, &r.candidates[i].queried)
+			r.candidates[i].describers.Remove(slot)
+			moveSource(slot, moved, &r.candidates[i].delivered, &r.candidates[i].queried)
 		}
 		r.discardVotes(1 << slot)
 		r.endRequest(slot, sourceUnasked)

@@ -23,7 +23,7 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 	for i := range r.candidates {
 		c := &r.candidates[i]
 		version := c.described.ID.Version
-		if !c.isEligible || version.Compare(floors[0].ID.Version) < 0 {
+		if c.describers == 0 || version.Compare(floors[0].ID.Version) < 0 {
 			continue
 		}
 		if r.mayBeReclaimed(version) && (c.described.IsLive() || !mutation.IsDisabled("a read does not write back a tombstone that may be reclaimed")) {

@@ -122,7 +122,8 @@ func (r *Read) mayHoldUnlisted(source Slot, t *target) bool {
 func (r *Read) planNewerVersion() (batch requestBatch) {
 	for slot := range (r.sources.byState[sourceReady] & r.replied).All() {
 		version := r.latest[slot].Version
-		if index, _ := r.findCandidate(version); index == len(r.candidates) && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
+		index, isFound := r.findCandidate(version)
+		if (!isFound || r.candidates[index].describers == 0) && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
 			if batch.sources, batch.fetch = 1<<slot, (Fetch{Mode: FetchTarget, Version: version.ID}); r.options.Sink != nil {
 				batch.fetching = AllSlots
 			}

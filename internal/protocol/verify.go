@@ -19,6 +19,8 @@ const (
 	maxRequestedVerifyBytes = 256 << 20
 	// maxUnrequestedVerifyBytes keeps a large unfinished upload from delaying reads of other versions.
 	maxUnrequestedVerifyBytes = 1 << 20
+	// maxUnrequestedVerifyCount bounds what the failed writes of a hot key cost each of its reads.
+	maxUnrequestedVerifyCount = 16
 )
 
 func (f *Fragment) isRecent(now Instant) bool {
@@ -60,7 +62,7 @@ func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, repl
 	selected := fragments
 	for i := range k.Fragments {
 		if f := &k.Fragments[i]; !k.isConfirmed(f) && !f.isRecent(reply.Clock) {
-			if remainingBytes -= f.Size; remainingBytes < 0 {
+			if remainingBytes -= f.Size; remainingBytes < 0 || !request.Verify && len(selected)-len(fragments) == maxUnrequestedVerifyCount {
 				return fragments
 			}
 			selected = append(selected, *f)
