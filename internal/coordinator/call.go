@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
 )
@@ -36,14 +34,13 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	}
 	e, size := r.event, wire.EstimateRequestSize(request)
 	if e.request = request; request.Kind == protocol.RequestConfirm {
-		return e.fanOut.Add(node.Peer, r.lane, e, size, nil, 0) == nil
+		return node.Peer.Send(r.lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request.Kind)
-	if err := e.fanOut.Add(node.Peer, r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := node.Peer.Send(r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		r.recordError(node, err)
 		return false
 	}
-	e.callCount, e.lastKind = e.callCount+1, request.Kind
 	r.references++
 	r.sentAt[slot] = r.now
 	r.contacted.Add(slot)
@@ -55,27 +52,22 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 // Receive implements rpc.Receiver.
 func (r *Run) Receive(token uint32, payload []byte, err error) {
 	r.mutex.Lock()
-	if err == nil && r.holdReply(callToken(token), payload) {
-		r.mutex.Unlock()
-		return
-	}
 	r.references++
 	defer r.dropReference()
 	r.beginEvent()
-	r.releaseHeldReplies()
-	r.handleOutcome(callToken(token), payload, err, r.now)
+	r.handleOutcome(callToken(token), payload, err)
 	r.endEvent()
 }
 
-// handleOutcome ends a call, whose reply or error came at the time arrived.
-func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
+// handleOutcome ends a call.
+func (r *Run) handleOutcome(token callToken, payload []byte, err error) {
 	slot := token.getSlot()
 	if r.references--; token.getReroutes() != r.reroutes[slot] {
 		return
 	}
 	r.outstanding[token.getClass()].Remove(slot)
 	if err == nil {
-		r.recordLatency(slot, token.getClass(), arrived)
+		r.recordLatency(slot, token.getClass())
 	}
 	if r.operation == nil {
 		return
@@ -94,7 +86,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
 			r.described = reply.State
 		}
-		r.recordReply(slot, reply, arrived)
+		r.recordReply(slot, reply)
 		r.operation.HandleReply(slot, token.getTag(), reply)
 	}
 	r.checkFinished()

@@ -22,11 +22,11 @@ func (r *Run) recordError(node *Node, err error) {
 	}
 }
 
-func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time.Duration) {
+func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
 	r.answered[class].Add(slot)
-	latency := arrived - r.sentAt[slot]
+	latency := r.now - r.sentAt[slot]
 	if rand.Uint32()%latencySampling == 0 {
-		r.cluster.observeLatency(class, latency, arrived)
+		r.cluster.observeLatency(class, latency, r.now)
 	}
 	// Late replies count too: an operation with spare slots ends before its hedge can fire.
 	switch isLate := latency > r.cluster.getHedgeDelay(class); {
@@ -37,11 +37,11 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, arrived time
 	}
 }
 
-func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply, arrived time.Duration) {
+func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply) {
 	node := r.Nodes[slot]
 	// sentAt may be that of a later request to the slot, so only the start certainly precedes the reply.
 	started := r.schedule.deadline - r.cluster.config.Timing.Deadline
-	node.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: started, Latest: arrived}, r.sentAt[slot], reply.Status == protocol.StatusExpired)
+	node.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: started, Latest: r.now}, r.sentAt[slot], reply.Status == protocol.StatusExpired)
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}

@@ -23,10 +23,8 @@ type Recycler interface{ Recycle() }
 // runs on the goroutines that deliver its replies, so only the result wakes the caller. Each call into
 // it is an event, which comes from Execute, from a reply (call.go) or from the timer (schedule.go).
 type Run struct {
-	// mutex guards the Operation and all unexported fields. Those that a held reply needs come first,
-	// so that they share a cache line.
+	// mutex guards the Operation and all unexported fields.
 	mutex sync.Mutex
-	hold  replyHold
 
 	// operation is nil once it has finished.
 	operation protocol.Operation
@@ -59,19 +57,13 @@ type Run struct {
 	// Attacher and Recycler may be nil.
 	Attacher Attacher
 	Recycler Recycler
-
-	heldReplies [protocol.MaxSourceCount]heldReply
 }
 
 // event is the working memory of one call into an Operation. It is pooled, because the one that a
 // processor used last is still in its cache, and the Run is not.
 type event struct {
-	fanOut  rpc.FanOut
 	request *protocol.Request
 	reply   protocol.Reply
-	// callCount counts the calls of this event, and lastKind is the kind of the last one.
-	callCount int
-	lastKind  protocol.RequestKind
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
@@ -120,7 +112,6 @@ func (r *Run) dropReference() {
 
 func (r *Run) beginEvent() {
 	r.now, r.event = getUptime(), events.Get().(*event)
-	r.event.callCount = 0
 }
 
 // checkFinished follows every call into the Operation.
@@ -130,17 +121,10 @@ func (r *Run) checkFinished() {
 	}
 }
 
-// endEvent queues the event's messages, publishes the result and adjusts the timer.
+// endEvent publishes the result and adjusts the timer.
 func (r *Run) endEvent() {
 	r.checkFinished()
 	e := r.event
-	r.setReplyQuota(e.lastKind, e.callCount)
-	for failures := e.fanOut.Send(); len(failures) > 0; failures = e.fanOut.Send() {
-		r.hold.quota = 0
-		for _, failure := range failures {
-			r.handleOutcome(callToken(failure.Token), nil, failure.Err, r.now)
-		}
-	}
 	clear(e.reply.Fragments)
 	r.event, e.request = nil, nil
 	events.Put(e)

@@ -36,7 +36,9 @@ type recordingOperation struct {
 
 func (o *recordingOperation) Start() {
 	for slot := range protocol.Slot(o.slotCount) {
-		o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key"})
+		if !o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key"}) {
+			o.HandleError(slot, 0)
+		}
 	}
 }
 
@@ -153,50 +155,6 @@ func listReplies(count protocol.Slot) (replies []outcome) {
 	return replies
 }
 
-func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
-	for kind, quorum := range map[protocol.RequestKind]protocol.Slot{
-		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestLand: protocol.CommitQuorum,
-	} {
-		f := newFixture(t, 0)
-		f.startOperation(kind, protocol.SlotCount, int(quorum), protocol.SlotCount)
-		f.deliverReplies(0, quorum-1)
-		f.requireOutcomes()
-		f.deliverReplies(quorum-1, quorum)
-		f.requireOutcomes(listReplies(quorum)...)
-		<-f.executed
-		f.deliverReplies(quorum, quorum+1)
-		f.requireOutcomes(listReplies(quorum + 1)...)
-	}
-}
-
-func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
-	longReply := &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{strings.Repeat("x", len(heldReply{}.payload))}}}
-	for name, test := range map[string]struct {
-		trigger  func(*fixture)
-		expected outcome
-	}{
-		"error":      {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{}, rpc.ErrConnectionLost) }, outcome{"error", 2}},
-		"long reply": {func(f *fixture) { f.deliverOutcome(2, longReply, nil) }, outcome{"reply", 2}},
-		"hedge timer": {func(f *fixture) {
-			f.run.mutex.Lock()
-			f.run.schedule.hedge = 0
-			f.run.mutex.Unlock()
-			f.run.handleTimer()
-		}, outcome{kind: "timer"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 0)
-			f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, protocol.VoteQuorum)
-			f.deliverReplies(0, 2)
-			f.run.handleTimer() // Nothing is due.
-			f.requireOutcomes()
-			test.trigger(f)
-			f.requireOutcomes(append(listReplies(2), test.expected)...)
-			<-f.executed
-		})
-	}
-}
-
 func TestPausePostponesReplyTimeout(t *testing.T) {
 	for lateness, expected := range map[time.Duration][]protocol.Timer{
 		time.Second:      {protocol.TimerReplyTimeout, protocol.TimerHedge},
@@ -270,7 +228,7 @@ func TestDeadlinesFollowTheClockOfASuspendedServer(t *testing.T) {
 	}
 }
 
-func TestFullQueueReachesTheOperation(t *testing.T) {
+func TestFullQueueFailsTheSendAndMarksTheServerSlow(t *testing.T) {
 	f := newFixture(t, 1)
 	ignoreReply := rpc.ReceiverFunc(func(uint32, []byte, error) {})
 	require.NoError(t, f.run.Nodes[3].Peer.Call(rpc.LaneInteractive, &pingMessage, ignoreReply, 0))
@@ -278,7 +236,6 @@ func TestFullQueueReachesTheOperation(t *testing.T) {
 	f.requireOutcomes(outcome{"error", 3})
 	require.Equal(t, conditionSlowReads|conditionSlowWrites, condition(f.run.Nodes[3].conditions.Load()))
 
-	// The four other calls cannot fill a quota, so none of their replies is held.
 	f.deliverReplies(0, 1)
 	f.requireOutcomes(outcome{"error", 3}, outcome{"reply", 0})
 	<-f.executed

@@ -51,7 +51,6 @@ type clientConnection struct {
 	tick            int
 	silentSinceTick int
 	lastUseTick     int
-	next            nextAddresses
 }
 
 // enqueueMessage takes ownership of draft unless it returns an error.
@@ -79,7 +78,6 @@ func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, t
 		return nil
 	}
 	c.enqueueLocked(draft.finishFrame(kind, callID))
-	c.publishAddressesLocked()
 	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
 		c.deferFlushAndUnlock()
 	} else {

@@ -30,13 +30,13 @@ func (p *Peer) Call(lane Lane, encoder Encoder, receiver Receiver, token uint32)
 	if receiver == nil {
 		panic("rpc: receiver is nil")
 	}
-	return p.sendMessage(lane, encoder, receiver, token)
+	return p.Send(lane, encoder, 0, receiver, token)
 }
 
 // Notify queues a one-way message, which is lost if the connection fails. It
 // is sent with the lane's next request, or after about 20 ms. It never blocks.
 func (p *Peer) Notify(lane Lane, encoder Encoder) error {
-	return p.sendMessage(lane, encoder, nil, 0)
+	return p.Send(lane, encoder, 0, nil, 0)
 }
 
 // GetOldestCallAge returns how long lane has had outstanding calls without
@@ -75,43 +75,25 @@ func (p *Peer) Exchange(ctx context.Context, lane Lane, encoder Encoder) ([]byte
 	}
 }
 
-// outgoingMessage is an encoded request, or a notification if receiver is nil.
-type outgoingMessage struct {
-	connection *clientConnection
-	draft      draftFrame
-	receiver   Receiver
-	token      uint32
-}
-
-func (p *Peer) sendMessage(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
-	message, err := p.prepareMessage(lane, encoder, 0, receiver, token)
+// Send is Call, or Notify if receiver is nil, for a payload of about expectedSize bytes. 0 means unknown.
+func (p *Peer) Send(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
+	connection, err := p.getConnection(lane)
 	if err != nil {
 		return err
 	}
-	return message.enqueue()
-}
-
-func (p *Peer) prepareMessage(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) (outgoingMessage, error) {
-	connection, err := p.getConnection(lane)
-	if err != nil {
-		return outgoingMessage{}, err
-	}
-	connection.prefetchQueueState()
 	draft, err := connection.encodeDraft(encoder, expectedSize)
-	return outgoingMessage{connection, draft, receiver, token}, err
-}
-
-func (m *outgoingMessage) enqueue() error {
-	connection := m.connection
-	err := connection.enqueueMessage(m.draft, m.receiver, m.token)
+	if err != nil {
+		return err
+	}
+	err = connection.enqueueMessage(draft, receiver, token)
 	if err == errIdle {
 		// The watchdog closed the connection after getConnection returned it.
-		if connection, err = connection.peer.getConnection(connection.lane); err == nil {
-			err = connection.enqueueMessage(m.draft, m.receiver, m.token)
+		if connection, err = p.getConnection(lane); err == nil {
+			err = connection.enqueueMessage(draft, receiver, token)
 		}
 	}
 	if err != nil {
-		buffer.Put(m.draft.data)
+		buffer.Put(draft.data)
 	}
 	return err
 }

@@ -1,14 +1,6 @@
 package rpc
 
-import (
-	"fmt"
-
-	"ecstore/internal/base/prefetch"
-)
-
-// receiverPrefetchDistance is short, because the readers of other connections are about to change
-// the same receivers.
-const receiverPrefetchDistance = 3
+import "fmt"
 
 // replyErrors maps the kinds of frame that answer a call to its error.
 var replyErrors = [...]error{
@@ -70,12 +62,8 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range replies {
-		prefetch.OwnValue(c.calls.getSlot(uint32(replies[index].callID)))
-	}
-	for index := range replies {
 		replies[index].call = c.calls.takeCall(replies[index].callID)
 	}
-	c.publishAddressesLocked()
 	if c.lastUseTick = c.tick; c.calls.countCalls() > 0 {
 		c.restartSilenceLocked()
 	} else {
@@ -84,14 +72,8 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 }
 
 func deliverReplies(replies []receivedReply) {
-	for index := -receiverPrefetchDistance; index < len(replies); index++ {
-		if ahead := index + receiverPrefetchDistance; ahead < len(replies) {
-			if prefetcher, isPrefetcher := replies[ahead].call.receiver.(ReceiverPrefetcher); isPrefetcher {
-				prefetcher.PrefetchReceive(replies[ahead].call.token)
-			}
-		}
-		if index >= 0 && replies[index].call.receiver != nil {
-			reply := &replies[index]
+	for index := range replies {
+		if reply := &replies[index]; reply.call.receiver != nil {
 			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
 		}
 	}

@@ -58,12 +58,6 @@ type Receiver interface {
 	Receive(token uint32, payload []byte, err error)
 }
 
-// ReceiverPrefetcher is an optional interface of a Receiver.
-type ReceiverPrefetcher interface {
-	// PrefetchReceive precedes Receive. It must have no effect other than on processor caches.
-	PrefetchReceive(token uint32)
-}
-
 // ReceiverFunc adapts a function to Receiver.
 type ReceiverFunc func(token uint32, payload []byte, err error)
 
