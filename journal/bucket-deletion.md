@@ -56,3 +56,6 @@ plane is down, until it is deleted again.
 The audit's `ControlPlaneDown` ran twice with these changes. Beside a second cluster on 4 cores of an overloaded machine, where the
 median request took 3 s, one large PUT of 4,591 requests passed its deadline; the log does not say whether in its own rounds or in a
 read of the fence. Alone on those cores, the scenario had no violation.
+
+At cluster version 2 the [catalog's log](catalog-log.md) replaces these copies and their poll, and a restore brings back no deleted
+bucket. The fence stays: a [bucket ID](authorization.md#bucket-ids) hides a late write from the next bucket, but does not stop its acknowledgement.

@@ -13,7 +13,7 @@ func newControlCommand() *cobra.Command {
 	var options control.ServerOptions
 	command := new(process).newCommand("control", "Run a member of the control plane, or administer the control plane", func(ctx context.Context, p *process) error {
 		options.Name, options.Directory, options.Address, options.Credentials = p.name, p.directory, p.listenAddress, p.credentials
-		server, err := control.StartServer(options)
+		server, err := control.StartServer(ctx, options)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"ecstore/internal/control/catalog/mirror"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -28,15 +30,25 @@ func newRestoreCommand() *cobra.Command {
 			if err := s.Restore(ctx, arguments[0]); err != nil {
 				return err
 			}
+			if err := replayCatalogLog(ctx, s, false); err != nil {
+				fmt.Fprintln(s.errorOutput, "The buckets and keys will be brought up to date once the storage servers answer:", err)
+			}
 			return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
 		})
 	command.ValidArgsFunction = nil
 	return command
 }
 
+func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error {
+	return s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.ReplayCatalogLog(ctx, log, force) })
+}
+
 func newResumeCommand() *cobra.Command {
 	var force bool
 	command := newOperatorCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+		if err := replayCatalogLog(ctx, s, force); err != nil {
+			return err
+		}
 		if err := s.ResumeMembership(ctx, force); err != nil {
 			return err
 		}

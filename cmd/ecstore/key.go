@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -29,21 +30,67 @@ func newKeyCommand() *cobra.Command {
 
 func newKeyCreateCommand() *cobra.Command {
 	key := control.GenerateAccessKey("")
+	var expiry string
 	var command *cobra.Command
-	command = newOperatorCommand("create", "Create an access key and print its secret", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		// An empty list would grant every bucket, for example from an unset shell variable.
-		if command.Flags().Changed("bucket") && (len(key.Buckets) == 0 || slices.Contains(key.Buckets, "")) {
-			return errors.New("--bucket has an empty name")
+	command = newOperatorCommand("create", "Create an access key and print its secret", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) (err error) {
+		// An empty value, for example from an unset shell variable, must not mean that there is no restriction.
+		if command.Flags().Changed("bucket") {
+			if key.Buckets, err = parseScopes(key.Buckets); err != nil {
+				return err
+			}
 		}
-		if err := s.CreateAccessKey(ctx, key); err != nil {
+		if command.Flags().Changed("expires") {
+			if key.Expires, err = parseExpiry(expiry, time.Now()); err != nil {
+				return err
+			}
+		}
+		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.CreateAccessKey(ctx, log, key) }); err != nil {
 			return err
 		}
 		return s.printMessage(key, "Access key:\t%s\nSecret key:\t%s", key.ID, key.Secret)
 	})
 	command.Flags().StringVar(&key.Description, "description", "", "what the key is for")
 	command.Flags().BoolVar(&key.ReadOnly, "read-only", false, "allow only reads")
-	command.Flags().StringSliceVar(&key.Buckets, "bucket", nil, "allow only this bucket; repeatable")
+	command.Flags().StringSliceVar(&key.Buckets, "bucket", nil, "allow only the objects in `BUCKET[/PREFIX/]`; repeatable")
+	command.Flags().StringVar(&expiry, "expires", "", "end of the key's validity: a duration such as 720h, or an RFC 3339 time")
 	return command
+}
+
+// parseScopes ends each prefix with a slash, so that tiles/a does not include tiles/ab.
+func parseScopes(values []string) (scopes []string, _ error) {
+	if len(values) == 0 || slices.Contains(values, "") {
+		return nil, errors.New("--bucket has an empty name")
+	}
+	for _, value := range values {
+		scope, prefix, hasPrefix := strings.Cut(value, "/")
+		if !catalog.IsValidBucketName(scope) || hasPrefix && prefix == "" || strings.Contains(prefix, "*") || !utf8.ValidString(prefix) {
+			return nil, fmt.Errorf("--bucket %q is not BUCKET or BUCKET/PREFIX/, with a valid bucket name and without wildcards", value)
+		}
+		if hasPrefix {
+			scope += "/" + strings.TrimSuffix(prefix, "/") + "/"
+		}
+		scopes = append(scopes, scope)
+	}
+	return scopes, nil
+}
+
+func parseExpiry(value string, now time.Time) (time.Time, error) {
+	expiry, err := time.Parse(time.RFC3339, value)
+	if duration, durationError := time.ParseDuration(value); durationError == nil {
+		expiry, err = now.Add(duration).Round(time.Second), nil
+	}
+	if err != nil || !expiry.After(now) || expiry.UTC().Year() > 9999 {
+		return time.Time{}, fmt.Errorf("--expires %q is neither a positive duration such as 720h nor a future time such as %s",
+			value, now.UTC().AddDate(0, 1, 0).Format(time.RFC3339))
+	}
+	return expiry.UTC(), nil
+}
+
+func formatExpiry(key *catalog.AccessKey) string {
+	if key.Expires.IsZero() {
+		return "never"
+	}
+	return key.Expires.Format(time.RFC3339)
 }
 
 // listedKey hides the secret of an access key, by shadowing its field.
@@ -63,9 +110,9 @@ func newKeyListCommand() *cobra.Command {
 			listed[index].AccessKey = key
 		}
 		return s.printResult(listed, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tCREATED\tREAD-ONLY\tBUCKETS\tDESCRIPTION")
+			fmt.Fprintln(w, "ID\tCREATED\tREAD-ONLY\tBUCKETS\tDESCRIPTION\tEXPIRES")
 			for _, key := range keys {
-				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, cmp.Or(strings.Join(key.Buckets, ","), "*"), key.Description)
+				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\t%s\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, cmp.Or(strings.Join(key.Buckets, ","), "*"), key.Description, formatExpiry(key))
 			}
 		})
 	})
@@ -73,7 +120,7 @@ func newKeyListCommand() *cobra.Command {
 
 func newKeyRevokeCommand() *cobra.Command {
 	command := newOperatorCommand("revoke ID", "Delete an access key", cobra.ExactArgs(1), func(ctx context.Context, s *operatorSession, arguments []string) error {
-		if err := errors.Join(s.RevokeAccessKey(ctx, arguments[0]), mirrorRevocation(ctx, s, arguments[0])); err != nil {
+		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.RevokeAccessKey(ctx, log, arguments[0]) }); err != nil {
 			return err
 		}
 		return s.printMessage(map[string]any{"revoked": arguments[0]}, "Revoked %s.", arguments[0])
@@ -88,17 +135,14 @@ func newKeyRevokeCommand() *cobra.Command {
 	return command
 }
 
-// mirrorRevocation runs for an unknown key too, so that the command can be repeated after it has failed here.
-func mirrorRevocation(ctx context.Context, s *operatorSession, id string) error {
+// useCatalogLog calls use with the catalog's log, for which it connects to the storage servers.
+func (s *operatorSession) useCatalogLog(ctx context.Context, use func(*mirror.Log) error) error {
 	clusterMap, err := s.ReadMap(ctx)
-	if err == nil {
-		client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
-		defer client.Close()
-		cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
-		err = mirror.StoreRevocation(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}), id)
-	}
 	if err != nil {
-		return fmt.Errorf("a proxy that is cut off from the control plane still accepts key %q until this command is repeated: %w", id, err)
+		return err
 	}
-	return nil
+	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
+	defer client.Close()
+	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
+	return use(mirror.NewLog(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}), s.credentials))
 }

@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newStorageCommand())
 	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
+	root.AddCommand(newProfileTokenCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/object"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/inspect"
 )
@@ -32,11 +31,15 @@ func inspectObject(ctx context.Context, s *operatorSession, arguments []string) 
 	if err != nil {
 		return err
 	}
+	bucket, err := s.ReadBucket(ctx, arguments[0])
+	if err != nil {
+		return err
+	}
 	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	report := inspect.InspectKey(ctx, client, clusterMap, object.FormatKey(arguments[0], arguments[1]))
+	report := inspect.InspectKey(ctx, client, clusterMap, bucket.FormatKey(arguments[1]))
 	return s.printResult(report, func(w io.Writer) {
 		fmt.Fprintf(w, "%q is in partition %d, epoch %d\n\n", report.Key, report.Partition, report.Epoch)
 		fmt.Fprintln(w, "SLOT\tNODE\tSTANDING\tMARKER\tSIZE\tDATA TIME\tHEADERS TIME\tTAGS TIME\tFRAGMENTS")

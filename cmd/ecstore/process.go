@@ -113,7 +113,7 @@ func (p *process) newCommand(use, short string, serve serveFunc) *cobra.Command 
 	flags.StringVar(&p.name, "name", "", "name of this process; for a storage server, its name in the cluster map")
 	flags.StringVar(&p.directory, "dir", "", "data directory")
 	flags.StringVar(&p.listenAddress, "listen", "", "HOST:PORT on which to serve requests")
-	flags.StringVar(&p.adminAddress, "admin-address", "", "HOST:PORT for health checks, metrics and profiles (not authenticated)")
+	flags.StringVar(&p.adminAddress, "admin-address", "", "HOST:PORT for health checks and metrics (not authenticated), and profiles")
 	flags.StringVar(&p.secretFile, "secret-file", "", "file that holds the cluster secret")
 	flags.TextVar(&p.logLevel, "log-level", slog.LevelInfo, "`level` of logging: debug, info, warn or error")
 	markFlagsRequired(command, "name", "dir", "listen", "admin-address", "secret-file")
@@ -133,6 +133,7 @@ func (p *process) serveWithAdmin(ctx context.Context, getMapVersion func() uint6
 	server := admin.Start(listener, admin.Options{
 		Name:          p.name,
 		Metrics:       p.metrics,
+		ProfileToken:  deriveProfileToken(p.credentials),
 		GetMapVersion: getMapVersion,
 		CheckReady:    func() error { return p.handlers.Load().checkReady() },
 		GetStatus:     func() any { return p.handlers.Load().getStatus() },

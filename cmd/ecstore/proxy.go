@@ -77,7 +77,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	config.Store, config.ShouldShed = store, store.ShouldShed
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
-	mirror.StartFollower(ctx, config.Store, p.control, slog.Default())
+	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
 	go multipart.RunCollector(ctx, config.Store, f.uploadExpiry, slog.Default())
 
 	served := make(chan error, 1)

@@ -30,7 +30,7 @@ func (o *Operator) Backup(ctx context.Context, path string) error {
 		return err
 	}
 	for _, entry := range response.Responses[1].GetResponseRange().Kvs {
-		if err := s.applyKey(entry.Key, entry.Value, entry.ModRevision); err != nil {
+		if err := s.applyKey(entry); err != nil {
 			return err
 		}
 	}
@@ -39,30 +39,28 @@ func (o *Operator) Backup(ctx context.Context, path string) error {
 
 // Restore loads a backup, or the cache file of a proxy, into an empty control plane. The servers
 // may have adopted newer epochs than the file has, so membership stays paused while they upload
-// their maps (see Client.reconcileMap). No node can claim a first start afterwards.
+// their maps (see Client.reconcileMap). No node can claim a first start afterwards. Proxies ignore the
+// catalog until ReplayCatalogLog has brought it up to date.
 func (o *Operator) Restore(ctx context.Context, path string) error {
 	s, err := readSnapshot(path)
 	if err != nil {
 		return err
 	}
-	if len(s.accessKeys)+len(s.buckets) == 0 {
+	if len(s.catalog.AccessKeys)+len(s.catalog.Buckets) == 0 {
 		return fmt.Errorf("%s has no buckets or access keys: expected a backup or the cache file of a proxy", path)
 	}
-	var operations []clientv3.Op
-	for name, bucket := range s.buckets {
-		operations = append(operations, clientv3.OpPut(bucketPrefix+name, encodeJSON(bucket)))
-	}
-	for id, key := range s.accessKeys {
-		operations = append(operations, clientv3.OpPut(accessKeyPrefix+id, encodeJSON(key)))
+	// An interrupted restore may have left the entries of another file.
+	if err := o.commitIfUninitialized(ctx, []clientv3.Op{clientv3.OpDelete(catalogPrefix, clientv3.WithPrefix())}); err != nil {
+		return err
 	}
 	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for batch := range slices.Chunk(operations, 64) {
+	for batch := range slices.Chunk(putEntries(s.catalog), catalogBatchSize) {
 		if err := o.commitIfUninitialized(ctx, batch); err != nil {
 			return err
 		}
 	}
 	s.settings.MembershipPaused = true
-	return o.createCluster(ctx, s.clusterMap, s.settings)
+	return o.createCluster(ctx, s.clusterMap, s.settings, clientv3.OpPut(restoredSequenceKey, encodeJSON(s.catalog.LogSequence)))
 }
 
 // ResumeMembership ends the pause after Restore. Unless force is set, every server that holds a

@@ -13,31 +13,40 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 )
 
-// barrierInterval bounds the etcd reads that unknown names cause to 200 per second and proxy.
+// barrierInterval bounds the etcd reads of waitForCurrentCatalog to 200 per second and proxy.
 const barrierInterval = 5 * time.Millisecond
+
+var errNoLease = errors.New("the copy of the catalog may be incomplete without the control plane")
 
 var _ catalog.Catalog = (*Client)(nil)
 
 // GetAccessKey implements catalog.Catalog.
 func (c *Client) GetAccessKey(ctx context.Context, id string) (*catalog.AccessKey, error) {
-	return lookUpEntry(ctx, c, func(s *state) *catalog.AccessKey { return s.accessKeys[id] }, catalog.ErrNoSuchAccessKey)
+	return lookUpEntry(ctx, c, func(s *state) *catalog.AccessKey { return s.catalog.AccessKeys[id] }, catalog.ErrNoSuchAccessKey)
 }
 
 // GetBucket implements catalog.Catalog.
 func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
-	return lookUpEntry(ctx, c, func(s *state) *catalog.Bucket { return s.buckets[name] }, catalog.ErrNoSuchBucket)
+	return lookUpEntry(ctx, c, func(s *state) *catalog.Bucket { return s.catalog.Buckets[name] }, catalog.ErrNoSuchBucket)
 }
 
-// lookUpEntry reports an entry as missing only when the replica is known to be current.
+// lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
+// proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
 	if entry := find(c.state.Load()); entry != nil {
 		return entry, nil
 	}
-	if err := c.waitForCurrentCatalog(ctx); err != nil {
-		return nil, err
+	if !c.HasLease() {
+		return nil, errNoLease
+	}
+	if c.GetClusterVersion() < format.Version2 {
+		if err := c.waitForCurrentCatalog(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if entry := find(c.state.Load()); entry != nil {
 		return entry, nil
@@ -48,52 +57,82 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 // ListBuckets implements catalog.Catalog. While the control plane is down it lists the last known
 // buckets, which are the ones that GetBucket serves.
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
-	if err := c.waitForCurrentCatalog(ctx); err != nil && ctx.Err() != nil {
-		return nil, err
+	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	return slices.SortedFunc(maps.Values(c.state.Load().buckets), func(a, b *catalog.Bucket) int { return cmp.Compare(a.Name, b.Name) }), nil
+	return slices.SortedFunc(maps.Values(c.state.Load().catalog.Buckets), func(a, b *catalog.Bucket) int { return cmp.Compare(a.Name, b.Name) }), nil
 }
 
-// CreateBucket implements catalog.Catalog.
+// ReadBucket returns the named bucket, or catalog.ErrNoSuchBucket.
+func (o *Operator) ReadBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
+	s, err := o.readState(ctx, clientv3.OpGet(bucketPrefix+name))
+	if err != nil {
+		return nil, err
+	} else if s.catalog.Buckets[name] == nil {
+		return nil, fmt.Errorf("%w: %q", catalog.ErrNoSuchBucket, name)
+	}
+	return s.catalog.Buckets[name], nil
+}
+
+// CreateBucket implements catalog.Catalog. On return, every proxy with a lease knows the bucket.
 func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error {
-	_, err := c.createCatalogEntry(ctx, bucketPrefix+bucket.Name, bucket, catalog.ErrBucketExists)
+	err := c.InsertBucket(ctx, bucket)
+	if err != nil && err != catalog.ErrBucketExists {
+		return err
+	}
+	// The creation of an existing bucket may have failed, or not yet finished, in these steps.
+	return cmp.Or(c.flushLog(ctx), c.WaitForReplicas(ctx), c.waitForCurrentCatalog(ctx), err)
+}
+
+// InsertBucket adds bucket to etcd, or returns catalog.ErrBucketExists. It waits for no proxy or storage server.
+func (d database) InsertBucket(ctx context.Context, bucket catalog.Bucket) error {
+	_, err := d.changeCatalog(ctx, bucketPrefix+bucket.Name, func(contents catalog.Contents) error {
+		if contents.Buckets[bucket.Name] != nil {
+			return catalog.ErrBucketExists
+		}
+		contents.Buckets[bucket.Name] = &bucket
+		return nil
+	})
 	return err
 }
 
 // UpdateBucket implements catalog.Catalog. This client sees the change on return, and others when
 // their watch delivers it.
-func (c *Client) UpdateBucket(ctx context.Context, name string, update func(*catalog.Bucket)) error {
-	return c.changeBucket(ctx, name, func(key string, bucket *catalog.Bucket) (clientv3.Op, error) {
-		update(bucket)
-		return clientv3.OpPut(key, encodeJSON(bucket)), nil
+func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
+	err := c.changeBucket(ctx, bucket, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+		update(current)
+		return current, nil
 	})
+	if err == nil && c.GetClusterVersion() < format.Version2 {
+		return c.log.StoreConfiguration(func() *catalog.Bucket { return c.state.Load().catalog.Buckets[bucket.Name] })
+	}
+	return err
 }
 
 // DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
-func (c *Client) DeleteBucket(ctx context.Context, name, deletionToken string) error {
-	return c.changeBucket(ctx, name, func(key string, bucket *catalog.Bucket) (clientv3.Op, error) {
-		if bucket.DeletionToken != deletionToken {
-			return clientv3.Op{}, catalog.ErrDeletionCanceled
+func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
+	return c.changeBucket(ctx, marked, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+		if current.DeletionToken != marked.DeletionToken {
+			return nil, catalog.ErrDeletionCanceled
 		}
-		return clientv3.OpDelete(key), nil
+		return nil, nil
 	})
 }
 
-// changeBucket applies the operation that decide returns, if the bucket has not changed meanwhile.
-func (c *Client) changeBucket(ctx context.Context, name string, decide func(key string, bucket *catalog.Bucket) (clientv3.Op, error)) error {
-	key := bucketPrefix + name
-	revision, err := c.updateValue(ctx, key, catalog.ErrNoSuchBucket, func(value []byte) ([]clientv3.Op, error) {
-		bucket, err := decodeJSON[catalog.Bucket]([]byte(key), value)
-		if err != nil {
-			return nil, err
+// changeBucket replaces the current state of bucket with the result of decide, or deletes it if that is nil.
+func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, decide func(current *catalog.Bucket) (*catalog.Bucket, error)) error {
+	revision, err := c.changeCatalog(ctx, bucketPrefix+bucket.Name, func(contents catalog.Contents) (err error) {
+		if !bucket.HasSameIdentity(contents.Buckets[bucket.Name]) {
+			return catalog.ErrNoSuchBucket
 		}
-		operation, err := decide(key, bucket)
-		return []clientv3.Op{operation, touchCatalog()}, err
+		contents.Buckets[bucket.Name], err = decide(contents.Buckets[bucket.Name])
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.waitForCatalogRevision(ctx, revision)
+	// After the wait, the cluster version is at least that at the time of the change.
+	return cmp.Or(c.waitForCatalogRevision(ctx, revision), c.flushLog(ctx))
 }
 
 func (c *Client) waitForCatalogRevision(ctx context.Context, revision int64) error {

@@ -11,7 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 )
 
@@ -42,14 +45,16 @@ type Client struct {
 	instanceID string
 	// mismatches receives errClusterMismatch.
 	mismatches chan error
-	// state is nil only inside Connect. Only the synchronization goroutine and amendState store it.
+	// state is nil only inside Connect. Only the synchronization goroutine and applyLog store it.
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
 	// leaseEnd, if not nil, is when HasLease becomes false.
-	leaseEnd            atomic.Pointer[clockPair]
-	readClocks          func() clockPair
-	hasStartedFromCache bool
+	leaseEnd   atomic.Pointer[clockPair]
+	readClocks func() clockPair
+	// log is nil before FollowCatalogLog.
+	log            *mirror.Log
+	flushSemaphore *semaphore.Weighted
 
 	subscriberMutex sync.Mutex
 	subscribers     map[chan struct{}]struct{}
@@ -64,7 +69,7 @@ type Client struct {
 // neither, it waits until ctx ends.
 func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	c := &Client{
-		options: options, instanceID: rand.Text(), mismatches: make(chan error, 1),
+		options: options, instanceID: rand.Text(), mismatches: make(chan error, 1), flushSemaphore: semaphore.NewWeighted(1),
 		readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
 	}
 	options.getClusterID = c.getClusterID
@@ -87,7 +92,6 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	case <-changes:
 		c.writeCache()
 	case <-fallback:
-		c.hasStartedFromCache = true
 		slog.Warn("starting from the control cache", "map_version", cached.clusterMap.Version)
 	case err := <-c.mismatches:
 		return nil, errors.Join(err, c.Close())
@@ -122,9 +126,6 @@ func (c *Client) WaitForMismatch(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
-
-// HasStartedFromCache reports whether Connect returned without an answer from etcd.
-func (c *Client) HasStartedFromCache() bool { return c.hasStartedFromCache }
 
 // Close saves the cache file and disconnects.
 func (c *Client) Close() error {

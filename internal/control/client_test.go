@@ -34,15 +34,15 @@ func TestCatalogIsCurrentAcrossClients(t *testing.T) {
 	var updates errgroup.Group
 	for _, client := range []*Client{writer, reader, writer, reader} {
 		updates.Go(func() error {
-			return client.UpdateBucket(ctx, "bucket-00", func(b *catalog.Bucket) { b.Policy += "x" })
+			return client.UpdateBucket(ctx, &catalog.Bucket{Name: "bucket-00"}, func(b *catalog.Bucket) { b.Policy += "x" })
 		})
 	}
 	require.NoError(t, updates.Wait())
-	require.ErrorIs(t, writer.DeleteBucket(ctx, "bucket-01", "cleared"), catalog.ErrDeletionCanceled)
-	require.NoError(t, writer.DeleteBucket(ctx, "bucket-01", ""))
+	require.ErrorIs(t, writer.DeleteBucket(ctx, &catalog.Bucket{Name: "bucket-01", DeletionToken: "cleared"}), catalog.ErrDeletionCanceled)
+	require.NoError(t, writer.DeleteBucket(ctx, &catalog.Bucket{Name: "bucket-01"}))
 	_, err := writer.GetBucket(ctx, "bucket-01")
 	require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
-	require.ErrorIs(t, writer.DeleteBucket(ctx, "bucket-01", ""), catalog.ErrNoSuchBucket)
+	require.ErrorIs(t, writer.DeleteBucket(ctx, &catalog.Bucket{Name: "bucket-01"}), catalog.ErrNoSuchBucket)
 	buckets, err := reader.ListBuckets(ctx)
 	require.NoError(t, err)
 	require.Len(t, buckets, 19)
@@ -51,7 +51,7 @@ func TestCatalogIsCurrentAcrossClients(t *testing.T) {
 	key, err := reader.GetAccessKey(ctx, c.accessKey.ID)
 	require.NoError(t, err)
 	require.Equal(t, c.accessKey.Secret, key.Secret)
-	require.NoError(t, c.RevokeAccessKey(ctx, key.ID))
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, key.ID))
 	waitUntil(t, "revocation", func() bool {
 		_, err := reader.GetAccessKey(ctx, key.ID)
 		return err == catalog.ErrNoSuchAccessKey

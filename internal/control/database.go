@@ -122,7 +122,11 @@ func (d database) updateValue(ctx context.Context, key string, errMissing error,
 			return response.Header.Revision, nil
 		}
 	}
-	return 0, fmt.Errorf("update of %s conflicted with other writers %d times", key, maxUpdateAttempts)
+	return 0, newConflictError(key)
+}
+
+func newConflictError(key string) error {
+	return fmt.Errorf("update of %s conflicted with other writers %d times", key, maxUpdateAttempts)
 }
 
 // updateMap applies change to a copy of the current map and publishes the result, if it differs,
@@ -165,25 +169,6 @@ func (d database) readSettings(ctx context.Context) (*Settings, error) {
 
 // touchCatalog must be part of every transaction that changes a bucket or an access key.
 func touchCatalog() clientv3.Op { return clientv3.OpPut(catalogRevisionKey, "") }
-
-// createCatalogEntry stores value under a new key and returns the revision, or errExists.
-func (d database) createCatalogEntry(ctx context.Context, key string, value any, errExists error) (int64, error) {
-	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, 0)}, clientv3.OpPut(key, encodeJSON(value)), touchCatalog())
-	if err != nil {
-		return 0, err
-	}
-	if !response.Succeeded {
-		return 0, errExists
-	}
-	return response.Header.Revision, nil
-}
-
-// deleteCatalogEntry deletes key and returns the revision, or errMissing.
-func (d database) deleteCatalogEntry(ctx context.Context, key string, errMissing error) (int64, error) {
-	return d.updateValue(ctx, key, errMissing, func([]byte) ([]clientv3.Op, error) {
-		return []clientv3.Op{clientv3.OpDelete(key), touchCatalog()}, nil
-	})
-}
 
 // sleep returns false if ctx ends before duration has passed.
 func sleep(ctx context.Context, duration time.Duration) bool {

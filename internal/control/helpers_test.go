@@ -32,6 +32,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // testCluster is a control plane in this process, with fake storage servers.
 type testCluster struct {
 	*Operator
+	*testLog
 	t         *testing.T
 	access    Access
 	members   []*testMember
@@ -60,7 +61,7 @@ func (c *testCluster) allocateAddress() string {
 
 // startTestCluster returns an initialized cluster.
 func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
-	c := &testCluster{t: t, nextPort: testport.Reserve(t, 50), accessKey: GenerateAccessKey("test")}
+	c := &testCluster{t: t, testLog: newTestLog(), nextPort: testport.Reserve(t, 50), accessKey: GenerateAccessKey("test")}
 	c.access.TLS = testCredentials.NewClientTLSConfig()
 	var members []string
 	for index := range memberCount {
@@ -74,8 +75,8 @@ func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 	}
 	for _, member := range c.members {
 		member.options.Members = members
-		member.start(t)
 	}
+	c.startMembers()
 	c.waitForQuorum()
 	var err error
 	c.Operator, err = NewOperator(c.access)
@@ -85,6 +86,14 @@ func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 	return c
 }
 
+func (c *testCluster) startMembers() {
+	var starts sync.WaitGroup
+	for _, member := range c.members {
+		starts.Go(func() { member.start(c.t) })
+	}
+	starts.Wait()
+}
+
 func (c *testCluster) waitForQuorum() {
 	for _, member := range c.members {
 		waitUntil(c.t, "quorum", func() bool { return member.server.GetStatus().HasQuorum })
@@ -92,7 +101,7 @@ func (c *testCluster) waitForQuorum() {
 }
 
 func (m *testMember) start(t *testing.T) {
-	server, err := StartServer(m.options)
+	server, err := StartServer(t.Context(), m.options)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -156,6 +165,9 @@ func (c *testCluster) connect(directory string, withCatalog bool) *Client {
 	client, err := Connect(c.t.Context(), ClientOptions{Access: c.access, Directory: directory, WithCatalog: withCatalog})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { client.Close() })
+	if withCatalog {
+		client.FollowCatalogLog(c.t.Context(), c.log)
+	}
 	return client
 }
 

@@ -146,30 +146,3 @@ func setNodeStates(m *placement.Map, names []string, state placement.NodeState) 
 	}
 	return nil
 }
-
-// CreateAccessKey stores a new key.
-func (o *Operator) CreateAccessKey(ctx context.Context, key catalog.AccessKey) error {
-	_, err := o.createCatalogEntry(ctx, accessKeyPrefix+key.ID, key, fmt.Errorf("access key %q already exists", key.ID))
-	return err
-}
-
-// ListAccessKeys returns all keys, ordered by ID.
-func (o *Operator) ListAccessKeys(ctx context.Context) ([]*catalog.AccessKey, error) {
-	response, err := o.readKeys(ctx, accessKeyPrefix, clientv3.WithPrefix())
-	if err != nil {
-		return nil, err
-	}
-	keys := make([]*catalog.AccessKey, len(response.Kvs))
-	for index, entry := range response.Kvs {
-		if keys[index], err = decodeJSON[catalog.AccessKey](entry.Key, entry.Value); err != nil {
-			return nil, err
-		}
-	}
-	return keys, nil
-}
-
-// RevokeAccessKey deletes a key. Each proxy refuses it once its watch has delivered the change.
-func (o *Operator) RevokeAccessKey(ctx context.Context, id string) error {
-	_, err := o.deleteCatalogEntry(ctx, accessKeyPrefix+id, fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id))
-	return err
-}

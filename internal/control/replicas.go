@@ -86,10 +86,14 @@ func (c *Client) HasLease() bool {
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited
 // again until it reports a revision.
-func (c *Client) WaitForReplicas(ctx context.Context) error {
-	revision, deadline := c.state.Load().catalogRevision, time.Now().Add(replicaTimeout)
+func (d database) WaitForReplicas(ctx context.Context) error {
+	_, revision, err := d.readValue(ctx, catalogRevisionKey, ErrNotInitialized)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(replicaTimeout)
 	for interval := minReplicaPollInterval; ; interval = min(2*interval, maxReplicaPollInterval) {
-		response, err := c.readKeys(ctx, replicaPrefix, clientv3.WithPrefix())
+		response, err := d.readKeys(ctx, replicaPrefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
 		}
@@ -98,7 +102,7 @@ func (c *Client) WaitForReplicas(ctx context.Context) error {
 			reported, _ := strconv.ParseInt(string(entry.Value), 10, 64)
 			if key := string(entry.Key); reported < revision && time.Now().After(deadline) {
 				slog.Warn("a proxy did not confirm a catalog change", "reported_revision", reported, "revision", revision)
-				if _, err := c.commit(ctx, []clientv3.Cmp{hasRevision(key, entry.ModRevision)}, clientv3.OpDelete(key)); err != nil {
+				if _, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, entry.ModRevision)}, clientv3.OpDelete(key)); err != nil {
 					return err
 				}
 			} else if reported < revision {

@@ -22,9 +22,9 @@ func TestWaitForReplicas(t *testing.T) {
 	}
 	waitUntil(t, "both replicas are registered", func() bool { return countReplicas() == 2 })
 	require.NoError(t, writer.CreateBucket(ctx, catalog.Bucket{Name: "tiles"}))
-	require.NoError(t, writer.UpdateBucket(ctx, "tiles", func(bucket *catalog.Bucket) { bucket.DeletionToken = "token" }))
+	require.NoError(t, writer.UpdateBucket(ctx, &catalog.Bucket{Name: "tiles"}, func(bucket *catalog.Bucket) { bucket.DeletionToken = "token" }))
 	require.NoError(t, writer.WaitForReplicas(ctx))
-	require.Equal(t, "token", reader.state.Load().buckets["tiles"].DeletionToken)
+	require.Equal(t, "token", reader.state.Load().catalog.Buckets["tiles"].DeletionToken)
 
 	_, err := writer.commit(ctx, nil, clientv3.OpPut(replicaPrefix+"stopped", "1"))
 	require.NoError(t, err)

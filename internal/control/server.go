@@ -55,8 +55,12 @@ type Server struct {
 }
 
 // StartServer binds the addresses and returns without waiting for a quorum. The caller must call Run.
-func StartServer(options ServerOptions) (*Server, error) {
+// On an empty directory it first waits, until ctx ends, for a majority of the members to be started.
+func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config, err := newEtcdConfig(options)
+	if err == nil {
+		err = chooseInitialCluster(ctx, config)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"maps"
 	"os"
 
 	"ecstore/internal/base/fsutil"
@@ -14,15 +13,14 @@ const snapshotFormat = 1
 
 // snapshot is a state on disk: the cache file of a Client, and a backup. It holds secret keys.
 type snapshot struct {
-	Format     int                           `json:"format"`
-	Map        []byte                        `json:"map"`
-	Settings   Settings                      `json:"settings"`
-	Buckets    map[string]*catalog.Bucket    `json:"buckets"`
-	AccessKeys map[string]*catalog.AccessKey `json:"access_keys"`
+	Format   int      `json:"format"`
+	Map      []byte   `json:"map"`
+	Settings Settings `json:"settings"`
+	catalog.Contents
 }
 
 func writeSnapshot(path string, s *state) error {
-	data := encodeJSON(snapshot{snapshotFormat, s.clusterMap.Encode(), s.settings, s.buckets, s.accessKeys})
+	data := encodeJSON(snapshot{snapshotFormat, s.clusterMap.Encode(), s.settings, s.catalog})
 	return fsutil.WriteFile(path, []byte(data), 0o600)
 }
 
@@ -43,7 +41,6 @@ func readSnapshot(path string) (*state, error) {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
 	s.settings = stored.Settings
-	maps.Copy(s.buckets, stored.Buckets)
-	maps.Copy(s.accessKeys, stored.AccessKeys)
+	s.catalog.ApplyChange(&catalog.Change{Contents: stored.Contents})
 	return s, nil
 }

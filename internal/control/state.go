@@ -2,7 +2,10 @@ package control
 
 import (
 	"maps"
+	"strconv"
 	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
@@ -17,30 +20,32 @@ type state struct {
 	// requiredVersion is the value of versionKey. It and incarnations are empty in a cached state.
 	requiredVersion format.Version
 	incarnations    map[protocol.NodeID]uint64
-	buckets         map[string]*catalog.Bucket
-	accessKeys      map[string]*catalog.AccessKey
-	// catalogRevision is the etcd revision of the last catalog change, or 0 in a cached state.
+	catalog         catalog.Contents
+	// catalogRevision is the etcd revision of the last catalog change, or 0 if catalog is not from etcd alone.
 	catalogRevision int64
+	// isReplayPending is set while restoredSequenceKey exists.
+	isReplayPending bool
 }
 
 func newState() *state {
-	return &state{incarnations: map[protocol.NodeID]uint64{}, buckets: map[string]*catalog.Bucket{}, accessKeys: map[string]*catalog.AccessKey{}}
+	return &state{incarnations: map[protocol.NodeID]uint64{}, catalog: catalog.NewContents()}
 }
 
 func (s *state) clone() *state {
 	next := *s
-	next.buckets, next.accessKeys = maps.Clone(s.buckets), maps.Clone(s.accessKeys)
+	next.catalog = s.catalog.Clone()
 	next.incarnations = maps.Clone(s.incarnations)
 	return &next
 }
 
 // applyKey records the change of one etcd key other than the map. A deleted key has no value.
-func (s *state) applyKey(key, value []byte, revision int64) error {
+func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
+	key, value := entry.Key, entry.Value
 	if name, found := strings.CutPrefix(string(key), bucketPrefix); found {
-		return applyEntry(s.buckets, name, value)
+		return applyEntry(s.catalog.Buckets, name, value)
 	}
 	if id, found := strings.CutPrefix(string(key), accessKeyPrefix); found {
-		return applyEntry(s.accessKeys, id, value)
+		return applyEntry(s.catalog.AccessKeys, id, value)
 	}
 	if name, found := strings.CutPrefix(string(key), incarnationPrefix); found {
 		return s.applyIncarnation(name, value)
@@ -51,7 +56,14 @@ func (s *state) applyKey(key, value []byte, revision int64) error {
 		s.requiredVersion = version
 		return err
 	case catalogRevisionKey:
-		s.catalogRevision = revision
+		s.catalogRevision = entry.ModRevision
+	case logSequenceKey:
+		s.catalog.LogSequence, err = decodeLogSequence(entry)
+		return err
+	case restoredSequenceKey:
+		s.isReplayPending = true
+		s.catalog.LogSequence, err = strconv.ParseInt(string(value), 10, 64)
+		return err
 	case settingsKey:
 		settings, err := decodeJSON[Settings](key, value)
 		if err != nil {

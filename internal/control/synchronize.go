@@ -1,6 +1,8 @@
 package control
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +68,7 @@ func (c *Client) loadState() (int64, error) {
 			if string(entry.Key) == mapVersionKey {
 				identity, err = decodeJSON[mapIdentity](entry.Key, entry.Value)
 			} else {
-				err = next.applyKey(entry.Key, entry.Value, entry.ModRevision)
+				err = next.applyKey(entry)
 			}
 			if err != nil {
 				return 0, err
@@ -78,6 +80,10 @@ func (c *Client) loadState() (int64, error) {
 	}
 	if next.clusterMap, err = c.reconcileMap(*identity); err != nil {
 		return 0, err
+	}
+	if next.isReplayPending {
+		// The backup may grant access that has been withdrawn since.
+		next.catalog, next.catalogRevision = cmp.Or(c.state.Load(), newState()).catalog, 0
 	}
 	c.publishState(next)
 	return response.Header.Revision, nil
@@ -158,6 +164,9 @@ func (c *Client) serveRefreshRequests(ctx context.Context, restartWatch func()) 
 func (c *Client) applyEvents(events []*clientv3.Event) error {
 	next := c.state.Load().clone()
 	for _, event := range events {
+		if next.catalogRevision == 0 && bytes.HasPrefix(event.Kv.Key, []byte(catalogPrefix)) {
+			return errors.New("the catalog has changed, and the local copy is not from the control plane")
+		}
 		var err error
 		switch key, value := event.Kv.Key, event.Kv.Value; string(key) {
 		case mapDeltaKey:
@@ -171,7 +180,7 @@ func (c *Client) applyEvents(events []*clientv3.Event) error {
 				next.clusterMap, err = c.reconcileMap(*identity)
 			}
 		default:
-			err = next.applyKey(key, value, event.Kv.ModRevision)
+			err = next.applyKey(event.Kv)
 		}
 		if err != nil {
 			return err

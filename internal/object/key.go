@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// Store keys are "bucket/key". The records of a multipart upload add a namespace byte in front and
+// The store key of an S3 object is the result of catalog.Bucket.FormatKey.
+// The records of a multipart upload add a namespace byte in front and
 // a suffix behind, built from bytes that UTF-8 never contains, so they cannot collide with an
 // object, stay out of its listings, and are placed on the same servers as the object.
 const (
@@ -23,9 +24,6 @@ const (
 	// MaxKeyLength bounds a store key: a bucket name, a 1,024-byte S3 key and a suffix.
 	MaxKeyLength = 1280
 )
-
-// FormatKey returns the store key of an S3 object.
-func FormatKey(bucket, key string) string { return bucket + "/" + key }
 
 // FormatUploadKey returns the store key of the record of one multipart upload to objectKey.
 func FormatUploadKey(objectKey, suffix string) string {
@@ -47,6 +45,9 @@ func FormatFenceKey(bucket string, created time.Time, deletionCount int) string 
 func FormatConfigurationKey(bucket string, created time.Time) string {
 	return fmt.Sprintf("%s%s/%d/configuration", mirrorNamespace, bucket, created.UnixNano())
 }
+
+// FormatLogKey returns the store key of one entry of the catalog's log.
+func FormatLogKey(sequence int64) string { return fmt.Sprintf("%s/log/%d", mirrorNamespace, sequence) }
 
 // FormatRevocationKey returns the store key of the record that an access key is revoked.
 func FormatRevocationKey(accessKeyID string) string {

@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"context"
 	"encoding/json"
 	"log/slog"
 	"slices"
@@ -53,28 +52,6 @@ func (g *generator) withdrawAccess(cluster *devclustertest.Cluster) {
 	g.RevokedKeyID = key.ID
 }
 
-// staleReplica records the changes of the first poll of mirror.StartFollower.
-type staleReplica struct {
-	buckets      []*catalog.Bucket
-	accessKeyIDs []string
-	changes      []string
-}
-
-func (r *staleReplica) HasLease() bool            { return false }
-func (r *staleReplica) HasStartedFromCache() bool { return true }
-
-func (r *staleReplica) ListEntries() ([]*catalog.Bucket, []string) {
-	return r.buckets, r.accessKeyIDs
-}
-
-func (r *staleReplica) RemoveAccessKey(id string) { r.changes = append(r.changes, "revoke "+id) }
-func (r *staleReplica) RemoveBucket(b *catalog.Bucket) {
-	r.changes = append(r.changes, "remove "+b.Name)
-}
-func (r *staleReplica) ApplyConfiguration(b *catalog.Bucket) {
-	r.changes = append(r.changes, "configure "+b.Policy)
-}
-
 func requireMirror(t *testing.T, cluster *devclustertest.Cluster, expected *manifest) {
 	client := connectControl(t, cluster)
 	defer client.Close()
@@ -87,12 +64,18 @@ func requireMirror(t *testing.T, cluster *devclustertest.Cluster, expected *mani
 		Now:     time.Now, Logger: slog.Default(),
 	})
 
-	ctx, stop := context.WithCancel(t.Context())
-	replica := &staleReplica{
-		buckets:      []*catalog.Bucket{{Name: bucket, Created: current.Created}, {Name: deletedBucket, Created: expected.DeletedBucketCreated}},
-		accessKeyIDs: []string{"other", expected.RevokedKeyID},
+	stale := catalog.Contents{
+		Buckets:    map[string]*catalog.Bucket{bucket: {Name: bucket, Created: current.Created}, deletedBucket: {Name: deletedBucket, Created: expected.DeletedBucketCreated}},
+		AccessKeys: map[string]*catalog.AccessKey{"other": {}, expected.RevokedKeyID: {}},
 	}
-	mirror.StartFollower(ctx, store, replica, slog.Default())
-	stop()
-	require.Equal(t, []string{"revoke " + expected.RevokedKeyID, "configure " + expected.Policy, "remove " + deletedBucket}, replica.changes)
+	log := mirror.NewLog(store, loadCredentials(t, cluster.Directory))
+	fencedBuckets, err := log.ApplyVersion1Records(&stale)
+	require.NoError(t, err)
+	require.Equal(t, []*catalog.Bucket{stale.Buckets[deletedBucket]}, fencedBuckets)
+	require.Contains(t, stale.AccessKeys, "other")
+	if isVersion1 := current.ID == ""; !isVersion1 {
+		require.NoError(t, log.UpdateContents(&stale))
+	}
+	require.NotContains(t, stale.AccessKeys, expected.RevokedKeyID)
+	require.Equal(t, expected.Policy, stale.Buckets[bucket].Policy)
 }

@@ -57,7 +57,7 @@ func startControl(t *testing.T, directory string) (_ *clientv3.Client, stop func
 	credentials := loadCredentials(t, directory)
 	port := testport.Reserve(t, 2)
 	address := formatLoopbackAddress(port)
-	server, err := control.StartServer(control.ServerOptions{
+	server, err := control.StartServer(t.Context(), control.ServerOptions{
 		Name: "control-0", Directory: filepath.Join(directory, "control-0"),
 		Address: address, PeerAddress: formatLoopbackAddress(port + 1), Credentials: credentials,
 	})

@@ -22,9 +22,9 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
-	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
@@ -48,6 +48,7 @@ type harness struct {
 	clients    []*s3.Client
 	rpc        *rpc.Client
 	clusterMap *placement.Map
+	bucket     *catalog.Bucket
 	servers    *coordinator.Cluster
 }
 
@@ -80,6 +81,8 @@ func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 	defer operator.Close()
 	h.clusterMap, err = operator.ReadMap(t.Context())
 	require.NoError(t, err)
+	h.bucket, err = operator.ReadBucket(t.Context(), bucket)
+	require.NoError(t, err)
 	h.rpc = rpc.NewClient(rpc.ClientConfig{ClusterID: h.clusterMap.ClusterID, Name: "test", Credentials: credentials})
 	t.Cleanup(h.rpc.Close)
 	h.servers = coordinator.NewCluster(coordinator.Config{
@@ -101,7 +104,7 @@ func generateBody(seed byte, size int) []byte {
 
 // getServers returns the names of the servers in the given slots of key.
 func (h *harness) getServers(key string, slots ...int) (names []string) {
-	assignment := h.clusterMap.Partitions[h.clusterMap.GetPartition(object.FormatKey(bucket, key))]
+	assignment := h.clusterMap.Partitions[h.clusterMap.GetPartition(h.bucket.FormatKey(key))]
 	for _, slot := range slots {
 		names = append(names, h.clusterMap.GetNode(assignment.Nodes[slot]).Name)
 	}
@@ -205,7 +208,7 @@ func getStatusCode(err error) int {
 }
 
 func (h *harness) inspectKey(key string) *inspect.Report {
-	return inspect.InspectKey(h.t.Context(), h.rpc, h.clusterMap, object.FormatKey(bucket, key))
+	return inspect.InspectKey(h.t.Context(), h.rpc, h.clusterMap, h.bucket.FormatKey(key))
 }
 
 func (h *harness) waitUntilComplete(keys ...string) {
@@ -226,7 +229,7 @@ func (h *harness) landUnfinished(key string, body []byte, slots ...int) {
 		options.Placements[slot].Add(protocol.Slot(slot))
 	}
 	run, write := &coordinator.Run{Attacher: &encoder}, &protocol.Write{}
-	write.Init(run.Prepare(h.servers, object.FormatKey(bucket, key), rpc.LaneInteractive, coordinator.PurposeWrite), options)
+	write.Init(run.Prepare(h.servers, h.bucket.FormatKey(key), rpc.LaneInteractive, coordinator.PurposeWrite), options)
 	if err := run.Execute(write); len(slots) < protocol.DataFragmentCount+2 {
 		require.ErrorIs(h.t, err, protocol.ErrNotLanded)
 	}

@@ -89,7 +89,8 @@ func TestWipedAndOldDisksAreRepaired(t *testing.T) {
 	h.Restart(all[:4]...)
 	h.requireRound(2)
 	h.waitUntilSettled(all...)
-	require.EqualValues(t, recoveryKeyCount, h.getStorageStatus(t, wiped[0]).Repair.RebuiltFragments)
+	const catalogLogEntryCount = 1
+	require.EqualValues(t, recoveryKeyCount+catalogLogEntryCount, h.getStorageStatus(t, wiped[0]).Repair.RebuiltFragments)
 
 	h.Kill(all[4:8]...)
 	h.requireRound(2)
@@ -133,12 +134,17 @@ func TestServersAreAddedDrainedAndReplaced(t *testing.T) {
 func TestRepairWaitsForSpace(t *testing.T) {
 	h := startHarness(t)
 	const full = "storage-0"
+	var catalogLogBytes int64
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		catalogLogBytes = h.getStorageStatus(t, full).LiveBytes
+		require.Positive(t, catalogLogBytes)
+	}, waitTimeout, 100*time.Millisecond)
 	h.setFaults(fault.Settings{DiskFull: true}, full)
 	h.putRound(1)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.NotEmpty(t, h.getStorageStatus(t, "storage-1").Repair.ObjectsByFragments)
 	}, waitTimeout, 100*time.Millisecond)
-	require.Zero(t, h.getStorageStatus(t, full).LiveBytes)
+	require.Equal(t, catalogLogBytes, h.getStorageStatus(t, full).LiveBytes)
 	h.setFaults(fault.Settings{}, full)
 	h.waitUntilSettled(formatServerNames(0, 14)...)
 	h.Kill(formatServerNames(1, 4)...)

@@ -106,7 +106,7 @@ func TestInterruptedUploadChangesNothing(t *testing.T) {
 	store, body := h.newProxy(0), generateBody(2, 10*erasure.MaxStripeLength)
 	for _, length := range []int{0, 1, erasure.MaxStripeLength, 4 * erasure.MaxStripeLength, len(body) - 1, len(body)} {
 		_, err := store.Put(object.PutRequest{
-			Key: object.FormatKey(bucket, key), Body: bytes.NewReader(body[:length]), Size: int64(len(body)),
+			Key: h.bucket.FormatKey(key), Body: bytes.NewReader(body[:length]), Size: int64(len(body)),
 			Finish: func(uint64) (string, error) { return "", io.ErrUnexpectedEOF },
 		})
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)

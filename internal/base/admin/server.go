@@ -1,8 +1,9 @@
 // Package admin is the HTTP server for health checks, metrics and profiles that every role runs on
-// its admin address, and the client for it. It is read-only and not authenticated.
+// its admin address, and the client for it. It is read-only, and only profiles are authenticated.
 package admin
 
 import (
+	"crypto/hmac"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -24,6 +25,8 @@ const (
 type Options struct {
 	Name    string
 	Metrics prometheus.Gatherer
+	// ProfileToken is the HTTP Basic password of /debug/pprof/. If it is empty, no profile is served.
+	ProfileToken string
 	// GetMapVersion returns the version of the cluster map in use.
 	GetMapVersion func() uint64
 	// CheckReady returns the reason why the process cannot serve requests, or nil.
@@ -52,10 +55,19 @@ func Start(listener net.Listener, options Options) *http.Server {
 		json.NewEncoder(w).Encode(options.GetStatus())
 	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password != "" && hmac.Equal([]byte(password), []byte(options.ProfileToken)) {
+			profiles.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("WWW-Authenticate", `Basic realm="profiles"`)
+		http.Error(w, "profiles require the password that `ecstore profile-token` prints", http.StatusUnauthorized)
+	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go server.Serve(listener)
 	return server

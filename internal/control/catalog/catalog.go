@@ -5,6 +5,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +56,11 @@ func IsValidBucketName(name string) bool {
 	return len(name) >= 3 && len(name) <= 63
 }
 
+// HasSameIdentity reports whether other, which may be nil, is a state of the same bucket as b.
+func (b *Bucket) HasSameIdentity(other *Bucket) bool {
+	return other != nil && b.Name == other.Name && b.ID == other.ID && b.Created.Equal(other.Created)
+}
+
 // FormatKey returns the store key of the S3 object key.
 func (b *Bucket) FormatKey(key string) string {
 	if b.ID == "" {
@@ -76,6 +82,14 @@ type AccessKey struct {
 	Expires time.Time `json:"expires,omitzero"`
 }
 
+// GetFormatVersion returns the lowest cluster version at which every proxy enforces the key's restrictions.
+func (k *AccessKey) GetFormatVersion() format.Version {
+	if !k.Expires.IsZero() || slices.ContainsFunc(k.Buckets, func(scope string) bool { return strings.Contains(scope, "/") }) {
+		return format.Version2
+	}
+	return format.Version1
+}
+
 // IsExpired reports whether now has reached Expires.
 func (k *AccessKey) IsExpired(now time.Time) bool {
 	return !k.Expires.IsZero() && !now.Before(k.Expires)
@@ -92,7 +106,7 @@ func (k *AccessKey) MatchScopes(bucketName, key string) (coversBucket, coversKey
 }
 
 // Catalog holds buckets and access keys. GetBucket and GetAccessKey answer from local memory,
-// without locks or allocation, and ask the control plane only about a name that they do not know.
+// without locks or allocation, and report a name as missing only if that memory is known to be current.
 type Catalog interface {
 	// GetClusterVersion returns the highest format version whose fields a caller may set.
 	GetClusterVersion() format.Version
@@ -100,11 +114,12 @@ type Catalog interface {
 	GetBucket(ctx context.Context, name string) (*Bucket, error)
 	ListBuckets(ctx context.Context) ([]*Bucket, error)
 	CreateBucket(ctx context.Context, bucket Bucket) error
-	// UpdateBucket applies update to a copy of the bucket and stores the result atomically.
-	UpdateBucket(ctx context.Context, name string, update func(*Bucket)) error
-	// DeleteBucket returns ErrDeletionCanceled unless the bucket has deletionToken.
-	DeleteBucket(ctx context.Context, name, deletionToken string) error
-	// WaitForReplicas returns once every proxy has the result of earlier UpdateBucket calls, or else
+	// UpdateBucket applies update to a copy of the bucket and stores the result atomically. It returns
+	// ErrNoSuchBucket if the name now belongs to another bucket.
+	UpdateBucket(ctx context.Context, bucket *Bucket, update func(*Bucket)) error
+	// DeleteBucket returns ErrDeletionCanceled unless the bucket still has the DeletionToken of marked.
+	DeleteBucket(ctx context.Context, marked *Bucket) error
+	// WaitForReplicas returns once every proxy has the result of earlier changes, or else
 	// no lease.
 	WaitForReplicas(ctx context.Context) error
 	// HasLease reports whether GetBucket has every change for which WaitForReplicas has returned on

@@ -143,7 +143,7 @@ func TestEveryRouteChecksItsPermission(t *testing.T) {
 
 func TestAnonymousReads(t *testing.T) {
 	f := newFixture(t)
-	f.requireStatus(200, f.sendSigned("PUT", "/tiles/public/a", "data", "x-amz-tagging: t=1"))
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles/public/a", "data"))
 	f.putObject("private/a", nil)
 	requireStatuses := func(expected map[string]int) {
 		t.Helper()
@@ -159,7 +159,6 @@ func TestAnonymousReads(t *testing.T) {
 	const document = `{"Version":"2012-10-17","Statement":` + readStatement + `}`
 	f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", document))
 	require.Equal(t, document, f.sendSigned("GET", "/tiles?policy", "").body)
-	require.Equal(t, "t=1", f.sendRequest(f.newRequest("GET", "/tiles/public/a", "")).Header.Get("X-Ecstore-Tagging"))
 	requireStatuses(map[string]int{
 		"HEAD /tiles/public/a": 200, "GET /tiles/public/missing": 403, "GET /tiles/private/a": 403, "GET /tiles/public/../private/a": 403,
 		"PUT /tiles/public/a": 403, "DELETE /tiles/public/a": 403, "GET /tiles?policy": 403, "GET /tiles/public/a?acl": 403, "GET /tiles": 403,

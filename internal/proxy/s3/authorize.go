@@ -76,7 +76,3 @@ func isAllowedByKey(accessKey *catalog.AccessKey, bucketName string, actions pol
 	coversBucket, coversSubject := accessKey.MatchScopes(bucketName, subject)
 	return coversBucket && actions&policy.AuxiliaryActions != 0 || coversSubject && actions&(policy.ObjectActions|policy.ListingActions) != 0
 }
-
-func (s *Server) canRead(accessKey *catalog.AccessKey, bucket *catalog.Bucket, action policy.Action, subject string) bool {
-	return s.isAllowed(accessKey, bucket, action, subject)
-}

@@ -118,3 +118,44 @@ func TestBucketTags(t *testing.T) {
 	f.catalog.IsUpgradePending.Store(true)
 	requireCode(t, "NotImplemented", putTags(tags[:1]))
 }
+
+func TestDeleteObjectsAuthorizesEachKey(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("private/a", []byte("secret"))
+	f.putObject("contractor/a", nil)
+	f.setScopes("tiles/contractor/")
+	output, err := f.client.DeleteObjects(t.Context(), &awss3.DeleteObjectsInput{
+		Bucket: bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("contractor/a")}, {Key: aws.String("private/a")}}},
+	})
+	require.NoError(t, err)
+	require.Len(t, output.Errors, 1)
+	require.Equal(t, []string{"private/a", "AccessDenied"}, []string{*output.Errors[0].Key, *output.Errors[0].Code})
+	f.setScopes()
+	f.requireContent("private/a", []byte("secret"))
+	f.requireError(404, "NoSuchKey", f.sendSigned("GET", "/tiles/contractor/a", ""))
+}
+
+func TestTagsRequireTheirOwnPermission(t *testing.T) {
+	for _, actions := range [][]string{{"s3:GetObject"}, {"s3:GetObject", "s3:GetObjectTagging"}} {
+		f, isExpected := newFixture(t), len(actions) == 2
+		f.requireStatus(200, f.sendSigned("PUT", "/other", ""))
+		etag := f.sendSigned("PUT", "/tiles/a", "data", "x-amz-tagging: t=1").Header.Get("ETag")
+		f.grantToEveryone("*", actions...)
+		f.setScopes("other")
+		f.requireStatus(200, f.sendSigned("PUT", "/other/a", "", "x-amz-copy-source: tiles/a"))
+		f.requireError(403, "AccessDenied", f.sendSigned("PUT", "/other/a", "", "x-amz-copy-source: tiles/a?versionId=null"))
+		const directive = "x-amz-tagging-directive: ACCESS"
+		for index, result := range []response{
+			f.requireStatus(200, f.sendRequest(f.newRequest("GET", "/tiles/a", "", directive))),
+			f.requireStatus(200, f.sendRequest(f.newRequest("HEAD", "/tiles/a", "", directive))),
+			f.requireStatus(206, f.sendRequest(f.newRequest("GET", "/tiles/a", "", directive, "Range: bytes=0-1"))),
+			f.requireStatus(304, f.sendRequest(f.newRequest("GET", "/tiles/a", "", directive, "If-None-Match: "+etag))),
+			f.requireStatus(200, f.sendSigned("GET", "/tiles/a", "", directive)),
+			f.requireStatus(200, f.sendSigned("GET", "/other/a", "", directive)),
+		} {
+			for _, name := range []string{"X-Ecstore-Tagging", "X-Amz-Tagging", "X-Amz-Tagging-Count"} {
+				require.Equal(t, isExpected, result.Header.Get(name) != "", "%s in response %d with %v", name, index, actions)
+			}
+		}
+	}
+}

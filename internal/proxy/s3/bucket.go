@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -10,11 +11,15 @@ import (
 	"slices"
 	"strings"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 )
+
+// bucketIDLength base32 digits distinguish the buckets of one name. Every store key contains them.
+const bucketIDLength = 8
 
 func (s *Server) createBucket(r *request) error {
 	if _, err := netip.ParseAddr(r.bucketName); err == nil || !catalog.IsValidBucketName(r.bucketName) {
@@ -25,6 +30,9 @@ func (s *Server) createBucket(r *request) error {
 		return err
 	}
 	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.hasPublicReadHeader(), Tags: tags}
+	if s.config.Catalog.GetClusterVersion() >= format.Version2 {
+		bucket.ID = rand.Text()[:bucketIDLength]
+	}
 	if isAllowedByKey(r.accessKey, bucket.Name, policy.CreateBucket, "") {
 		err = s.config.Catalog.CreateBucket(context.Background(), bucket)
 	} else if _, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name); err == nil {

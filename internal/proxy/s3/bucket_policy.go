@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/proxy/s3/cors"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
@@ -41,14 +40,11 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 
 // updateBucket applies update and answers with status.
 func (s *Server) updateBucket(r *request, status int, update func(*catalog.Bucket)) error {
-	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
+	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucket, func(bucket *catalog.Bucket) {
 		update(bucket)
 		bucket.ConfigurationVersion++
 	}); err != nil {
 		return convertCatalogError(err)
-	}
-	if err := mirror.StoreConfiguration(context.Background(), s.config.Store, s.config.Catalog, r.bucketName); err != nil {
-		return err
 	}
 	return r.sendStatus(status)
 }

@@ -24,6 +24,8 @@ type copySource struct {
 	preconditions conditions
 	// canList permits the caller to learn that the key does not exist.
 	canList bool
+	// Without canReadTags, the copy does not inherit the tags.
+	canReadTags bool
 }
 
 // parseCopySource parses and authorizes x-amz-copy-source.
@@ -41,14 +43,17 @@ func (s *Server) parseCopySource(r *request) (source copySource, err error) {
 	if err != nil || bucketName == "" || key == "" || validateKey(key) != nil {
 		return source, s3err.InvalidArgument.Errorf("x-amz-copy-source %.128q is not a percent-encoded BUCKET/KEY", header)
 	}
-	bucket, err := s.getBucket(bucketName)
-	if err != nil {
-		return source, err
+	bucket := r.bucket
+	if bucketName != bucket.Name {
+		if bucket, err = s.getBucket(bucketName); err != nil {
+			return source, err
+		}
 	}
-	if !s.canRead(r.accessKey, bucket, policy.GetObject, key) {
+	isAllowed := func(action policy.Action) bool { return s.isAllowed(r.accessKey, bucket, action, key) }
+	if !isAllowed(getReadAction(hasVersion)) {
 		return source, errAccessDenied
 	}
-	source = copySource{storeKey: object.FormatKey(bucketName, key), canList: s.canRead(r.accessKey, bucket, policy.ListBucket, key)}
+	source = copySource{storeKey: bucket.FormatKey(key), canList: isAllowed(policy.ListBucket), canReadTags: isAllowed(policy.GetObjectTagging)}
 	for _, header := range r.Headers {
 		if name, found := strings.CutPrefix(header.Name, "x-amz-copy-source-"); found {
 			source.preconditions.addHeader(name, header.Value)
@@ -168,8 +173,10 @@ func (s *Server) copyObject(r *request) error {
 		if !options.replacesHeaders {
 			options.headers.Lines = current.headers.Lines
 		}
-		if !options.replacesTags {
+		if !options.replacesTags && source.canReadTags {
 			options.tags = info.Tags
+		} else if !options.replacesTags {
+			options.tags = ""
 		}
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(cmp.Or(options.algorithm, current.attributes.Checksum.Algorithm))

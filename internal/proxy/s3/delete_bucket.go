@@ -18,11 +18,11 @@ import (
 // listing sees the object, or the write sees the mark and cancels the deletion or fails. A proxy
 // that cannot learn of the mark sees the fence, a copy of the mark on the storage servers.
 func (s *Server) deleteBucket(r *request) error {
-	if err := s.checkBucketEmpty(r.bucketName); err != nil {
+	if err := s.checkBucketEmpty(r.bucket); err != nil {
 		return err
 	}
 	var marked catalog.Bucket
-	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucketName, func(bucket *catalog.Bucket) {
+	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucket, func(bucket *catalog.Bucket) {
 		if bucket.DeletionToken == "" {
 			bucket.DeletionToken, bucket.DeletionCount = rand.Text(), bucket.DeletionCount+1
 		}
@@ -32,7 +32,7 @@ func (s *Server) deleteBucket(r *request) error {
 	}
 	if err := s.deleteMarkedBucket(&marked); err != nil {
 		// A mark that stays is cleared by the next write, which then depends on the control plane.
-		_ = s.retainBucket(r.bucketName)
+		_ = s.retainBucket(r.bucket)
 		return err
 	}
 	s.rules.Delete(r.bucketName)
@@ -40,38 +40,40 @@ func (s *Server) deleteBucket(r *request) error {
 }
 
 func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
-	name := bucket.Name
 	if err := mirror.StoreFences(s.config.Store, bucket); err != nil {
 		return err
 	}
 	if err := s.config.Catalog.WaitForReplicas(context.Background()); err != nil {
 		return convertCatalogError(err)
 	}
-	if err := s.checkBucketEmpty(name); err != nil {
+	if err := s.checkBucketEmpty(bucket); err != nil {
 		return err
 	}
 	// A later bucket with the same name must not inherit the uploads.
-	if err := multipart.AbortUploads(s.config.Store, object.FormatKey(name, "")); err != nil {
+	if err := multipart.AbortUploads(s.config.Store, bucket.FormatKey("")); err != nil {
 		return err
 	}
-	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), name, bucket.DeletionToken))
+	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), bucket))
 }
 
-func (s *Server) checkBucketEmpty(name string) error {
-	page, err := s.config.Store.List(object.ListRequest{Prefix: object.FormatKey(name, ""), Limit: 1})
+func (s *Server) checkBucketEmpty(bucket *catalog.Bucket) error {
+	page, err := s.config.Store.List(object.ListRequest{Prefix: bucket.FormatKey(""), Limit: 1})
 	if err == nil && (len(page.Entries) > 0 || page.Truncated) {
-		err = s3err.BucketNotEmpty.Errorf("bucket %q contains objects", name)
+		err = s3err.BucketNotEmpty.Errorf("bucket %q contains objects", bucket.Name)
 	}
 	return err
 }
 
-// retainBucket fails if the bucket was deleted, and cancels a pending deletion. Without one it reads
+// retainBucket fails if requested was deleted, and cancels a pending deletion. Without one it reads
 // only local memory, as long as the catalog has its lease.
-func (s *Server) retainBucket(name string) error {
+func (s *Server) retainBucket(requested *catalog.Bucket) error {
 	hasLease := s.config.Catalog.HasLease()
-	bucket, err := s.config.Catalog.GetBucket(context.Background(), name)
+	bucket, err := s.config.Catalog.GetBucket(context.Background(), requested.Name)
+	if err == nil && !requested.HasSameIdentity(bucket) {
+		err = catalog.ErrNoSuchBucket
+	}
 	if err == nil && bucket.DeletionToken != "" {
-		err = s.config.Catalog.UpdateBucket(context.Background(), name, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
+		err = s.config.Catalog.UpdateBucket(context.Background(), bucket, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
 	} else if err == nil && !hasLease {
 		return s.checkFence(bucket)
 	}

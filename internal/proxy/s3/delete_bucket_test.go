@@ -47,7 +47,7 @@ func (f *fixture) newDisconnectedFixture() *fixture {
 	disconnected := newFixture(f.T, func(config *s3.Config) { config.Store = f.store })
 	current, err := f.catalog.GetBucket(f.Context(), *bucket)
 	require.NoError(f, err)
-	require.NoError(f, disconnected.catalog.UpdateBucket(f.Context(), *bucket, func(bucket *catalog.Bucket) { *bucket = *current }))
+	require.NoError(f, disconnected.catalog.UpdateBucket(f.Context(), &catalog.Bucket{Name: *bucket}, func(bucket *catalog.Bucket) { *bucket = *current }))
 	disconnected.catalog.IsDisconnected.Store(true)
 	return disconnected
 }
@@ -93,4 +93,40 @@ func TestCanceledDeletionStopsNoWriteWithoutTheControlPlane(t *testing.T) {
 	})
 	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles", ""))
 	f.newDisconnectedFixture().putObject("key", []byte("data"))
+}
+
+func TestPutDoesNotReachTheNextBucketOfItsName(t *testing.T) {
+	for _, isUpgradePending := range []bool{false, true} {
+		f := newFixture(t)
+		f.catalog.IsUpgradePending.Store(isUpgradePending)
+		statuses := make(chan []int, 1)
+		f.interceptCalls("Put", func() error {
+			f.injectError("", nil)
+			statuses <- []int{f.sendSigned("DELETE", "/tiles", "").StatusCode, f.sendSigned("PUT", "/tiles", "").StatusCode}
+			return nil
+		})
+		f.requireError(http.StatusNotFound, "NoSuchBucket", f.sendSigned("PUT", "/tiles/key", "data"))
+		require.Equal(t, []int{http.StatusNoContent, http.StatusOK}, <-statuses)
+		f.requireError(http.StatusNotFound, "NoSuchKey", f.sendSigned("GET", "/tiles/key", ""))
+		created, err := f.catalog.GetBucket(t.Context(), *bucket)
+		require.NoError(t, err)
+		require.Equal(t, isUpgradePending, created.ID == "")
+	}
+}
+
+// A PUT that commits after the last listing of a deletion fails, but leaves its object. The first bucket has no ID.
+func TestNewBucketInheritsNoObjectOrUpload(t *testing.T) {
+	f := newFixture(t)
+	for range 2 {
+		f.putObject("key", []byte("data"))
+		f.createUpload("key", "", "")
+		deleted, err := f.catalog.GetBucket(t.Context(), *bucket)
+		require.NoError(t, err)
+		require.NoError(t, f.catalog.DeleteBucket(t.Context(), deleted))
+		f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/tiles", ""))
+		f.requireError(http.StatusNotFound, "NoSuchKey", f.sendSigned("GET", "/tiles/key", ""))
+		for _, target := range []string{"/tiles", "/tiles?uploads"} {
+			require.NotContains(t, f.requireStatus(http.StatusOK, f.sendSigned("GET", target, "")).body, "<Key>")
+		}
+	}
 }

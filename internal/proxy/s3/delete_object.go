@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 )
 
@@ -103,5 +103,8 @@ func (s *Server) deleteTarget(r *request, target deleteTarget) error {
 			return err
 		}
 	}
-	return s.config.Store.Delete(object.FormatKey(r.bucketName, target.Key), r)
+	if !s.isAllowed(r.accessKey, r.bucket, policy.DeleteObject, target.Key) {
+		return errAccessDenied
+	}
+	return s.config.Store.Delete(r.bucket.FormatKey(target.Key), r)
 }

@@ -68,7 +68,7 @@ func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, e
 	result, err := s.config.Store.Get(get)
 	r.AddIntegerHeader("X-Ecstore-Backend-Requests", int64(result.BackendRequests))
 	// Only a caller who may list the key learns that it does not exist.
-	if errors.Is(err, object.ErrNotFound) && !s.canRead(r.accessKey, r.bucket, policy.ListBucket, r.key) {
+	if errors.Is(err, object.ErrNotFound) && !s.isAllowed(r.accessKey, r.bucket, policy.ListBucket, r.key) {
 		err = errAccessDenied
 	}
 	return result, err

@@ -125,7 +125,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
 	if err == nil {
-		err = s.retainBucket(r.bucketName)
+		err = s.retainBucket(r.bucket)
 	}
 	if err != nil {
 		return err

@@ -84,13 +84,13 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		attributes, err := body.finish(crc)
 		if err == nil {
 			// The bucket may have been deleted while the body arrived.
-			err = s.retainBucket(r.bucketName)
+			err = s.retainBucket(r.bucket)
 		}
 		return attributes.Encode(), err
 	}
 	info, err := s.config.Store.Put(put)
 	if err == nil {
-		err = s.retainBucket(r.bucketName)
+		err = s.retainBucket(r.bucket)
 	}
 	return info, err
 }

@@ -56,6 +56,9 @@ const maxTaggedHeadLength = 3584
 
 // addTagHeaders must follow the other headers of a response, because it omits the tags unless they fit beside them.
 func (r *request) addTagHeaders(tags metadata.Tags) {
+	if !r.canReadTags {
+		return
+	}
 	if tags.Count > 0 {
 		r.AddIntegerHeader("x-amz-tagging-count", int64(tags.Count))
 		if strings.EqualFold(r.Headers.Get("x-amz-tagging-directive"), "ACCESS") {

@@ -72,31 +72,31 @@ func (c *Catalog) CreateBucket(_ context.Context, bucket catalog.Bucket) error {
 }
 
 // UpdateBucket implements catalog.Catalog.
-func (c *Catalog) UpdateBucket(ctx context.Context, name string, update func(*catalog.Bucket)) error {
+func (c *Catalog) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
 	for {
-		current, err := c.GetBucket(ctx, name)
-		if err != nil {
-			return err
+		current, _ := c.GetBucket(ctx, bucket.Name)
+		if !bucket.HasSameIdentity(current) {
+			return catalog.ErrNoSuchBucket
 		}
 		updated := *current
 		update(&updated)
-		if c.buckets.CompareAndSwap(name, current, &updated) {
+		if c.buckets.CompareAndSwap(bucket.Name, current, &updated) {
 			return nil
 		}
 	}
 }
 
 // DeleteBucket implements catalog.Catalog.
-func (c *Catalog) DeleteBucket(ctx context.Context, name, deletionToken string) error {
+func (c *Catalog) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
 	for {
-		current, err := c.GetBucket(ctx, name)
-		if err != nil {
-			return err
+		current, _ := c.GetBucket(ctx, marked.Name)
+		if !marked.HasSameIdentity(current) {
+			return catalog.ErrNoSuchBucket
 		}
-		if current.DeletionToken != deletionToken {
+		if current.DeletionToken != marked.DeletionToken {
 			return catalog.ErrDeletionCanceled
 		}
-		if c.buckets.CompareAndDelete(name, current) {
+		if c.buckets.CompareAndDelete(marked.Name, current) {
 			return nil
 		}
 	}

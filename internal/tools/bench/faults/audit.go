@@ -61,9 +61,13 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 		return err
 	}
 	servers := cluster.FilterByRole(clusterfile.RoleStorage)
+	formatStoreKey, err := resolveStoreKeys(ctx, servers[0], dataset)
+	if err != nil {
+		return err
+	}
 	keys := make([]string, dataset.CountKeys())
 	for index := range keys {
-		keys[index] = formatStoreKey(dataset, uint32(index))
+		keys[index] = formatStoreKey(uint32(index))
 	}
 	for {
 		if keys, err = a.inspectKeys(ctx, servers[0], keys); err != nil {

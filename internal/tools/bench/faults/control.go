@@ -8,7 +8,7 @@ import (
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
-	"ecstore/internal/object"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 	"ecstore/internal/tools/bench/workload"
 	"ecstore/internal/tools/clusterfile"
@@ -59,17 +59,28 @@ func readMap(ctx context.Context, server *clusterfile.Process) (*placement.Map, 
 	return clusterMap, nil
 }
 
-func formatStoreKey(dataset *workload.Dataset, key uint32) string {
-	return object.FormatKey(dataset.Bucket, string(dataset.AppendKeyName(nil, key)))
+// resolveStoreKeys returns a function that formats the store key of a key of dataset.
+func resolveStoreKeys(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) string, error) {
+	bucket, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*catalog.Bucket, error) {
+		return operator.ReadBucket(ctx, dataset.Bucket)
+	})
+	return func(key uint32) string { return bucket.FormatKey(string(dataset.AppendKeyName(nil, key))) }, err
 }
 
 // readPlacement returns a function that lists the servers of a key in the current cluster map.
 func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+	formatStoreKey, err := resolveStoreKeys(ctx, server, dataset)
+	if err != nil {
+		return nil, err
+	}
 	clusterMap, err := readMap(ctx, server)
+	if err != nil {
+		return nil, err
+	}
 	return func(key uint32) (names []string) {
-		for _, id := range clusterMap.Partitions[clusterMap.GetPartition(formatStoreKey(dataset, key))].Nodes {
+		for _, id := range clusterMap.Partitions[clusterMap.GetPartition(formatStoreKey(key))].Nodes {
 			names = append(names, clusterMap.GetNode(id).Name)
 		}
 		return names
-	}, err
+	}, nil
 }

@@ -40,6 +40,10 @@ func (o *Options) IsEnabled() bool { return o.Random || len(o.Script) > 0 }
 
 // Injector applies faults to the processes of one cluster file.
 type Injector struct {
+	dataset *workload.Dataset
+	// placementError is the failure of Start to read the servers of the keys.
+	placementError error
+
 	options     Options
 	cluster     *clusterfile.Cluster
 	targets     map[string]*target
@@ -63,7 +67,7 @@ func NewInjector(ctx context.Context, options Options, clusterPath string, datas
 	if err != nil {
 		return nil, err
 	}
-	i := &Injector{options: options, targets: map[string]*target{}, random: rand.New(rand.NewPCG(options.Seed, 0)), log: log}
+	i := &Injector{options: options, dataset: dataset, targets: map[string]*target{}, random: rand.New(rand.NewPCG(options.Seed, 0)), log: log}
 	if i.cluster, err = clusterfile.Read(clusterPath); err != nil {
 		return nil, err
 	}
@@ -72,9 +76,6 @@ func NewInjector(ctx context.Context, options Options, clusterPath string, datas
 		err = i.prepareRandomMode()
 	} else {
 		err = i.prepareScript()
-	}
-	if servers := i.backlogs.servers; err == nil && len(servers) > serversPerKey {
-		i.classifier.listKeyServers, err = readPlacement(ctx, servers[0].getProcess(), dataset)
 	}
 	// A restarted process outlives this one, so it must not inherit descriptors such as a caller's lock.
 	return i, errors.Join(err, unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC))
@@ -187,6 +188,10 @@ func (i *Injector) addEvent(event *Event) {
 // returned function ends the active faults and waits for the recovery, unless
 // ctx has ended. Every process is running again when it returns.
 func (i *Injector) Start(ctx context.Context, progress io.Writer) (finish func()) {
+	// The placement depends on the ID of the bucket, which may not exist yet in NewInjector.
+	if servers := i.backlogs.servers; len(servers) > serversPerKey {
+		i.classifier.listKeyServers, i.placementError = readPlacement(ctx, servers[0].getProcess(), i.dataset)
+	}
 	i.classifier.origin, i.progress = i.log.Now(), progress
 	loadCtx, endLoad := context.WithCancel(ctx)
 	var schedule sync.WaitGroup
@@ -230,6 +235,9 @@ func (i *Injector) runScript(ctx, loadCtx context.Context, script []Fault) {
 // request timeout. It reports a process that has crashed, and starts it again.
 func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout time.Duration) *Summary {
 	summary := &Summary{Seed: i.options.Seed, RefusalsByReason: map[Reason]int64{}}
+	if i.placementError != nil {
+		summary.Errors = append(summary.Errors, i.placementError.Error())
+	}
 	for _, event := range i.classifier.events {
 		summary.addEvent(event)
 	}

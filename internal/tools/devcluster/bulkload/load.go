@@ -9,12 +9,15 @@ import (
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/erasure"
-	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 )
+
+// loadedBucket has a constant ID, because the servers are loaded independently.
+var loadedBucket = catalog.Bucket{Name: bucketName, ID: "BULKLOAD"}
 
 func newLoadCommand(objectCount *int) *cobra.Command {
 	var endpoints []string
@@ -22,7 +25,7 @@ func newLoadCommand(objectCount *int) *cobra.Command {
 	command := &cobra.Command{
 		Use: "load", Short: "Create the directory of one storage server, after `ecstore init` and before its first start", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			clusterMap, err := readMap(command.Context(), endpoints, secretFile)
+			clusterMap, err := createBucket(command.Context(), endpoints, secretFile)
 			if err != nil {
 				return err
 			}
@@ -39,7 +42,8 @@ func newLoadCommand(objectCount *int) *cobra.Command {
 	return command
 }
 
-func readMap(ctx context.Context, endpoints []string, secretFile string) (*placement.Map, error) {
+// createBucket creates loadedBucket unless it exists, and returns the cluster map.
+func createBucket(ctx context.Context, endpoints []string, secretFile string) (*placement.Map, error) {
 	credentials, err := security.LoadCredentials(secretFile)
 	if err != nil {
 		return nil, err
@@ -49,6 +53,12 @@ func readMap(ctx context.Context, endpoints []string, secretFile string) (*place
 		return nil, err
 	}
 	defer operator.Close()
+	if err := operator.InsertBucket(ctx, loadedBucket); err != nil && err != catalog.ErrBucketExists {
+		return nil, err
+	}
+	if err := operator.WaitForReplicas(ctx); err != nil {
+		return nil, err
+	}
 	return operator.ReadMap(ctx)
 }
 
@@ -61,7 +71,7 @@ func loadServer(clusterMap *placement.Map, name, directory string, objectCount i
 	var fragments erasure.Chunks
 	return engine.BulkLoad(engine.Options{Directory: filepath.Join(directory, "store")}, engine.BulkSource{
 		Count:  objectCount,
-		GetKey: func(index int) string { return object.FormatKey(bucketName, formatObjectKey(index)) },
+		GetKey: func(index int) string { return loadedBucket.FormatKey(formatObjectKey(index)) },
 		GetObject: func(index int, key string) engine.BulkObject {
 			partition := clusterMap.GetPartition(key)
 			assignment := &clusterMap.Partitions[partition]

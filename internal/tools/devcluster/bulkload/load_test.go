@@ -11,6 +11,7 @@ import (
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/tools/devcluster"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -33,6 +34,10 @@ func TestLoadedObjectsAreReadableFromAnyTenServers(t *testing.T) {
 			require.ErrorContains(t, loadServer(clusterMap, "unknown", t.TempDir(), objectCount), `name="unknown"`)
 		},
 	})
+	config, err := devcluster.ReadConfig(cluster.Directory)
+	require.NoError(t, err)
+	_, err = createBucket(t.Context(), config.GetControlEndpoints(), config.GetSecretFile())
+	require.NoError(t, err)
 	t.Setenv("AWS_ACCESS_KEY_ID", cluster.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", cluster.SecretKey)
 	runVerify := func(objectCount int, arguments ...string) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 )
@@ -55,14 +53,9 @@ func newVerifyCommand(objectCount *int) *cobra.Command {
 	return command
 }
 
-// verify creates the bucket, which only the control plane stores, and checks the sample.
 func (s *sample) verify(ctx context.Context, client *s3.Client, overwrites bool) error {
 	if min(s.objectCount, s.size, s.clientCount) < 1 {
 		return fmt.Errorf("--objects=%d, --sample=%d and --clients=%d must be positive", s.objectCount, s.size, s.clientCount)
-	}
-	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucketName)})
-	if _, exists := errors.AsType[*types.BucketAlreadyOwnedByYou](err); err != nil && !exists {
-		return err
 	}
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(s.clientCount)

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMemberWithOldDirectoryCannotJoinRestoredControlPlane(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, 14), t.Context()
+	path, outdated := c.takeBackup(), c.members[2]
+	outdated.stop()
+	c.members = c.members[:2]
+	c.restoreBackup(path)
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+
+	// etcd refuses every message from a member with another cluster ID.
+	outdated.start(t)
+	require.NotEqual(t, c.members[0].server.etcd.Server.Cluster().ID(), outdated.server.etcd.Server.Cluster().ID())
+
+	outdated.stop()
+	outdated.options.Directory = t.TempDir()
+	outdated.start(t)
+	waitUntil(t, "the emptied member joins", func() bool { return outdated.server.GetStatus().HasQuorum })
+	keys, err := (&Operator{database: outdated.server.local}).ListAccessKeys(ctx)
+	require.NoError(t, err)
+	require.Empty(t, keys)
+
+	outdated.stop()
+	outdated.options.Directory = t.TempDir()
+	_, err = StartServer(ctx, outdated.options)
+	require.ErrorContains(t, err, "has state from an earlier run of this member")
+}

@@ -1,0 +1,115 @@
+package mirror
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+)
+
+// Log holds the changes of the catalog, one object each, numbered from 1 without gaps. The first is a checkpoint.
+type Log struct {
+	store object.Store
+	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
+	secretCipher cipher.AEAD
+}
+
+// seriesLength exceeds the number of changes in the life of a cluster.
+const seriesLength = 1 << 32
+
+// GetNextSeriesStart returns the number at which a log starts again, beyond all entries that may follow sequence.
+func GetNextSeriesStart(sequence int64) int64 { return (sequence/seriesLength+1)*seriesLength + 1 }
+
+// NewLog returns the log in store.
+func NewLog(store object.Store, credentials *security.Credentials) *Log {
+	// Neither call fails for a key of security.MACSize bytes.
+	block, _ := aes.NewCipher(credentials.ComputeMAC("catalog log", nil))
+	secretCipher, _ := cipher.NewGCMWithRandomNonce(block)
+	return &Log{store, secretCipher}
+}
+
+// StoreChange stores the entry with number sequence. A checkpoint may have a later LogSequence.
+func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
+	change.Contents = change.Clone()
+	for id, key := range change.AccessKeys {
+		if key != nil {
+			encrypted := *key
+			encrypted.Secret = base64.StdEncoding.EncodeToString(l.secretCipher.Seal(nil, nil, []byte(key.Secret), []byte(id)))
+			change.AccessKeys[id] = &encrypted
+		}
+	}
+	content, err := json.Marshal(change)
+	if err == nil {
+		err = storeRecord(l.store, object.FormatLogKey(sequence), content)
+	}
+	if err != nil {
+		return fmt.Errorf("write entry %d of the catalog's log to the storage servers: %w", sequence, err)
+	}
+	return nil
+}
+
+// readChange returns nil at the end of the log.
+func (l *Log) readChange(sequence int64) (change *catalog.Change, _ error) {
+	content, exists, err := readRecord(l.store, object.FormatLogKey(sequence))
+	if exists {
+		err = json.Unmarshal(content, &change)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read entry %d of the catalog's log from the storage servers: %w", sequence, err)
+	}
+	return change, nil
+}
+
+func (l *Log) decryptSecrets(change *catalog.Change) {
+	for id, key := range change.AccessKeys {
+		if key == nil {
+			continue
+		}
+		secret, err := base64.StdEncoding.DecodeString(key.Secret)
+		if err == nil {
+			secret, err = l.secretCipher.Open(nil, nil, secret, []byte(id))
+		}
+		if key.Secret = string(secret); err != nil {
+			key.Secret = ""
+			slog.Warn("an access key in the catalog's log was encrypted with another cluster secret", "access_key_id", id)
+		}
+	}
+}
+
+// UpdateContents applies the changes after contents.LogSequence, with one read for each and one more.
+// After an error, contents has the changes that preceded it.
+func (l *Log) UpdateContents(contents *catalog.Contents) error {
+	for {
+		change, err := l.readChange(contents.LogSequence + 1)
+		if change == nil {
+			return err
+		}
+		l.decryptSecrets(change)
+		contents.ApplyChange(change)
+	}
+}
+
+// ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
+// hold changes that its control plane had not copied to the log yet.
+func (l *Log) ExtendToContents(contents catalog.Contents) error {
+	lastSequence := contents.LogSequence
+	for ; lastSequence%seriesLength > 0; lastSequence-- {
+		if change, err := l.readChange(lastSequence); err != nil {
+			return err
+		} else if change != nil {
+			break
+		}
+	}
+	for sequence := lastSequence + 1; sequence <= contents.LogSequence; sequence++ {
+		if err := l.StoreChange(sequence, catalog.Change{Contents: contents, IsCheckpoint: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// A transaction that changes the catalog also adds the change to an outbox in etcd. Any process then
+// copies the outbox, in order, to the log on the storage servers.
+const (
+	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
+	// the last change, so concurrent changes do not conflict on it.
+	logSequenceKey = catalogPrefix + "log-sequence"
+	// restoredSequenceKey holds the LogSequence of a restored backup, until the later changes are replayed.
+	restoredSequenceKey = catalogPrefix + "restored-sequence"
+	outboxPrefix        = "/v1/catalog-outbox/"
+
+	// catalogBatchSize bounds the buckets and access keys in one etcd request.
+	catalogBatchSize = 64
+)
+
+var errReplayPending = errors.New("the restored catalog does not have the changes since its backup yet: the storage servers must be running")
+
+func decodeLogSequence(entry *mvccpb.KeyValue) (int64, error) {
+	offset, err := strconv.ParseInt(string(entry.Value), 10, 64)
+	return offset + entry.Version, err
+}
+
+// createLogSequence requires that logSequenceKey does not exist.
+func createLogSequence(sequence int64) clientv3.Op {
+	return clientv3.OpPut(logSequenceKey, strconv.FormatInt(sequence-1, 10))
+}
+
+func putOutboxEntry(change catalog.Change) clientv3.Op {
+	return clientv3.OpPut(outboxPrefix+rand.Text(), encodeJSON(change))
+}
+
+// putEntries returns the operations that store the entries of contents, and delete those that are nil.
+func putEntries(contents catalog.Contents) []clientv3.Op {
+	return appendEntryOperations(appendEntryOperations(nil, bucketPrefix, contents.Buckets), accessKeyPrefix, contents.AccessKeys)
+}
+
+func appendEntryOperations[T any](operations []clientv3.Op, prefix string, entries map[string]*T) []clientv3.Op {
+	for name, entry := range entries {
+		if entry == nil {
+			operations = append(operations, clientv3.OpDelete(prefix+name))
+		} else {
+			operations = append(operations, clientv3.OpPut(prefix+name, encodeJSON(entry)))
+		}
+	}
+	return operations
+}
+
+// readState returns the part of the state that the read operations select, at one revision.
+func (d database) readState(ctx context.Context, reads ...clientv3.Op) (*state, error) {
+	response, err := d.commit(ctx, nil, append(reads, clientv3.OpGet(catalogRevisionKey))...)
+	if err != nil {
+		return nil, err
+	}
+	s := newState()
+	for _, result := range response.Responses {
+		for _, entry := range result.GetResponseRange().Kvs {
+			if err := s.applyKey(entry); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if s.catalogRevision == 0 {
+		return nil, ErrNotInitialized
+	}
+	return s, nil
+}
+
+func (d database) readCatalog(ctx context.Context) (*state, error) {
+	return d.readState(ctx, clientv3.OpGet(catalogPrefix, clientv3.WithPrefix()))
+}
+
+// changeCatalog is the only way to change the entry under key. change edits a catalog that has only that
+// entry, if it exists, and runs again after a conflict. The result is the revision of the commit.
+func (d database) changeCatalog(ctx context.Context, key string, change func(catalog.Contents) error) (int64, error) {
+	for range maxUpdateAttempts {
+		s, err := d.readState(ctx, clientv3.OpGet(key), clientv3.OpGet(restoredSequenceKey))
+		if err != nil {
+			return 0, err
+		} else if s.isReplayPending {
+			return 0, errReplayPending
+		}
+		isUnchanged := []clientv3.Cmp{hasRevision(key, 0)}
+		if len(s.catalog.Buckets)+len(s.catalog.AccessKeys) > 0 {
+			isUnchanged = []clientv3.Cmp{hasKey(key), clientv3.Compare(clientv3.ModRevision(key), "<", s.catalogRevision+1)}
+		}
+		if err := change(s.catalog); err != nil {
+			return 0, err
+		}
+		logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)},
+			[]clientv3.Op{clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue()), putOutboxEntry(catalog.Change{Contents: s.catalog})}, nil)
+		response, err := d.commit(ctx, isUnchanged, append(putEntries(s.catalog), logging, touchCatalog())...)
+		if err != nil {
+			return 0, err
+		} else if response.Succeeded {
+			return response.Header.Revision, nil
+		}
+	}
+	return 0, newConflictError(key)
+}
+
+func hasKey(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), ">", 0) }
+
+// flushOutbox returns once log has every earlier change. It starts the log if clusterVersion has one.
+func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersion format.Version) error {
+	for {
+		response, err := d.commit(ctx, nil, clientv3.OpGet(logSequenceKey), clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(),
+			clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend), clientv3.WithLimit(catalogBatchSize)))
+		if err != nil {
+			return err
+		}
+		counters, outbox := response.Responses[0].GetResponseRange().Kvs, response.Responses[1].GetResponseRange()
+		if len(counters) == 0 {
+			if clusterVersion < format.Version2 {
+				return nil
+			} else if err := d.startLog(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		lastSequence, err := decodeLogSequence(counters[0])
+		if err != nil {
+			return err
+		}
+		// Entries leave the outbox in order, so it holds the last changes.
+		for index, entry := range outbox.Kvs {
+			if err := d.flushEntry(ctx, log, lastSequence-outbox.Count+1+int64(index), entry); err != nil {
+				return err
+			}
+		}
+		if !outbox.More {
+			return nil
+		}
+	}
+}
+
+func (d database) startLog(ctx context.Context) error {
+	start := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)}, nil,
+		[]clientv3.Op{createLogSequence(1), putOutboxEntry(catalog.Change{IsCheckpoint: true}), touchCatalog()})
+	response, err := d.commit(ctx, []clientv3.Cmp{hasKey(mapKey), hasRevision(restoredSequenceKey, 0)}, start)
+	if err == nil && !response.Succeeded {
+		return errReplayPending
+	}
+	return err
+}
+
+func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int64, entry *mvccpb.KeyValue) error {
+	change, err := decodeJSON[catalog.Change](entry.Key, entry.Value)
+	if err != nil {
+		return err
+	}
+	// The outbox omits the contents of a checkpoint, which may exceed the size of an etcd value.
+	if change.LogSequence = sequence; change.IsCheckpoint {
+		current, err := d.readCatalog(ctx)
+		if err != nil {
+			return err
+		}
+		change.Contents = current.catalog
+	}
+	if err := log.StoreChange(sequence, *change); err != nil {
+		return err
+	}
+	_, err = d.commit(ctx, nil, clientv3.OpDelete(string(entry.Key)))
+	return err
+}

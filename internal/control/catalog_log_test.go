@@ -1,0 +1,205 @@
+package control
+
+import (
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+	"ecstore/internal/object/objecttest"
+	"ecstore/internal/placement"
+)
+
+// testLog is a catalog log in memory.
+type testLog struct {
+	log           *mirror.Log
+	store         *objecttest.Store
+	callCount     atomic.Int64
+	isUnavailable atomic.Bool
+}
+
+func newTestLog() *testLog {
+	l := &testLog{store: objecttest.NewStore()}
+	l.log = mirror.NewLog(l.store, testCredentials)
+	l.store.InjectError = func(string, string) error {
+		if l.callCount.Add(1); l.isUnavailable.Load() {
+			return object.ErrUnavailable
+		}
+		return nil
+	}
+	return l
+}
+
+func (c *testCluster) takeBackup() string {
+	path := filepath.Join(c.t.TempDir(), "backup.json")
+	require.NoError(c.t, c.Backup(c.t.Context(), path))
+	return path
+}
+
+func (c *testCluster) restoreBackup(path string) {
+	for _, member := range c.members {
+		member.stop()
+		member.options.Directory = c.t.TempDir()
+	}
+	c.startMembers()
+	waitUntil(c.t, "restore", func() bool { return c.Restore(c.t.Context(), path) == nil })
+}
+
+func (c *testCluster) readContents() catalog.Contents {
+	s, err := c.readCatalog(c.t.Context())
+	require.NoError(c.t, err)
+	return s.catalog
+}
+
+// newDisconnectedClient returns a client that panics if it uses etcd.
+func newDisconnectedClient(log *mirror.Log, contents catalog.Contents) *Client {
+	client := &Client{log: log, readClocks: func() clockPair { return clockPair{} }}
+	client.state.Store(&state{clusterMap: &placement.Map{ClusterVersion: format.Latest}, catalog: contents})
+	return client
+}
+
+func TestRestoreKeepsTheChangesSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	public, recreated := catalog.Bucket{Name: "public", Policy: "open"}, catalog.Bucket{Name: "recreated", ID: "OLD"}
+	require.NoError(t, c.InsertBucket(ctx, public))
+	backupWithoutLog := c.takeBackup()
+	proxy := c.connect(t.TempDir(), true)
+	require.NoError(t, proxy.CreateBucket(ctx, recreated))
+	backupWithLog := c.takeBackup()
+
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, proxy.UpdateBucket(ctx, &public, func(bucket *catalog.Bucket) { bucket.Policy = "" }))
+	require.NoError(t, proxy.DeleteBucket(ctx, &recreated))
+	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "recreated", ID: "NEW"}))
+	require.ErrorIs(t, proxy.UpdateBucket(ctx, &recreated, func(*catalog.Bucket) {}), catalog.ErrNoSuchBucket)
+	expected := c.readContents()
+
+	for _, path := range []string{backupWithLog, backupWithoutLog} {
+		c.isUnavailable.Store(true)
+		c.restoreBackup(path)
+		waitUntil(t, "the proxy sees the restore", func() bool { return proxy.state.Load().isReplayPending })
+		newProxy := c.connect(t.TempDir(), true)
+		require.Equal(t, expected, proxy.state.Load().catalog)
+		require.Equal(t, catalog.NewContents(), newProxy.state.Load().catalog)
+		require.ErrorIs(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "early"}), errReplayPending)
+
+		c.isUnavailable.Store(false)
+		for _, client := range []*Client{proxy, newProxy} {
+			waitUntil(t, "replay", func() bool { return !client.state.Load().isReplayPending })
+			require.Equal(t, expected, client.state.Load().catalog)
+		}
+		require.Equal(t, expected, c.readContents())
+		require.NoError(t, newProxy.Close())
+	}
+}
+
+func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	for _, name := range []string{"a", "b", "c"} {
+		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: name}))
+	}
+	c.restoreBackup(c.takeBackup())
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+
+	var writers errgroup.Group
+	writers.SetLimit(8)
+	for index := range catalogBatchSize + 20 {
+		writers.Go(func() error {
+			if err := c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint(index)}); err != nil || index < catalogBatchSize+10 {
+				return err
+			}
+			return c.flushOutbox(ctx, c.log, format.Latest)
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	replayed := catalog.NewContents()
+	require.NoError(t, c.log.UpdateContents(&replayed))
+	require.Equal(t, c.readContents(), replayed)
+
+	c.restoreBackup(c.takeBackup())
+	c.isUnavailable.Store(true)
+	require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, false), object.ErrUnavailable)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	c.isUnavailable.Store(false)
+	path := c.takeBackup()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	c.restoreBackup(path)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Empty(t, c.readContents().AccessKeys)
+	require.Equal(t, replayed.Buckets, c.readContents().Buckets)
+}
+
+func TestPollCostFollowsTheChanges(t *testing.T) {
+	l, contents := newTestLog(), catalog.NewContents()
+	contents.LogSequence = 7
+	for index := range 5000 {
+		contents.Buckets[fmt.Sprint(index)], contents.AccessKeys[fmt.Sprint(index/2)] = &catalog.Bucket{}, &catalog.AccessKey{}
+	}
+	client := newDisconnectedClient(l.log, contents)
+	require.NoError(t, client.applyLog())
+	require.EqualValues(t, 1, l.callCount.Load())
+
+	require.NoError(t, l.log.StoreChange(8, catalog.Change{Contents: catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"3": nil}, LogSequence: 8}}))
+	l.callCount.Store(0)
+	require.NoError(t, client.applyLog())
+	require.EqualValues(t, 2, l.callCount.Load())
+	_, err := client.GetAccessKey(t.Context(), "3")
+	require.ErrorIs(t, err, errNoLease)
+}
+
+func TestUnknownNamesAreAnsweredFromTheCopy(t *testing.T) {
+	client := newDisconnectedClient(nil, catalog.NewContents())
+	_, err := client.GetBucket(t.Context(), "favicon.ico")
+	require.ErrorIs(t, err, errNoLease)
+	client.leaseEnd.Store(&clockPair{time.Second, time.Second})
+	_, err = client.GetBucket(t.Context(), "favicon.ico")
+	require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
+	_, err = client.GetAccessKey(t.Context(), "unknown")
+	require.ErrorIs(t, err, catalog.ErrNoSuchAccessKey)
+}
+
+func TestLogEncryptsSecrets(t *testing.T) {
+	l, key := newTestLog(), GenerateAccessKey("")
+	contents := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{key.ID: &key, "newer": {Secret: "secret"}}, LogSequence: 1}
+	require.NoError(t, l.log.StoreChange(1, catalog.Change{Contents: contents, IsCheckpoint: true}))
+	stored, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(1)})
+	require.NoError(t, err)
+	defer stored.Close()
+	require.Contains(t, string(stored.Bytes.GetBytes()), key.ID)
+	require.NotContains(t, string(stored.Bytes.GetBytes()), key.Secret)
+
+	backup := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{key.ID: &key, "revoked": {}}}
+	require.NoError(t, mirror.NewLog(l.store, security.GenerateCredentials()).UpdateContents(&backup))
+	require.Equal(t, map[string]*catalog.AccessKey{key.ID: &key}, backup.AccessKeys)
+}
+
+func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
+	l := newTestLog()
+	contents := catalog.Contents{
+		Buckets:    map[string]*catalog.Bucket{"closed": {Name: "closed", Policy: "open"}, "deleted": {Name: "deleted", Policy: "open", PublicRead: true}},
+		AccessKeys: map[string]*catalog.AccessKey{"revoked": {}, "valid": {}},
+	}
+	closed := &catalog.Bucket{Name: "closed", ConfigurationVersion: 1}
+	require.NoError(t, l.log.StoreRevocation("revoked"))
+	require.NoError(t, l.log.StoreConfiguration(func() *catalog.Bucket { return closed }))
+	require.NoError(t, mirror.StoreFences(l.store, &catalog.Bucket{Name: "deleted", DeletionCount: 2}))
+	require.NoError(t, recoverContents(l.log, &contents))
+	require.Equal(t, catalog.Contents{
+		Buckets:    map[string]*catalog.Bucket{"closed": closed, "deleted": {Name: "deleted", ConfigurationVersion: 2, DeletionCount: 2}},
+		AccessKeys: map[string]*catalog.AccessKey{"valid": {}},
+	}, contents)
+}

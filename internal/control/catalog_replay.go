@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// ReplayCatalogLog applies the changes since the backup to a restored catalog, which proxies then adopt.
+// It does nothing in any other state, and several processes may call it at once. With force, it abandons
+// the changes that it cannot read.
+func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force bool) error {
+	if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
+		return err
+	}
+	restored, err := d.readCatalog(ctx)
+	if err != nil || !restored.isReplayPending {
+		return err
+	}
+	contents := restored.catalog.Clone()
+	completion := []clientv3.Op{clientv3.OpDelete(restoredSequenceKey), touchCatalog()}
+	if err := recoverContents(log, &contents); err != nil && !force {
+		return err
+	} else if err != nil {
+		slog.Warn("abandoning the rest of the catalog's log: repeat later revocations and changes of buckets", "error", err)
+		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
+		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
+	}
+	if contents.LogSequence > 0 {
+		completion = append(completion, createLogSequence(contents.LogSequence))
+	}
+	keepDifferences(contents.Buckets, restored.catalog.Buckets)
+	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
+	// The replay has the same result on a catalog that has some of these batches.
+	for _, batch := range append(slices.Collect(slices.Chunk(putEntries(contents), catalogBatchSize)), completion) {
+		if _, err := d.commit(ctx, []clientv3.Cmp{hasKey(restoredSequenceKey)}, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func recoverContents(log *mirror.Log, contents *catalog.Contents) error {
+	if err := log.UpdateContents(contents); err != nil {
+		return err
+	} else if contents.LogSequence > 0 {
+		return log.ExtendToContents(*contents)
+	}
+	for {
+		fencedBuckets, err := log.ApplyVersion1Records(contents)
+		if len(fencedBuckets) == 0 {
+			return err
+		}
+		// The deletion may have been canceled, or the name may belong to a new bucket by now.
+		for _, bucket := range fencedBuckets {
+			private := *bucket
+			private.Policy, private.PublicRead, private.DeletionToken = "", false, ""
+			private.ConfigurationVersion++
+			private.DeletionCount++
+			contents.Buckets[bucket.Name] = &private
+		}
+	}
+}
+
+// keepDifferences leaves in entries those that differ from base, and nil for those that only base has.
+func keepDifferences[T any](entries, base map[string]*T) {
+	for name, baseEntry := range base {
+		if entry := entries[name]; entry == baseEntry {
+			delete(entries, name)
+		} else {
+			entries[name] = entry
+		}
+	}
+}
