@@ -85,14 +85,6 @@ func (e *evidence) findListed(slot Slot, version VersionID) (indexes SlotSet) {
 	return indexes
 }
 
-// countListed returns the indexes of version that those of slots that replied have reported.
-func (e *evidence) countListed(slots SlotSet, version VersionID) (indexes SlotSet) {
-	for slot := range (slots & e.replied).All() {
-		indexes |= e.findListed(slot, version)
-	}
-	return indexes
-}
-
 // findIndexes adds to findListed the slot list, for a fragment that landed after the report. An entry
 // counts only while the server runs in the boot that stored the fragment, and only if the server
 // reports another version, because otherwise its own report is exact.

@@ -38,7 +38,7 @@ func TestReadsOfLaggingPartitionLeaveMemoryForOthers(t *testing.T) {
 		require.NoError(t, putBody(p, key, bytes.NewReader(body), len(body)))
 		require.Eventually(t, func() bool {
 			result, err := p.Get(object.GetRequest{Key: key})
-			defer result.Close()
+			result.Close()
 			return err == nil && result.BackendRequests == protocol.DataFragmentCount
 		}, time.Minute, time.Millisecond)
 	}
