@@ -6,7 +6,7 @@ A read must return a state that is current, committed and rebuildable, with two 
 On a hot tile the servers disagree most of the time, so the disagreeing case is the common one and
 decides the tail latency.
 
-The limit per slot has since become [one budget of 28](write-backs.md).
+The limit per slot has since become [one budget of 28](write-backs.md), and the planner was [rewritten](read-planner.md).
 
 ## Decisions
 

@@ -1,0 +1,74 @@
+# A read planner with one selection rule
+
+## Problem
+
+The planner of [Write-backs](write-backs.md) had grown by one case per failing seed, to 951 lines over 17 slot masks, with six
+routines that each chose slots for a short budget. Fresh seeds still failed at the same rate, and it could not ask a former holder.
+Four refusals of readable objects were known at 47b30e3. Each now has a test that fails on the old code.
+
+| Refusal | Cause | Rule now |
+|---|---|---|
+| Seed 30582462 | A conditional GET spent 14 requests on votes without bytes, 9 on one version and 5 on another | Only its first 5 or 6 requests go without bytes. A plan starts only if a cover of real indexes fits the budget. |
+| Stale `If-None-Match` while 5 servers lag by 2.2 s or more | A vote and a fetch from a lagging server take two round trips | The same, and a late slot that was asked for no bytes gets its fetch without waiting for its vote |
+| GET after a DELETE that failed on 5 full disks | The read tried to commit the tombstone before the fifth vote for the object had come, and gave up each slot that refused | Such a slot remains a source |
+| Reads of healthy keys while 5 of 28 servers lag | Slow reads held all memory estimates | [Below](#memory) |
+
+## Design
+
+- Each source has one of eight states. Events only record evidence. `decideResult` and `planRequests` read it and change nothing.
+- There is no stored target. A plan whose requests are all outstanding costs nothing and so wins again.
+- One greedy set cover chooses fetches, write-backs, probes, resends and former holders. Only the offers differ.
+- A source that delivers a whole object would offer ten indexes, and a vote without an inventory none. Neither needs a new kind of plan.
+
+**The aim of half the size was missed.** Deciding and planning fell from 615 lines to about 530. With the recording of replies the
+total rose from 951 to about 1,020, which now includes former holders, run-time invariants and the names of mutation rules. The wrong guess
+was that verification in first replies would remove probes, and with them most of `readsearch.go`. Voters of the previous release and
+fragments above 1 MiB still need them, and without them such a key would get 503 until repair.
+
+`BenchmarkHealthyRead` took 3.4 to 4.9 µs against 6.7 to 9.4 before, in three runs each, not alternated, on shared cores. It allocates nothing.
+
+## Verification in first replies
+
+[Write-backs](write-backs.md#options) rejected it, because each read of a hot key would verify all its abandoned fragments. It is now bounded
+by 16 fragments and 1 MiB, beyond which the reply says that it is unverified. A key without an old unconfirmed fragment pays nothing.
+It needs no new message field. It removes one permitted refusal for objects up to 10 MiB: an unfinished version with one marker takes 23 requests instead of 33.
+Its cost on a hot key that has abandoned fragments was not measured.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Each planning function limits itself to the budget | One did not, and 5 of 12,000 seeds sent 29 or 30 requests | The sender applies the limit, once |
+| The cheapest search wins | Three guesses at lost fragments used the requests of a write-back that ten probes would have allowed | Searches rank by their least certain source, then by cost |
+| A late probe lets another version's search begin | That took the budget of the probe's write-back | While follow-ups are outstanding, only their target is searched |
+| Any slot may have an unlisted home fragment | It asked slots that had the version confirmed, and had thus lost theirs | Those are asked last of all |
+| A read with ten replies spends what is left | When all connections fail one by one, four resends would have settled it | After five lost connections it waits for the others |
+
+A stale conditional GET still takes two round trips if fewer than five servers reply promptly, since it then knows no committed version to ask for.
+
+## Memory
+
+A read reserves an estimate before it starts. One that waits 3 s holds it a thousand times longer than the others, so closed-loop clients
+soon fill the budget with slow reads. The refusal of unresponsive partitions did not apply, because a lagging server is never silent.
+
+| Option | Outcome |
+|---|---|
+| The hint that a server is slow selects a second pool | Not built. A prompt ping clears that hint beside a slow disk. |
+| A server that has owed a reply for 100 ms counts as lagging for 5 s, and selects the pool (chosen) | Reads that began before that give their estimate back at their next timer, and waiting ones choose again |
+
+The test then still failed: the first estimate was the object's size, and a stripe with its parity takes 1.4 times that. Lagging reads
+get a quarter of the memory, about 55 reads of 640 KiB, and further ones get 503 after 2 s.
+
+## Held replies and client prefetching
+
+[The proxy's hot path](proxy-hot-path.md) added both without timing them apart. `contended` with 2,000 keys at 8,000 operations/s for 6 s, one proxy with
+4 processors, alternating, on a machine with a load of about 24. CPU-µs per operation of the proxy, and in brackets of the unchanged storage servers:
+
+| Code | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Old planner, with both (3eece8d) | 126 (171) | 122 (160) | 125 (172) | 152 (226) |
+| New planner, with both (014b26f) | 186 (308) | 126 (143) | 126 (162) | 144 (205) |
+| New planner, with neither | 203 (327) | 127 (141) | 139 (188) | 154 (224) |
+
+The proxy was 1 to 11% dearer without them, but the servers moved by −2 to 17% in the same pairs, since batching follows the machine's load. That
+resolves no gain, and cannot exclude one of a few percent. Commit 17d3761 deleted both.
