@@ -33,7 +33,8 @@ change of that secret, only a newer backup has the older keys.
 - Entries are stored in order. While the partition of the next entry refuses writes, every change of the catalog takes effect but
   is answered with an error.
 - Entries are never removed: one small object per change.
-- A change that was never acknowledged, and never flushed, is lost with the control plane, even if a proxy has seen it.
+- A change that was never acknowledged, and never flushed, is lost with the control plane, even if a proxy has seen it. Its
+  number is used again, so that proxy misses the new entry until it reaches the restored control plane.
 - Cluster version 1 has no log, because old proxies would not write it. It keeps the records and their cost. A restore there applies
   the revocations and configurations, and makes a fenced bucket private, but finds no newer bucket or key.
 

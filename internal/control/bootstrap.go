@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/netutil"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -59,8 +60,9 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 	if e.members, err = types.NewURLsMap(config.InitialCluster); err != nil {
 		return err
 	}
-	if own := config.AdvertisePeerUrls[0]; !slices.Contains(e.members[config.Name], own) {
-		return fmt.Errorf("the member list does not contain %s=%s", config.Name, own.Host)
+	own := config.AdvertisePeerUrls[0]
+	if isListed, err := netutil.URLStringsEqual(ctx, zap.NewNop(), []string{own.String()}, e.members[config.Name].StringSlice()); !isListed {
+		return fmt.Errorf("the member list does not contain %s=%s: %w", config.Name, own.Host, err)
 	}
 	if e.client.Transport, err = transport.NewTransport(config.PeerTLSInfo, bootstrapPollTimeout); err != nil {
 		return err

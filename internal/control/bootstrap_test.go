@@ -32,3 +32,15 @@ func TestMemberWithOldDirectoryCannotJoinRestoredControlPlane(t *testing.T) {
 	_, err = StartServer(ctx, outdated.options)
 	require.ErrorContains(t, err, "has state from an earlier run of this member")
 }
+
+func TestFiveMembersElectOneToken(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 5, 14)
+	for _, member := range c.members {
+		require.Equal(t, c.members[0].server.etcd.Server.Cluster().ID(), member.server.etcd.Server.Cluster().ID())
+	}
+	unlisted := c.members[0].options
+	unlisted.Directory, unlisted.PeerAddress = t.TempDir(), c.allocateAddress()
+	_, err := StartServer(t.Context(), unlisted)
+	require.ErrorContains(t, err, "the member list does not contain control-0="+unlisted.PeerAddress)
+}

@@ -1,7 +1,7 @@
 // Package s3 serves the S3 API on top of an object.Store and a catalog.Catalog.
 //
 // Server.dispatch takes each request through the same steps: parse the target, select the
-// operation (route.go), authenticate and authorize (auth.go), refuse unsupported features
+// operation (route.go), authenticate (auth.go), authorize (authorize.go), refuse unsupported features
 // (unsupported.go), and run the operation's handler. Errors become responses in errors.go.
 package s3
 
