@@ -107,6 +107,9 @@ func applyReports(m *placement.Map, reports []*report) {
 		for _, entry := range message.Joined {
 			m.MarkJoined(message.Node, entry.Partition, entry.Epoch)
 		}
+		for _, entry := range message.Clean {
+			m.MarkClean(message.Node, entry.Partition, entry.Epoch)
+		}
 		for _, entry := range message.Copied {
 			m.MarkCopied(message.Node, entry.Partition, entry.Epoch)
 		}

@@ -186,10 +186,12 @@ func (s *fakeServer) sendReports(ctx context.Context, client *Client) {
 	for sleep(ctx, 50*time.Millisecond) {
 		m := client.GetMap()
 		id := m.FindNode(s.node.Name).ID
-		var joined, copied []PartitionEpoch
+		var joined, copied, clean []PartitionEpoch
 		for partition, assignment := range m.Partitions {
 			if slot, holds := assignment.FindSlot(id); holds && assignment.Joining.Contains(slot) {
 				joined = append(joined, PartitionEpoch{protocol.PartitionID(partition), assignment.Epoch})
+			} else if holds && slot == 0 && assignment.History != nil {
+				clean = append(clean, PartitionEpoch{protocol.PartitionID(partition), assignment.Epoch})
 			}
 		}
 		for _, move := range m.Moves {
@@ -199,6 +201,9 @@ func (s *fakeServer) sendReports(ctx context.Context, client *Client) {
 		}
 		if len(joined) > 0 {
 			client.ReportJoined(ctx, id, joined)
+		}
+		if len(clean) > 0 {
+			client.ReportClean(ctx, id, clean)
 		}
 		if len(copied) > 0 {
 			client.ReportCopied(ctx, id, copied)

@@ -47,7 +47,7 @@ func (c *Client) claimWithToken(ctx context.Context, node protocol.NodeID, token
 	return string(owner) == token, err
 }
 
-// ReportJoined states that node has caught up and has its fragments in the given partitions. An
+// ReportJoined states that node has caught up in the given partitions. An
 // entry counts only if its epoch is still current, so the node reports again, with the current
 // epoch, as long as the map shows its slot as joining.
 func (c *Client) ReportJoined(ctx context.Context, node protocol.NodeID, partitions []PartitionEpoch) error {
@@ -58,6 +58,12 @@ func (c *Client) ReportJoined(ctx context.Context, node protocol.NodeID, partiti
 // As with ReportJoined, the node reports again as long as the map shows a move without Copied.
 func (c *Client) ReportCopied(ctx context.Context, node protocol.NodeID, partitions []PartitionEpoch) error {
 	return c.sendReport(ctx, report{Node: node, Copied: partitions})
+}
+
+// ReportClean states that no holder of the given partitions needs their former holders. As with
+// ReportJoined, the node reports again as long as the map lists those.
+func (c *Client) ReportClean(ctx context.Context, node protocol.NodeID, partitions []PartitionEpoch) error {
+	return c.sendReport(ctx, report{Node: node, Clean: partitions})
 }
 
 func (c *Client) sendReport(ctx context.Context, message report) error {

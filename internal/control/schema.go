@@ -92,6 +92,7 @@ type report struct {
 	Node   protocol.NodeID  `json:"node"`
 	Joined []PartitionEpoch `json:"joined,omitempty"`
 	Copied []PartitionEpoch `json:"copied,omitempty"`
+	Clean  []PartitionEpoch `json:"clean,omitempty"`
 }
 
 // encodeJSON encodes the plain structs of this package, which cannot fail.

@@ -65,6 +65,17 @@ func (m *Map) appendAssignment(data []byte, assignment protocol.Assignment) []by
 	for _, id := range assignment.Nodes {
 		data = appendNumbers(data, uint64(id))
 	}
+	if m.ClusterVersion < format.Version2 {
+		return data
+	}
+	data = appendNumbers(data, uint64(len(assignment.GetFormerHolders())))
+	for _, id := range assignment.GetFormerHolders() {
+		data = appendNumbers(data, uint64(id))
+	}
+	data = appendNumbers(data, uint64(len(assignment.GetPredecessors())))
+	for _, predecessor := range assignment.GetPredecessors() {
+		data = appendNumbers(data, uint64(predecessor.Node), uint64(predecessor.Slot), uint64(predecessor.LostEpoch))
+	}
 	return data
 }
 
@@ -179,5 +190,26 @@ func (d *decoder) readAssignment(uint64) protocol.Assignment {
 	for slot := range assignment.Nodes {
 		assignment.Nodes[slot] = protocol.NodeID(d.readNumber(math.MaxUint32))
 	}
+	if d.version >= format.Version2 {
+		assignment.History = d.readHistory()
+	}
 	return assignment
+}
+
+func (d *decoder) readHistory() *protocol.HolderHistory {
+	var history protocol.HolderHistory
+	for range d.readNumber(uint64(len(d.data))) {
+		history.FormerHolders = append(history.FormerHolders, protocol.NodeID(d.readNumber(math.MaxUint32)))
+	}
+	for range d.readNumber(uint64(len(d.data))) {
+		history.Predecessors = append(history.Predecessors, protocol.Predecessor{
+			Node:      protocol.NodeID(d.readNumber(math.MaxUint32)),
+			Slot:      protocol.Slot(d.readNumber(protocol.SlotCount - 1)),
+			LostEpoch: protocol.Epoch(d.readNumber(math.MaxUint32)),
+		})
+	}
+	if len(history.FormerHolders)+len(history.Predecessors) == 0 {
+		return nil
+	}
+	return new(history)
 }

@@ -48,6 +48,7 @@ func advanceChecked(t require.TestingT, m *Map, down map[protocol.NodeID]bool) (
 				continue
 			}
 			changedCount++
+			require.True(t, after.IsListed(previous.Nodes[slot]))
 			require.True(t, after.Joining.Contains(slot))
 			require.False(t, down[after.Nodes[slot]])
 			if state := before.GetNode(previous.Nodes[slot]).State; state == StateActive || state == StateDraining {
@@ -65,7 +66,7 @@ func advanceChecked(t require.TestingT, m *Map, down map[protocol.NodeID]bool) (
 	return changedCount
 }
 
-// reportAll reports every copy and join that isFinished selects.
+// reportAll reports every copy, join and clean partition that isFinished selects.
 func reportAll(m *Map, isFinished func() bool) {
 	for _, move := range m.Moves {
 		if isFinished() {
@@ -77,6 +78,9 @@ func reportAll(m *Map, isFinished func() bool) {
 			if isFinished() {
 				m.MarkJoined(assignment.Nodes[slot], protocol.PartitionID(partition), assignment.Epoch)
 			}
+		}
+		if assignment.History != nil && isFinished() {
+			m.MarkClean(assignment.Nodes[0], protocol.PartitionID(partition), assignment.Epoch)
 		}
 	}
 }

@@ -134,6 +134,15 @@ func (m *Map) CountJoiningSlots() int {
 	return count
 }
 
+// CountFormerHolders returns the number of former holders that all partitions list together.
+func (m *Map) CountFormerHolders() int {
+	count := 0
+	for partition := range m.Partitions {
+		count += len(m.Partitions[partition].GetFormerHolders())
+	}
+	return count
+}
+
 // GetMaxRelativeLoad returns the highest ratio of an active node's slots to its share by weight.
 // It is well above 1 when failure domains of unequal size prevent an even placement.
 func (m *Map) GetMaxRelativeLoad() float64 {
@@ -162,7 +171,7 @@ func (m *Map) Clone() *Map {
 
 // HasSameContent reports whether the maps have equal cluster versions, nodes, partitions and moves.
 func (m *Map) HasSameContent(other *Map) bool {
-	return slices.Equal(m.Nodes, other.Nodes) && slices.Equal(m.Partitions, other.Partitions) &&
+	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Partitions, other.Partitions, protocol.Assignment.Equal) &&
 		slices.Equal(m.Moves, other.Moves) && m.ClusterVersion == other.ClusterVersion
 }
 
@@ -203,6 +212,17 @@ func (m *Map) validateAssignment(assignment *protocol.Assignment) error {
 	for slot, id := range assignment.Nodes {
 		if m.GetNode(id) == nil || slices.Contains(assignment.Nodes[:slot], id) {
 			return fmt.Errorf("slot %d has unknown or repeated node %d", slot, id)
+		}
+	}
+	formerHolders := assignment.GetFormerHolders()
+	for index, id := range formerHolders {
+		if _, isHolder := assignment.FindSlot(id); isHolder || m.GetNode(id) == nil || slices.Contains(formerHolders[:index], id) {
+			return fmt.Errorf("former holder %d is unknown or repeated", id)
+		}
+	}
+	for _, predecessor := range assignment.GetPredecessors() {
+		if !assignment.IsListed(predecessor.Node) || !assignment.Joining.Contains(predecessor.Slot) || predecessor.LostEpoch > assignment.Epoch {
+			return fmt.Errorf("predecessor %+v is not listed, has no joining slot or has a future epoch", predecessor)
 		}
 	}
 	return nil

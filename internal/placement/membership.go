@@ -14,7 +14,17 @@ func (m *Map) MarkJoined(node protocol.NodeID, partition protocol.PartitionID, e
 		return
 	}
 	if slot, holds := m.Partitions[partition].FindSlot(node); holds {
-		m.Partitions[partition].Joining.Remove(slot)
+		m.Partitions[partition].FinishJoins(1 << slot)
+	}
+}
+
+// MarkClean empties the list of former holders, which no holder has needed in epoch.
+func (m *Map) MarkClean(node protocol.NodeID, partition protocol.PartitionID, epoch protocol.Epoch) {
+	if !m.hasEpoch(partition, epoch) {
+		return
+	}
+	if _, holds := m.Partitions[partition].FindSlot(node); holds && m.Partitions[partition].Joining == 0 {
+		m.Partitions[partition].History = nil
 	}
 }
 
@@ -46,13 +56,6 @@ func (m *Map) Advance(down map[protocol.NodeID]bool) {
 	p.removeDrainedNodes()
 }
 
-// changeHolder is the only place that changes Assignment.Nodes.
-func changeHolder(assignment *protocol.Assignment, slot protocol.Slot, node protocol.NodeID) {
-	assignment.Epoch++
-	assignment.Nodes[slot] = node
-	assignment.Joining.Add(slot)
-}
-
 // resolveMoves cancels the moves that cannot finish and completes those that are copied.
 func (p *planner) resolveMoves() {
 	p.Moves = slices.DeleteFunc(p.Moves, func(move Move) bool {
@@ -64,7 +67,7 @@ func (p *planner) resolveMoves() {
 		if !move.Copied || !p.isHealthy(assignment) {
 			return false
 		}
-		changeHolder(assignment, move.Slot, move.Destination)
+		assignment.ChangeHolder(move.Slot, move.Destination)
 		return true
 	})
 	p.countSlots()
@@ -86,37 +89,28 @@ func (p *planner) replaceLostSlots() {
 				p.members[assignment.Nodes[slot]].countSlot(slot, -1)
 				destination.countSlot(slot, 1)
 				p.incomingCounts[destination.ID]++
-				changeHolder(assignment, slot, destination.ID)
+				assignment.ChangeHolder(slot, destination.ID)
 			}
 		}
 	}
 }
 
-// canReplace reports whether CommitQuorum other slots are complete and reachable, which also keeps
-// the joining slots within MaxJoiningSlots. With fewer, a new holder could not catch up, and the
-// old one may have the only copy of a fragment that is needed.
-func (p *planner) canReplace(assignment *protocol.Assignment, replaced protocol.Slot) bool {
-	sourceCount := 0
-	for slot := range (protocol.AllSlots &^ assignment.Joining).All() {
-		if slot != replaced && !p.down[assignment.Nodes[slot]] {
-			sourceCount++
-		}
+// canReplace reports whether a new holder of slot could join with the servers that respond. Safety
+// does not depend on that, because the old holder stays listed.
+func (p *planner) canReplace(assignment *protocol.Assignment, slot protocol.Slot) bool {
+	anyDestination := protocol.NodeID(len(p.Nodes) + 1)
+	if !assignment.CanChangeHolder(slot, anyDestination) {
+		return false
 	}
-	return sourceCount >= protocol.CommitQuorum
+	next := *assignment
+	next.ChangeHolder(slot, anyDestination)
+	return next.IsEstablished(func(id protocol.NodeID) bool { return !p.down[id] })
 }
 
-// removeDrainedNodes removes a draining node once it has no slots and its group has no joining
-// slot, whose data the node may still be keeping for the new holder.
+// removeDrainedNodes removes a draining node once no assignment lists it, so that its disk is not needed.
 func (p *planner) removeDrainedNodes() {
-	joiningGroups := make(map[uint32]bool)
-	for _, assignment := range p.Partitions {
-		for slot := range assignment.Joining.All() {
-			joiningGroups[p.members[assignment.Nodes[slot]].Group] = true
-		}
-	}
-	slotCounts := p.CountSlots()
 	for _, m := range p.members[1:] {
-		if m.State == StateDraining && slotCounts[m.ID] == 0 && !joiningGroups[m.Group] {
+		if m.State == StateDraining && !slices.ContainsFunc(p.Partitions, func(a protocol.Assignment) bool { return a.IsListed(m.ID) }) {
 			m.State = StateRemoved
 		}
 	}
@@ -128,7 +122,11 @@ func (m *Map) EstimateRemainingSlots() int {
 	next := m.Clone()
 	next.Advance(nil)
 	p := newPlanner(next, nil)
-	count := len(next.Moves) + next.CountJoiningSlots()
+	count := len(next.Moves)
+	for partition := range next.Partitions {
+		assignment := &next.Partitions[partition]
+		count += max(assignment.Joining.Count(), len(assignment.GetFormerHolders()))
+	}
 	if count == 0 && next.HasSameContent(m) {
 		return 0
 	}

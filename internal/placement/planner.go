@@ -113,7 +113,7 @@ func (p *planner) selectReplacement(assignment *protocol.Assignment, slot protoc
 		var best *member
 		bestOverlap := nodeOverlap
 		for _, candidate := range candidates {
-			if candidate.State != StateActive || p.down[candidate.ID] {
+			if candidate.State != StateActive || p.down[candidate.ID] || !assignment.CanChangeHolder(slot, candidate.ID) {
 				continue
 			}
 			candidateOverlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap)

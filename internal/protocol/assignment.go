@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"ecstore/internal/base/mutation"
+)
 
 // NodeID identifies a storage server. IDs start at 1 and are never reused.
 type NodeID uint32
@@ -70,6 +74,50 @@ func (a *Assignment) GetPredecessors() []Predecessor {
 // ListPredecessors returns the predecessors of slot, the first one first.
 func (a *Assignment) ListPredecessors(slot Slot) []Predecessor {
 	return slices.DeleteFunc(slices.Clone(a.GetPredecessors()), func(p Predecessor) bool { return p.Slot != slot })
+}
+
+// GetFirstPredecessor returns the server that held slot when it began joining, or the zero Predecessor.
+func (a *Assignment) GetFirstPredecessor(slot Slot) Predecessor {
+	for _, predecessor := range a.GetPredecessors() {
+		if predecessor.Slot == slot {
+			return predecessor
+		}
+	}
+	return Predecessor{}
+}
+
+// IsLeftover reports whether a marker that node has with this KeyState.JoinEpoch is from a copy or from an
+// earlier assignment period, and so no part of what the joining slot has acknowledged.
+func (a *Assignment) IsLeftover(slot Slot, node NodeID, joinEpoch Epoch) bool {
+	first := a.GetFirstPredecessor(slot)
+	return node != first.Node && joinEpoch < first.LostEpoch
+}
+
+// provesSameHolder reports whether the holder of the joining slot, which also held it in epoch, cannot have
+// lost it in between.
+func (a *Assignment) provesSameHolder(slot Slot, epoch Epoch) bool {
+	first := a.GetFirstPredecessor(slot)
+	_, hasReturned := a.FindPredecessor(a.Nodes[slot])
+	return a.Epoch == epoch+1 || !hasReturned && first.Node != 0 && first.LostEpoch <= epoch
+}
+
+// IsEstablished reports whether no earlier epoch can still commit or collect votes, if the servers with
+// hasStored have stored this one. That takes the holder and all predecessors of CommitQuorum slots.
+func (a *Assignment) IsEstablished(hasStored func(NodeID) bool) bool {
+	var slots SlotSet
+	for slot := range AllSlots.All() {
+		// A map of version 1 does not name the predecessors.
+		isKnown := a.GetFirstPredecessor(slot).Node != 0 && !mutation.IsDisabled("joining slots count for a join")
+		if hasStored(a.Nodes[slot]) && (isKnown || !a.Joining.Contains(slot)) {
+			slots.Add(slot)
+		}
+	}
+	for _, predecessor := range a.GetPredecessors() {
+		if !hasStored(predecessor.Node) && !mutation.IsDisabled("a join needs the predecessors of the slots that it counts") {
+			slots.Remove(predecessor.Slot)
+		}
+	}
+	return slots.Count() >= CommitQuorum
 }
 
 // FindPredecessor returns the entry of node, if it is a predecessor.

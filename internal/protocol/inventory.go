@@ -220,6 +220,14 @@ func (f *KeyInventory) IsAbandoned(version VersionID) bool {
 	return f.findReporters(newest) == AllSlots || !newest.IsZero() && f.confirmed.Version == newest
 }
 
+// IsResolved reports whether the holders will never need a fragment of version from another server: it is
+// complete, superseded or abandoned. The timestamp of version is zero if it is unknown. mayBeAbandoned says that the
+// inventory query meets the conditions of IsAbandoned.
+func (f *KeyInventory) IsResolved(version Version, mayBeAbandoned bool) bool {
+	isSuperseded := !version.IsZero() && version.Compare(f.confirmed.Version) < 0
+	return isSuperseded || f.isVersionComplete(version.ID) || mayBeAbandoned && f.IsAbandoned(version.ID)
+}
+
 // MayForget reports whether slot may remove its marker, that of state, given a settled inventory query that began
 // after its writer's deadline. VoteQuorum voters prove the version uncommitted, and it lacks the fragments
 // for a write-back. Its holders take turns, so that only one abstains at a time.

@@ -40,6 +40,8 @@ type KeyState struct {
 	Complete bool
 	// Abstention lowers the server's ReplicaState for this key, which catch-up could not resolve.
 	Abstention ReplicaState
+	// JoinEpoch is the epoch in which State last changed if the server then held a joining slot, and otherwise 0.
+	JoinEpoch Epoch
 	// Fragments is in landing order, and excludes retired fragments.
 	Fragments []Fragment
 }
@@ -94,11 +96,18 @@ func (f *Fragment) GetAge(now Instant) time.Duration {
 	return now.Uptime - f.Landed.Uptime
 }
 
-// FindExpiredFragments returns the fragments of other versions than the marker's whose writers can
-// no longer commit them.
+// IsExpired reports whether the writer of the fragment can no longer commit it.
+func (f *Fragment) IsExpired(now Instant, timing Timing) bool {
+	return f.GetAge(now) > timing.GetDeadlineWait()
+}
+
+// GetVersion returns the version of the fragment, with a zero timestamp if it is non-durable.
+func (f *Fragment) GetVersion() Version { return Version{f.Timestamp, f.Version} }
+
+// FindExpiredFragments returns the expired fragments of other versions than the marker's.
 func (k *KeyState) FindExpiredFragments(now Instant, timing Timing) (expired []Fragment) {
 	for i := range k.Fragments {
-		if f := &k.Fragments[i]; !k.isDurable(f) && f.GetAge(now) > timing.GetDeadlineWait() {
+		if f := &k.Fragments[i]; !k.isDurable(f) && f.IsExpired(now, timing) {
 			expired = append(expired, *f)
 		}
 	}
@@ -122,7 +131,7 @@ const (
 	MutationDropFragment
 	// MutationAbstain sets Abstention. ReplicaVoter clears it.
 	MutationAbstain
-	// MutationForget removes the marker and its fragments if the state is still State.ID.
+	// MutationForget removes the marker, and its fragments unless KeepsFragments, if the state is still State.ID.
 	MutationForget
 	// MutationMarkDamaged sets IsDamaged in Fragment, unless a later landing has replaced it. It needs no
 	// fsync, because the next read or scrub finds the damage again.
@@ -139,6 +148,9 @@ type Mutation struct {
 	// Home is the server's slot, whose fragment survives Complete.
 	Home       Slot
 	Abstention ReplicaState
+	// KeepsFragments (Forget) and JoinEpoch (Commit) need format 2.
+	KeepsFragments bool
+	JoinEpoch      Epoch
 	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
 	// completion lands an abandoned version again.
 	KeepsLaterLanding bool
@@ -151,10 +163,11 @@ func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 	case RequestLand:
 		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}}
 	case RequestCommit:
-		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed}
+		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed, JoinEpoch: p.GetJoinEpoch()}
 	case RequestConfirm:
 		// In a newer epoch, p.Slot need not be the slot whose home fragment the sender has seen.
-		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete && r.Epoch == p.Assignment.Epoch, Home: p.Slot}
+		isSameEpoch := r.Epoch == p.Assignment.Epoch || mutation.IsDisabled("a confirm of a newer epoch completes nothing")
+		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete && isSameEpoch, Home: p.Slot}
 	}
 	return Mutation{}
 }
@@ -173,7 +186,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
 		if changed = isApplicable && k.State.Merge(&m.State); changed {
 			k.State.inheritHeaderTime(&replaced)
-			k.Complete = false
+			k.Complete, k.JoinEpoch = false, m.JoinEpoch
 		}
 		changed = k.recordTimestamp(m.State.ID.Version) || changed
 		changed = k.Confirmed.Merge(&m.Confirmed) || changed
@@ -193,8 +206,10 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		k.Abstention = m.Abstention
 	case MutationForget:
 		if changed = k.State.Marker != nil && k.State.ID == m.State.ID; changed {
-			retired = k.retire(retired, k.isDurable)
-			k.State, k.Confirmed, k.Complete = State{}, StateID{}, false
+			if !m.KeepsFragments {
+				retired = k.retire(retired, k.isDurable)
+			}
+			k.State, k.Confirmed, k.Complete, k.JoinEpoch = State{}, StateID{}, false, 0
 		}
 	}
 	retired = k.retire(retired, k.isObsolete)
@@ -208,7 +223,7 @@ func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, 
 	changed = k.Confirmed.Merge(&m.Confirmed)
 	changed = k.recordTimestamp(m.Confirmed.Version) || changed
 	hasHome := !k.State.IsLive() || k.GetHeld(k.State.ID.Version.ID).Contains(m.Home)
-	if !m.Complete || m.Confirmed != k.State.ID {
+	if !m.Complete && !mutation.IsDisabled("handoff fragments stay until their version is complete") || m.Confirmed != k.State.ID {
 		return retired, changed
 	}
 	changed = changed || k.Complete != hasHome
@@ -243,7 +258,7 @@ func (k *KeyState) isDurable(f *Fragment) bool { return f.Version == k.State.ID.
 // isObsolete reports whether f is superseded by a confirmed version, so that no read that starts
 // from now on can need it.
 func (k *KeyState) isObsolete(f *Fragment) bool {
-	return !f.Timestamp.IsZero() && !k.isDurable(f) && Version{f.Timestamp, f.Version}.Compare(k.Confirmed.Version) < 0
+	return !f.Timestamp.IsZero() && !k.isDurable(f) && f.GetVersion().Compare(k.Confirmed.Version) < 0
 }
 
 // recordTimestamp gives the fragments of version their data timestamp.

@@ -20,6 +20,8 @@ type Request struct {
 	Partition PartitionID
 	Epoch     Epoch
 	Key       string
+	// Assignment is set for a slot with predecessors, whose holder may not know it yet.
+	Assignment *Assignment
 	// Deadline is set by the driver, from its PeerClock, if NeedsDeadline.
 	Deadline Instant
 

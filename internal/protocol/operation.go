@@ -122,6 +122,9 @@ func (e *exchange) prepareRequest(kind RequestKind) *Request {
 
 // sendRequest sends the prepared request.
 func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
+	if e.request.Assignment = nil; e.Assignment.GetFirstPredecessor(slot).Node != 0 {
+		e.request.Assignment = new(e.Assignment)
+	}
 	return !e.replaced.Contains(slot) && e.Sender.Send(slot, tag, &e.request)
 }
 

@@ -1,6 +1,11 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
 
 // ErrEpochChanged fails work that was decided in an epoch which the server has left.
 var ErrEpochChanged = errors.New("the epoch of the partition changed")
@@ -18,21 +23,27 @@ type Partition struct {
 	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
 	// server's change feed.
 	ReclaimedSequence uint64
+	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
+	// before it lost the slot.
+	WasWitness bool
+	// IgnoresCursors says that the server became stale without having been a voter.
+	IgnoresCursors bool
 }
 
 // Admit decides whether the server may execute request at the instant now. p is nil for a
-// partition that the server does not know.
+// partition that the server does not know. A server without a slot answers reads, as ReplicaJoining.
 //
 // An admitted change must be ordered before the adoption of a later epoch and before any barrier
 // that begins later, however long the server pauses in between.
 func (p *Partition) Admit(request *Request, now Instant) Status {
 	switch {
-	case p == nil || !p.IsHolder:
+	case p == nil || !p.IsHolder && (request.Kind != RequestRead || mutation.IsDisabled("a server without a slot serves its fragments")):
 		return StatusNotHolder
 	case request.Kind != RequestRead && !request.Fragment.More && request.Epoch < p.Assignment.Epoch:
 		// Only its last piece makes a fragment count, so a long upload outlives an epoch.
 		return StatusStaleEpoch
-	case request.NeedsDeadline() && (request.Deadline.Boot != now.Boot || request.Deadline.Uptime < now.Uptime):
+	case request.NeedsDeadline() && (request.Deadline.Boot != now.Boot || request.Deadline.Uptime < now.Uptime) &&
+		!mutation.IsDisabled("expired changes are refused"):
 		return StatusExpired
 	}
 	return StatusOK
@@ -76,43 +87,71 @@ func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
 // Restart returns the view that a stored one becomes at a start. The disk may be an old one.
 func (p *Partition) Restart() *Partition {
 	restarted := *p
-	restarted.ReplicaState = max(p.ReplicaState, ReplicaStale)
+	if !mutation.IsDisabled("a restarted server catches up before it votes") {
+		restarted.ReplicaState = max(p.ReplicaState, ReplicaStale)
+	}
 	return &restarted
 }
 
 // Adopt returns the view of the server self after it has seen next, or p itself if next is nothing
 // new. p is nil if the server has no record of the partition.
 func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
-	var previous Assignment
+	var previous Partition
 	if p != nil {
-		previous = p.Assignment
+		previous = *p
 	}
-	if next.Epoch < previous.Epoch || next.Epoch == previous.Epoch && previous.Joining&^next.Joining == 0 {
+	assignment := previous.Assignment
+	if !assignment.Merge(next) {
 		return p
 	}
-	var adopted Partition
-	if p != nil {
-		adopted = *p
-	}
-	if next.Epoch == previous.Epoch {
-		adopted.Assignment.Joining &= next.Joining
-		return &adopted
-	}
-	slot, isHolder := next.FindSlot(self)
-	keepsSlot := isHolder && adopted.IsHolder && slot == adopted.Slot
-	adopted.Assignment, adopted.IsHolder = *next, isHolder
+	slot, isHolder := assignment.FindSlot(self)
+	keepsSlot := isHolder && previous.IsHolder && slot == previous.Slot
+	adopted := previous
+	adopted.Assignment, adopted.IsHolder = assignment, isHolder
+	adopted.WasWitness = (previous.WasWitness || previous.IsHolder && previous.ReplicaState <= ReplicaStale) &&
+		assignment.GetFirstPredecessor(previous.Slot).Node == self
 	switch {
 	case !isHolder:
-		// Slot keeps naming the slot whose fragments the server may still have.
+		// Slot keeps naming the slot that the server has lost.
 		adopted.ReplicaState = ReplicaJoining
-	case next.Joining.Contains(slot) && (!keepsSlot || next.Epoch > previous.Epoch+1):
-		// Across a gap, the slot may have left the server and come back.
+	case assignment.Joining.Contains(slot) && !(keepsSlot && assignment.provesSameHolder(slot, previous.Assignment.Epoch)):
 		adopted.Slot, adopted.ReplicaState = slot, ReplicaJoining
 	case !keepsSlot:
 		adopted.Slot, adopted.ReplicaState = slot, ReplicaEmpty
 	}
 	return &adopted
 }
+
+// BecomeWitness returns the view of an empty server that is to count as stale. Its cursors may have
+// advanced while it lacked keys.
+func (p *Partition) BecomeWitness() *Partition {
+	witness := *p
+	witness.ReplicaState, witness.IgnoresCursors = ReplicaStale, true
+	return &witness
+}
+
+// GetJoinEpoch returns the KeyState.JoinEpoch of a state that the server stores now.
+func (p *Partition) GetJoinEpoch() Epoch {
+	if p.Assignment.GetFirstPredecessor(p.Slot).Node == 0 {
+		return 0
+	}
+	return p.Assignment.Epoch
+}
+
+// AwaitsJoin reports whether the server holds a slot in which it does not count yet. p may be nil.
+func (p *Partition) AwaitsJoin() bool {
+	return p != nil && p.IsHolder && p.ReplicaState == ReplicaJoining
+}
+
+// MustHold reports whether the server should adopt request.Assignment and join before it executes
+// request, for at most Timing.GetJoinWait. p may be nil.
+func (p *Partition) MustHold(request *Request) bool {
+	return request.Assignment != nil && (p == nil || p.Assignment.Epoch < request.Assignment.Epoch || p.AwaitsJoin()) &&
+		!mutation.IsDisabled("requests wait for a join")
+}
+
+// GetJoinWait returns how long a server holds a request while it joins.
+func (t Timing) GetJoinWait() time.Duration { return t.Deadline / 5 }
 
 // IsVoter reports whether the server holds a slot and has caught up. p may be nil.
 func (p *Partition) IsVoter() bool { return p != nil && p.IsHolder && p.ReplicaState == ReplicaVoter }

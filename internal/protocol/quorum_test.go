@@ -95,7 +95,8 @@ func TestAdmit(t *testing.T) {
 		expected  Status
 	}{
 		"unknown partition":           {nil, Request{Kind: RequestRead, Epoch: 2}, StatusNotHolder},
-		"former holder":               {&Partition{}, Request{Kind: RequestRead, Epoch: 2}, StatusNotHolder},
+		"read of a former holder":     {&Partition{}, Request{Kind: RequestRead, Epoch: 2}, StatusOK},
+		"land on a former holder":     {&Partition{}, Request{Kind: RequestLand, Epoch: 2}, StatusNotHolder},
 		"read of an older epoch":      {holder, Request{Kind: RequestRead, Epoch: 1}, StatusOK},
 		"land of an older epoch":      {holder, Request{Kind: RequestLand, Epoch: 1}, StatusStaleEpoch},
 		"commit of an older epoch":    {holder, Request{Kind: RequestCommit, Epoch: 1, Deadline: now}, StatusStaleEpoch},

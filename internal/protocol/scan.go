@@ -43,6 +43,8 @@ type ScanEntry struct {
 	Abstention ReplicaState
 	Held       SlotSet
 	Inventory  []InventoryEntry
+	// JoinEpoch is reported only by a server without a slot.
+	JoinEpoch Epoch
 }
 
 // IsConfirmed reports whether the entry has a marker that its server vouches for as committed.
@@ -62,6 +64,10 @@ type ScanReply struct {
 	Reclaimed    DataTimestamp
 	// MissedTombstones says that the feed after the request's cursor may lack reclaimed tombstones.
 	MissedTombstones bool
+	// WasWitness is Partition.WasWitness.
+	WasWitness bool
+	// IsClean says that the server needs no former holder in this epoch.
+	IsClean bool
 
 	Entries []ScanEntry
 	// More says that the scan continues at Next.

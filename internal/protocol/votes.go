@@ -1,6 +1,10 @@
 package protocol
 
-import "cmp"
+import (
+	"cmp"
+
+	"ecstore/internal/base/mutation"
+)
 
 // votes holds the first reply of each slot and decides which states are current: not older than
 // any write that was acknowledged before the operation began.
@@ -11,13 +15,17 @@ type votes struct {
 	replied, witnesses, voters SlotSet
 	// highest is the highest data timestamp in any reply, reclaimed tombstones included.
 	highest DataTimestamp
-	// absentReclaimed is the highest Reply.Reclaimed among the servers without a marker.
+	// reclaimed holds Reply.Reclaimed of the servers without a marker, and absentReclaimed the highest.
+	reclaimed       [SlotCount]DataTimestamp
 	absentReclaimed DataTimestamp
 }
 
 // recordVote keeps reply if it is the first from slot.
 func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
-	v.highest = v.highest.Max(reply.State.ID.Version.Timestamp).Max(reply.Reclaimed)
+	v.highest = v.highest.Max(reply.State.ID.Version.Timestamp)
+	if !mutation.IsDisabled("a timestamp exceeds the reclaimed tombstones") {
+		v.highest = v.highest.Max(reply.Reclaimed)
+	}
 	if v.replied.Contains(slot) || replicaState == ReplicaJoining {
 		return
 	}
@@ -25,7 +33,7 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	v.replied.Add(slot)
 	replicaState.countVote(slot, &v.voters, &v.witnesses)
 	if reply.State.ID.Version.IsZero() {
-		v.absentReclaimed = v.absentReclaimed.Max(reply.Reclaimed)
+		v.reclaimed[slot], v.absentReclaimed = reply.Reclaimed, v.absentReclaimed.Max(reply.Reclaimed)
 	}
 }
 
@@ -107,11 +115,25 @@ func (v *votes) findReporters(version Version) (reporters SlotSet) {
 // That goes for a tombstone too: written back, it would hide the absence that exposes a live marker
 // between it and the reclaimed one.
 func (v *votes) mayBeReclaimed(version Version) bool {
-	if version.IsZero() || v.absentReclaimed.Compare(version.Timestamp) < 0 {
+	if version.IsZero() || version.Timestamp.Compare(v.absentReclaimed) > 0 || mutation.IsDisabled("old disks do not outvote a reclaimed tombstone") {
 		return false
 	}
-	reporters := v.findReporters(version)
-	return reporters&v.voters == 0 && reporters.Count() <= MaxStaleServers
+	// Every slot has held a tombstone before any reclaims it. These slots have held none above version.
+	var unaware SlotSet
+	for slot := range v.replied.All() {
+		switch reported := v.first[slot].ID.Version; {
+		case reported.IsZero():
+			if v.reclaimed[slot].Compare(version.Timestamp) < 0 && !mutation.IsDisabled("a lower reclaimed timestamp shows that no tombstone was reclaimed") {
+				unaware.Add(slot)
+			}
+		case reported == version, reported.Compare(version) < 0 && !mutation.IsDisabled("an older marker shows that no tombstone was reclaimed"):
+			unaware.Add(slot)
+		}
+	}
+	if !mutation.IsDisabled("only witnesses outvote a reclaimed tombstone") {
+		unaware &= v.witnesses
+	}
+	return unaware&v.voters == 0 && unaware.Count() <= MaxStaleServers
 }
 
 // provesAbsence reports whether a current version that mayBeReclaimed leaves the key absent either
@@ -119,15 +141,7 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 // while they reclaim a tombstone one by one are in that state.
 func (v *votes) provesAbsence(version Version) bool {
 	reporters := v.findReporters(version)
-	if v.replied != AllSlots || reporters == 0 || v.first[reporters.GetLowest()].IsLive() {
-		return false
-	}
-	for slot := range v.voters.All() {
-		if state := &v.first[slot]; state.Marker != nil && state.ID.Version.Compare(version) < 0 {
-			return false
-		}
-	}
-	return true
+	return v.replied == AllSlots && reporters != 0 && !v.first[reporters.GetLowest()].IsLive()
 }
 
 // assembleState returns the oldest current state of version, which must be at or above the floors. The

@@ -51,6 +51,7 @@ func (s *Server) PublishPartition(id protocol.PartitionID, view *protocol.Partit
 	defer s.admission.Unlock()
 	previous := s.partitions.views[id].Swap(view)
 	s.partitions.counts.Add(getCountsTerm(view) - getCountsTerm(previous))
+	s.releaseHeld(id, view)
 }
 
 // Barrier returns once every change that was admitted before the call has been applied or has failed.

@@ -48,11 +48,15 @@ func (s *Server) newExchange(call rpc.Call) *exchange {
 	return e
 }
 
-func (s *Server) handleRequest(call rpc.Call, payload []byte) error {
+func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) error {
 	e := s.newExchange(call)
 	key, err := wire.DecodeRequestWithoutKey(payload, &e.request)
 	if err != nil {
 		return err
+	}
+	if e.request.Assignment != nil && mayHold && s.tryHold(call, payload, &e.request) {
+		e.release()
+		return nil
 	}
 	e.setKey(key)
 	if e.request.Kind == protocol.RequestRead {
@@ -127,7 +131,7 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 	s := e.server
 	for !e.hasReport {
 		e.view = s.GetPartition(e.request.Partition)
-		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK && !e.isRepairFetch() {
+		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK {
 			return status, true
 		}
 		if !mayBlock {
@@ -139,12 +143,6 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 		}
 	}
 	return protocol.StatusOK, true
-}
-
-// isRepairFetch reports whether a peer asks only for the bytes of one version, and counts no vote. A
-// previous holder answers that until it drops the partition.
-func (e *exchange) isRepairFetch() bool {
-	return e.view != nil && e.call.Lane() == rpc.LaneRepair && e.request.Kind == protocol.RequestRead && e.request.Fetch.Mode == protocol.FetchTarget
 }
 
 // reportRequest stands for any read in Admit, which checks neither its epoch nor a deadline.

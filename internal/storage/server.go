@@ -46,6 +46,7 @@ type Server struct {
 	getWallTime func() time.Time
 
 	partitions partitionTable
+	joins      joinQueue
 	// admission is held shared from the admission of a change until the store has ordered it, and
 	// exclusively to publish a view or to begin a barrier.
 	admission        sync.RWMutex
@@ -102,6 +103,7 @@ func getInjectedError(faults *fault.Injector, operation engine.FileOperation) er
 
 // Close waits for running work and closes the store. The rpc.Server must have been closed.
 func (s *Server) Close() error {
+	s.joins.releases.Wait()
 	for _, pool := range append(s.workers[:], s.scanWorkers) {
 		pool.close()
 	}
@@ -130,7 +132,7 @@ func (s *Server) Handle(call rpc.Call, payload []byte) {
 	var err error
 	switch messageType := wire.GetMessageType(payload); messageType {
 	case wire.MessageRequest:
-		err = s.handleRequest(call, payload)
+		err = s.handleRequest(call, payload, true)
 	case wire.MessagePing:
 		call.Reply((*pingEncoder)(s))
 	case wire.MessageStreamWindow:

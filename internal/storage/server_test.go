@@ -87,8 +87,9 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 	require.Equal(t, &f.GetPartition(0).Assignment, reply.Assignment)
 	require.Zero(t, f.requireOK(newRead(fetchDurable)).State)
 
-	f.publishView(func(view *protocol.Partition) { view.IsHolder = false })
-	require.Equal(t, protocol.StatusNotHolder, f.sendRequest(newRead(fetchDurable)).Status)
+	f.publishView(func(view *protocol.Partition) { view.IsHolder, view.ReplicaState = false, protocol.ReplicaJoining })
+	require.Equal(t, protocol.StatusNotHolder, f.sendRequest(newCommit(1)).Status)
+	require.Equal(t, protocol.ReplicaJoining, f.requireOK(newRead(fetchDurable)).ReplicaState)
 }
 
 func TestMalformedMessagesAreRefused(t *testing.T) {

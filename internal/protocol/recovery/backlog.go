@@ -28,6 +28,9 @@ type peerView struct {
 	// ready holds the voters that have no fragments to fetch.
 	reachable, voters, ready protocol.SlotSet
 	needsHandoffs            bool
+	// formerHolders holds those that are reachable in epoch.
+	formerHolders []protocol.NodeID
+	epoch         protocol.Epoch
 }
 
 // repairPass is one walk over the backlog, oldest change first, in pages.
@@ -75,10 +78,12 @@ type repairState struct {
 	// as under tag updates.
 	recent map[protocol.VersionID]time.Duration
 
-	// isSupplied says that the server has no rebuild ahead of it. hasFragments says that a pass has
-	// rebuilt all that catch-up adopted.
-	isSupplied, hasFragments bool
-	summary                  BacklogSummary
+	// isSupplied says that the server has no rebuild ahead of it.
+	isSupplied bool
+	summary    BacklogSummary
+
+	join  joinCheck
+	clean cleanCheck
 }
 
 // continueRepair handles one page of the backlog.
@@ -148,9 +153,8 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 	s, pass := &r.repair, &r.repair.pass
 	now, interval := r.host.Now().Uptime, r.timing.GetRecoveryInterval()
 	if pass.isRetry {
-		s.retryDelay = min(max(2*s.retryDelay, 2*interval), maxRetryDeadlines*r.timing.Deadline)
+		s.retryDelay = r.doubleDelay(max(s.retryDelay, interval), maxRetryDeadlines)
 		s.nextRetry = now + s.retryDelay
-		s.hasFragments = s.hasFragments || !pass.failedRebuilds
 	}
 	if pass.failedRebuilds || pass.summary.AbstainingKeys > 0 {
 		s.nextRetry = min(s.nextRetry, now+r.timing.Deadline)
@@ -192,12 +196,12 @@ func (r *Recovery) isOnStandby(p *protocol.Partition) bool {
 // probePeers refreshes the view of the peers, unless it is recent.
 func (r *Recovery) probePeers(p *protocol.Partition) error {
 	s := &r.repair
-	if r.host.Now().Uptime >= s.nextProbe {
-		replies, err := r.probeSlots(p, protocol.AllSlots&^(1<<p.Slot))
-		if err != nil {
+	if r.host.Now().Uptime >= s.nextProbe || s.peers.epoch != p.Assignment.Epoch {
+		probes := newProbes(peerSet{protocol.AllSlots &^ (1 << p.Slot), p.Assignment.GetFormerHolders()}.listNodes(&p.Assignment))
+		if err := r.scanNodes(p, probes, nil); err != nil {
 			return err
 		}
-		r.updatePeers(p, &replies)
+		r.updatePeers(p, probes)
 	}
 	if !s.pass.hasProbed {
 		stagger := time.Duration(min(r.getRank(p), maxStaggerRank)) * r.timing.GetRecoveryInterval()
@@ -206,13 +210,18 @@ func (r *Recovery) probePeers(p *protocol.Partition) error {
 	return nil
 }
 
-func (r *Recovery) updatePeers(p *protocol.Partition, replies *scanReplies) {
+func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 	s, self := &r.repair, protocol.SlotSet(1)<<p.Slot
-	peers := peerView{reachable: self | replies.getReplied(), voters: self, ready: self}
-	for slot := range replies.getReplied().All() {
-		if replies[slot].ReplicaState == protocol.ReplicaVoter {
-			peers.voters.Add(slot)
-			if !replies[slot].Rebuilding {
+	peers := peerView{reachable: self, voters: self, ready: self, epoch: p.Assignment.Epoch}
+	for i := range probes {
+		node, reply := probes[i].Node, probes[i].Reply
+		if reply == nil {
+			continue
+		}
+		if slot, isHolder := p.Assignment.FindSlot(node); !isHolder {
+			peers.formerHolders = append(peers.formerHolders, node)
+		} else if peers.reachable.Add(slot); reply.ReplicaState == protocol.ReplicaVoter {
+			if peers.voters.Add(slot); !reply.Rebuilding {
 				peers.ready.Add(slot)
 			}
 		}
@@ -228,7 +237,8 @@ func (r *Recovery) updatePeers(p *protocol.Partition, replies *scanReplies) {
 	s.peers, s.nextProbe = peers, now+3*r.timing.GetRecoveryInterval()/2
 	// The loss of a peer makes no new work possible, unless this server inherits its turn.
 	inheritsTurn := previousRank >= degradedRanks && r.getRank(p) < degradedRanks
-	if s.isWaiting && (peers.ready&^previous.ready != 0 || peers.needsHandoffs != previous.needsHandoffs || inheritsTurn) {
+	hasNewPeer := peers.ready&^previous.ready != 0 || len(peers.formerHolders) > len(previous.formerHolders)
+	if s.isWaiting && (hasNewPeer || peers.needsHandoffs != previous.needsHandoffs || inheritsTurn) {
 		s.peersChanged = true
 	}
 }
@@ -316,9 +326,8 @@ func (r *Recovery) assessRecord(p *protocol.Partition, record *protocol.Record, 
 	if !isKnown {
 		since = now.Uptime
 	}
-	// A joining server cannot wait for keys to age, because it reports when it has its fragments.
 	needs.needsRebuild = needs.isAged || record.Sequence <= s.adoptedSequence ||
-		now.Uptime-since > r.timing.GetDeadlineWait() || !s.hasFragments && p.Assignment.Joining.Contains(p.Slot)
+		now.Uptime-since > r.timing.GetDeadlineWait()
 	if !needs.needsRebuild {
 		pass.deferredRebuilds = true
 		if pass.recent == nil {

@@ -23,7 +23,7 @@ func (recentBacklogHost) GetMove() (protocol.Slot, bool)    { return 0, false }
 func (recentBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
 
 func (h recentBacklogHost) GetPartition() *protocol.Partition {
-	return &protocol.Partition{IsHolder: true, Slot: h.slot, ReplicaState: protocol.ReplicaVoter}
+	return &protocol.Partition{Assignment: protocol.Assignment{Epoch: 1}, IsHolder: true, Slot: h.slot, ReplicaState: protocol.ReplicaVoter}
 }
 
 func (h recentBacklogHost) ListBacklog(uint64, int) ([]protocol.Record, bool, error) {

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"iter"
 	"slices"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -42,7 +44,7 @@ func (r *Recovery) continueCatchUp(p *protocol.Partition) error {
 	if c.epoch != p.Assignment.Epoch {
 		*c = catchUpState{epoch: p.Assignment.Epoch}
 	}
-	if wait := r.catchUpStart - r.host.Now().Uptime; wait > 0 {
+	if wait := r.catchUpStart - r.host.Now().Uptime; wait > 0 && !mutation.IsDisabled("catch-up waits for a deadline") {
 		r.progress.Wait = wait
 		return nil
 	}
@@ -58,7 +60,7 @@ func (r *Recovery) continueCatchUp(p *protocol.Partition) error {
 			return err
 		}
 	}
-	if err := r.setReplicaState(p, protocol.ReplicaVoter); err != nil {
+	if err := r.updateView(p, func(view *protocol.Partition) { view.ReplicaState, view.IgnoresCursors = protocol.ReplicaVoter, false }); err != nil {
 		return err
 	}
 	*c = catchUpState{}
@@ -112,6 +114,11 @@ func (r *Recovery) probeSources(p *protocol.Partition) error {
 			}
 		}
 		c.asked, c.failed = 0, 0
+		if p.ReplicaState == protocol.ReplicaEmpty {
+			if err := r.beginInheritance(p); err != nil || r.inheritance.isActive(p) {
+				return err
+			}
+		}
 		return protocol.ErrNoQuorum
 	}
 	if c.asked == 0 {
@@ -128,7 +135,7 @@ func (r *Recovery) probeSources(p *protocol.Partition) error {
 	for slot := range replies.getReplied().All() {
 		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
 			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: protocol.ScanResume{Phase: protocol.ScanBacklog}}
-			if p.ReplicaState == protocol.ReplicaStale {
+			if p.ReplicaState == protocol.ReplicaStale && !p.IgnoresCursors {
 				c.scans[slot].next.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
 			}
 			c.started.Add(slot)
@@ -269,4 +276,17 @@ func (r *Recovery) compareOldRecords(p *protocol.Partition, sources protocol.Slo
 		c.comparedSequence = records[len(records)-1].Sequence
 	}
 	return more, nil
+}
+
+// MayAdvanceCursors reports whether a server with these partitions may store the Positions that
+// its peers have reported. A cursor promises that the disk which stores it has every state that
+// was complete on the peer at that Position. A stale partition may lack some; an empty or joining
+// one ignores cursors.
+func MayAdvanceCursors(partitions iter.Seq[*protocol.Partition]) bool {
+	for p := range partitions {
+		if p != nil && p.IsHolder && p.ReplicaState == protocol.ReplicaStale {
+			return false
+		}
+	}
+	return true
 }

@@ -1,16 +1,25 @@
 package recovery
 
-import "ecstore/internal/protocol"
+import (
+	"slices"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
+)
 
 // reclaimTombstones removes one page of the tombstones that have been complete for the reclaim age.
 // The partition's high-water marks are durable first, so no reply shows an absent key without them.
 func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	highest := r.host.FindSequence(r.timing.ReclaimAge)
-	if highest == 0 {
+	// A joining slot may yet inherit the markers of a predecessor, which has not seen the latest tombstones.
+	if highest == 0 || p.Assignment.Joining != 0 && !mutation.IsDisabled("no tombstone is reclaimed while a slot is joining") {
 		return nil
 	}
 	records, more, err := r.host.ListReclaimable(highest, protocol.MaxScanEntries)
 	if err != nil || len(records) == 0 {
+		return err
+	}
+	if hasWrite, err := r.hasUnconfirmedFirstWrite(); hasWrite || err != nil {
 		return err
 	}
 	var timestamp protocol.DataTimestamp
@@ -29,6 +38,16 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	}
 	r.progress.ReclaimedTombstones += len(changes)
 	return r.host.Apply(p.Assignment.Epoch, changes)
+}
+
+// hasUnconfirmedFirstWrite reports whether the server may have a fragment of a key without a confirmed state. Below
+// the reclaimed timestamp, the few markers of such a write could not be told from restored ones of a deleted object.
+func (r *Recovery) hasUnconfirmedFirstWrite() (bool, error) {
+	records, more, err := r.host.ListBacklog(0, protocol.MaxScanEntries)
+	hasWrite := more || slices.ContainsFunc(records, func(record protocol.Record) bool {
+		return record.Confirmed.Version.IsZero() && len(record.Fragments) > 0
+	})
+	return hasWrite && !mutation.IsDisabled("no tombstone is reclaimed beside an unconfirmed first write"), err
 }
 
 func (r *Recovery) raiseReclaimed(timestamp protocol.DataTimestamp, sequence uint64) error {

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -46,6 +47,8 @@ type LocalHost interface {
 	Execute(requests []protocol.Request) error
 	// IsRebuilding returns the latest Progress.Rebuilding of the partition, and true before the first.
 	IsRebuilding() bool
+	// GetCleanEpoch returns the latest Progress.CleanEpoch of the partition in this boot.
+	GetCleanEpoch() protocol.Epoch
 }
 
 // Host adds what a Recovery needs beyond answering scans.
@@ -59,9 +62,8 @@ type Host interface {
 	ListReclaimable(highest uint64, limit int) (records []protocol.Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
 	FindSequence(age time.Duration) uint64
-	// DropPartition removes every key of the partition, and keeps its Partition. Each removal has the
-	// same condition on epoch as a change of Apply.
-	DropPartition(epoch protocol.Epoch) error
+	// GetClusterVersion returns the highest version that both the cluster and this disk have activated.
+	GetClusterVersion() format.Version
 
 	// GetCursor returns the durable Position of peer (see MayAdvanceCursors), or the zero Position.
 	GetCursor(peer protocol.NodeID) protocol.Position
@@ -69,7 +71,8 @@ type Host interface {
 	GetMove() (_ protocol.Slot, exists bool)
 
 	// Scan sends all calls at once, to this server too, and waits up to Timing.GetReplyTimeout.
-	Scan(calls []ScanCall)
+	// If isSufficient is not nil, it returns as soon as that holds for the replies so far.
+	Scan(calls []ScanCall, isSufficient func() bool)
 	// RunReads initializes reads[i] as a metadata-only Read of keys[i], and runs all to their end.
 	RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read)
 	// RebuildFragments executes the rebuilds, starting them in order, and sets each Err.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -70,7 +71,7 @@ func (r *Recovery) queryInventory(p *protocol.Partition, peers peerSet, keys []s
 				calls[i].Request.Keys = keys[len(report.entries):]
 			}
 		}
-		if err := r.scanNodes(p, calls); err != nil {
+		if err := r.scanNodes(p, calls, nil); err != nil {
 			return nil, err
 		}
 		now, asked := r.host.Now().Uptime, pending
@@ -122,7 +123,7 @@ func (s *inventoryQuery) addReport(p *protocol.Partition, report *serverReport) 
 	}
 	if isHolder && report.replicaState != protocol.ReplicaJoining {
 		s.holders[slot] = report
-	} else {
+	} else if !mutation.IsDisabled("repair uses the fragments of former holders") {
 		s.sources = append(s.sources, report)
 	}
 }
@@ -130,7 +131,7 @@ func (s *inventoryQuery) addReport(p *protocol.Partition, report *serverReport) 
 // isSettled reports whether the inventory query can prove a version abandoned: every slot replied within one
 // deadline, and none has lost a marker of which a write-back may still be in flight.
 func (s *inventoryQuery) isSettled(p *protocol.Partition, timing protocol.Timing) bool {
-	return p.Assignment.Joining == 0 && s.duration <= timing.Deadline &&
+	return mutation.IsDisabled("only abandoned fragments are collected") || p.Assignment.Joining == 0 && s.duration <= timing.Deadline &&
 		!slices.ContainsFunc(s.holders[:], func(report *serverReport) bool { return report == nil || report.clock.Uptime < getSettleTime(timing) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -20,7 +21,7 @@ type moveState struct {
 // and repair fetch whatever it skipped or missed.
 func (r *Recovery) copySlot(p *protocol.Partition, slot protocol.Slot) error {
 	if r.move.epoch != p.Assignment.Epoch || r.move.slot != slot {
-		r.move, r.droppedEpoch = moveState{epoch: p.Assignment.Epoch, slot: slot}, 0
+		r.move, r.drop = moveState{epoch: p.Assignment.Epoch, slot: slot}, dropState{}
 	}
 	if r.move.isDone {
 		return nil
@@ -42,14 +43,10 @@ func (r *Recovery) copySlot(p *protocol.Partition, slot protocol.Slot) error {
 	return nil
 }
 
-// PlanCopy returns the Rebuild that fetches the fragment with index from node alone.
-func PlanCopy(key string, state *protocol.State, index protocol.Slot, node protocol.NodeID) Rebuild {
-	return Rebuild{Key: key, State: *state, Index: index, Sources: []protocol.FragmentSource{{Node: node, Indexes: 1 << index}}}
-}
-
 // copyEntries stores the confirmed entries, each marker after its fragment. Any error but
 // ErrFewFragments fails the page, so that the slot keeps its holder.
 func (r *Recovery) copyEntries(p *protocol.Partition, slot protocol.Slot, entries []protocol.ScanEntry) error {
+	sources := []protocol.FragmentSource{{Node: p.Assignment.Nodes[slot], Indexes: 1 << slot}}
 	var rebuilds []Rebuild
 	var changes []Change
 	for i := range entries {
@@ -63,11 +60,11 @@ func (r *Recovery) copyEntries(p *protocol.Partition, slot protocol.Slot, entrie
 		}
 		held := local.GetHeld(entry.State.ID.Version.ID)
 		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
-			rebuilds = append(rebuilds, PlanCopy(entry.Key, &entry.State, slot, p.Assignment.Nodes[slot]))
+			rebuilds = append(rebuilds, Rebuild{Key: entry.Key, State: entry.State, Index: slot, Sources: sources})
 		}
 		// Complete retires the other indexes. One from an earlier assignment period may be the server's home fragment
 		// again, in an epoch that it has yet to learn.
-		isComplete := entry.Complete && held&^(1<<slot) == 0
+		isComplete := entry.Complete && (held&^(1<<slot) == 0 || mutation.IsDisabled("a copy keeps the fragments of an earlier assignment period"))
 		changes = append(changes,
 			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
 			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: entry.State.ID, Complete: isComplete, Home: slot}})

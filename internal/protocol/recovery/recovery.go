@@ -7,10 +7,10 @@ import (
 	"errors"
 	"time"
 
+	"ecstore/internal/base/format"
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
-
-var errEpochNotAdopted = errors.New("too few unchanged slots have adopted the epoch")
 
 // Progress is the outcome of one Recovery.Step.
 type Progress struct {
@@ -22,12 +22,16 @@ type Progress struct {
 	// Err is why the step ended early. The next step retries.
 	Err error
 
-	// Epoch is the epoch that Joined and Copied refer to.
+	// Epoch is the epoch that Joined, Copied and Clean refer to.
 	Epoch protocol.Epoch
-	// Joined says that the slot is joining, and the server a voter with its fragments.
+	// Joined says that the slot is joining, and the server a voter that counts as empty on no key.
 	Joined bool
 	// Copied says that the planned move has been copied.
 	Copied bool
+	// Clean says that no holder needs the former holders any more. One holder finds that out.
+	Clean bool
+	// CleanEpoch is the epoch in which this server does not need them, or 0.
+	CleanEpoch protocol.Epoch
 	// Rebuilding says that the server has fragments to fetch, and will then settle those keys itself.
 	Rebuilding bool
 
@@ -65,12 +69,12 @@ type Recovery struct {
 	// abstentionEnd is the uptime from which a read may end an abstention.
 	abstentionEnd time.Duration
 	retryDelay    time.Duration
-	// droppedEpoch is the epoch in which the server last dropped the keys of the partition.
-	droppedEpoch protocol.Epoch
 
-	catchUp catchUpState
-	repair  repairState
-	move    moveState
+	catchUp     catchUpState
+	repair      repairState
+	move        moveState
+	drop        dropState
+	inheritance inheritance
 }
 
 // NewRecovery returns the Recovery of a partition. Its steps must not overlap.
@@ -93,23 +97,25 @@ func (r *Recovery) Step() Progress {
 	}
 	var err error
 	switch {
-	case p == nil:
+	case p == nil || !p.IsHolder && r.isFrozen(p):
 		r.progress.Idle = true
 	case !p.IsHolder && hasMove:
 		err = r.copySlot(p, moveSlot)
 		r.progress.Copied, r.progress.Idle = r.move.isDone, r.move.isDone
 	case !p.IsHolder:
-		err = r.releaseSlot(p)
-		r.progress.Idle = err == nil
-	case p.ReplicaState == protocol.ReplicaJoining:
+		err = r.dropResolved(p)
+	case p.AwaitsJoin():
 		err = r.join(p)
+	case r.inheritance.isActive(p):
+		err = r.continueInheritance(p)
 	case p.ReplicaState != protocol.ReplicaVoter:
 		err = r.continueCatchUp(p)
 	default:
-		if err = r.continueRepair(p); err == nil {
-			err = r.reclaimTombstones(p)
+		err = r.continueAsVoter(p)
+		r.progress.Joined = r.repair.join.hasJoined && p.Assignment.Joining.Contains(p.Slot)
+		if c := &r.repair.clean; c.epoch == p.Assignment.Epoch && c.isClean() {
+			r.progress.CleanEpoch, r.progress.Clean = c.epoch, c.areAllClean
 		}
-		r.progress.Joined = r.repair.hasFragments && p.Assignment.Joining.Contains(p.Slot)
 	}
 	if p != nil {
 		r.progress.Epoch = p.Assignment.Epoch
@@ -117,6 +123,40 @@ func (r *Recovery) Step() Progress {
 	r.progress.Rebuilding, r.progress.Backlog = !r.repair.isSupplied, r.repair.summary
 	r.scheduleRetry(err)
 	return r.progress
+}
+
+// isFrozen reports whether a server without a slot must leave its records as they are. The holder may yet
+// inherit those of a predecessor, and at version 1 the cluster may return to a release without former holders.
+func (r *Recovery) isFrozen(p *protocol.Partition) bool {
+	_, isPredecessor := p.Assignment.FindPredecessor(r.host.GetNodeID())
+	return isPredecessor && !mutation.IsDisabled("a predecessor changes no record") || r.host.GetClusterVersion() < format.Version2
+}
+
+func (r *Recovery) continueAsVoter(p *protocol.Partition) error {
+	if more, err := r.checkJoin(p); more || err != nil {
+		return err
+	}
+	if err := r.continueRepair(p); err != nil {
+		return err
+	}
+	return errors.Join(r.reclaimTombstones(p), r.checkClean(p))
+}
+
+// updateView lets update change a copy of the published view, unless the epoch has changed since p was loaded.
+func (r *Recovery) updateView(p *protocol.Partition, update func(view *protocol.Partition)) error {
+	return r.host.UpdatePartition(func(current *protocol.Partition) *protocol.Partition {
+		if current.CheckEpoch(p.Assignment.Epoch) != nil {
+			return current
+		}
+		updated := *current
+		update(&updated)
+		return &updated
+	})
+}
+
+// doubleDelay returns the delay after previous in a series that starts at a recovery interval.
+func (r *Recovery) doubleDelay(previous, maxDeadlines time.Duration) time.Duration {
+	return min(max(2*previous, r.timing.GetRecoveryInterval()), maxDeadlines*r.timing.Deadline)
 }
 
 // scheduleRetry backs off exponentially, up to a fraction of the deadline.

@@ -19,7 +19,7 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record)
 		keys[i], expired[i] = record.Key, record.FindExpiredFragments(now, r.timing)
 	}
 	r.progress.ExaminedKeys += len(keys)
-	s, err := r.queryInventory(p, peerSet{r.repair.peers.reachable, p.Assignment.GetFormerHolders()}, keys, nil)
+	s, err := r.queryInventory(p, peerSet{r.repair.peers.reachable, r.repair.peers.formerHolders}, keys, nil)
 	if err != nil {
 		return err
 	}
@@ -80,8 +80,9 @@ func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInve
 	var changes []Change
 	for i, f := range inventories {
 		// The writer of an aged marker was past its deadline when the inventory query began.
-		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.MayForget(p.Slot, &record.State) {
-			changes = appendForget(changes, f.key, &record.State, protocol.ReplicaEmpty)
+		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.MayForget(p.Slot, &record.State) &&
+			!mutation.IsDisabled("abandoned markers are removed") {
+			changes = r.appendForget(changes, f.key, &record.State, protocol.ReplicaEmpty)
 			r.progress.AbandonedMarkers++
 		}
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -49,7 +50,7 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 		default:
 			reclaimed = reclaimed.Max(read.GetAbsentReclaimed())
 			if local.State.Marker != nil && local.State.ID.Version.Timestamp.Compare(read.GetAbsentReclaimed()) <= 0 {
-				changes = appendForget(changes, key, &local.State, abstention)
+				changes = r.appendForget(changes, key, &local.State, abstention)
 				continue
 			}
 		}
@@ -68,8 +69,14 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 
 // appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
 // of data like any other, so the server abstains first.
-func appendForget(changes []Change, key string, state *protocol.State, abstention protocol.ReplicaState) []Change {
-	return append(changes, newAbstention(key, abstention), Change{key, protocol.Mutation{Kind: protocol.MutationForget, State: *state}})
+func (r *Recovery) appendForget(changes []Change, key string, state *protocol.State, abstention protocol.ReplicaState) []Change {
+	return append(changes, newAbstention(key, abstention), r.newMarkerRemoval(key, state))
+}
+
+// newMarkerRemoval leaves the fragments to their own evidence, because a write-back of another server's marker may be
+// counting them. Version 1 has no record for that.
+func (r *Recovery) newMarkerRemoval(key string, state *protocol.State) Change {
+	return Change{key, protocol.Mutation{Kind: protocol.MutationForget, State: *state, KeepsFragments: r.host.GetClusterVersion() >= format.Version2}}
 }
 
 // applyAbstentions applies changes. If one removes a marker, no abstention ends before the settle time.

@@ -22,7 +22,7 @@ func AnswerScan(host LocalHost, request *protocol.ScanRequest) *protocol.ScanRep
 }
 
 func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
-	if err := adoptAssignment(host, &request.Assignment); err != nil {
+	if err := AdoptAssignment(host, &request.Assignment); err != nil {
 		return err
 	}
 	// The sender learns the outcome of each change from the entries.
@@ -35,23 +35,19 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	before := host.GetPartition()
 	reply.Position, reply.Rebuilding = host.GetPosition(), host.IsRebuilding()
 	cursor := host.ResolvePosition(request.Cursor)
-	if before.IsHolder {
-		if err := listEntries(host, request, cursor, reply); err != nil {
-			return err
-		}
+	if err := listEntries(host, request, cursor, &entryPage{reply: reply, hasJoinEpochs: !before.IsHolder}); err != nil {
+		return err
 	}
 	// The replica state must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
 	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
 	reply.Reclaimed, reply.MissedTombstones = after.Reclaimed, cursor < after.ReclaimedSequence
-	if !before.IsHolder || !after.IsHolder {
-		reply.Status = protocol.StatusNotHolder
-	}
+	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch
 	return nil
 }
 
-func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, reply *protocol.ScanReply) error {
-	page := entryPage{reply: reply}
+func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, page *entryPage) error {
+	reply := page.reply
 	reply.Next = protocol.ScanResume{Phase: request.Phase, BacklogSequence: request.BacklogSequence, Cursor: protocol.Position{Boot: reply.Position.Boot, Sequence: cursor}}
 	if request.Phase == protocol.ScanKeys {
 		return page.addKeys(host, request.Keys)
@@ -71,8 +67,9 @@ func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, r
 
 // entryPage fills a reply up to its bounds.
 type entryPage struct {
-	reply *protocol.ScanReply
-	size  int
+	reply         *protocol.ScanReply
+	size          int
+	hasJoinEpochs bool
 }
 
 // isFull also marks the reply as incomplete.
@@ -126,6 +123,9 @@ func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []proto
 		Key: key, State: k.State, Confirmed: k.Confirmed, Complete: k.Complete, Abstention: k.Abstention,
 		Held: k.GetHeld(k.State.ID.Version.ID), Inventory: inventory,
 	})
+	if p.hasJoinEpochs {
+		p.reply.Entries[len(p.reply.Entries)-1].JoinEpoch = k.JoinEpoch
+	}
 	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
 }
 
@@ -154,17 +154,17 @@ func (s *scanReplies) getReplied() (replied protocol.SlotSet) {
 // scanNodes sends calls, and keeps only the replies with StatusOK, whose servers have stored the epoch
 // of p. If a reply has a newer epoch, it adopts that and fails, so all evidence that recovery uses
 // stems from the epoch of p.
-func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall) error {
+func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficient func() bool) error {
 	for i := range calls {
 		calls[i].Request.Partition, calls[i].Request.Assignment = r.partition, p.Assignment
 	}
-	r.host.Scan(calls)
+	r.host.Scan(calls, isSufficient)
 	for i := range calls {
 		reply := calls[i].Reply
 		if reply == nil {
 			continue
 		}
-		if err := adoptAssignment(r.host, &reply.Assignment); err != nil {
+		if err := AdoptAssignment(r.host, &reply.Assignment); err != nil {
 			return err
 		}
 		if reply.Assignment.Epoch != p.Assignment.Epoch {
@@ -183,7 +183,7 @@ func (r *Recovery) scanSlots(p *protocol.Partition, slots protocol.SlotSet, requ
 	for slot := range slots.All() {
 		calls = append(calls, ScanCall{Node: p.Assignment.Nodes[slot], Request: requests[slot]})
 	}
-	if err := r.scanNodes(p, calls); err != nil {
+	if err := r.scanNodes(p, calls, nil); err != nil {
 		return replies, err
 	}
 	for slot := range slots.All() {
@@ -195,4 +195,21 @@ func (r *Recovery) scanSlots(p *protocol.Partition, slots protocol.SlotSet, requ
 // probeSlots makes slots adopt the epoch of p, and returns their replica state.
 func (r *Recovery) probeSlots(p *protocol.Partition, slots protocol.SlotSet) (scanReplies, error) {
 	return r.scanSlots(p, slots, new([protocol.SlotCount]protocol.ScanRequest))
+}
+
+// newProbes returns one probe for each of nodes.
+func newProbes(nodes []protocol.NodeID) []ScanCall {
+	calls := make([]ScanCall, len(nodes))
+	for i, node := range nodes {
+		calls[i].Node = node
+	}
+	return calls
+}
+
+// AdoptAssignment durably adopts next, if it is news.
+func AdoptAssignment(host LocalHost, next *protocol.Assignment) error {
+	if p := host.GetPartition(); p.Adopt(host.GetNodeID(), next) == p {
+		return nil
+	}
+	return host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition { return p.Adopt(host.GetNodeID(), next) })
 }

@@ -10,3 +10,11 @@ type fieldTag uint8
 
 // takeField consumes tag and returns true if that field comes next. Finish rejects an unknown field.
 func (r *Reader) takeField(tag fieldTag) bool { return r.SkipByte(byte(tag)) }
+
+// appendFlagField appends a field without a value if isSet.
+func appendFlagField(buffer []byte, tag fieldTag, isSet bool) []byte {
+	if isSet {
+		return append(buffer, byte(tag))
+	}
+	return buffer
+}

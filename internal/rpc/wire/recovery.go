@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
@@ -54,6 +55,13 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 	return request, r.Finish()
 }
 
+// The optional fields of a scan reply. The last has one epoch for each entry, and the others no value.
+const (
+	scanReplyWasWitness fieldTag = iota + 1
+	scanReplyIsClean
+	scanReplyJoinEpochs
+)
+
 // AppendScanReply appends reply. A refusal ends after its assignment.
 func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	buffer = AppendInstant(append(buffer, byte(MessageRecoveryScanReply), byte(reply.Status)), reply.Clock)
@@ -66,6 +74,13 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Entries)))
 	for i := range reply.Entries {
 		buffer = appendScanEntry(buffer, &reply.Entries[i])
+	}
+	buffer = appendFlagField(appendFlagField(buffer, scanReplyWasWitness, reply.WasWitness), scanReplyIsClean, reply.IsClean)
+	if slices.ContainsFunc(reply.Entries, func(entry protocol.ScanEntry) bool { return entry.JoinEpoch != 0 }) {
+		buffer = append(buffer, byte(scanReplyJoinEpochs))
+		for i := range reply.Entries {
+			buffer = codec.AppendUvarint(buffer, uint64(reply.Entries[i].JoinEpoch))
+		}
 	}
 	return buffer
 }
@@ -85,6 +100,12 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 	}
 	for i := range reply.Entries {
 		r.readScanEntry(&reply.Entries[i])
+	}
+	reply.WasWitness, reply.IsClean = r.takeField(scanReplyWasWitness), r.takeField(scanReplyIsClean)
+	if r.takeField(scanReplyJoinEpochs) {
+		for i := range reply.Entries {
+			reply.Entries[i].JoinEpoch = r.readEpoch()
+		}
 	}
 	return reply, r.Finish()
 }
@@ -126,18 +147,4 @@ func AppendPosition(buffer []byte, position protocol.Position) []byte {
 // ReadPosition reverses AppendPosition.
 func (r *Reader) ReadPosition() protocol.Position {
 	return protocol.Position{Boot: protocol.BootID(r.ReadUint64()), Sequence: r.ReadUvarint()}
-}
-
-// AppendPartition appends a server's view of a partition, as its disk keeps it.
-func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
-	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
-	return codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
-}
-
-// ReadPartition reverses AppendPartition.
-func (r *Reader) ReadPartition() *protocol.Partition {
-	return &protocol.Partition{
-		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
-		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
-	}
 }

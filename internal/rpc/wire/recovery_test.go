@@ -10,18 +10,23 @@ import (
 
 var (
 	sampleAssignment = protocol.Assignment{Epoch: 3, Nodes: [protocol.SlotCount]protocol.NodeID{1, 1000, 13: 7}, Joining: 2}
-	sampleResume     = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
+	movedAssignment  = protocol.Assignment{Epoch: 3, Joining: 2, History: &protocol.HolderHistory{
+		FormerHolders: []protocol.NodeID{5, 300}, Predecessors: []protocol.Predecessor{{Node: 300, Slot: 1, LostEpoch: 3}},
+	}}
+	sampleResume = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
 )
 
 func FuzzScanRequest(f *testing.F) {
 	messageCodec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
 		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume},
+		&protocol.ScanRequest{Assignment: movedAssignment, Changes: []protocol.Request{{Kind: protocol.RequestConfirm, Assignment: &movedAssignment}}},
 		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Changes: sampleRequests[4:]})
 }
 
 func FuzzScanReply(f *testing.F) {
 	messageCodec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
 		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
+		&protocol.ScanReply{Assignment: movedAssignment, WasWitness: true, IsClean: true, Entries: []protocol.ScanEntry{{}, {JoinEpoch: 3}}},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
 			Reclaimed: protocol.NewDataTimestamp(9), MissedTombstones: true, More: true, Next: sampleResume,
@@ -49,8 +54,8 @@ func TestInvalidScansAreRejected(t *testing.T) {
 
 func TestPartitionRoundTrip(t *testing.T) {
 	expected := &protocol.Partition{
-		Assignment: sampleAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
-		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77,
+		Assignment: movedAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
+		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true,
 	}
 	reader := NewReader(AppendPartition(nil, expected))
 	require.Equal(t, expected, reader.ReadPartition())

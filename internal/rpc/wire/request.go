@@ -16,6 +16,7 @@ const (
 // The optional fields of a request.
 const (
 	requestNeedsWallClock fieldTag = iota + 1
+	requestAssignment
 )
 
 // AppendRequest appends the fields of request that belong to its kind.
@@ -40,6 +41,9 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	}
 	if request.NeedsWallClock {
 		buffer = append(buffer, byte(requestNeedsWallClock))
+	}
+	if request.Assignment != nil {
+		buffer = AppendAssignment(append(buffer, byte(requestAssignment)), request.Assignment)
 	}
 	return buffer
 }
@@ -87,6 +91,11 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 		r.Fail("request_kind=%d is unknown", request.Kind)
 	}
 	request.NeedsWallClock = r.takeField(requestNeedsWallClock)
+	if r.takeField(requestAssignment) {
+		if request.Assignment = new(r.ReadAssignment()); request.Assignment.Epoch == 0 {
+			r.Fail("assignment has epoch=0")
+		}
+	}
 	return key, r.Finish()
 }
 

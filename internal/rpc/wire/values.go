@@ -24,7 +24,7 @@ func (r *Reader) ReadSlotSet() protocol.SlotSet {
 
 // ReadStatus reads one byte that is a status.
 func (r *Reader) ReadStatus() protocol.Status {
-	return protocol.Status(r.ReadEnum("status", uint8(protocol.StatusFailed)))
+	return protocol.Status(r.ReadEnum("status", uint8(protocol.StatusCount-1)))
 }
 
 // ReadReplicaState reads one byte that is a replica state.
@@ -59,25 +59,6 @@ func AppendInstant(buffer []byte, instant protocol.Instant) []byte {
 // ReadInstant reverses AppendInstant.
 func (r *Reader) ReadInstant() protocol.Instant {
 	return protocol.Instant{Boot: protocol.BootID(r.ReadUint64()), Uptime: time.Duration(r.ReadUint64())}
-}
-
-// AppendAssignment appends the membership of a partition.
-func AppendAssignment(buffer []byte, assignment *protocol.Assignment) []byte {
-	buffer = codec.AppendUvarint(buffer, uint64(assignment.Epoch))
-	for _, node := range assignment.Nodes {
-		buffer = codec.AppendUvarint(buffer, uint64(node))
-	}
-	return AppendSlotSet(buffer, assignment.Joining)
-}
-
-// ReadAssignment reverses AppendAssignment.
-func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
-	assignment.Epoch = protocol.Epoch(r.ReadUvarint32())
-	for slot := range assignment.Nodes {
-		assignment.Nodes[slot] = protocol.NodeID(r.ReadUvarint32())
-	}
-	assignment.Joining = r.ReadSlotSet()
-	return assignment
 }
 
 // A StateID starts with one presence bit for the version and one for each register.

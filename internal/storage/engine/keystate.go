@@ -16,6 +16,7 @@ const (
 	stateHasMarker = 1 << iota
 	stateIsDeleted
 	stateIsComplete
+	stateHasJoinEpoch
 )
 
 // damagedUptimeFlag is set in the landing uptime of a damaged fragment. A release without the flag
@@ -27,8 +28,12 @@ const damagedUptimeFlag = 1 << 62
 func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, summary *keySummary) []byte {
 	id, marker, attributes := &state.State.ID, state.State.Marker, ""
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
-	flags := packFlag(marker != nil, stateHasMarker) | packFlag(marker != nil && marker.Deleted, stateIsDeleted) | packFlag(state.Complete, stateIsComplete)
+	flags := packFlag(marker != nil, stateHasMarker) | packFlag(marker != nil && marker.Deleted, stateIsDeleted) | packFlag(state.Complete, stateIsComplete) |
+		packFlag(state.JoinEpoch != 0, stateHasJoinEpoch)
 	buffer = diskformat.AppendConfirmed(diskformat.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
+	if state.JoinEpoch != 0 {
+		buffer = codec.AppendUvarint(buffer, uint64(state.JoinEpoch))
+	}
 	if state.State.IsLive() {
 		buffer, attributes = appendLiveMarker(buffer, boots, marker), marker.Attributes
 	}
@@ -92,6 +97,9 @@ func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) 
 	flags := reader.ReadUint8()
 	state.Complete, state.Abstention, *id = flags&stateIsComplete != 0, reader.ReadReplicaState(), reader.ReadStateID()
 	state.Confirmed, state.State.Marker = reader.ReadConfirmed(id), nil
+	if state.JoinEpoch = 0; flags&stateHasJoinEpoch != 0 {
+		state.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
+	}
 	if flags&stateHasMarker != 0 {
 		if b.marker == nil {
 			b.marker = new(protocol.Marker)

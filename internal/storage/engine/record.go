@@ -158,7 +158,9 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	switch m.Kind {
 	case protocol.MutationCommit:
-		return diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID)
+		if buffer = diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID); m.JoinEpoch != 0 {
+			return codec.AppendUvarint(buffer, uint64(m.JoinEpoch))
+		}
 	case protocol.MutationConfirm:
 		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
 	case protocol.MutationDropFragment:
@@ -168,7 +170,9 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
-		return diskformat.AppendStateID(buffer, &m.State.ID)
+		if buffer = diskformat.AppendStateID(buffer, &m.State.ID); m.KeepsFragments {
+			return codec.AppendBool(buffer, true)
+		}
 	}
 	return buffer
 }
@@ -177,7 +181,9 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 	switch m.Kind = protocol.MutationKind(reader.ReadUint8()); m.Kind {
 	case protocol.MutationCommit:
 		m.State = reader.ReadState()
-		m.Confirmed = reader.ReadConfirmed(&m.State.ID)
+		if m.Confirmed = reader.ReadConfirmed(&m.State.ID); reader.Len() != 0 {
+			m.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
+		}
 	case protocol.MutationConfirm:
 		m.Confirmed, m.Complete, m.Home = reader.ReadStateID(), reader.ReadBool(), reader.ReadSlot()
 	case protocol.MutationDropFragment:
@@ -188,6 +194,7 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 		m.Abstention = reader.ReadReplicaState()
 	case protocol.MutationForget:
 		m.State.ID = reader.ReadStateID()
+		m.KeepsFragments = reader.Len() != 0 && reader.ReadBool()
 	default:
 		reader.Fail("unknown mutation_kind=%d", m.Kind)
 	}

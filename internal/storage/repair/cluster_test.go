@@ -56,6 +56,8 @@ type fakeControl struct {
 	// unstarted holds the initial servers that have never run.
 	unstarted   map[protocol.NodeID]bool
 	subscribers map[chan struct{}]bool
+	// down holds the servers that the planner takes as not responding.
+	down map[protocol.NodeID]bool
 }
 
 func (c *fakeControl) GetMap() *placement.Map {
@@ -110,12 +112,21 @@ func (c *fakeControl) ReportCopied(_ context.Context, node protocol.NodeID, part
 	return nil
 }
 
+func (c *fakeControl) ReportClean(_ context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error {
+	c.change(func(m *placement.Map, _ *control.Settings) {
+		for _, report := range partitions {
+			m.MarkClean(node, report.Partition, report.Epoch)
+		}
+	})
+	return nil
+}
+
 func (c *fakeControl) change(update func(*placement.Map, *control.Settings)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := c.clusterMap.Clone()
 	update(next, &c.settings)
-	next.Advance(nil)
+	next.Advance(c.down)
 	next.Version++
 	c.clusterMap = next
 	for changes := range c.subscribers {
@@ -215,7 +226,7 @@ func (c *testCluster) start(servers ...*testServer) {
 	for _, s := range servers {
 		server, err := storage.Open(storage.Config{
 			Identity: storage.Identity{ClusterID: "test", Node: s.node.ID}, PartitionCount: len(c.control.GetMap().Partitions), Faults: s.faults,
-			Store: engine.Options{Directory: storePath, FS: s.disk, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, GracePeriod: c.timing.GetGracePeriod()},
+			Store: engine.Options{Directory: storePath, FS: s.disk, InitialFormat: c.control.GetMap().ClusterVersion, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, GracePeriod: c.timing.GetGracePeriod()},
 		})
 		require.NoError(c.t, err)
 		s.server, s.client = server, rpc.NewClient(rpc.ClientConfig{Name: s.node.Name, Credentials: c.credentials, Faults: s.faults})
@@ -314,7 +325,7 @@ func (c *testCluster) waitForRepair() {
 	c.t.Helper()
 	c.waitUntil(func(t require.TestingT) {
 		clusterMap := c.control.GetMap()
-		require.Zero(t, len(clusterMap.Moves)+clusterMap.CountJoiningSlots())
+		require.Zero(t, len(clusterMap.Moves)+clusterMap.CountJoiningSlots()+clusterMap.CountFormerHolders())
 		for _, s := range c.servers {
 			if s.service != nil {
 				status := s.service.GetStatus()

@@ -78,7 +78,7 @@ func TestRepairYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 			}
 			recordScans(s, probeRequest, 1, 0, 0)
 			recordScans(s, test.request, 200, test.lateCount, test.latency)
-			_, err := s.runStep(steps, 0, func() recovery.Progress {
+			_, err := s.runStep(t.Context(), steps, 0, func() recovery.Progress {
 				time.Sleep(test.stepDuration)
 				return recovery.Progress{}
 			})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/engine"
@@ -23,6 +24,10 @@ func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.servic
 
 func (w *worker) GetCursor(peer protocol.NodeID) protocol.Position {
 	return (*w.service.cursors.Load())[peer]
+}
+
+func (w *worker) GetClusterVersion() format.Version {
+	return min(w.service.Control.GetMap().ClusterVersion, w.service.store.GetFormat())
 }
 
 func (w *worker) GetMove() (protocol.Slot, bool) {
@@ -98,21 +103,6 @@ func (w *worker) Execute(requests []protocol.Request) error {
 	return group.wait()
 }
 
-// submitInEpoch calls submit, which must not wait for the disk, unless the server has left epoch. It
-// excludes UpdatePartition, so the submitted changes precede a later epoch in the log.
-func (w *worker) submitInEpoch(epoch protocol.Epoch, submit func() error) error {
-	w.updateMutex.Lock()
-	defer w.updateMutex.Unlock()
-	if err := w.GetPartition().CheckEpoch(epoch); err != nil {
-		return err
-	}
-	return submit()
-}
-
-func (w *worker) DropPartition(epoch protocol.Epoch) error {
-	return w.service.store.DropPartition(w.service.ctx, w.id, func(submit func() error) error { return w.submitInEpoch(epoch, submit) })
-}
-
 // Apply submits a second change of a key only once the first is durable, because a failed change
 // does not fail those behind it.
 func (w *worker) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
@@ -129,7 +119,7 @@ func (w *worker) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
 			submitted[change.Key] = true
 			group.pending.Add(1)
 			submit := func() error { return w.service.store.Submit(change.Key, w.id, &change.Mutation, nil, &group) }
-			if err := w.submitInEpoch(epoch, submit); err != nil {
+			if err := w.service.Server.SubmitInEpoch(w.id, epoch, submit); err != nil {
 				group.Complete(nil, err)
 			}
 		}

@@ -21,8 +21,7 @@ func TestRecoveryRemovesNothingInALaterEpoch(t *testing.T) {
 
 	forget := []recovery.Change{{Key: "b/tile", Mutation: protocol.Mutation{Kind: protocol.MutationForget, State: stored.State}}}
 	require.ErrorContains(t, w.Apply(next.Epoch-1, forget), "epoch")
-	require.ErrorContains(t, w.DropPartition(next.Epoch-1), "epoch")
 	require.Equal(t, stored, getState(t, s, "b/tile"))
-	require.NoError(t, w.DropPartition(next.Epoch))
+	require.NoError(t, w.Apply(next.Epoch, forget))
 	require.Zero(t, countKeys(s))
 }

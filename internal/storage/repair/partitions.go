@@ -9,9 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/control"
+	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
 )
@@ -19,8 +20,6 @@ import (
 // Named records of the store. Each value starts with recordFormat.
 const (
 	partitionRecordPrefix = "partition/"
-	// previousHolderRecordPrefix names, by partition, the node from which the server took over its slot.
-	previousHolderRecordPrefix = "previous-holder/"
 	// startedRecord says that the directory has asked whether it is part of a new cluster.
 	startedRecord = "started"
 	cursorsRecord = "cursors"
@@ -100,6 +99,12 @@ func (s *Service) createFirstPartitions(ctx context.Context) error {
 
 // storePartition makes view durable, and then publishes it.
 func (s *Service) storePartition(id protocol.PartitionID, view *protocol.Partition) error {
+	if view.Assignment.History != nil || view.IgnoresCursors {
+		// A server that was down during the activation can hear from a peer before it gets the map.
+		if err := s.store.GetFormat().Require(format.Version2, "a change of holder"); err != nil {
+			return fmt.Errorf("store partition %d: %w", id, err)
+		}
+	}
 	if err := s.putRecord(partitionRecordPrefix+strconv.FormatUint(uint64(id), 10), wire.AppendPartition(nil, view)); err != nil {
 		return fmt.Errorf("store partition %d: %w", id, err)
 	}
@@ -121,9 +126,6 @@ func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Part
 	if view == current {
 		return nil
 	}
-	if err := w.recordPreviousHolder(current, view); err != nil {
-		return err
-	}
 	if err := s.storePartition(w.id, view); err != nil {
 		return err
 	}
@@ -132,6 +134,9 @@ func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Part
 	}
 	if view.IsVoter() && !current.IsVoter() {
 		s.recordVoter()
+	}
+	if view.AwaitsJoin() {
+		w.interruptWaits()
 	}
 	w.wake()
 	return nil
@@ -179,9 +184,7 @@ func (s *Service) adoptMap() (isAdopted bool) {
 		view := s.Server.GetPartition(id)
 		_, isHolder := assignment.FindSlot(s.Node)
 		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination) && view.Adopt(s.Node, assignment) != view {
-			writes.Go(func() error {
-				return s.getWorker(id).UpdatePartition(func(p *protocol.Partition) *protocol.Partition { return p.Adopt(s.Node, assignment) })
-			})
+			writes.Go(func() error { return recovery.AdoptAssignment(s.getWorker(id), assignment) })
 		}
 	}
 	if err := writes.Wait(); err != nil {
@@ -198,6 +201,15 @@ func (s *Service) adoptMap() (isAdopted bool) {
 	return true
 }
 
+// startAdoption adopts, in the background, the assignment that a request has carried.
+func (s *Service) startAdoption(id protocol.PartitionID, assignment *protocol.Assignment) {
+	s.startTask(func() {
+		if err := recovery.AdoptAssignment(s.getWorker(id), assignment); err != nil {
+			s.recordFailure(fmt.Sprintf("adoption of epoch %d", assignment.Epoch), err)
+		}
+	})
+}
+
 // findMoves returns the slots that clusterMap plans to move to node.
 func findMoves(clusterMap *placement.Map, node protocol.NodeID) map[protocol.PartitionID]protocol.Slot {
 	moves := make(map[protocol.PartitionID]protocol.Slot)
@@ -207,57 +219,4 @@ func findMoves(clusterMap *placement.Map, node protocol.NodeID) map[protocol.Par
 		}
 	}
 	return moves
-}
-
-// sendReports tells the control plane about finished joins and copies until the map shows them.
-func (s *Service) sendReports() {
-	for {
-		select {
-		case <-s.reportsDue:
-		case <-s.ctx.Done():
-			return
-		}
-		// The delay batches the partitions that finish together, and spaces the repetitions.
-		for s.waitFor(nil, s.Timing.GetRecoveryInterval()/2) {
-			joined, copied := s.findUnreported()
-			if len(joined)+len(copied) == 0 {
-				break
-			}
-			s.sendReport(s.Control.ReportJoined, joined)
-			s.sendReport(s.Control.ReportCopied, copied)
-			s.waitFor(s.reportsDue, s.Timing.Deadline)
-		}
-	}
-}
-
-func (s *Service) sendReport(report func(context.Context, protocol.NodeID, []control.PartitionEpoch) error, partitions []control.PartitionEpoch) {
-	if len(partitions) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, s.Timing.Deadline)
-	defer cancel()
-	if err := report(ctx, s.Node, partitions); err != nil {
-		s.recordFailure("a report to the control plane", err)
-	}
-}
-
-// findUnreported returns the finished joins and copies that the map does not show.
-func (s *Service) findUnreported() (joined, copied []control.PartitionEpoch) {
-	clusterMap := s.Control.GetMap()
-	isCopying := make(map[protocol.PartitionID]bool)
-	for _, move := range clusterMap.Moves {
-		isCopying[move.Partition] = move.Destination == s.Node && !move.Copied
-	}
-	for id, progress := range s.listProgress {
-		assignment, report := &clusterMap.Partitions[id], control.PartitionEpoch{Partition: id, Epoch: progress.Epoch}
-		slot, isHolder := assignment.FindSlot(s.Node)
-		switch {
-		case assignment.Epoch != progress.Epoch:
-		case progress.Joined && isHolder && assignment.Joining.Contains(slot):
-			joined = append(joined, report)
-		case progress.Copied && isCopying[id]:
-			copied = append(copied, report)
-		}
-	}
-	return joined, copied
 }

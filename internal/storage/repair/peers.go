@@ -54,7 +54,7 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 }
 
 // Scan implements recovery.Host.
-func (w *worker) Scan(calls []recovery.ScanCall) {
+func (w *worker) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	s := w.service
 	outcomes := make(chan scanOutcome, len(calls))
 	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
@@ -79,7 +79,7 @@ func (w *worker) Scan(calls []recovery.ScanCall) {
 	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
 	timeout := time.After(s.Timing.GetReplyTimeout())
 	latencies := make([]time.Duration, 0, protocol.SlotCount)
-	for outstandingCount > 0 {
+	for outstandingCount > 0 && (isSufficient == nil || !isSufficient()) {
 		select {
 		case outcome := <-outcomes:
 			calls[outcome.index].Reply, outstanding[outcome.index] = outcome.reply, nil

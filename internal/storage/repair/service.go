@@ -1,5 +1,5 @@
 // Package repair runs the background work of a storage server: catch-up, repair, collection,
-// membership changes and scrub. Package protocol makes every decision; this package supplies the
+// membership changes and scrub. Package recovery makes every decision; this package supplies the
 // disk, the network, the clock and the pace. docs/recovery.md describes the behaviour.
 package repair
 
@@ -62,6 +62,7 @@ type Control interface {
 	ClaimFirstStart(ctx context.Context, node protocol.NodeID) (bool, error)
 	ReportJoined(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
 	ReportCopied(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
+	ReportClean(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
 }
 
 // Config configures a Service. All fields are required.
@@ -144,6 +145,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Server.RegisterHandler(wire.MessageRecoveryScan, rpc.HandlerFunc(s.handleScan))
 	s.Server.RegisterHandler(wire.MessageHealth, newHealthReporter(s))
+	s.Server.HoldJoiningRequests(s.Timing.GetJoinWait(), s.startAdoption)
 	s.recordHistory()
 	changes, unsubscribe := s.Control.Subscribe()
 	isAdopted := s.adoptMap()

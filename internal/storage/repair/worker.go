@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync"
@@ -24,7 +25,7 @@ type worker struct {
 	id       protocol.PartitionID
 	recovery *recovery.Recovery
 	changed  chan struct{}
-	// updateMutex serializes UpdatePartition and submitInEpoch.
+	// updateMutex serializes UpdatePartition.
 	updateMutex sync.Mutex
 	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
 	defectExpiry atomic.Int64
@@ -33,6 +34,8 @@ type worker struct {
 	mutex     sync.Mutex
 	isRunning bool
 	progress  recovery.Progress
+	// cancelWaits ends the waits for the pacer and the semaphores around the present step.
+	cancelWaits context.CancelFunc
 }
 
 // getWorker returns the worker of a partition of the map.
@@ -75,22 +78,50 @@ func (w *worker) getOffset(period time.Duration) time.Duration {
 }
 
 func (w *worker) run(delay time.Duration) {
-	for w.service.waitFor(w.changed, delay) {
-		progress, err := w.takeStep()
-		if err != nil || w.recordProgress(&progress) {
-			return
-		}
-		if w.service.pacer.wait(w.service.ctx, progress.ExaminedKeys*inventoryQueryCost) != nil {
-			return
-		}
-		delay = progress.Wait
+	for isIdle := false; !isIdle && w.service.waitFor(w.changed, delay); {
+		delay, isIdle = w.takePacedStep()
 	}
 }
 
-// takeStep fails only when the service closes. Catch-up has a semaphore of its own, so that paced
-// rebuilds never delay a vote.
-func (w *worker) takeStep() (recovery.Progress, error) {
+func (w *worker) takePacedStep() (delay time.Duration, isIdle bool) {
+	ctx, cancel := context.WithCancel(w.service.ctx)
+	defer cancel()
+	w.mutex.Lock()
+	w.cancelWaits = cancel
+	w.mutex.Unlock()
+	progress, err := w.takeStep(ctx)
+	if err != nil {
+		return 0, false
+	}
+	if isIdle = w.recordProgress(&progress); !isIdle {
+		_ = w.service.pacer.wait(ctx, progress.ExaminedKeys*inventoryQueryCost) // It fails only when ctx ends.
+	}
+	return progress.Wait, isIdle
+}
+
+// interruptWaits makes a worker that waits for its turn look at the partition again.
+func (w *worker) interruptWaits() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.cancelWaits != nil {
+		w.cancelWaits()
+	}
+}
+
+// takeStep fails only when ctx ends. Catch-up has a semaphore of its own, so that paced rebuilds never
+// delay a vote. A join needs none, because requests are waiting for it.
+func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
+	step := func() recovery.Progress {
+		select {
+		case <-w.changed:
+		default:
+		}
+		return w.recovery.Step()
+	}
 	s, view := w.service, w.GetPartition()
+	if view.AwaitsJoin() {
+		return step(), nil
+	}
 	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
 	if view != nil && view.IsHolder && !view.IsVoter() {
 		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, w.getOffset(s.Timing.Deadline)-elapsed) {
@@ -101,24 +132,18 @@ func (w *worker) takeStep() (recovery.Progress, error) {
 			priority = 1
 		}
 	} else if !view.IsVoter() {
-		priority = protocol.SlotCount // A planned move adds no redundancy.
+		priority = protocol.SlotCount // A copy or a drop adds no redundancy.
 	} else if !s.waitForCatchUpSteps() {
 		return recovery.Progress{}, s.ctx.Err()
 	}
-	return s.runStep(steps, priority, func() recovery.Progress {
-		select {
-		case <-w.changed:
-		default:
-		}
-		return w.finishHandover(w.recovery.Step())
-	})
+	return s.runStep(ctx, steps, priority, step)
 }
 
 // runStep calls step under the semaphore steps. A repair step keeps the semaphore for the slowdown
 // times its duration, so that each partition gets fewer and larger passes, which cost less per key.
 // Catch-up does not yield, because clients need its votes.
-func (s *Service) runStep(steps *prioritySemaphore, priority int, step func() recovery.Progress) (recovery.Progress, error) {
-	if err := steps.acquire(s.ctx, priority); err != nil {
+func (s *Service) runStep(ctx context.Context, steps *prioritySemaphore, priority int, step func() recovery.Progress) (recovery.Progress, error) {
+	if err := steps.acquire(ctx, priority); err != nil {
 		return recovery.Progress{}, err
 	}
 	var pause time.Duration
@@ -156,7 +181,7 @@ func (w *worker) recordProgress(progress *recovery.Progress) (isIdle bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := &w.progress
-	if progress.Joined != previous.Joined || progress.Copied != previous.Copied || progress.Epoch != previous.Epoch {
+	if progress.Joined != previous.Joined || progress.Copied != previous.Copied || progress.Clean != previous.Clean || progress.Epoch != previous.Epoch {
 		defer signal(s.reportsDue)
 	}
 	w.progress = *progress
@@ -177,6 +202,9 @@ func (w *worker) observeChange(state *protocol.KeyState) {
 func (w *worker) IsRebuilding() bool {
 	return w.getProgress().Rebuilding || int64(w.Now().Uptime) < w.defectExpiry.Load()
 }
+
+// GetCleanEpoch implements recovery.LocalHost.
+func (w *worker) GetCleanEpoch() protocol.Epoch { return w.getProgress().CleanEpoch }
 
 func (w *worker) getProgress() recovery.Progress {
 	w.mutex.Lock()

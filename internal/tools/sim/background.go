@@ -27,12 +27,12 @@ func (s *server) runRecovery(t *task) {
 		if immediateCount++; progress.Wait > 0 || progress.Idle {
 			immediateCount = 0
 		}
-		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied {
+		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied && !progress.Clean {
 			s.parkRecovery(t)
 		} else if progress.Idle {
-			t.sleep(&s.process, timing.GetRecoveryInterval())
+			s.delayRecovery(t, timing.GetRecoveryInterval())
 		} else {
-			t.sleep(&s.process, progress.Wait+50*time.Microsecond)
+			s.delayRecovery(t, progress.Wait+50*time.Microsecond)
 		}
 	}
 	c.fail(CheckProgress, "%v took %d recovery steps without a wait", s, maxImmediateSteps)
@@ -44,6 +44,39 @@ func (s *server) parkRecovery(t *task) {
 	t.block()
 }
 
+// delayRecovery returns after delay, or after wakeRecovery.
+func (s *server) delayRecovery(t *task, delay time.Duration) {
+	hasResumed := false
+	s.endDelay = func() {
+		if !hasResumed {
+			hasResumed = true
+			t.resume()
+		}
+	}
+	s.startTimer(delay, s.endDelay)
+	t.block()
+}
+
+// wakeRecovery makes a waiting recovery task take its next step at once.
+func (s *server) wakeRecovery() {
+	if s.isUp {
+		s.startTimer(0, func() {
+			if s.parkedTask != nil {
+				s.unparkRecovery()
+			} else if s.endDelay != nil {
+				s.endDelay()
+			}
+		})
+	}
+}
+
+func (s *server) unparkRecovery() {
+	if t := s.parkedTask; t != nil {
+		s.parkedTask = nil
+		t.resume()
+	}
+}
+
 // notifyChange wakes the recovery task, and makes sure that the change history gets a sample.
 func (s *server) notifyChange() {
 	if s.changeCount++; s.isTickPending || !s.isUp {
@@ -53,10 +86,7 @@ func (s *server) notifyChange() {
 	s.startTimer(s.cluster.drawDuration(0, timing.GetRecoveryInterval()), func() {
 		s.isTickPending = false
 		s.changeHistory.Record(s.sequence, s.getUptime(), timing.ReclaimAge)
-		if t := s.parkedTask; t != nil {
-			s.parkedTask = nil
-			t.resume()
-		}
+		s.unparkRecovery()
 	})
 }
 
@@ -73,12 +103,12 @@ func (s *server) recordProgress(progress *recovery.Progress) {
 	if progress.Err != nil {
 		c.log("%v recovery step failed: %v", s, progress.Err)
 	}
-	s.isRebuilding = progress.Rebuilding
+	s.isRebuilding, s.cleanEpoch = progress.Rebuilding, progress.CleanEpoch
 	s.updateLostData()
 	c.counters.addIf(progress.AbandonedFragments > 0, "collection: dropped abandoned fragments")
 	c.counters.addIf(progress.AbandonedMarkers > 0, "collection: dropped abandoned markers")
 	c.counters.addIf(progress.ReclaimedTombstones > 0, "collection: reclaimed tombstones")
-	if progress.Joined || progress.Copied {
+	if progress.Joined || progress.Copied || progress.Clean {
 		report := *progress
 		c.schedule(c.drawMapDelay(), func() { c.handleReport(s, &report) })
 	}

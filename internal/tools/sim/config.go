@@ -135,7 +135,6 @@ func drawConfig(random *rand.Rand) config {
 	case 5:
 		c.focusOnDamage(random)
 	}
-	c.omitReplacements()
 	return c
 }
 

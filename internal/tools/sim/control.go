@@ -52,7 +52,7 @@ func (c *cluster) drawMapDelay() time.Duration {
 // updateMap is the only way in which the map changes. Every process gets the result, with independent delays.
 func (c *cluster) updateMap(update func(m *placement.Map)) {
 	m := c.clusterMap.Clone()
-	if update(m); m.HasSameContent(c.clusterMap) || !c.tryLoseHolders(m) {
+	if update(m); m.HasSameContent(c.clusterMap) {
 		return
 	}
 	m.Version++
@@ -109,6 +109,7 @@ func (s *server) fetchMap() {
 			}
 			s.publishPartition(s.disk.partition.Adopt(s.node, &assignment))
 			s.notifyChange()
+			s.wakeRecovery()
 		}})
 	})
 }
@@ -168,6 +169,9 @@ func (c *cluster) handleReport(s *server, report *recovery.Progress) {
 	c.updateMap(func(m *placement.Map) {
 		if report.Joined {
 			m.MarkJoined(s.node, 0, report.Epoch)
+		}
+		if report.Clean {
+			m.MarkClean(s.node, 0, report.Epoch)
 		}
 		if report.Copied {
 			m.MarkCopied(s.node, 0, report.Epoch)

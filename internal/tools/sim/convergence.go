@@ -89,11 +89,14 @@ func (c *cluster) checkConvergence() {
 
 // findDifference describes a way in which the cluster is not fully repaired, or returns "".
 func (c *cluster) findDifference() string {
-	if c.assignment.Joining != 0 || c.move != (move{}) {
+	if c.assignment.History != nil || c.move != (move{}) {
 		return "the map is still changing: " + formatMap(c.clusterMap)
 	}
 	for _, s := range c.servers {
 		slot, isHolder := c.assignment.FindSlot(s.node)
+		if s.isDestroyed && !isHolder {
+			continue
+		}
 		if isHolder && !s.isCaughtUp() {
 			return fmt.Sprintf("%v has not caught up", s)
 		}

@@ -220,10 +220,12 @@ func TestFormerHolderCannotCompleteQuorum(t *testing.T) {
 		lost := s.hold(commitsTo(span(10, 13)))
 		v2 := s.begin(0, requestPut)
 		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+		s.servers[14].crash(false) // It would join at once, and then be the tenth.
 		s.settle()
 		late.release()
 		lost.discard()
 		s.requireOutcome(v2, outcomeRefused)
+		s.servers[14].restart()
 		s.requireConvergence()
 	})
 }

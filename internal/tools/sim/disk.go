@@ -71,7 +71,11 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 		if c.trace != nil {
 			c.log("%v is %s", s, formatPartition(partition))
 		}
+		if s.disk.partition == nil || !partition.Assignment.Equal(s.disk.partition.Assignment) {
+			s.wakeRecovery()
+		}
 		s.editDisk().partition = partition
+		s.releaseHeldCalls()
 		s.updateLostData()
 		for _, k := range c.keys {
 			if !k.committed.IsZero() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 )
@@ -23,6 +24,8 @@ func (h host) GetNodeID() protocol.NodeID        { return h.node }
 func (h host) Now() protocol.Instant             { return h.getInstant() }
 func (h host) GetPartition() *protocol.Partition { return h.disk.partition }
 func (h host) IsRebuilding() bool                { return h.isRebuilding }
+func (h host) GetCleanEpoch() protocol.Epoch     { return h.cleanEpoch }
+func (h host) GetClusterVersion() format.Version { return h.cluster.clusterMap.ClusterVersion }
 
 func (h host) GetPosition() protocol.Position { return h.getPosition() }
 
@@ -112,23 +115,6 @@ func (s *server) checkEpoch(epoch protocol.Epoch) error {
 	return err
 }
 
-func (h host) DropPartition(epoch protocol.Epoch) error {
-	var epochErr error
-	err := h.write(func() {
-		if epochErr = h.checkEpoch(epoch); epochErr != nil {
-			return
-		}
-		for _, k := range h.cluster.keys {
-			if !h.records[k.index].IsEmpty() {
-				h.cluster.log("%v drops %s with its former slot", h.server, k.name)
-				h.cluster.counters.add("membership: former holder dropped a key")
-				h.changeRecord(k, protocol.KeyState{}, true)
-			}
-		}
-	})
-	return errors.Join(err, epochErr)
-}
-
 func (h host) GetKey(name string) (protocol.KeyState, error) {
 	return h.records[h.cluster.getKey(name).index].KeyState, nil
 }
@@ -159,15 +145,18 @@ func (h host) listRecords(limit int, matches func(*record) bool) (records []prot
 	return records[:min(limit, len(records))], len(records) > limit, nil
 }
 
-func (h host) Scan(calls []recovery.ScanCall) {
+func (h host) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	group := &waitGroup{task: h.task, pendingCount: len(calls)}
 	if onScan := h.cluster.onScan; onScan != nil {
 		onScan(h.server)
 	}
 	isResolved, incarnation := make([]bool, len(calls)), h.incarnation
 	resolve := func(index int, reply *protocol.ScanReply) {
-		if h.incarnation == incarnation && !isResolved[index] {
+		if h.incarnation == incarnation && !isResolved[index] && group.pendingCount > 0 {
 			isResolved[index], calls[index].Reply = true, reply
+			if isSufficient != nil && isSufficient() {
+				group.pendingCount = 1
+			}
 			group.markDone()
 		}
 	}

@@ -34,7 +34,10 @@ func TestCopyKeepsFragmentOfEarlierAssignmentPeriod(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
 				former := s.removeHolder(1)
+				// A predecessor copies nothing, so the join has to end first. The planned move stops the drop.
 				s.planMove(3, former)
+				s.waitUntil("the new holder votes", s.servers[14].isCaughtUp)
+				s.updateMap(func(m *placement.Map) { m.MarkJoined(s.servers[14].node, 0, s.assignment.Epoch) })
 				s.waitUntil("the fragment is copied", func() bool { return former.getHeld(s.v1).Contains(3) })
 				s.config.maxMapDelay = mapDelay
 				require.True(s.t, s.tryChangeHolder(1, former))

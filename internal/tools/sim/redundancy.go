@@ -56,7 +56,7 @@ func (c *cluster) checkRedundancy(k *key, cause string) {
 	var buffer [stripeCount][maxServerCount]protocol.SlotSet
 	for _, s := range c.servers {
 		for stripe, indexes := range c.findChunks(&s.records[k.index].KeyState, put.version.ID) {
-			if indexes != 0 && slices.Contains(c.assignment.Nodes[:], s.node) {
+			if indexes != 0 && c.assignment.IsListed(s.node) {
 				buffer[stripe][s.index] = indexes
 			}
 		}

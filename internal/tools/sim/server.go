@@ -41,12 +41,16 @@ type memory struct {
 	stepStarted time.Duration
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
+	// held holds the calls that wait for a join.
+	held []*call
 
 	knownMapVersion uint64
 
 	changeHistory               recovery.ChangeHistory
 	changeCount                 int
 	isRebuilding, isTickPending bool
+	cleanEpoch                  protocol.Epoch
+	endDelay                    func()
 	parkedTask                  *task
 }
 
@@ -100,7 +104,7 @@ func (s *server) crash(isSilent bool) {
 	s.halt(isSilent)
 	s.loseUnsyncedChanges()
 	c.wakeController()
-	for _, call := range s.waiting {
+	for _, call := range slices.Concat(s.waiting, s.held) {
 		if !isSilent {
 			c.schedule(c.config.baseLatency, call.refuse)
 		}
@@ -128,6 +132,32 @@ func (s *server) admitRequest(request *protocol.Request) protocol.Status {
 }
 
 func (s *server) handleRequest(call *call) {
+	if !s.disk.partition.MustHold(&call.request) {
+		s.executeRequest(call)
+		return
+	}
+	s.cluster.counters.add("membership: held a request during a join")
+	s.held = append(s.held, call)
+	s.startTimer(timing.GetJoinWait(), func() { s.executeHeld(call) })
+	s.cluster.startTask(func(t *task) { _ = recovery.AdoptAssignment(host{s, t}, call.request.Assignment) })
+}
+
+func (s *server) releaseHeldCalls() {
+	for _, call := range s.held {
+		if s.isUp && !s.disk.partition.MustHold(&call.request) {
+			s.startTimer(0, func() { s.executeHeld(call) })
+		}
+	}
+}
+
+func (s *server) executeHeld(call *call) {
+	if index := slices.Index(s.held, call); index >= 0 {
+		s.held = slices.Delete(s.held, index, index+1)
+		s.executeRequest(call)
+	}
+}
+
+func (s *server) executeRequest(call *call) {
 	request, k := &call.request, call.driver.key
 	status := s.admitRequest(request)
 	switch {

@@ -41,10 +41,8 @@ func TestSeedsPass(t *testing.T) {
 		"membership: operation followed a new epoch", "write: committed a multipart part",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
-	for kind, f := range faults {
-		if kind != faultDestroyedServer && kind != faultRetiredServers {
-			expected = append(expected, f.name)
-		}
+	for _, f := range faults {
+		expected = append(expected, f.name)
 	}
 	for _, name := range expected {
 		require.Positive(t, summary.Counters[name], name)

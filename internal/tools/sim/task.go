@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"iter"
-	"time"
 )
 
 // errRunEnded unwinds a task that is still blocked at the end of a run.
@@ -56,11 +55,6 @@ func (t *task) block() {
 	if !t.yield(struct{}{}) {
 		panic(errRunEnded)
 	}
-}
-
-func (t *task) sleep(p *process, duration time.Duration) {
-	p.startTimer(duration, t.resume)
-	t.block()
 }
 
 // waitGroup blocks a task until a number of events have happened.

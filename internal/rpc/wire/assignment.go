@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+)
+
+// assignmentHasHistory is a bit of version 2 beside the joining slots.
+const assignmentHasHistory protocol.SlotSet = 1 << protocol.SlotCount
+
+// AppendAssignment appends the membership of a partition.
+func AppendAssignment(buffer []byte, assignment *protocol.Assignment) []byte {
+	buffer = codec.AppendUvarint(buffer, uint64(assignment.Epoch))
+	for _, node := range assignment.Nodes {
+		buffer = codec.AppendUvarint(buffer, uint64(node))
+	}
+	history := assignment.History
+	if history == nil {
+		return AppendSlotSet(buffer, assignment.Joining)
+	}
+	buffer = codec.AppendUvarint(AppendSlotSet(buffer, assignment.Joining|assignmentHasHistory), uint64(len(history.FormerHolders)))
+	for _, node := range history.FormerHolders {
+		buffer = codec.AppendUvarint(buffer, uint64(node))
+	}
+	buffer = codec.AppendUvarint(buffer, uint64(len(history.Predecessors)))
+	for _, p := range history.Predecessors {
+		buffer = codec.AppendUvarint(append(codec.AppendUvarint(buffer, uint64(p.Node)), byte(p.Slot)), uint64(p.LostEpoch))
+	}
+	return buffer
+}
+
+// ReadAssignment reverses AppendAssignment.
+func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
+	assignment.Epoch = r.readEpoch()
+	for slot := range assignment.Nodes {
+		assignment.Nodes[slot] = r.readNodeID()
+	}
+	bits := protocol.SlotSet(r.ReadBounded("joining_slots", uint64(protocol.AllSlots|assignmentHasHistory)))
+	if assignment.Joining = bits & protocol.AllSlots; bits&assignmentHasHistory == 0 {
+		return assignment
+	}
+	history := new(protocol.HolderHistory)
+	for range r.ReadCount("former_holder_count", r.Len()) {
+		history.FormerHolders = append(history.FormerHolders, r.readNodeID())
+	}
+	for range r.ReadCount("predecessor_count", r.Len()) {
+		history.Predecessors = append(history.Predecessors, protocol.Predecessor{Node: r.readNodeID(), Slot: r.ReadSlot(), LostEpoch: r.readEpoch()})
+	}
+	assignment.History = history
+	return assignment
+}
+
+func (r *Reader) readEpoch() protocol.Epoch   { return protocol.Epoch(r.ReadUvarint32()) }
+func (r *Reader) readNodeID() protocol.NodeID { return protocol.NodeID(r.ReadUvarint32()) }
+
+// The optional fields of a partition. Neither has a value.
+const (
+	partitionWasWitness fieldTag = iota + 1
+	partitionIgnoresCursors
+)
+
+// AppendPartition appends a server's view of a partition, as its disk keeps it. It must end a record.
+func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
+	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
+	buffer = codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
+	return appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
+}
+
+// ReadPartition reverses AppendPartition.
+func (r *Reader) ReadPartition() *protocol.Partition {
+	return &protocol.Partition{
+		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
+		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
+		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors),
+	}
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// In these scripts a change of one key fails, a later tombstone of another key becomes old enough to be
+// reclaimed before repair has finished that change, and all servers restart.
+
+func runScriptWithTwoKeys(t *testing.T, body func(s *script)) {
+	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, body)
+}
+
+func (s *script) restartAfterLaterTombstone() {
+	writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+	s.enableRepair()
+	for _, kind := range []requestKind{requestPut, requestDelete} {
+		s.requireOutcome(s.runRequest(s.proxies[0], s.newRequest(kind, s.keys[1])), outcomeSuccess)
+	}
+	s.settle()
+	s.forEachHolder(allSlots, (*server).storeCursors)
+	s.wait(2 * timing.ReclaimAge)
+	s.restart(allSlots)
+	writeBacks.discard()
+}
+
+//mutation:requires an older marker shows that no tombstone was reclaimed
+func TestFailedDeleteBelowTheReclaimedTimestampDoesNotHideTheObject(t *testing.T) {
+	runScriptWithTwoKeys(t, func(s *script) {
+		v1 := s.put()
+		failed := s.interrupt(requestDelete, 0, span(0, 3))
+		s.restartAfterLaterTombstone()
+		s.requireData(v1)
+		// With 9 witnesses of the object, only the tombstone is current, so a 404 has to commit it.
+		s.wipeDisks(only(13))
+		for _, kind := range []requestKind{requestHead, requestGet} {
+			s.requireOutcome(s.begin(0, kind), outcomeNotFound)
+		}
+		require.GreaterOrEqual(s.t, s.findMarkers(failed).Count(), protocol.CommitQuorum)
+		s.requireConvergence()
+		s.requireNotFound()
+	})
+}
+
+//mutation:requires no tombstone is reclaimed beside an unconfirmed first write
+//mutation:requires a lower reclaimed timestamp shows that no tombstone was reclaimed
+func TestFailedFirstWriteConvergesAfterARestartOfAll(t *testing.T) {
+	for name, landed := range map[string]protocol.SlotSet{"14 fragments": allSlots, "12 fragments": span(0, 11)} {
+		t.Run(name, func(t *testing.T) {
+			runScriptWithTwoKeys(t, func(s *script) {
+				failed := s.interrupt(requestPut, landed, span(0, 4))
+				s.restartAfterLaterTombstone()
+				s.requireConvergence()
+				s.requireData(failed)
+			})
+		})
+	}
+}
