@@ -15,6 +15,7 @@ const (
 	churnKeyCount   = 8
 	largeKeyCount   = 2
 	datedKeyCount   = 8
+	uploadKeyCount  = 2
 	coldPrefixCount = 32
 	minSmallSize    = 8
 	// minLargeSize exceeds one stripe, so a large object is read through streams.
@@ -73,6 +74,7 @@ func (l *load) start(interval time.Duration) (stop func()) {
 	workers := newWorkerGroup()
 	workers.startWorkers(12, interval, func() { l.useSmallKey(pickKey("hot/", 1+rand.N(hotKeyCount))) })
 	workers.startWorkers(6, interval, l.useChurnKey)
+	workers.startWorkers(2, 2*interval, l.useUploadKey)
 	workers.startWorkers(4, 2*interval, l.useColdKey)
 	workers.startWorkers(3, 80*time.Millisecond, l.changeDatedKey)
 	workers.startWorkers(2, interval, l.readDatedKey)
@@ -102,6 +104,17 @@ func (l *load) updateMetadata(key string) {
 		client.UpdateChecksum(key)
 	default:
 		client.UpdateTag(key)
+	}
+}
+
+func (l *load) useUploadKey() {
+	switch key := pickKey("upload/", uploadKeyCount); rand.N(10) {
+	case 0:
+		l.pickClient().DeleteObject(key)
+	case 1, 2:
+		l.raceUpload(key)
+	default:
+		l.useSmallKey(key)
 	}
 }
 
@@ -157,8 +170,6 @@ func (l *load) useChurnKey() {
 		l.pickClient().DeleteObjects(key, fmt.Sprint("churn/", (index+1)%churnKeyCount))
 	case choice < 14:
 		l.pickClient().ListObjects("churn/", 1+rand.Int32N(churnKeyCount))
-	case choice < 17:
-		l.raceUpload(key)
 	default:
 		l.useSmallKey(key)
 	}
