@@ -98,7 +98,7 @@ func (a *Assignment) IsLeftover(slot Slot, node NodeID, joinEpoch Epoch) bool {
 func (a *Assignment) provesSameHolder(slot Slot, epoch Epoch) bool {
 	first := a.GetFirstPredecessor(slot)
 	_, hasReturned := a.FindPredecessor(a.Nodes[slot])
-	return a.Epoch == epoch+1 || !hasReturned && first.Node != 0 && first.LostEpoch <= epoch
+	return a.Epoch <= epoch+1 || !hasReturned && first.Node != 0 && first.LostEpoch <= epoch
 }
 
 // IsEstablished reports whether no earlier epoch can still commit or collect votes, if the servers with

@@ -74,3 +74,13 @@ func TestOnlyAFirstPredecessorThatHadCaughtUpWasAWitness(t *testing.T) {
 	joined.FinishJoins(1)
 	require.False(t, former.Adopt(1, &joined).WasWitness)
 }
+
+func TestJoinOfAnotherSlotDoesNotRestartTheJoinOfAReturnedHolder(t *testing.T) {
+	a := newAssignment()
+	a.ChangeHolder(0, 20)
+	a.ChangeHolder(0, 1)
+	a.ChangeHolder(1, 21)
+	voter := &Partition{Assignment: a, IsHolder: true}
+	a.FinishJoins(1 << 1)
+	require.True(t, voter.Adopt(1, &a).IsVoter())
+}

@@ -112,7 +112,9 @@ func (r *Recovery) Step() Progress {
 		err = r.continueCatchUp(p)
 	default:
 		err = r.continueAsVoter(p)
-		r.progress.Joined = r.repair.join.hasJoined && p.Assignment.Joining.Contains(p.Slot)
+		if p.Assignment.Joining.Contains(p.Slot) {
+			r.progress.Joined, r.progress.Idle = r.repair.join.hasJoined, r.progress.Idle && r.repair.join.hasJoined
+		}
 		if c := &r.repair.clean; c.epoch == p.Assignment.Epoch && c.isClean() {
 			r.progress.CleanEpoch, r.progress.Clean = c.epoch, c.areAllClean
 		}
