@@ -71,3 +71,17 @@ Near saturation a proxy spends 28% in receiving replies (5% in the read's state 
 8% in sweeps, 6% in the scheduler and 6% reading requests. The storage servers spend 16% on changes, 11% on reads, 18% in
 writing and syncing the log, and 15% in the runtime's monitor and scheduler. A system call for each redundant commit, 3.6% of
 their profile, was the only item that stood out, and is gone.
+
+## Removal of the client's prefetching
+
+The prefetching of queues, call tables and receivers had never been timed by itself, and needed a two-phase send and unsafe addresses.
+65cd8c8 still has it. The two proxies of one cluster ran the builds with and without it, and swapped places after each of four 8 s runs of
+`tiles` at 10,000 operations/s (5,000 keys of 4 KiB, 4 threads per proxy, 32 vCPUs at a load average of 70).
+
+| | Proxy CPU-µs per operation |
+|---|---|
+| With | 167.5, 186.1, 216.5, 183.8 |
+| Without | 168.9, 187.3, 218.8, 186.1 |
+
+The difference of 0.6-1.3% always has the same sign, but is below the 4% that this method resolves, so the code was removed. It was not measured
+near saturation. The server's prefetching for a batch of requests stays: it gained 13% [by itself](storage-hot-path.md).
