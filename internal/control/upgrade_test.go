@@ -23,7 +23,8 @@ func TestProcessOfAnotherClusterCannotWrite(t *testing.T) {
 	defer foreign.Close()
 	_, err = foreign.ReadMap(t.Context())
 	require.NoError(t, err)
-	require.ErrorContains(t, foreign.CreateAccessKey(t.Context(), GenerateAccessKey("")), `cluster_id="other"`)
+	_, err = foreign.UpdateSettings(t.Context(), func(settings *Settings) { settings.ScrubGeneration++ })
+	require.ErrorContains(t, err, `cluster_id="other"`)
 }
 
 func TestIncarnationNeverDecreases(t *testing.T) {

@@ -1,9 +1,12 @@
 package compatibility
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +19,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,17 +140,25 @@ func (u *upgrade) runBinary(binary string, arguments ...string) (output string, 
 	return string(content), err
 }
 
-// restartServers follows the documented procedure.
-func (u *upgrade) restartServers(binary string, first, count int) {
-	var names []string
+// repeatCommand runs a command of this checkout until it succeeds.
+func (u *upgrade) repeatCommand(arguments ...string) {
+	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
+		output, err := u.runBinary(devclustertest.BuildBinary(u.t), arguments...)
+		require.NoError(t, err, output)
+	}, waitTimeout, pollInterval)
+}
+
+func formatServerNames(first, count int) (names []string) {
 	for index := range count {
 		names = append(names, fmt.Sprint("storage-", first+index))
 	}
-	for batch := range slices.Chunk(names, protocol.ToleratedLossCount) {
-		require.EventuallyWithT(u.t, func(t *assert.CollectT) {
-			output, err := u.runBinary(devclustertest.BuildBinary(u.t), append([]string{"node", "ok-to-stop"}, batch...)...)
-			require.NoError(t, err, output)
-		}, waitTimeout, pollInterval)
+	return names
+}
+
+// restartServers follows the documented procedure.
+func (u *upgrade) restartServers(binary string, first, count int) {
+	for batch := range slices.Chunk(formatServerNames(first, count), protocol.ToleratedLossCount) {
+		u.repeatCommand(append([]string{"node", "ok-to-stop"}, batch...)...)
 		u.restartWith(binary, batch...)
 	}
 }
@@ -174,6 +186,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		u.restartServers(current, 0, 4)
 		require.Contains(t, u.RunCommand("status"), "server storage-4")
+		u.shareBucket("from-new", 0, 1)
+		u.shareBucket("from-old", 1, 0)
 		// Until the required version rises, an upgraded server can be rolled back.
 		u.restartServers(u.release, 2, 2)
 		u.restartServers(current, 2, 12)
@@ -192,6 +206,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		u.restartServers(current, 0, 2)
 	})
 	u.requirePassingRun(u.configureLoad(time.Second, 0, 1))
+	u.requireSharedBucket("from-new", 0, 1)
+	u.requireSharedBucket("from-old", 0, 1)
 
 	for _, arguments := range [][]string{{"key", "create"}, {"repair", "throttle", "1MiB"}} {
 		output, err := u.runBinary(u.release, arguments...)
@@ -202,6 +218,47 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
 		require.NoError(t, err)
 		require.Equal(t, "ecstore store format 2\n", string(content))
+	}
+}
+
+// shareBucket has two proxies take turns in creating a bucket, a multipart upload and a copy.
+func (u *upgrade) shareBucket(name string, firstProxy, secondProxy int) {
+	ctx, first, second, key := u.t.Context(), u.NewS3Client(firstProxy), u.NewS3Client(secondProxy), aws.String("composed")
+	_, err := first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name})
+	require.NoError(u.t, err)
+	upload, err := first.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &name, Key: key})
+	require.NoError(u.t, err)
+	part, err := second.UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: &name, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(generateBody(name, 1<<20)),
+	})
+	require.NoError(u.t, err)
+	parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: part.ETag}}}
+	_, err = first.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &name, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
+	require.NoError(u.t, err)
+	for _, destination := range []string{"copy", *key} {
+		_, err = second.CopyObject(ctx, &s3.CopyObjectInput{
+			Bucket: &name, Key: &destination, CopySource: aws.String(name + "/" + *key),
+			MetadataDirective: types.MetadataDirectiveReplace, ContentType: aws.String("image/png"),
+		})
+		require.NoError(u.t, err)
+	}
+	u.requireSharedBucket(name, firstProxy, secondProxy)
+}
+
+func (u *upgrade) requireSharedBucket(name string, proxyIndexes ...int) {
+	for _, proxyIndex := range proxyIndexes {
+		client := u.NewS3Client(proxyIndex)
+		listing, err := client.ListObjectsV2(u.t.Context(), &s3.ListObjectsV2Input{Bucket: &name})
+		require.NoError(u.t, err)
+		require.Len(u.t, listing.Contents, 2)
+		for _, entry := range listing.Contents {
+			output, err := client.GetObject(u.t.Context(), &s3.GetObjectInput{Bucket: &name, Key: entry.Key})
+			require.NoError(u.t, err)
+			body, err := io.ReadAll(output.Body)
+			require.NoError(u.t, errors.Join(err, output.Body.Close()))
+			require.True(u.t, bytes.Equal(generateBody(name, 1<<20), body), "key=%q", *entry.Key)
+			require.Equal(u.t, "image/png", aws.ToString(output.ContentType))
+		}
 	}
 }
 
@@ -242,11 +299,7 @@ func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	slotCount := countSlots()
 	require.Positive(t, slotCount)
 	u.Kill(failed)
-	names := []string{"control-0"}
-	for _, server := range u.FilterByRole(clusterfile.RoleStorage)[:14] {
-		names = append(names, server.ID)
-	}
-	u.restartWith(current, names...)
+	u.restartWith(current, append(formatServerNames(0, 14), "control-0")...)
 	u.waitForVersion(format.Version1, "server "+failed, "a proxy")
 	u.RunCommand("node", "replace", failed)
 	u.waitForVersion(format.Version1, "a proxy")
@@ -255,5 +308,23 @@ func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	u.restartWith(current, "proxy-0")
 	u.waitForVersion(format.Latest)
 	require.Eventually(t, func() bool { return countSlots() == 0 }, waitTimeout, pollInterval)
+	u.requirePassingRun(u.configureLoad(0, 0))
+}
+
+func TestBackupOfTheReleaseIsRestoredAfterTheUpgrade(t *testing.T) {
+	u, backup := startUpgrade(t, 14, "--proxies", "1"), filepath.Join(t.TempDir(), "backup")
+	output, err := u.runBinary(u.release, "control", "backup", backup)
+	require.NoError(t, err, output)
+	u.restartWith(devclustertest.BuildBinary(t), append(formatServerNames(0, 14), "proxy-0", "control-0")...)
+	u.waitForVersion(format.Latest)
+	u.shareBucket("after-upgrade", 0, 0)
+
+	u.Kill("control-0")
+	require.NoError(t, os.RemoveAll(u.GetProcess("control-0").DataDirectory))
+	u.Restart("control-0")
+	u.RunCommand("control", "restore", backup)
+	u.repeatCommand("control", "resume")
+	u.waitForVersion(format.Latest)
+	u.requireSharedBucket("after-upgrade", 0)
 	u.requirePassingRun(u.configureLoad(0, 0))
 }
