@@ -8,7 +8,7 @@ import (
 	"ecstore/internal/protocol/recovery"
 )
 
-// maxImmediateSteps bounds the recovery steps in a row that ask for no wait. A few keys need few.
+// maxImmediateSteps bounds the recovery steps in a row that ask for no wait, while no fault adds work. A few keys need few.
 const maxImmediateSteps = 200
 
 // runRecovery is the task that drives catch-up, repair, collection and moves during one boot.
@@ -24,7 +24,7 @@ func (s *server) runRecovery(t *task) {
 		s.stepStarted = c.now
 		progress := steps.Step()
 		s.recordProgress(&progress)
-		if immediateCount++; progress.Wait > 0 || progress.Idle {
+		if immediateCount++; progress.Wait > 0 || progress.Idle || s.faultAt >= s.stepStarted {
 			immediateCount = 0
 		}
 		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied && !progress.Clean {

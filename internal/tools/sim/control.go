@@ -97,10 +97,10 @@ func (c *cluster) countMapChanges(m *placement.Map) {
 
 // fetchMap makes a running server adopt the present map after a delay.
 func (s *server) fetchMap() {
-	if !s.isUp {
+	c := s.cluster
+	if !s.isUp || c.controller.cutOff.contains(&s.process) {
 		return
 	}
-	c := s.cluster
 	assignment, move, version := c.assignment, c.move, c.clusterMap.Version
 	s.startTimer(c.drawMapDelay(), func() {
 		s.appendToLog(logEntry{apply: func() {

@@ -15,6 +15,7 @@ func (s *script) setReadErrors(slots protocol.SlotSet, isOn bool) {
 	s.forEachHolder(slots, func(holder *server) { holder.setReadErrors(isOn) })
 }
 
+//mutation:requires a damaged fragment is kept
 func TestTransientReadErrorsDestroyNothing(t *testing.T) {
 	for name, test := range map[string]struct{ failing, wiped protocol.SlotSet }{
 		"five servers":                {span(0, 4), 0},
@@ -36,6 +37,7 @@ func TestTransientReadErrorsDestroyNothing(t *testing.T) {
 	}
 }
 
+//mutation:requires a damaged fragment is kept
 func TestObjectIsRebuiltStripeByStripe(t *testing.T) {
 	for _, damaged := range []protocol.SlotSet{span(0, 4), span(0, 11)} {
 		runScript(t, func(s *script) {

@@ -219,6 +219,7 @@ func (c *cluster) cutLinks() func() {
 				peer.cutOff.put(&s.process, isOn)
 			}
 		}
+		s.fetchMap()
 	})
 }
 

@@ -223,7 +223,8 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []recov
 // fetchSources routes one slot of a driver to each source, so it asks SlotCount sources at a time.
 func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Rebuild) error {
 	fetch := &fragmentFetch{cluster: h.cluster, rebuild: rebuild}
-	for fetch.sources = range slices.Chunk(rebuild.Sources, protocol.SlotCount) {
+	for sources := range slices.Chunk(rebuild.Sources, protocol.SlotCount) {
+		fetch = &fragmentFetch{cluster: h.cluster, rebuild: rebuild, chunks: fetch.chunks, sources: sources}
 		routing := *assignment
 		for slot, source := range fetch.sources {
 			routing.Nodes[slot] = source.Node

@@ -24,7 +24,7 @@ func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
 	}
 	// Catch-up is certain only while commitQuorum slots have their disks.
 	mayLackQuorum := empty.Count() > protocol.SlotCount-commitQuorum
-	if len(stale) > maxStaleServers || !c.config.exceedsTolerance && (mayLackQuorum || !isTolerated(s.listDiskLosses())) {
+	if s.isDestroyed || len(stale) > maxStaleServers || !c.config.exceedsTolerance && (mayLackQuorum || !isTolerated(s.listDiskLosses())) {
 		return false
 	}
 	c.mayLackQuorum = c.mayLackQuorum || mayLackQuorum
