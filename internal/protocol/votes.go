@@ -60,7 +60,14 @@ func (v *votes) discardVotes(slots SlotSet) {
 // Voters intersect each commit quorum. When exhausted says that no more first replies can come,
 // CommitQuorum witnesses do too, as long as at most MaxStaleServers have lost data.
 func HasCurrentQuorum(voters, witnesses SlotSet, exhausted bool) bool {
-	return voters.Count() >= VoteQuorum || exhausted && witnesses.Count() >= CommitQuorum
+	return voters.Count() >= getVoteQuorum() || exhausted && witnesses.Count() >= CommitQuorum
+}
+
+func getVoteQuorum() int {
+	if mutation.IsDisabled("a current state needs 5 votes") {
+		return VoteQuorum - 1
+	}
+	return VoteQuorum
 }
 
 func (v *votes) hasQuorum(exhausted bool) bool {
@@ -70,7 +77,7 @@ func (v *votes) hasQuorum(exhausted bool) bool {
 // findFloor returns the reply with the oldest current value of register, or nil without a quorum.
 // Every state at or above it is current too.
 func (v *votes) findFloor(register Register, exhausted bool) *State {
-	floor := v.selectOldest(v.voters, VoteQuorum, register)
+	floor := v.selectOldest(v.voters, getVoteQuorum(), register)
 	if !exhausted {
 		return floor
 	}

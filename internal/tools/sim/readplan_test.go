@@ -94,3 +94,25 @@ func runProbeScript(t *testing.T, body func(s *script)) {
 		body(s)
 	})
 }
+
+//mutation:requires a read asks former holders
+func TestReadUsesFragmentsOfFormerHolders(t *testing.T) {
+	for _, isMapOutdated := range []bool{false, true} {
+		forEachRead(t, func(s *script, kind requestKind) {
+			// Only V2 is current. Its write-back and its bytes need both former holders.
+			s.config.version1ServerCount = 0 // No holder changes during an upgrade.
+			v2 := s.interrupt(requestPut, allSlots, span(2, 7))
+			s.wait(2 * time.Second)
+			outdated := s.assignment
+			s.hold(func(m *message) bool { return m.call != nil && m.call.driver.owner != &s.proxies[1].process })
+			require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
+			require.True(s.t, s.tryChangeHolder(1, s.servers[15]))
+			s.wait(time.Second)
+			if isMapOutdated {
+				s.proxies[1].assignment = outdated
+			}
+			s.hold(s.via(1, repliesFrom(span(10, 13))))
+			require.Equal(s.t, v2.id, s.requireOutcome(s.begin(1, kind), outcomeSuccess).observedData)
+		})
+	}
+}

@@ -36,7 +36,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	reachable, hasFailedMidway := c.findReachable(r)
 	reason := ""
 	for _, at := range c.findChangeTimes(r) {
-		if reason = c.findReason(r, c.buildViews(r, reachable, at)); reason != "" {
+		if reason = c.findReason(r, c.buildViews(r, reachable, at), c.listSources(r, reachable, at)); reason != "" {
 			break
 		}
 	}
@@ -56,7 +56,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	c.counters.add(reason)
 }
 
-// findReachable returns the slots that ran throughout r and promptly executed all that it asked.
+// findReachable returns the sources that ran throughout r and promptly executed all that it asked.
 // hasFailedMidway says that a connection was lost, or a slot failed after it had answered.
 func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
 	var answered, failed, disconnected protocol.SlotSet
@@ -83,12 +83,15 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 			answered.Add(call.slot)
 		}
 	}
-	for slot, node := range r.driver.assignment.Nodes {
+	for slot, node := range slices.Concat(r.driver.assignment.Nodes[:], r.driver.formerHolders[:]) {
+		if node == 0 {
+			break
+		}
 		s := c.getServer(node)
 		switch slot := protocol.Slot(slot); {
 		case s.faultAt >= r.started:
 			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
-		case s.isUp && !failed.Contains(slot) && c.slotEpochs[slot] <= r.driver.assignment.Epoch:
+		case s.isUp && !failed.Contains(slot) && (slot >= protocol.SlotCount || c.slotEpochs[slot] <= r.driver.assignment.Epoch):
 			reachable.Add(slot)
 		}
 	}
@@ -109,8 +112,19 @@ func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
 	return times
 }
 
+// listSources returns the records of the reachable sources, whose fragments count with or without a vote.
+func (c *cluster) listSources(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (sources []*protocol.KeyState) {
+	for source := range reachable.All() {
+		s := c.getServer(r.driver.getSourceNode(source))
+		if s.disk.findAt(at).partition != nil {
+			sources = append(sources, &s.records[r.key.index].findAt(at).KeyState)
+		}
+	}
+	return sources
+}
+
 func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (views []slotView) {
-	for slot := range reachable.All() {
+	for slot := range (reachable & protocol.AllSlots).All() {
 		s := c.getHolder(slot)
 		partition, state := s.disk.findAt(at).partition, &s.records[r.key.index].findAt(at).KeyState
 		if partition == nil || !partition.IsHolder || partition.ReplicaState == protocol.ReplicaJoining {
@@ -126,9 +140,9 @@ func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at ti
 }
 
 // findReason returns why r cannot succeed on views, or "" if it can.
-func (c *cluster) findReason(r *clientRequest, views []slotView) string {
+func (c *cluster) findReason(r *clientRequest, views []slotView, sources []*protocol.KeyState) string {
 	switch {
-	case len(views) < commitQuorum && (!r.kind.isRead() || !c.canReadConfirmed(r, views)):
+	case len(views) < commitQuorum && (!r.kind.isRead() || !c.canReadConfirmed(r, views, sources)):
 		return reasonFewServers
 	case len(views) < commitQuorum:
 		return ""
@@ -138,7 +152,7 @@ func (c *cluster) findReason(r *clientRequest, views []slotView) string {
 		return ""
 	}
 	for i := range views {
-		if c.canReadVersion(r, views, &views[i].State) {
+		if c.canReadVersion(r, views, sources, &views[i].State) {
 			return ""
 		}
 	}
@@ -159,7 +173,7 @@ func hasVotes(views []slotView, isOlder func(*slotView) bool) bool {
 }
 
 // canReadVersion reports whether a commit quorum of views can serve the version of state.
-func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *protocol.State) bool {
+func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*protocol.KeyState, state *protocol.State) bool {
 	version := state.ID.Version
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
@@ -168,7 +182,7 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, state *prot
 		// The marker has outlived a tombstone. Only a tombstone that everybody has answered is harmless.
 		return !state.IsLive() && len(views) == protocol.SlotCount
 	}
-	if !state.IsLive() || c.canRebuild(views, version.ID) {
+	if !state.IsLive() || c.canRebuild(sources, version.ID) {
 		return true
 	}
 	isConfirmed := r.known.Version.Compare(version) >= 0
@@ -183,7 +197,7 @@ func hasVoterWith(views []slotView, version protocol.Version) bool {
 }
 
 // canReadConfirmed reports whether a current state can be served without a commit quorum.
-func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView) bool {
+func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView, sources []*protocol.KeyState) bool {
 	confirmed := r.known
 	for _, v := range views {
 		confirmed.Merge(&v.Confirmed)
@@ -191,17 +205,17 @@ func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView) bool {
 	for _, candidate := range views {
 		state := &candidate.State
 		if confirmed.Covers(&state.ID) && hasVotes(views, func(v *slotView) bool { return state.ID.Covers(&v.State.ID) }) &&
-			(!state.IsLive() || !r.needsFragments(state.ID.Version.ID) || c.canRebuild(views, state.ID.Version.ID)) {
+			(!state.IsLive() || !r.needsFragments(state.ID.Version.ID) || c.canRebuild(sources, state.ID.Version.ID)) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *cluster) canRebuild(views []slotView, version protocol.VersionID) bool {
+func (c *cluster) canRebuild(sources []*protocol.KeyState, version protocol.VersionID) bool {
 	var indexes protocol.SlotSet
-	for _, v := range views {
-		indexes |= c.findIntact(v.KeyState, version)
+	for _, state := range sources {
+		indexes |= c.findIntact(state, version)
 	}
 	return indexes.Count() >= dataFragmentCount
 }
@@ -230,13 +244,13 @@ func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable proto
 		return false
 	}
 	return slices.ContainsFunc(c.findChangeTimes(r), func(at time.Duration) bool {
-		views := c.buildViews(r, reachable, at)
+		views, sources := c.buildViews(r, reachable, at), c.listSources(r, reachable, at)
 		slices.SortFunc(views, func(a, b slotView) int { return a.State.ID.Version.Compare(b.State.ID.Version) })
 		isBlocked := false
 		for i := range views {
 			version := views[i].State.ID.Version
 			isCurrent := hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 })
-			if c.canReadVersion(r, views, &views[i].State) && (!isBlocked || countHolders(views, version) >= commitQuorum) {
+			if c.canReadVersion(r, views, sources, &views[i].State) && (!isBlocked || countHolders(views, version) >= commitQuorum) {
 				return false
 			}
 			isBlocked = isBlocked || isCurrent
