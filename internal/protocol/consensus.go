@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // Single-decree Paxos on the two registers of one version. Both keep their highest timestamp, are
@@ -57,7 +59,7 @@ func runBallot(executor Executor, key, proposal string) (string, error) {
 		Register: RegisterTags,
 		ComputeValue: func(current *State) (string, error) {
 			accepted, tags := SplitProposal(current.Values[RegisterTags])
-			if accepted != "" {
+			if accepted != "" && !mutation.IsDisabled("upload has one outcome") {
 				proposal = accepted
 			}
 			return proposalPrefix + string([]byte{byte(len(proposal))}) + proposal + tags, nil
@@ -76,7 +78,7 @@ func runBallot(executor Executor, key, proposal string) (string, error) {
 		return "", err
 	case !state.IsLive():
 		return "", ErrNotFound
-	case state.ID.Metadata[RegisterHeaders] != ballot:
+	case state.ID.Metadata[RegisterHeaders] != ballot && !mutation.IsDisabled("outbid proposal is not chosen"):
 		return "", ErrSuperseded
 	}
 	return proposal, nil

@@ -149,5 +149,5 @@ func (v *votes) excludesLaterTombstone(version Version, unreclaimed SlotSet) boo
 			older.Add(slot)
 		}
 	}
-	return older&v.voters != 0 || (older&v.witnesses).Count() > MaxStaleServers
+	return older&v.voters != 0 || (older&v.witnesses).Count() > MaxStaleServers || mutation.IsDisabled("completion does not outlive a tombstone")
 }

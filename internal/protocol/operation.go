@@ -1,6 +1,10 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+
+	"ecstore/internal/base/mutation"
+)
 
 // ErrNotFound fails an Update of a key that is absent or deleted.
 var ErrNotFound = errors.New("key not found")
@@ -138,6 +142,9 @@ func (e *exchange) screenReply(slot Slot, reply *Reply) (replicaState ReplicaSta
 				e.changed.Add(s)
 			}
 		}
+		if mutation.IsDisabled("replaced server no longer counts") {
+			e.changed = 0
+		}
 		e.Assignment, e.replaced = *next, e.replaced|e.changed
 	}
 	replicaState = reply.ReplicaState
@@ -154,7 +161,9 @@ func (e *exchange) reroute() (changed SlotSet) {
 	if changed, e.changed = e.changed, 0; changed == 0 {
 		return 0
 	}
-	e.replaced &^= e.Sender.Reroute(&e.Assignment, changed)
+	if routed := e.Sender.Reroute(&e.Assignment, changed); !mutation.IsDisabled("operation asks the new holder") {
+		e.replaced &^= routed
+	}
 	e.Slow &^= changed
 	e.reconnected &^= changed
 	for slot := range changed.All() {
@@ -195,5 +204,5 @@ func (e *exchange) claimResend(slot Slot, reply *Reply) bool {
 func (e *exchange) claimReconnect(slot Slot) bool {
 	isFirst := !e.reconnected.Contains(slot)
 	e.reconnected.Add(slot)
-	return isFirst
+	return isFirst && !mutation.IsDisabled("request is resent after a lost connection")
 }

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // SelfCopy replaces the headers, and perhaps the tags, of the version that it reads. It writes no
@@ -23,7 +25,7 @@ type SelfCopy struct {
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags}
-	if c.IsAmendment {
+	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {
 			return present.amend(uint32(options.Writer) | 1), nil
 		}
@@ -48,7 +50,7 @@ func (c *SelfCopy) publishDate(executor Executor, committed *State, date time.Ti
 	amendment, err := runUpdate(executor, c.Key, UpdateOptions{
 		Register: RegisterHeaders,
 		ComputeValue: func(current *State) (string, error) {
-			if current.ID.compareRegister(&committed.ID, RegisterHeaders) != 0 {
+			if current.ID.compareRegister(&committed.ID, RegisterHeaders) != 0 && !mutation.IsDisabled("self-copy changes only the version that it read") {
 				return "", ErrSuperseded
 			}
 			return headers, nil

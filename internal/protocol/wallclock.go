@@ -67,12 +67,12 @@ func (c *changeClock) recordClock(slot Slot, reply *Reply) {
 func (c *changeClock) hasTime() bool {
 	count := c.sampled.Count()
 	return !c.origin.UsesServerClocks || count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
-		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread))
+		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread) || mutation.IsDisabled("5 clocks that disagree give no time"))
 }
 
 // getTime requires hasTime.
 func (c *changeClock) getTime() uint64 {
-	if !c.origin.UsesServerClocks {
+	if !c.origin.UsesServerClocks || mutation.IsDisabled("timestamps come from the servers' clocks") {
 		return c.origin.WallNanos
 	}
 	return c.readings[c.sampled.Count()/2]

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
@@ -166,7 +167,7 @@ func (s *Server) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if source.storeKey == r.getStoreKey() {
+	if source.storeKey == r.getStoreKey() && !mutation.IsDisabled("self-copy writes no version") {
 		return s.copyToSelf(r, source, options)
 	}
 	return s.readSource(source, "", func(info *object.Info, current *version, body *payload) error {

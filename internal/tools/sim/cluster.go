@@ -32,6 +32,10 @@ type cluster struct {
 	proxies []*proxy
 	keys    []*key
 
+	clients clientConfig
+	// upload is nil unless clients.uploadRate is positive.
+	upload *upload
+
 	controller controller
 	clusterMap *placement.Map
 	// assignment and move are those of clusterMap. slotEpochs says when each slot last changed its holder.

@@ -214,6 +214,7 @@ func TestTenServersRestartWithIntactDisks(t *testing.T) {
 	})
 }
 
+//mutation:requires replaced server no longer counts
 func TestFormerHolderCannotCompleteQuorum(t *testing.T) {
 	runScript(t, func(s *script) {
 		late := s.hold(commitsTo(span(1, 9)))

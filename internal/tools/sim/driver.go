@@ -18,6 +18,8 @@ type call struct {
 	sentAt, resolvedAt time.Duration
 	// sentUptime is sentAt on the sender's clock.
 	sentUptime time.Duration
+	// wallNanos is the server's wall clock when the request arrived, if that asked for it.
+	wallNanos uint64
 	// isUnsent says that Send failed, so no request left the process.
 	isUnsent bool
 	// isRerouted says that the slot has since changed its server.
@@ -53,6 +55,8 @@ type driver struct {
 	opensStreams bool
 	// isWriter says that the Operation commits a version of its own.
 	isWriter bool
+	// linked, if set, is the PUT of the part that the lands name as their source.
+	linked *clientRequest
 	// getPayload returns the bytes of a Land request.
 	getPayload func(upload *protocol.Upload) []byte
 	// onSend, onReply and onReroute, if set, observe the traffic. onSend returns false to take over the message.
@@ -159,7 +163,7 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 	if request.Kind == protocol.RequestCommit && !d.isWriter {
 		c.checkWriteBack(d.name, d.key, &request.State, d.started)
 	}
-	m := &message{from: d.owner, to: &s.process, call: call, deliver: func() { s.handleRequest(call) }}
+	m := &message{from: d.owner, to: &s.process, call: call, deliver: func() { s.receiveCall(call) }}
 	if request.Kind != protocol.RequestConfirm {
 		d.calls, m.refuse = append(d.calls, call), call.refuse
 	}
@@ -175,6 +179,17 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 		c.transmit(m)
 	}
 	return true
+}
+
+func (s *server) receiveCall(call *call) {
+	if call.request.NeedsWallClock {
+		call.wallNanos = uint64(wallEpoch + s.cluster.now + s.wallSkew)
+	}
+	if call.request.Kind == protocol.RequestLand && call.driver.linked != nil && !s.linkFragment(call) {
+		s.sendReply(call, protocol.StatusFailed)
+	} else {
+		s.handleRequest(call)
+	}
 }
 
 // BindSource implements protocol.Sender.
@@ -222,7 +237,9 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
 	if call.isDisconnected = reply == nil; reply != nil {
-		call.status = reply.Status
+		if call.status = reply.Status; reply.Status == protocol.StatusOK {
+			reply.WallNanos = call.wallNanos
+		}
 		call.isCorrupt = call.hasFailedProbe ||
 			slices.ContainsFunc(reply.Fragments, func(f protocol.FragmentData) bool { return isCorrupt(f.Data) })
 		owner.peerClocks[call.server.index].Observe(reply.Clock, call.sentUptime, owner.getUptime())

@@ -69,17 +69,19 @@ func (c *cluster) checkLinearizability() {
 func buildOperations(history []*clientRequest, register protocol.Register) (operations []porcupine.Operation) {
 	observedBy := map[int]int64{}
 	for _, r := range history {
-		for _, id := range [...]int{r.observedData, r.observedValues[register]} {
+		for _, id := range [...]int{r.getObservedContent(), r.observedValues[register]} {
 			if earliest, exists := observedBy[id]; !exists || r.returnSequence < earliest {
 				observedBy[id] = r.returnSequence
 			}
 		}
 	}
 	for _, r := range history {
-		s := &step{kind: r.kind, id: r.id, observed: object{r.observedData, r.observedValues[register]}, notFound: r.outcome == outcomeNotFound}
-		s.isOtherRegister = r.kind.isUpdate() && r.kind.getRegister() != register
+		s := &step{kind: r.kind, id: r.id, observed: object{r.getObservedContent(), r.observedValues[register]}, notFound: r.outcome == outcomeNotFound}
+		s.isOtherRegister = r.kind.isUpdate() && !r.setsRegister(register)
 		returnTime, isObserved := observedBy[r.id]
 		switch {
+		case r.copied != nil:
+			continue
 		case r.outcome == outcomeSuccess || r.outcome == outcomeNotFound:
 			returnTime = r.returnSequence
 		case r.kind == requestDelete && r.mayBeObserved:
@@ -90,6 +92,15 @@ func buildOperations(history []*clientRequest, register protocol.Register) (oper
 		operations = append(operations, porcupine.Operation{Input: s, Call: r.callSequence, Return: returnTime})
 	}
 	return operations
+}
+
+// getObservedContent returns the PUT that first wrote the bytes of the version that r observed.
+func (r *clientRequest) getObservedContent() int {
+	data := r.observedData
+	for data != 0 && r.cluster.requests[data-1].copied != nil {
+		data = getRequestID(r.cluster.requests[data-1].copied.ID.Version.ID)
+	}
+	return data
 }
 
 func formatHistory(history []*clientRequest) string {

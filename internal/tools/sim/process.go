@@ -22,9 +22,10 @@ func (s *processSet) put(p *process, isMember bool) {
 
 // process is what servers and proxies share: a lifetime, a monotonic clock and a view of peers.
 type process struct {
-	cluster *cluster
-	index   int
-	name    string
+	wallSkew time.Duration
+	cluster  *cluster
+	index    int
+	name     string
 
 	isUp bool
 	// isSilent says that a stopped process drops packets instead of refusing connections.

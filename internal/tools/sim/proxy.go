@@ -16,7 +16,6 @@ const wallEpoch = 24 * time.Hour
 // proxy coordinates client requests.
 type proxy struct {
 	process
-	wallSkew   time.Duration
 	assignment protocol.Assignment
 	// cache is indexed by key.
 	cache   []cacheEntry
@@ -70,23 +69,29 @@ func (p *proxy) getWallNanos() uint64 {
 	return uint64((wallEpoch + p.cluster.now + p.wallSkew).Truncate(p.cluster.config.wallResolution))
 }
 
-func (p *proxy) getOrigin() protocol.Origin { return protocol.Origin{WallNanos: p.getWallNanos()} }
-
 // startRequest requires that the proxy is up.
 func (p *proxy) startRequest(r *clientRequest) {
 	r.proxy, p.pending = p, append(p.pending, r)
 	p.runWhenAwake(func() {
+		if r.procedure != nil {
+			p.cluster.startTask(func(t *task) { r.procedure(&executor{task: t, request: r}) })
+			return
+		}
 		d, route := newDriver(&p.process, "#"+strconv.Itoa(r.id), r.key, p.assignment)
 		p.perturbRoute(&route)
 		operation := p.buildOperation(r, route)
-		r.driver, d.opensStreams, d.isWriter = d, true, r.kind == requestPut
-		d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
-		d.onSend = r.observeSend
-		d.onReply, d.onReroute = r.observeReply, r.observeReroute
+		r.attachDriver(d)
 		d.onDone = func() { p.endRequest(r, operation) }
 		r.recordCall()
 		d.start(operation)
 	})
+}
+
+// attachDriver makes the checks of r observe d.
+func (r *clientRequest) attachDriver(d *driver) {
+	r.driver, d.opensStreams, d.isWriter = d, !r.verifiesBytes, r.kind == requestPut
+	d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
+	d.onSend, d.onReply, d.onReroute = r.observeSend, r.observeReply, r.observeReroute
 }
 
 // perturbRoute makes the hints of some requests wrong or absent.
@@ -114,17 +119,21 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 		write := new(protocol.Write)
 		r.version.ID = c.drawVersionID(r.id)
 		r.marker = &protocol.Marker{Size: int64(r.id)}
+		values := [protocol.RegisterCount]string{value, value}
+		if r.copied != nil {
+			values = r.copied.Values
+		}
 		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
-			Values: [protocol.RegisterCount]string{value, value}, Origin: p.getOrigin(), AwaitsAllSlots: r.isPart})
+			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart})
 		return write
 	case r.kind == requestDelete:
 		deletion := new(protocol.Delete)
-		deletion.Init(route, c.drawVersionID(r.id), p.getOrigin())
+		deletion.Init(route, c.drawVersionID(r.id), r.getOrigin())
 		return deletion
 	case r.kind.isUpdate():
 		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
-			Origin: p.getOrigin(), Writer: c.random.Uint64()})
+			Origin: r.getOrigin(), Writer: c.random.Uint64()})
 		return update
 	}
 	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
@@ -147,6 +156,10 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 	case errors.Is(r.err, protocol.ErrNotFound):
 		r.recordReturn(outcomeNotFound)
 		return
+	case errors.Is(r.err, protocol.ErrAbandoned) && r.IsDisconnected():
+		p.cluster.counters.add("client: disconnected before the commit")
+		r.recordReturn(outcomeRefused)
+		return
 	case r.err != nil:
 		p.cluster.checkRefusal(r)
 		r.recordReturn(outcomeRefused)
@@ -156,7 +169,9 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 	case r.kind.isRead() && !state.IsLive():
 		outcome = outcomeNotFound
 	case r.kind.isRead():
-		r.checkReadResult(state)
+		visible := *state
+		_, visible.Values[protocol.RegisterTags] = protocol.SplitProposal(state.Values[protocol.RegisterTags])
+		r.checkReadResult(&visible)
 	case r.kind.isUpdate():
 		r.observedData = getRequestID(state.ID.Version.ID)
 	}
@@ -176,6 +191,10 @@ func (r *clientRequest) observeSend(m *message) bool {
 	}
 	if request.Kind != protocol.RequestCommit {
 		return true
+	}
+	if r.callSequence != 0 && !r.kind.isRead() && r.sentID.Version.IsZero() {
+		// The result of an update is still empty while it writes another's state back.
+		r.checkFailedChanges(&r.driver.operation.(result).Result().ID)
 	}
 	if !r.isCommitSent && r.isPart {
 		r.checkPartLanding()

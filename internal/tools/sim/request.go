@@ -64,6 +64,16 @@ type clientRequest struct {
 	unchangedData int
 	// isPart makes a PUT wait for all slots, as a multipart part does.
 	isPart bool
+	// verifiesBytes makes a GET fetch whole fragments even of a large object.
+	verifiesBytes bool
+	// procedure, if set, runs instead of one Operation.
+	procedure func(*executor)
+	// copiedRegisters says which registers a self-copy sets.
+	copiedRegisters [protocol.RegisterCount]bool
+	// copied, if set, is the state whose data and values a PUT repeats.
+	copied *protocol.State
+	// disconnectsAt, unless 0, is when the client stops waiting.
+	disconnectsAt time.Duration
 	// interruption, if set, stops the proxy in the middle of a commit.
 	interruption *interruption
 
@@ -78,6 +88,8 @@ type clientRequest struct {
 	version      protocol.Version
 	isCommitSent bool
 	marker       *protocol.Marker
+	// sentID is the state in the first commit of a change.
+	sentID protocol.StateID
 	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT, less those that a later
 	// reply has shown to be lost. landBoots holds the boot of each slot's last acknowledgement.
 	acknowledgedLands [protocol.SlotCount]protocol.SlotSet

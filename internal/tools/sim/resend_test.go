@@ -27,6 +27,7 @@ func (r *rule) reset() {
 }
 
 //mutation:requires fragment is resent after a lost connection
+//mutation:requires request is resent after a lost connection
 func TestRequestsOutliveConnectionsThatTimedOut(t *testing.T) {
 	forEachKind(t, func(s *script, kind requestKind) {
 		for _, lostKind := range []protocol.RequestKind{protocol.RequestRead, protocol.RequestLand, protocol.RequestCommit} {
@@ -46,6 +47,7 @@ func (s *script) replaceHolder(slot protocol.Slot, spare *server) {
 	s.requireConvergence()
 }
 
+//mutation:requires operation asks the new holder
 func TestRequestsFollowEpochsThatProxyHasMissed(t *testing.T) {
 	forEachKind(t, func(s *script, kind requestKind) {
 		outdated := s.assignment

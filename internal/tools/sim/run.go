@@ -14,9 +14,12 @@ const roundTimeout = 20 * time.Minute
 // event to trace unless that is nil. Tracing does not change the run.
 func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
-	c := newCluster(random, drawConfig(random), trace)
+	config := drawConfig(random)
+	clients := drawClientConfig(random, &config)
+	c := newCluster(random, config, trace)
+	c.configureClients(clients)
 	defer c.stopTasks()
-	c.log("seed %d: %+v", seed, c.config)
+	c.log("seed %d: %+v %+v", seed, c.config, clients)
 	c.runSchedule()
 	return c.counters, c.violation
 }
@@ -157,8 +160,8 @@ func (c *cluster) runBurst(faultCount int, injectFault func()) {
 	}
 }
 
-func (c *cluster) drawRequest() *clientRequest {
-	r := c.newRequest(requestKind(drawWeighted(c.random, c.config.requestWeights[:])), drawOne(c.random, c.keys...))
+func (c *cluster) drawSimpleRequest(k *key) *clientRequest {
+	r := c.newRequest(requestKind(drawWeighted(c.random, c.config.requestWeights[:])), k)
 	r.isPart = r.kind == requestPut && c.drawChance(c.config.partRate)
 	if r.kind == requestConditionalGet {
 		r.unchangedData = drawOne(c.random, getRequestID(r.key.committed.ID), c.random.IntN(r.id))

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// clientConfig holds the parameters of the requests that take several Operations or outlive their client.
+type clientConfig struct {
+	// uploadRate is the share of requests that belong to the multipart upload, and selfCopyRate the
+	// share of header updates that are self-copies.
+	uploadRate, selfCopyRate float64
+	// timeoutRate is the share of clients that disconnect after a random time.
+	timeoutRate float64
+	// usesServerClocks is false at cluster version 1.
+	usesServerClocks bool
+}
+
+// drawClientConfig also gives config the keys and the requests that the result needs.
+func drawClientConfig(random *rand.Rand, config *config) clientConfig {
+	clients := clientConfig{
+		uploadRate: drawOne(random, 0, 0, 0, 0, 0.3), selfCopyRate: drawOne(random, 0, 0.5, 1),
+		timeoutRate: drawOne(random, 0, 0, 0.2), usesServerClocks: random.IntN(3) > 0,
+	}
+	if clients.uploadRate > 0 {
+		config.keyCount, config.requestsPerRound = maxKeyCount, max(config.requestsPerRound, 6)
+	}
+	return clients
+}
+
+func (c *cluster) configureClients(clients clientConfig) {
+	if c.clients = clients; clients.uploadRate > 0 {
+		c.upload = c.newUpload()
+	}
+	c.drawServerClocks()
+}
+
+// drawRequest returns the next request of a client.
+func (c *cluster) drawRequest() (r *clientRequest) {
+	if c.drawChance(c.clients.uploadRate) {
+		r = c.upload.drawRequest()
+	}
+	if r == nil && c.upload != nil {
+		r = c.drawSimpleRequest(c.upload.objectKey)
+	} else if r == nil {
+		r = c.drawSimpleRequest(drawOne(c.random, c.keys...))
+	}
+	if r.kind == requestUpdateHeaders && c.drawChance(c.clients.selfCopyRate) {
+		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5))
+	}
+	if c.drawChance(c.clients.timeoutRate) {
+		r.disconnectsAt = c.now + c.drawScale(time.Millisecond, 4*time.Second)
+	}
+	return r
+}

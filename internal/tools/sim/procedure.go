@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
+)
+
+// executor implements protocol.Executor for a request that takes several Operations.
+type executor struct {
+	task    *task
+	request *clientRequest
+	// observeDriver, if set, sees the driver of the next Operation before that starts.
+	observeDriver func(*driver)
+}
+
+func (e *executor) Execute(keyName string, build func(protocol.Route) protocol.Operation) error {
+	p := e.request.proxy
+	d, route := newDriver(&p.process, "#"+strconv.Itoa(e.request.id), p.cluster.getKey(keyName), p.assignment)
+	p.perturbRoute(&route)
+	if observe := e.observeDriver; observe != nil {
+		e.observeDriver = nil
+		observe(d)
+	}
+	operation, group := build(route), waitGroup{task: e.task, pendingCount: 1}
+	d.onDone = group.markDone
+	d.start(operation)
+	group.waitForAll()
+	return operation.Err()
+}
+
+func (e *executor) GetOrigin() protocol.Origin { return e.request.getOrigin() }
+
+func (e *executor) GenerateNonce() uint64 { return e.request.cluster.random.Uint64() }
+
+func (e *executor) Sleep(duration time.Duration) {
+	e.request.proxy.startTimer(duration, e.task.resume)
+	e.task.block()
+}
+
+// runStep sends step through the proxy of the request, as a request of its own. It does not return if
+// that proxy crashes.
+func (e *executor) runStep(step *clientRequest) *clientRequest {
+	group := waitGroup{task: e.task, pendingCount: 1}
+	step.onEnd = func() {
+		if step.outcome != outcomeDisconnected {
+			group.markDone()
+		}
+	}
+	e.request.proxy.startRequest(step)
+	group.waitForAll()
+	return step
+}
+
+// endProcedure gives the client the outcome of a request that is not itself in a history.
+func (e *executor) endProcedure(err error) {
+	r := e.request
+	r.proxy.pending = slices.DeleteFunc(r.proxy.pending, func(other *clientRequest) bool { return other == r })
+	if r.err = err; err != nil {
+		r.recordReturn(outcomeRefused)
+	} else {
+		r.recordReturn(outcomeSuccess)
+	}
+}
+
+// setsRegister reports whether an update gives register a new value.
+func (r *clientRequest) setsRegister(register protocol.Register) bool {
+	if r.procedure != nil {
+		return r.copiedRegisters[register]
+	}
+	return r.kind.getRegister() == register
+}
+
+// makeSelfCopy turns a header update into a self-copy. One that keeps the headers stands for a new checksum.
+func (r *clientRequest) makeSelfCopy(setsHeaders, setsTags bool) *clientRequest {
+	r.procedure, r.copiedRegisters = (*executor).runSelfCopy, [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags}
+	return r
+}
+
+func (e *executor) runSelfCopy() {
+	r, value := e.request, strconv.Itoa(e.request.id)
+	selfCopy := protocol.SelfCopy{
+		Key: r.key.name, IsAmendment: !r.setsRegister(protocol.RegisterHeaders),
+		// A leading zero stands for the date, and leaves the number as it is.
+		AdvanceDate: func(headers string, _ time.Time) string { return "0" + headers },
+	}
+	selfCopy.ComputeHeaders = func(current *protocol.State) (string, error) {
+		if selfCopy.IsAmendment {
+			return current.Values[protocol.RegisterHeaders], nil
+		}
+		return value, nil
+	}
+	if r.setsRegister(protocol.RegisterTags) {
+		selfCopy.Tags = &value
+	}
+	e.observeDriver = r.attachDriver
+	r.recordCall()
+	state, err := selfCopy.Run(e)
+	if err == nil && mutation.IsDisabled("self-copy writes no version") {
+		rewrite := r.cluster.newRequest(requestPut, r.key)
+		rewrite.copied = state
+		e.runStep(rewrite)
+	}
+	r.cluster.counters.addIf(err == nil, "self-copy: succeeded")
+	r.proxy.endRequest(r, r.driver.operation.(result))
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"errors"
+	"strconv"
+
+	"ecstore/internal/protocol"
+)
+
+var errStepFailed = errors.New("the record or the part is unavailable")
+
+// upload is the one multipart upload of a run. It has one part. The first key is its object, and the
+// other two hold its record and its part.
+type upload struct {
+	cluster                       *cluster
+	objectKey, recordKey, partKey *key
+	// record and part are the latest PUTs of those keys.
+	record, part *clientRequest
+	// write stands for all attempts to complete the upload, as one PUT from the first to the first success.
+	write     *clientRequest
+	isAborted bool
+}
+
+func (c *cluster) newUpload() *upload {
+	return &upload{cluster: c, objectKey: c.keys[0], recordKey: c.keys[1], partKey: c.keys[2]}
+}
+
+// drawRequest returns the next call of the upload, or nil if it has none. Clients repeat the calls that end it.
+func (u *upload) drawRequest() *clientRequest {
+	c := u.cluster
+	switch {
+	case u.record == nil:
+		u.record = c.newRequest(requestPut, u.recordKey)
+		return u.record
+	case u.record.outcome != outcomeSuccess || u.part != nil && u.part.outcome == outcomePending:
+		return nil
+	case u.part == nil || u.part.outcome != outcomeSuccess:
+		u.part = c.newRequest(requestPut, u.partKey)
+		u.part.isPart = true
+		return u.part
+	case c.drawChance(0.15):
+		return u.newAbort()
+	}
+	completion := u.newCompletion(c.drawChance(0.3))
+	if c.drawChance(c.config.interruptionRate) {
+		completion.interruption = c.drawInterruption()
+	}
+	return completion
+}
+
+func (u *upload) newAbort() *clientRequest {
+	r := u.cluster.newRequest(requestDelete, u.recordKey)
+	r.procedure = func(e *executor) {
+		err := protocol.DecideAbort(e, u.recordKey.name)
+		if err == nil {
+			u.cluster.counters.add("upload: aborted")
+			u.isAborted = true
+			u.checkOutcome()
+			u.deleteKeys(e)
+		}
+		e.endProcedure(err)
+	}
+	return r
+}
+
+// newCompletion returns one attempt. Without deletesKeys it ends as if its proxy had died after publishing.
+func (u *upload) newCompletion(deletesKeys bool) *clientRequest {
+	r := u.cluster.newRequest(requestPut, u.objectKey)
+	r.procedure = func(e *executor) {
+		err := u.publishObject(e)
+		if deletesKeys && (err == nil || errors.Is(err, protocol.ErrSuperseded)) {
+			u.deleteKeys(e)
+		}
+		e.endProcedure(err)
+	}
+	return r
+}
+
+func (u *upload) publishObject(e *executor) error {
+	c := u.cluster
+	if u.write == nil {
+		u.write = c.newRequest(requestPut, u.objectKey)
+		u.write.proxy, u.write.version.ID = e.request.proxy, c.drawVersionID(u.write.id)
+		u.write.recordCall()
+	}
+	head := e.runStep(c.newRequest(requestHead, u.partKey))
+	if head.outcome != outcomeSuccess {
+		return errStepFailed
+	}
+	joiner := &partJoiner{u, e, c.requests[head.observedData-1]}
+	err := (&protocol.Completion{Executor: e, Joiner: joiner, Key: u.objectKey.name, RecordKey: u.recordKey.name, Version: u.write.version.ID}).Run()
+	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
+	if err == nil && u.write.outcome == outcomePending {
+		u.write.recordReturn(outcomeSuccess)
+		u.checkOutcome()
+	}
+	return err
+}
+
+func (u *upload) deleteKeys(e *executor) {
+	if e.runStep(u.cluster.newRequest(requestDelete, u.recordKey)).outcome == outcomeSuccess {
+		e.runStep(u.cluster.newRequest(requestDelete, u.partKey))
+	}
+}
+
+func (u *upload) checkOutcome() {
+	if u.isAborted && u.write != nil && (u.write.isCommitSent || u.write.outcome == outcomeSuccess) {
+		u.cluster.fail(CheckLinearizability, "the upload of v%d is both aborted and published", u.write.id)
+	}
+}
+
+// partJoiner implements protocol.PartJoiner for one attempt.
+type partJoiner struct {
+	*upload
+	executor *executor
+	// source is the PUT of the part that the attempt has read.
+	source *clientRequest
+}
+
+func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
+	return j.runWrite(options, j.source)
+}
+
+// CopyParts reads whole fragments of the part, and so can fail where a download would not.
+func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func() (*protocol.VersionPosition, error)) error {
+	get := j.cluster.newRequest(requestGet, j.partKey)
+	if get.verifiesBytes = true; j.executor.runStep(get).outcome != outcomeSuccess {
+		return errStepFailed
+	}
+	position, err := choosePosition()
+	if err != nil {
+		return err
+	}
+	j.cluster.counters.add("upload: copied the part")
+	return j.runWrite(protocol.WriteOptions{Version: version, Position: position}, nil)
+}
+
+// runWrite links the fragments of the PUT linked, or sends bytes if that is nil.
+func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientRequest) error {
+	attempt, write, value := j.executor.request, j.write, strconv.Itoa(j.write.id)
+	// Fragments of earlier attempts may be collected, and links have the damage of their part.
+	for stripe, count := range write.toleratedLosses {
+		if write.toleratedLosses[stripe] = min(count, landingTolerance); linked != nil {
+			write.toleratedLosses[stripe] = min(count, landingTolerance, linked.toleratedLosses[stripe])
+		}
+	}
+	j.executor.observeDriver = func(d *driver) {
+		attempt.attachDriver(d)
+		d.linked = linked
+		d.onSend = func(m *message) bool {
+			if request := &m.call.request; request.Kind == protocol.RequestCommit {
+				write.isCommitSent, write.version = true, request.State.ID.Version
+				j.checkOutcome()
+			}
+			return attempt.observeSend(m)
+		}
+	}
+	return j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
+		options.Marker, options.Values = &protocol.Marker{Size: int64(write.id)}, [protocol.RegisterCount]string{value, value}
+		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, _ protocol.Modification) string { return headers }
+		operation := new(protocol.Write)
+		operation.Init(route, options)
+		return operation
+	})
+}
+
+// linkFragment gives the land of call the damage of the server's fragment of the part, and reports whether it has one.
+func (s *server) linkFragment(call *call) bool {
+	c, part, landed := s.cluster, call.driver.linked, &call.request.Fragment
+	for _, f := range s.records[part.key.index].Fragments {
+		if f.Version != part.version.ID || f.Index != landed.Index || f.IsDamaged {
+			continue
+		}
+		landed.Data = addDamage(landed.Data, getDamage(c.payloads[f.Location.Offset]))
+		if isCorrupt(landed.Data) {
+			s.appendToLog(logEntry{apply: func() { s.chargeLinkedDamage(c.getRequest(landed.Version), part, f.Location.Offset) }})
+		}
+		return true
+	}
+	return false
+}
+
+// chargeLinkedDamage makes the damage that the payload of part at offset has had since write began a loss
+// of write too, because a link shares the bytes of its part.
+func (s *server) chargeLinkedDamage(write, part *clientRequest, offset uint32) {
+	c, recent := s.cluster, loss{put: write}
+	for stripe := range stripeCount {
+		if corruptedAt, isCorrupted := c.corruptedAt[chunkID{offset, stripe}]; isCorrupted && corruptedAt >= write.started {
+			recent.stripes |= 1 << stripe
+		}
+	}
+	if part.mayBeLost || !part.mayBecomeCurrent() {
+		write.mayBeLost, write.key.mayBeUnreadable = true, true
+	}
+	if c.findChunks(&s.records[write.key.index].KeyState, write.version.ID) == (chunkSet{}) {
+		c.destroyData([]loss{recent}, func() {})
+	}
+	s.corruptStripes(write.key, recent.stripes, func(f *protocol.Fragment) bool { return f.Version == write.version.ID })
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// runUploadScript is runEmptyScript with an upload that has its part.
+func runUploadScript(t *testing.T, body func(s *script, u *upload)) {
+	runConfiguredScript(t, func(c *config) { c.keyCount = maxKeyCount }, func(s *script) {
+		s.upload, s.clients.usesServerClocks = s.newUpload(), true
+		for range 2 {
+			s.requireOutcome(s.sendRequest(0, s.upload.drawRequest()), outcomeSuccess)
+		}
+		body(s, s.upload)
+	})
+}
+
+// sendRequest is begin for a prepared request.
+func (s *script) sendRequest(proxyIndex int, r *clientRequest) *clientRequest {
+	s.t.Helper()
+	s.proxies[proxyIndex].startRequest(r)
+	s.settle()
+	return r
+}
+
+// commitsOf matches the commits of k to all slots.
+func commitsOf(k *key) matcher {
+	return func(m *message) bool { return commitsTo(allSlots)(m) && m.call.driver.key == k }
+}
+
+// decideWithoutCommit runs a completion whose proxy crashes before a commit of the object arrives.
+func (s *script) decideWithoutCommit() {
+	defer s.hold(commitsOf(s.key)).discard()
+	s.sendRequest(0, s.upload.newCompletion(false))
+	s.proxies[0].crash()
+	s.proxies[0].restart()
+}
+
+func TestRepeatedCompletionKeepsLaterChanges(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+		tags := s.change(0, requestUpdateTags)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+		s.requireVersion(u.write, tags)
+		put := s.put()
+		require.ErrorIs(s.t, s.sendRequest(1, u.newCompletion(true)).err, protocol.ErrSuperseded)
+		s.requireData(put)
+	})
+}
+
+//mutation:requires completion does not outlive a tombstone
+func TestRepeatedCompletionAfterReclaim(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+		s.change(0, requestDelete)
+		s.requireConvergence()
+		s.sendRequest(1, u.newCompletion(true))
+		s.requireNotFound()
+	})
+}
+
+func TestCompletionIsRepeatedAfterItsFragmentsWereCollected(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.decideWithoutCommit()
+		s.requireConvergence()
+		require.Zero(s.t, s.findFragments(u.write))
+		require.ErrorIs(s.t, s.sendRequest(1, u.newAbort()).err, protocol.ErrOtherCompletion)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		s.requireConvergence()
+		s.requireData(u.write)
+	})
+}
+
+// The accept of the completion arrives after the abort has read the proposal, and before its accept.
+//
+//mutation:requires outbid proposal is not chosen
+func TestAbortOutbidsCompletion(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		accepts := func(m *message) bool {
+			proposal, _ := protocol.SplitProposal(m.call.request.State.Values[protocol.RegisterTags])
+			return proposal != ""
+		}
+		holdAccepts := func(proxyIndex int) *rule {
+			return s.hold(s.via(proxyIndex, func(m *message) bool { return commitsOf(u.recordKey)(m) && accepts(m) }))
+		}
+		first, second := holdAccepts(0), holdAccepts(1)
+		completion, abort := s.sendRequest(0, u.newCompletion(true)), s.sendRequest(1, u.newAbort())
+		first.deliver()
+		nextBallot := s.hold(s.via(0, commitsOf(u.recordKey)))
+		s.settle()
+		second.release()
+		s.requireOutcome(abort, outcomeSuccess)
+		nextBallot.release()
+		s.requireOutcome(completion, outcomeRefused)
+		s.requireNotFound()
+	})
+}
+
+//mutation:requires parts are linked on all slots or on none
+func TestCompletionOfDamagedPartBesideStoppedServers(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.isScrubDisabled = true
+		s.forEachHolder(span(0, 2), func(holder *server) { holder.corruptStripes(u.partKey, 1, matchAnyFragment) })
+		s.stop(span(3, 4))
+		s.sendRequest(0, u.newCompletion(true))
+		s.restart(span(3, 4))
+		s.waitForVoters(allSlots)
+		s.wait(time.Second)
+		s.sendRequest(0, u.newCompletion(true))
+		s.requireData(u.write)
+	})
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// The numbers of the promise about failed changes. They repeat those of package protocol on purpose.
+const (
+	failedChangeWindow = time.Second
+	maxClockError      = 250 * time.Millisecond
+	maxWrongClockCount = 4
+)
+
+// drawServerClocks gives a few servers one wrong clock, as on one host, and the others right ones.
+func (c *cluster) drawServerClocks() {
+	maxError := drawOne(c.random, 0, maxClockError/10, maxClockError)
+	for _, s := range c.servers {
+		s.wallSkew = c.drawDuration(-maxError, maxError)
+	}
+	wrongSkew := c.drawDuration(-time.Hour, time.Hour)
+	for slot := range c.drawSlots(drawOne(c.random, 0, 1, maxWrongClockCount)).All() {
+		c.getHolder(slot).wallSkew = wrongSkew
+	}
+}
+
+func (r *clientRequest) getOrigin() protocol.Origin {
+	return protocol.Origin{UsesServerClocks: r.cluster.clients.usesServerClocks, WallNanos: r.proxy.getWallNanos(), Client: r}
+}
+
+// IsDisconnected implements protocol.Client.
+func (r *clientRequest) IsDisconnected() bool {
+	return r.disconnectsAt != 0 && r.cluster.now >= r.disconnectsAt
+}
+
+// checkFailedChanges requires that the first commit of r, of the state id, sorts after every change of its
+// key that its client has stopped waiting for at least failedChangeWindow before r began.
+func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
+	if r.sentID = *id; !r.cluster.clients.usesServerClocks || id.Version.IsZero() {
+		return
+	}
+	for _, earlier := range r.key.history {
+		hasEnded := earlier.outcome != outcomePending && earlier.ended+failedChangeWindow < r.started ||
+			earlier.disconnectsAt != 0 && earlier.disconnectsAt+failedChangeWindow < r.started
+		if hasEnded && earlier.outranks(r) {
+			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, failedChangeWindow)
+		}
+	}
+}
+
+func (r *clientRequest) outranks(later *clientRequest) bool {
+	if !later.kind.isUpdate() {
+		return r.sentID.Version.Compare(later.sentID.Version) > 0
+	}
+	for register := range protocol.RegisterCount {
+		if later.setsRegister(register) && r.sentID.Version == later.sentID.Version && r.sentID.Metadata[register].Compare(later.sentID.Metadata[register]) > 0 {
+			return true
+		}
+	}
+	return false
+}
