@@ -26,7 +26,7 @@ type Partition struct {
 	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.
 	WasWitness bool
-	// IgnoresCursors says that the server became stale without having been a voter.
+	// IgnoresCursors says that the cursors of a stale server may have advanced while it lacked keys.
 	IgnoresCursors bool
 }
 
@@ -52,7 +52,7 @@ func (p *Partition) Admit(request *Request, now Instant) Status {
 // CheckEpoch fails if the server has left epoch. A recovery step can be suspended for any time, and what
 // it decided may meanwhile have become the data of another slot.
 func (p *Partition) CheckEpoch(epoch Epoch) error {
-	if p.Assignment.Epoch != epoch {
+	if p.Assignment.Epoch != epoch && !mutation.IsDisabled("recovery changes records only in the epoch of its evidence") {
 		return ErrEpochChanged
 	}
 	return nil
@@ -118,12 +118,14 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 		adopted.Slot, adopted.ReplicaState = slot, ReplicaJoining
 	case !keepsSlot:
 		adopted.Slot, adopted.ReplicaState = slot, ReplicaEmpty
+	case previous.ReplicaState == ReplicaStale && assignment.Epoch > previous.Assignment.Epoch+1:
+		// The disk may be from a time when the server had lost the slot, and advanced its cursors unaware of that.
+		adopted.IgnoresCursors = !mutation.IsDisabled("cursors do not span a gap in the epochs")
 	}
 	return &adopted
 }
 
-// BecomeWitness returns the view of an empty server that is to count as stale. Its cursors may have
-// advanced while it lacked keys.
+// BecomeWitness returns the view of an empty server that is to count as stale.
 func (p *Partition) BecomeWitness() *Partition {
 	witness := *p
 	witness.ReplicaState, witness.IgnoresCursors = ReplicaStale, true

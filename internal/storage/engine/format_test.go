@@ -48,7 +48,7 @@ func newSampleState(firstBoot protocol.BootID) protocol.KeyState {
 	}
 	state := protocol.KeyState{
 		State:     protocol.State{ID: newStateID(2), Marker: marker, Values: [2]string{"headers", "tags"}},
-		Confirmed: newStateID(1), Complete: true, Abstention: protocol.ReplicaJoining,
+		Confirmed: newStateID(1), Complete: true, Abstention: protocol.ReplicaJoining, JoinEpoch: 300,
 	}
 	state.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(5, 6)
 	for number := range uint64(3) {

@@ -74,6 +74,7 @@ func TestCatchUpDoesNotSpreadUnrebuildableVersion(t *testing.T) {
 	})
 }
 
+//mutation:requires catch-up waits for a deadline
 func TestAcknowledgementOfLostDiskDoesNotCount(t *testing.T) {
 	runScript(t, func(s *script) {
 		late, lost := s.hold(commitsTo(span(1, 9))), s.hold(commitsTo(span(10, 13)))
@@ -101,6 +102,7 @@ func TestPausedWriteBackOfCollectedVersionIsRefused(t *testing.T) {
 	})
 }
 
+//mutation:requires expired changes are refused
 func TestTagUpdateArrivesAfterReclaim(t *testing.T) {
 	// Only the commit of a header update always carries the marker.
 	for _, kind := range []requestKind{requestUpdateTags, requestUpdateHeaders} {
@@ -137,6 +139,7 @@ func TestCacheOutlivesTombstone(t *testing.T) {
 	})
 }
 
+//mutation:requires a restarted server catches up before it votes
 func TestOldDiskOutlivesTombstone(t *testing.T) {
 	for _, restored := range []protocol.SlotSet{only(0), span(0, 4)} {
 		runScript(t, func(s *script) {
@@ -152,6 +155,7 @@ func TestOldDiskOutlivesTombstone(t *testing.T) {
 	}
 }
 
+//mutation:requires old disks do not outvote a reclaimed tombstone
 func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
@@ -190,6 +194,7 @@ func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 	})
 }
 
+//mutation:requires a timestamp exceeds the reclaimed tombstones
 func TestPutAfterReclaimOfTombstoneFromFuture(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()

@@ -29,6 +29,7 @@ func (s *script) planMove(slot protocol.Slot, destination *server) {
 	s.updateMap(func(m *placement.Map) { m.Moves = []placement.Move{{Slot: slot, Destination: destination.node}} })
 }
 
+//mutation:requires a copy keeps the fragments of an earlier assignment period
 func TestCopyKeepsFragmentOfEarlierAssignmentPeriod(t *testing.T) {
 	for name, mapDelay := range map[string]time.Duration{"prompt map": 100 * time.Microsecond, "late map": time.Minute} {
 		t.Run(name, func(t *testing.T) {
@@ -49,24 +50,24 @@ func TestCopyKeepsFragmentOfEarlierAssignmentPeriod(t *testing.T) {
 	}
 }
 
+//mutation:requires recovery changes records only in the epoch of its evidence
 func TestDropEndsWhenServerGetsSlotAgain(t *testing.T) {
 	runScript(t, func(s *script) {
 		former := s.removeHolder(1)
-		s.wait(timing.Deadline)
-		former.isTickPending = true // Its recovery task sleeps until the next epoch is in its log.
+		evidence := s.hold(func(m *message) bool { return m.isReply && m.to == &former.process })
 		s.enableRepair()
-		s.waitUntil("the former holder may drop", func() bool { return former.disk.partition.Assignment.Joining == 0 })
-		former.stalledUntil = s.now + 2*time.Second
+		s.waitUntil("the former holder leaves the map", func() bool { return former.disk.partition.Assignment.History == nil })
+		evidence.held = nil
+		s.waitUntil("all holders show the version complete", func() bool { return len(evidence.held) == protocol.SlotCount })
 		require.True(s.t, s.tryChangeHolder(1, former))
 		s.settle()
-		former.isTickPending = false
-		former.notifyChange()
-		s.wait(3 * time.Second)
+		evidence.release()
 		require.Equal(s.t, only(1), former.getHeld(s.v1))
 		s.requireConvergence()
 	})
 }
 
+//mutation:requires a confirm of a newer epoch completes nothing
 func TestConfirmOfNewerEpochKeepsHomeFragment(t *testing.T) {
 	runScript(t, func(s *script) {
 		holder, beforeChanges := s.getHolder(1), s.now
@@ -106,4 +107,28 @@ func TestMarkerOfCollectedWriteReturnsWithFormerHolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+//mutation:requires cursors do not span a gap in the epochs
+func TestDiskFromBetweenTwoAssignmentPeriodsCatchesUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The server neither gets the map nor hears from the holders, and so takes itself for a voter.
+		unaware := s.getHolder(1)
+		unaware.crash(false)
+		require.True(s.t, s.tryChangeHolder(1, s.servers[14]))
+		s.settle()
+		scans := s.hold(func(m *message) bool { return m.scan != nil && m.to == &unaware.process })
+		unaware.start(unaware.disk.partition)
+		v2 := s.put()
+		unaware.storeCursors()
+		s.settle()
+		withLaterCursors := s.now
+		scans.discard()
+		s.requireConvergence()
+
+		s.replaceHolder(1, unaware)
+		s.restoreDisks(only(1), withLaterCursors)
+		s.requireConvergence()
+		require.Equal(s.t, allSlots, s.findMarkers(v2))
+	})
 }

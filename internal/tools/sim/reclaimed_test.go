@@ -31,12 +31,14 @@ func (s *script) restartAfterLaterTombstone() {
 //mutation:requires an older marker shows that no tombstone was reclaimed
 func TestFailedDeleteBelowTheReclaimedTimestampDoesNotHideTheObject(t *testing.T) {
 	runScriptWithTwoKeys(t, func(s *script) {
+		missed := s.hold(landsTo(only(13)), commitsTo(only(13)))
 		v1 := s.put()
+		missed.discard()
 		failed := s.interrupt(requestDelete, 0, span(0, 3))
 		s.restartAfterLaterTombstone()
 		s.requireData(v1)
 		// With 9 witnesses of the object, only the tombstone is current, so a 404 has to commit it.
-		s.wipeDisks(only(13))
+		s.wipeDisks(only(12))
 		for _, kind := range []requestKind{requestHead, requestGet} {
 			s.requireOutcome(s.begin(0, kind), outcomeNotFound)
 		}
@@ -54,6 +56,9 @@ func TestFailedFirstWriteConvergesAfterARestartOfAll(t *testing.T) {
 			runScriptWithTwoKeys(t, func(s *script) {
 				failed := s.interrupt(requestPut, landed, span(0, 4))
 				s.restartAfterLaterTombstone()
+				// The servers with the marker catch up last, when the others already abstain.
+				s.wait(timing.Deadline / 2)
+				s.restart(span(0, 4))
 				s.requireConvergence()
 				s.requireData(failed)
 			})

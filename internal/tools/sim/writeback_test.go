@@ -177,6 +177,7 @@ func TestProbesLeaveBudgetForWriteBack(t *testing.T) {
 	})
 }
 
+//mutation:requires repair verifies a version before it commits it
 func TestRepairDoesNotCommitCorruptVersion(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.loseFragments(only(13))
@@ -190,6 +191,7 @@ func TestRepairDoesNotCommitCorruptVersion(t *testing.T) {
 	})
 }
 
+//mutation:requires repair counts no retired copy
 func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), only(0))
@@ -207,6 +209,8 @@ func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
 	})
 }
 
+//mutation:requires abandoned markers are removed
+//mutation:requires abandoned markers are removed in turn
 func TestMarkersOfUnrebuildableVersionAreCollectedInTurn(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), span(0, 4))
@@ -225,6 +229,7 @@ func TestMarkersOfUnrebuildableVersionAreCollectedInTurn(t *testing.T) {
 	})
 }
 
+//mutation:requires the markers of a committed version stay
 func TestMarkersOfUnrebuildableCommittedVersionStay(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, span(0, 11), span(0, 9))
