@@ -67,7 +67,8 @@ func TestOverwritesContinueAt85PercentLiveData(t *testing.T) {
 	for index := range keyCount {
 		require.NoError(t, d.writeKey(index))
 	}
-	for range keyCount {
+	// These overwrites write twice the free space.
+	for range keyCount / 3 {
 		require.NoError(t, d.writeKey(random.IntN(keyCount)))
 	}
 	d.requireKeys()

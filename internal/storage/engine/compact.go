@@ -46,13 +46,10 @@ func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, i
 		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
 			break
 		}
-		copiedBytes := g.liveBytes
-		if disk.isLow {
-			copiedBytes += g.retired.getSum(now)
-		}
+		copiedBytes := g.getCopiedBytes(now, disk.isLow)
 		utilization := float64(copiedBytes) / float64(g.fileBytes)
 		switch {
-		case g.isActive && !isIdle, !g.isActive && g.liveBytes == 0, copiedBytes > disk.compactionBytes:
+		case g.isActive && !isIdle, !g.isActive && copiedBytes == 0, copiedBytes > disk.compactionBytes:
 		case g.fileBytes-copiedBytes < minVictimGarbageBytes || utilization >= lowest || s.space.missing[g]:
 		case g.nextCompaction > now:
 			isPostponed = true
@@ -63,13 +60,24 @@ func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, i
 	return victim, isPostponed
 }
 
+// getCopiedBytes returns what a compaction of g would write. It requires Store.mutex.
+func (g *segment) getCopiedBytes(now time.Duration, copiesRetired bool) int64 {
+	if copiesRetired && g.readableUntil > now {
+		return g.liveBytes + g.retired.getSum(now)
+	}
+	return g.liveBytes
+}
+
 // getGarbageShare returns the share of the live bytes that garbage is to be reduced to. Compaction
 // consumes space until a checkpoint frees its victims, so with little space it requests one and waits.
 // It requires s.mutex.
 func (s *Store) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool) (share float64, isDue bool) {
 	garbageBytes, pendingBytes, spareBytes := s.space.fileBytes-s.space.liveBytes, int64(0), s.spareBytes.Load()
 	for g := range s.space.empty {
-		if garbageBytes -= g.fileBytes; g.readableUntil <= now && g.generation > s.getDurableGeneration() {
+		if g.getCopiedBytes(now, disk.isLow) == 0 {
+			garbageBytes -= g.fileBytes
+		}
+		if g.readableUntil <= now && g.generation > s.getDurableGeneration() {
 			pendingBytes += g.fileBytes
 		}
 	}

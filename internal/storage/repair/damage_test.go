@@ -92,8 +92,8 @@ func TestCorruptChunksInDifferentStripesAreRepaired(t *testing.T) {
 			for slot, s := range damaged {
 				require.True(t, flipBit(t, s.disk, storePath, c.objects[key][slot*(erasure.MaxStripeLength+erasure.MaxChunkLength):][:100]))
 			}
-			findDamage(c)
 			c.waitUntil(func(t require.TestingT) {
+				findDamage(c) // A download skips the chunks of a slow server.
 				for _, s := range damaged {
 					require.EqualValues(t, 1, s.service.GetStatus().Repair.DamagedFragments)
 				}

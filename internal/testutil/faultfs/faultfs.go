@@ -13,11 +13,13 @@ import (
 // FS is safe for concurrent use.
 type FS struct {
 	vfs.FS
-	// CapacityBytes, if not 0, makes writes fail with ENOSPC once the files have that size.
+	// CapacityBytes, if not 0, makes writes fail with ENOSPC once the files have that size. They are
+	// measured at each sync of a directory and in GetDiskUsage.
 	CapacityBytes atomic.Int64
 	// RefusedWriteCount counts those failures.
 	RefusedWriteCount atomic.Int64
 
+	usedBytes atomic.Int64
 	readFault atomic.Pointer[readFault]
 }
 
@@ -45,8 +47,10 @@ func (f *FS) injectError(operation errorfs.Op) error {
 		if fault := f.readFault.Load(); fault != nil && strings.Contains(operation.Path, fault.pathPart) {
 			return fault.err
 		}
+	case errorfs.OpOpenDir:
+		_, _ = f.GetDiskUsage("")
 	case errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		if usage, err := f.GetDiskUsage(""); err == nil && usage.AvailBytes == 0 {
+		if capacity := f.CapacityBytes.Load(); capacity != 0 && f.usedBytes.Load() >= capacity {
 			f.RefusedWriteCount.Add(1)
 			return syscall.ENOSPC
 		}
@@ -61,6 +65,7 @@ func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
 	used := min(f.sumFileSizes("/"), capacity)
+	f.usedBytes.Store(int64(used))
 	return vfs.DiskUsage{TotalBytes: capacity, UsedBytes: used, AvailBytes: capacity - used}, nil
 }
 
