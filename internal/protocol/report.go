@@ -1,5 +1,7 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // MaxInventory bounds Reply.Inventory, which lists the newest fragments. The bound is generous
 // because a slot list does not account for a fragment that landed after the commit, or in an
 // earlier boot.
@@ -35,7 +37,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		if k.isDurable(f) {
 			isListed = !reply.Held.Contains(f.Index)
 		}
-		if isListed {
+		if isListed && !(len(reply.Inventory) == 8 && mutation.IsDisabled("the inventory lists many fragments")) {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // These scripts pin down where availability ends: each avoidable refusal is avoided, and each
 // unavoidable one is a refusal rather than a wrong answer or a loss.
 
+//mutation:requires the inventory lists many fragments
 func TestUnlistedFragmentBehindManyAbandonedOnes(t *testing.T) {
 	for name, restarted := range map[string]protocol.SlotSet{"voters": 0, "after most servers restarted": span(0, 8)} {
 		t.Run(name, func(t *testing.T) {
