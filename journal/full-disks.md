@@ -33,7 +33,7 @@ The changes were measured only together. A ballast file for disks that another p
 | 15,080 of 200 kB | 85% | 300/s for 60 s | | 12,152 of 18,091 (c767dbb) |
 
 In the last row the grace period alone holds 10% of the disk, so the load cannot fit. About 100 PUTs a second succeeded,
-and no write met ENOSPC. Filling the disks stopped at 91% of live data.
+and no write met ENOSPC. Filling the disks ended with a 507 at 91% of live data.
 
 ## Wrong guesses
 

@@ -47,6 +47,24 @@ In a whole cluster, with these changes, huge pages and the proxy of 70af065, the
 one 8 s run. It offered 112,000 operations a second and completed 85,000, so the batches were those of an overload.
 With GOMAXPROCS 2 instead of 4 they took 94.
 
+## Removed later
+
+d128824, the prefetching of cd6e90f, and f513283 gained no more than the noise, and were removed in f02844b and 57eaa5e.
+Prefetching for a batch and ahead of the committer (17080a0) stays.
+
+A confirm is still applied on arrival, and again in log order. Applying it only in log order was tried with `contended`
+at 3,000 operations a second, in three alternating runs of 10 s on a busy machine:
+
+| Commit interval | Confirm applied | Requests per read | GET p99, ms |
+|---|---|---|---|
+| None | On arrival | 7.15, 7.19, 7.21 | 6.7, 6.9, 5.5 |
+| None | In log order | 7.20, 7.18, 7.32 | 8.7, 5.6, 10.9 |
+| 12 ms, as at the peak | On arrival | 8.03, 8.07, 7.95 | 32, 28, 22 |
+| 12 ms | In log order | 8.10, 8.21, 8.25 | 17, 75, 43 |
+
+The latencies do not resolve it, but at the commit interval of the peak it saves 1% to 4% of the requests in every pair, so it stays.
+The other variant is `Submit` without its case for confirms.
+
 ## Settings, one run each
 
 After 94e138f, with a load average of 13.

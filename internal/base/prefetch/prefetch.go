@@ -2,10 +2,7 @@
 // that prefetches for a whole batch overlaps cache misses that would otherwise occur one by one.
 package prefetch
 
-import (
-	"sync"
-	"unsafe"
-)
+import "unsafe"
 
 // LineBytes is the size of a cache line.
 const LineBytes = 64
@@ -27,15 +24,6 @@ func OwnRange(address, byteCount uintptr) {
 // OwnValue is LoadValue for memory that will be written.
 func OwnValue[T any](pointer *T) {
 	OwnRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
-}
-
-// GetFromPool takes a *T from a pool that has a New function, and prefetches the one that the next
-// call will probably return. It suits values that another goroutine puts back much later.
-func GetFromPool[T any](pool *sync.Pool) *T {
-	value, next := pool.Get().(*T), pool.Get().(*T)
-	OwnValue(next)
-	pool.Put(next)
-	return value
 }
 
 // LoadValue prefetches *pointer, which may be nil.

@@ -116,6 +116,13 @@ func classifyDamage(t *testing.T, fileSystem vfs.FS, expected *model, descriptio
 		}
 		if expectedState := expected.states[key]; !isReported && (expectedState != nil || !state.IsEmpty()) {
 			require.NotNil(t, expectedState, description)
+			// Compaction may already have found the damage. A mark requires that the fragment is unreadable.
+			for index, fragment := range state.Fragments {
+				if fragment.IsDamaged {
+					require.Error(t, s.VerifyFragment(key, &fragment), description)
+					state.Fragments[index].IsDamaged, state.Complete = false, expectedState.Complete
+				}
+			}
 			require.Equal(t, normalizeState(*expectedState), normalizeState(state), description)
 		}
 		for _, fragment := range state.Fragments {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -173,7 +172,7 @@ func readModel(t testing.TB, s *Store) *model {
 		for _, fragment := range state.Fragments {
 			data, err := readCurrentFragment(s, key, fragment)
 			require.NoError(t, err, "key=%q", key)
-			require.Equal(t, generateBytes(fragment.Version, fragment.Index, fragment.Size), data, "key=%q", key)
+			require.Equal(t, string(generateBytes(fragment.Version, fragment.Index, fragment.Size)), string(data), "key=%q", key)
 		}
 	}
 	for name, value := range s.ListRecords("record/") {
@@ -216,9 +215,15 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 // requireNoLeak drops every key, and requires all disk space and all memory to be released.
 func requireNoLeak(t testing.TB, s *Store) {
 	t.Helper()
-	for _, partition := range s.ListPartitions(FilterAll) {
-		require.NoError(t, s.DropPartition(context.Background(), partition, func(submit func() error) error { return submit() }))
+	waitForBarrier(t, s)
+	var batch operationBatch
+	iterator, err := s.NewKeyIterator("")
+	for _, key := range collectKeys(t, iterator, err) {
+		o := newOperation(len(key))
+		o.kind, o.key = recordPurge, key
+		batch.submit(s, o)
 	}
+	require.NoError(t, batch.wait())
 	require.Zero(t, s.GetStats().KeyCount)
 	waitUntil(t, "release of all segments and blobs", func() bool {
 		s.mutex.Lock()

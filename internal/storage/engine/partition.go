@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"cmp"
-	"context"
 	"slices"
 
 	"ecstore/internal/protocol"
@@ -111,39 +109,6 @@ func (s *Store) ListPartitions(filter Filter) (ids []protocol.PartitionID) {
 	s.mutex.Unlock()
 	slices.Sort(ids)
 	return ids
-}
-
-// DropPartition removes every key of partition, and blocks until that is durable. It is not atomic,
-// and the caller must have stopped submitting changes to the partition. For each page of keys, guard either
-// returns the result of submit, which does not wait for the disk, or ends the drop with an error.
-func (s *Store) DropPartition(ctx context.Context, partition protocol.PartitionID, guard func(submit func() error) error) error {
-	const pageLength = 512
-	waiter := NewWaiter()
-	if err := waiter.Wait(s.Barrier(waiter)); err != nil {
-		return err
-	}
-	for page := (Page{HasMore: true}); page.HasMore; {
-		err := ctx.Err()
-		if err == nil {
-			page, err = s.ScanPartition(partition, FilterAll, page.Next, pageLength)
-		}
-		if err != nil {
-			return err
-		}
-		var batch operationBatch
-		err = guard(func() error {
-			for _, record := range page.Records {
-				o := newOperation(len(record.Key))
-				o.kind, o.key, o.partition = recordPurge, record.Key, partition
-				batch.submit(s, o)
-			}
-			return batch.err
-		})
-		if err := cmp.Or(batch.wait(), err); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // operationBatch submits operations of the store itself, and waits for all of them.

@@ -23,7 +23,7 @@ const (
 	recordPiece
 	// recordComposition lands a blob that is the concatenation of other blobs.
 	recordComposition
-	// recordPurge removes a key.
+	// recordPurge removes a key. It occurs only in logs of format 1.
 	recordPurge
 	// recordNamed sets or deletes a named record.
 	recordNamed

@@ -230,7 +230,12 @@ func TestIndexRebuildRecoversCompactedFragments(t *testing.T) {
 			require.Equal(t, append(generateBytes(newVersionID(number+1), 0, size), generateBytes(newVersionID(number+2), 0, size)...), data)
 		}
 		require.Empty(t, scrubAll(t, s))
-		require.NoError(t, s.DropPartition(context.Background(), testPartition, func(submit func() error) error { return submit() }))
+		iterator, err := s.NewKeyIterator("")
+		for _, key := range collectKeys(t, iterator, err) {
+			for _, fragment := range getState(t, s, key).Fragments {
+				require.NoError(t, s.Apply(key, testPartition, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment}, nil))
+			}
+		}
 		waitUntil(t, "release of all records", func() bool { return s.GetStats().LiveBytes == 0 })
 	}
 }

@@ -66,10 +66,14 @@ func TestTransientReadErrorsLoseNoFragment(t *testing.T) {
 		}
 	}
 	setReadError(syscall.EIO)
-	_, _, err := c.getObject("b/tile")
-	require.Error(t, err)
+	// The read succeeds only if the write has left a handoff fragment that is still in its grace period.
+	data, _, err := c.getObject("b/tile")
+	require.True(t, err != nil || slices.Equal(c.objects["b/tile"], data))
 	setReadError(syscall.EBADMSG)
 	c.scrubAll(1)
+	for _, s := range failing {
+		require.GreaterOrEqual(t, s.service.GetStatus().Repair.DamagedFragments, int64(len(c.objects)))
+	}
 	// A restart ends the grace period of any fragment that was dropped.
 	c.stop(failing...)
 	setReadError(nil)
