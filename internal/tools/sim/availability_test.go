@@ -181,7 +181,13 @@ func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list does not count a dropped handoff fragment
 func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
+	checkDroppedHandoffIsNotFetched(t, false)
+	checkDroppedHandoffIsNotFetched(t, true)
+}
+
+func checkDroppedHandoffIsNotFetched(t *testing.T, hasUnfinishedTags bool) {
 	runEmptyScript(t, func(s *script) {
 		late := s.hold(landsTo(span(10, 13)))
 		s.put()
@@ -194,7 +200,9 @@ func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 		// its tags back would use up the second requests that V2 needs.
 		host := only((hosts & span(0, 9)).GetLowest())
 		s.loseFragments(only((span(0, 9) &^ hosts).GetLowest()))
-		s.interrupt(requestUpdateTags, 0, span(0, 5)|host)
+		if hasUnfinishedTags {
+			s.interrupt(requestUpdateTags, 0, span(0, 5)|host)
+		}
 		v2 := s.interrupt(requestPut, allSlots, host)
 		s.stop(span(10, 13))
 		get := s.begin(1, requestGet)

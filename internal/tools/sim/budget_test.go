@@ -307,7 +307,6 @@ func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
 	})
 }
 
-//mutation:requires the slot list does not count a dropped handoff fragment
 func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The fetches of the corrupt V1 leave five requests, and show a second fragment of V2 on five slots.
