@@ -26,15 +26,10 @@ type pendingChange struct {
 	// landed and headerTimestamp select the unfinished writes that the reply lists.
 	landed          protocol.VersionID
 	headerTimestamp protocol.MetadataTimestamp
-	key             []byte
-	inlineKey       [80]byte
+	key             string
 }
 
-var pendingChanges = sync.Pool{New: func() any {
-	c := new(pendingChange)
-	c.key = c.inlineKey[:0]
-	return c
-}}
+var pendingChanges = sync.Pool{New: func() any { return new(pendingChange) }}
 
 // submitChange admits a change and orders it in the store as one step with respect to
 // PublishPartition and Barrier. It reports whether the store will complete the call.
@@ -51,7 +46,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
-		c.key, c.needsWallClock, completion = append(c.key[:0], request.Key...), request.NeedsWallClock, c
+		c.key, c.needsWallClock, completion = request.Key, request.NeedsWallClock, c
 	}
 	mutation := request.GetMutation(view, now)
 	err := s.store.Submit(request.Key, request.Partition, &mutation, &request.Fragment, completion)
@@ -75,7 +70,7 @@ func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flu
 	e := s.newExchange(c.call)
 	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch, NeedsWallClock: c.needsWallClock}
 	e.request.Fragment.Version, e.request.State.ID.Metadata[protocol.RegisterHeaders] = c.landed, c.headerTimestamp
-	e.setKey(c.key)
+	e.request.Key = c.key
 	e.view, e.batch = c.view, &s.committedReplies
 	c.call = rpc.Call{}
 	pendingChanges.Put(c)

@@ -16,8 +16,6 @@ type exchange struct {
 	server  *Server
 	call    rpc.Call
 	request protocol.Request
-	// keyBytes backs request.Key, which therefore is valid only until finish.
-	keyBytes []byte
 	// view is the partition view that was loaded before the key's state.
 	view *protocol.Partition
 
@@ -50,15 +48,13 @@ func (s *Server) newExchange(call rpc.Call) *exchange {
 
 func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) error {
 	e := s.newExchange(call)
-	key, err := wire.DecodeRequestWithoutKey(payload, &e.request)
-	if err != nil {
+	if err := wire.DecodeRequest(payload, &e.request); err != nil {
 		return err
 	}
 	if e.request.Assignment != nil && mayHold && s.tryHold(call, payload, &e.request) {
 		e.release()
 		return nil
 	}
-	e.setKey(key)
 	if e.request.Kind == protocol.RequestRead {
 		e.advance(false)
 		return nil
@@ -73,12 +69,6 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) erro
 		e.refuse(status)
 	}
 	return nil
-}
-
-// setKey may reuse keyBytes, because the store retains no key.
-func (e *exchange) setKey(key []byte) {
-	e.keyBytes = append(e.keyBytes[:0], key...)
-	e.request.Key = buffer.AliasString(e.keyBytes)
 }
 
 var prefetchHints = sync.Pool{New: func() any { return new([engine.MaxPrefetchCount]engine.PrefetchHint) }}

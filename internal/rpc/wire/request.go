@@ -57,20 +57,12 @@ func EstimateRequestSize(request *protocol.Request) int {
 
 // DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.
 func DecodeRequest(payload []byte, request *protocol.Request) error {
-	key, err := DecodeRequestWithoutKey(payload, request)
-	request.Key = string(key)
-	return err
-}
-
-// DecodeRequestWithoutKey is DecodeRequest, except that it leaves request.Key empty and returns the
-// key as a part of payload. It does not allocate for a read.
-func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []byte, err error) {
 	r := NewMessageReader(payload, MessageRequest)
 	*request = protocol.Request{}
 	request.Kind = protocol.RequestKind(r.ReadUint8())
 	request.Partition = protocol.PartitionID(r.ReadUvarint32())
 	request.Epoch = protocol.Epoch(r.ReadUvarint32())
-	key = r.ReadBytes(MaxKeyLength)
+	request.Key = r.ReadString(MaxKeyLength)
 	switch request.Kind {
 	case protocol.RequestRead:
 		flags := r.ReadEnum("read_flags", readDescribes|readVerifies)
@@ -96,7 +88,7 @@ func DecodeRequestWithoutKey(payload []byte, request *protocol.Request) (key []b
 			r.Fail("assignment has epoch=0")
 		}
 	}
-	return key, r.Finish()
+	return r.Finish()
 }
 
 // PeekRequest returns the key of a request as a part of payload, its kind, and whether its reply will

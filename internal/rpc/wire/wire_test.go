@@ -198,16 +198,16 @@ func TestDecodeOverwritesReusedValues(t *testing.T) {
 }
 
 func exchangeRevalidation(buffer []byte, request *protocol.Request, reply *protocol.Reply) error {
-	if _, err := DecodeRequestWithoutKey(AppendRequest(buffer, &revalidation), request); err != nil {
+	if err := DecodeRequest(AppendRequest(buffer, &revalidation), request); err != nil {
 		return err
 	}
 	return DecodeReply(AppendReply(buffer, &revalidationReply), reply)
 }
 
-func TestRevalidationDoesNotAllocate(t *testing.T) {
+func TestRevalidationAllocatesOnlyItsKey(t *testing.T) {
 	buffer, request, reply := make([]byte, 0, 256), new(protocol.Request), new(protocol.Reply)
 	var err error
-	require.Zero(t, testing.AllocsPerRun(100, func() { err = exchangeRevalidation(buffer, request, reply) }))
+	require.EqualValues(t, 1, testing.AllocsPerRun(100, func() { err = exchangeRevalidation(buffer, request, reply) }))
 	require.NoError(t, err)
 }
 
