@@ -113,3 +113,9 @@ PUTs of 2 MB from 48 clients reached 876 MB/s in one 8 s run, or 1.23 GB/s of fr
 | Pre-written segments | 2.7% at 1.3 ms between commits, about 1% now, and only until segments are recycled |
 | Asynchronous `fdatasync`, which would leave `sysmon` asleep | 3% |
 | Longer checkpoint intervals | 7%, at the price of a longer replay and catch-up |
+
+## A copied key for each request
+
+A request's key used to alias a pooled buffer, which saved one allocation and would have corrupted any key that was retained. 65cd8c8 still has it.
+Three alternating runs of `PeakMessages` (`-benchtime 2x`, tmpfs, 2 threads, a load average of 90 on 32 vCPUs) gave 6.0, 5.2 and 5.5 µs per
+message with the alias, and 5.5, 5.9 and 5.4 with a copy. The alias was removed.

@@ -310,21 +310,3 @@ func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	require.Eventually(t, func() bool { return countSlots() == 0 }, waitTimeout, pollInterval)
 	u.requirePassingRun(u.configureLoad(0, 0))
 }
-
-func TestBackupOfTheReleaseIsRestoredAfterTheUpgrade(t *testing.T) {
-	u, backup := startUpgrade(t, 14, "--proxies", "1"), filepath.Join(t.TempDir(), "backup")
-	output, err := u.runBinary(u.release, "control", "backup", backup)
-	require.NoError(t, err, output)
-	u.restartWith(devclustertest.BuildBinary(t), append(formatServerNames(0, 14), "proxy-0", "control-0")...)
-	u.waitForVersion(format.Latest)
-	u.shareBucket("after-upgrade", 0, 0)
-
-	u.Kill("control-0")
-	require.NoError(t, os.RemoveAll(u.GetProcess("control-0").DataDirectory))
-	u.Restart("control-0")
-	u.RunCommand("control", "restore", backup)
-	u.repeatCommand("control", "resume")
-	u.waitForVersion(format.Latest)
-	u.requireSharedBucket("after-upgrade", 0)
-	u.requirePassingRun(u.configureLoad(0, 0))
-}

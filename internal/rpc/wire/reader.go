@@ -16,12 +16,3 @@ func NewMessageReader(payload []byte, expected MessageType) Reader {
 	}
 	return r
 }
-
-// AppendBool is codec.AppendBool.
-func AppendBool(buffer []byte, value bool) []byte { return codec.AppendBool(buffer, value) }
-
-// AppendUvarint is codec.AppendUvarint.
-func AppendUvarint(buffer []byte, value uint64) []byte { return codec.AppendUvarint(buffer, value) }
-
-// AppendString is codec.AppendString.
-func AppendString(buffer []byte, value string) []byte { return codec.AppendString(buffer, value) }

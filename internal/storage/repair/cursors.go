@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
@@ -75,9 +76,9 @@ func (s *Service) refreshCursors() error {
 	if err := probes.Wait(); err != nil {
 		return err
 	}
-	value := wire.AppendUvarint(nil, uint64(len(cursors)))
+	value := codec.AppendUvarint(nil, uint64(len(cursors)))
 	for peer, position := range cursors {
-		value = wire.AppendPosition(wire.AppendUvarint(value, uint64(peer)), position)
+		value = wire.AppendPosition(codec.AppendUvarint(value, uint64(peer)), position)
 	}
 	if err := s.putRecord(cursorsRecord, value); err != nil {
 		return err

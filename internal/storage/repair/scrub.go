@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
 )
@@ -64,12 +65,12 @@ func (state *scrubState) startIfDue(requested uint64, uptime time.Duration) {
 
 // saveScrubState tolerates a failure, which only makes the next boot repeat some work.
 func (s *Service) saveScrubState(state *scrubState) {
-	value := wire.AppendUvarint(wire.AppendUvarint(nil, state.generation), state.completed)
-	value = wire.AppendBool(wire.AppendUvarint(value, uint64(max(state.started.Unix(), 0))), state.isRunning)
+	value := codec.AppendUvarint(codec.AppendUvarint(nil, state.generation), state.completed)
+	value = codec.AppendBool(codec.AppendUvarint(value, uint64(max(state.started.Unix(), 0))), state.isRunning)
 	state.updateAge(s.Server.Now().Uptime)
-	err := s.putRecord(scrubRecord, wire.AppendString(value, state.nextKey))
+	err := s.putRecord(scrubRecord, codec.AppendString(value, state.nextKey))
 	if err == nil {
-		err = s.putRecord(scrubAgeRecord, wire.AppendUvarint(nil, uint64(state.age)))
+		err = s.putRecord(scrubAgeRecord, codec.AppendUvarint(nil, uint64(state.age)))
 	}
 	if err != nil {
 		s.recordFailure("storing the scrub progress", err)
