@@ -78,33 +78,36 @@ func (f *KeyInventory) GetReplied() SlotSet { return f.replied }
 // GetEntry returns the report of one of GetReplied.
 func (f *KeyInventory) GetEntry(slot Slot) *ScanEntry { return f.entries[slot] }
 
-// findReachable returns the indexes of version that any source lists.
-func (f *KeyInventory) findReachable(version VersionID) (indexes SlotSet) {
-	for _, source := range f.sources {
-		indexes |= source.findListed(version)
-	}
-	return indexes
-}
-
-// SelectTarget merges the states that the write-back rule allows if their listed fragments are intact,
+// SelectTarget merges the states that the write-back rule allows if their stored fragments pass a verification,
 // which gives the newest such version with its newest metadata. It counts no fragment of a version in
-// damaged. Only voters propose: the marker of a restored disk may have been deleted by a tombstone
+// rejected. Only voters propose: the marker of a restored disk may have been deleted by a tombstone
 // that is gone.
-func (f *KeyInventory) SelectTarget(damaged []VersionID) {
+func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 	f.Target = State{}
 	for slot := range f.voters.All() {
 		state := &f.entries[slot].State
 		if f.Target.ID.Covers(&state.ID) {
 			continue
 		}
-		var listed SlotSet
-		if !slices.Contains(damaged, state.ID.Version.ID) {
-			listed = f.findReachable(state.ID.Version.ID)
+		stored := f.findReachable(state.ID.Version.ID, (*ScanEntry).findStored)
+		if mutation.IsDisabled("repair commits an unfinished version from damaged fragments") {
+			stored = f.findReachable(state.ID.Version.ID, (*ScanEntry).findListed)
 		}
-		if f.mayWriteBack(state, listed) {
+		if slices.Contains(rejected, state.ID.Version.ID) {
+			stored = 0
+		}
+		if f.mayWriteBack(state, stored) {
 			f.Target.Merge(state)
 		}
 	}
+}
+
+// findReachable returns the indexes of version that findIndexes finds on any source.
+func (f *KeyInventory) findReachable(version VersionID, findIndexes func(*ScanEntry, VersionID) SlotSet) (indexes SlotSet) {
+	for _, source := range f.sources {
+		indexes |= findIndexes(source.ScanEntry, version)
+	}
+	return indexes
 }
 
 // NeedsVerification reports whether writing the target back would commit a version by its fragments.
@@ -114,17 +117,10 @@ func (f *KeyInventory) NeedsVerification() bool {
 
 // ListSources returns the servers with fragments of a live target, damaged ones included. Each stripe may
 // have DataFragmentCount intact chunks although fewer fragments are intact.
-func (f *KeyInventory) ListSources() []FragmentSource { return f.listSources((*ScanEntry).findStored) }
-
-// ListIntactSources is ListSources without the fragments that are known to be damaged.
-func (f *KeyInventory) ListIntactSources() []FragmentSource {
-	return f.listSources((*ScanEntry).findListed)
-}
-
-func (f *KeyInventory) listSources(findIndexes func(*ScanEntry, VersionID) SlotSet) []FragmentSource {
+func (f *KeyInventory) ListSources() []FragmentSource {
 	sources := make([]FragmentSource, 0, len(f.sources))
 	for _, source := range f.sources {
-		if indexes := findIndexes(source.ScanEntry, f.Target.ID.Version.ID); indexes != 0 {
+		if indexes := source.findStored(f.Target.ID.Version.ID); indexes != 0 {
 			sources = append(sources, FragmentSource{source.node, indexes})
 		}
 	}
@@ -135,7 +131,7 @@ func (f *KeyInventory) listSources(findIndexes func(*ScanEntry, VersionID) SlotS
 func (f *KeyInventory) ListsAll(version VersionID, sources []FragmentSource) bool {
 	for _, expected := range sources {
 		if !slices.ContainsFunc(f.sources, func(source sourceEntry) bool {
-			return source.node == expected.Node && expected.Indexes&^source.findListed(version) == 0
+			return source.node == expected.Node && expected.Indexes&^source.findStored(version) == 0
 		}) {
 			return false
 		}
@@ -157,7 +153,9 @@ func (f *KeyInventory) HasHomeFragment(slot Slot) bool {
 }
 
 // CountFragments returns the number of reachable indexes of a live target.
-func (f *KeyInventory) CountFragments() int { return f.findReachable(f.Target.ID.Version.ID).Count() }
+func (f *KeyInventory) CountFragments() int {
+	return f.findReachable(f.Target.ID.Version.ID, (*ScanEntry).findListed).Count()
+}
 
 // IsComplete reports whether all slots hold the target, each with its home fragment.
 func (f *KeyInventory) IsComplete() bool {
@@ -229,13 +227,13 @@ func (f *KeyInventory) IsResolved(version Version, mayBeAbandoned bool) bool {
 }
 
 // MayForget reports whether slot may remove its marker, that of state, given a settled inventory query that began
-// after its writer's deadline. VoteQuorum voters prove the version uncommitted, and it lacks the fragments
-// for a write-back. Its holders take turns, so that only one abstains at a time.
+// after its writer's deadline. VoteQuorum voters prove the version uncommitted, and SelectTarget has
+// passed it over. Its holders take turns, so that only one abstains at a time.
 func (f *KeyInventory) MayForget(slot Slot, state *State) bool {
 	if mutation.IsDisabled("the markers of a committed version stay") {
 		return f.CountFragments() < DataFragmentCount
 	}
-	if f.voters != AllSlots || f.entries[slot].State.ID != state.ID || f.mayWriteBack(state, f.findReachable(state.ID.Version.ID)) {
+	if f.voters != AllSlots || f.entries[slot].State.ID != state.ID || f.Target.ID.Covers(&state.ID) {
 		return false
 	}
 	for other, entry := range f.entries {

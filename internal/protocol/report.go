@@ -31,13 +31,8 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		// Without its marker, a damaged fragment would keep repair from collecting a failed write.
-		f := &k.Fragments[i]
-		isListed := !f.IsDamaged || request.Kind == RequestRead
-		if k.isDurable(f) {
-			isListed = !reply.Held.Contains(f.Index)
-		}
-		if isListed && !(len(reply.Inventory) == 8 && mutation.IsDisabled("the inventory lists many fragments")) {
+		if f := &k.Fragments[i]; (!k.isDurable(f) || !reply.Held.Contains(f.Index)) &&
+			!(len(reply.Inventory) == 8 && mutation.IsDisabled("the inventory lists many fragments")) {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
 	}

@@ -34,11 +34,11 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record)
 		if err := r.dropAbandoned(p, inventories, expired); err != nil {
 			return err
 		}
-		if err := r.forgetAbandoned(p, inventories, records); err != nil {
-			return err
-		}
 	}
 	if err := r.verifyTargets(p, inventories); err != nil {
+		return err
+	}
+	if err := r.forgetAbandoned(p, inventories, records); err != nil {
 		return err
 	}
 	if err := r.writeBack(p, inventories); err != nil {
@@ -80,8 +80,8 @@ func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInve
 	var changes []Change
 	for i, f := range inventories {
 		// The writer of an aged marker was past its deadline when the inventory query began.
-		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.MayForget(p.Slot, &record.State) &&
-			!mutation.IsDisabled("abandoned markers are removed") {
+		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.query.isSettled(p, r.timing) &&
+			f.MayForget(p.Slot, &record.State) && !mutation.IsDisabled("abandoned markers are removed") {
 			changes = r.appendForget(changes, f.key, &record.State, protocol.ReplicaEmpty)
 			r.progress.AbandonedMarkers++
 		}
@@ -101,7 +101,7 @@ func (r *Recovery) verifyTargets(p *protocol.Partition, inventories []*keyInvent
 		var indexes []int
 		for i, f := range inventories {
 			if f.NeedsVerification() && f.Target.ID.Version.ID != intact[i] {
-				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.Target, Sources: f.ListIntactSources(), VerifyOnly: true}), append(indexes, i)
+				rebuilds, indexes = append(rebuilds, Rebuild{Key: f.key, State: f.Target, Sources: f.ListSources(), VerifyOnly: true}), append(indexes, i)
 			}
 		}
 		if len(rebuilds) == 0 {

@@ -11,6 +11,13 @@ import (
 
 // These scripts show that a fragment which fails a read stays a source of its intact chunks.
 
+// corruptDifferentStripes returns when the scrub has found the damage.
+func (s *script) corruptDifferentStripes(slots protocol.SlotSet) {
+	s.forEachHolder(slots, func(holder *server) { holder.corruptStripes(s.key, 1<<(holder.index%stripeCount), matchAnyFragment) })
+	require.False(s.t, s.key.mayBeUnreadable)
+	s.wait(time.Minute)
+}
+
 func (s *script) setReadErrors(slots protocol.SlotSet, isOn bool) {
 	s.forEachHolder(slots, func(holder *server) { holder.setReadErrors(isOn) })
 }
@@ -41,9 +48,7 @@ func TestTransientReadErrorsDestroyNothing(t *testing.T) {
 func TestObjectIsRebuiltStripeByStripe(t *testing.T) {
 	for _, damaged := range []protocol.SlotSet{span(0, 4), span(0, 11)} {
 		runScript(t, func(s *script) {
-			s.forEachHolder(damaged, func(holder *server) { holder.corruptStripes(s.key, 1<<(holder.index%stripeCount), matchAnyFragment) })
-			require.False(s.t, s.v1.mayBeLost)
-			s.wait(time.Minute)
+			s.corruptDifferentStripes(damaged)
 			s.requireConvergence()
 			s.requireData(s.v1)
 		})
@@ -60,5 +65,17 @@ func TestDamagedFragmentOfPendingPutIsNotCollected(t *testing.T) {
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
 		require.Equal(s.t, span(0, 11), s.findFragments(v2))
+	})
+}
+
+//mutation:requires repair commits an unfinished version from damaged fragments
+func TestUnfinishedVersionIsVerifiedStripeByStripe(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+		s.corruptDifferentStripes(span(2, 11))
+		s.restart(span(11, 13)) // They abstain, so V1 lacks its votes until V2 is committed.
+		s.waitForVoters(allSlots)
+		s.requireConvergence()
+		s.requireData(v2)
 	})
 }

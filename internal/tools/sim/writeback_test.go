@@ -202,9 +202,8 @@ func TestRepairDoesNotCountRetiredCopy(t *testing.T) {
 		s.enableRepair()
 		s.waitUntil("repair verifies V2", func() bool { return len(reads.held) > 0 })
 		s.getHolder(9).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: v2.version.ID, Index: 9}})
-		reads.release()
-		s.wait(time.Minute)
-		require.Equal(s.t, only(0), s.findMarkers(v2))
+		reads.deliver()
+		s.requireRepairDoesNotSpread(v2)
 		s.requireData(s.v1)
 	})
 }
