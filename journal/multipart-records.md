@@ -31,13 +31,14 @@ whatever had followed the first: on 19 of 94 keys after a proxy was killed. Comp
 
 The outcome holds the version, and not only its timestamp. With a new ID for each attempt, the higher one hides a tag update of the
 lower, whichever way the IDs are ordered. `WriteOptions.Position`, a write at a position that was agreed before, is also what a
-conditional write publishes. Committing one version again, at any later time, broke four assumptions:
+conditional write publishes. Committing one version again, at any later time, broke five assumptions:
 
 | Assumption | Change |
 |---|---|
 | An abandoned version never lands again | Collection drops only the landing that it examined |
 | No commit outlives the hour of a tombstone | A voter must show that it has had no later tombstone |
 | A version has one layout | The fallback copy encodes the parts as their links would be |
+| Two landings of a fragment are equally good | A link only renews the landing of a fragment that is there. This was first dismissed as needing two concurrent attempts, but in 3 of 30,000 seeds with an upload a late link of a damaged part replaced the verified copy |
 | A version has one date | Attempts can differ in what they overlap, so the header timestamp ranks their dates, and the most ambiguous prevails |
 
 The first plan decided before landing. A copy of more than an hour would then always have met a reclaimed timestamp above its own, and a

@@ -154,6 +154,9 @@ type Mutation struct {
 	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
 	// completion lands an abandoned version again.
 	KeepsLaterLanding bool
+	// IsLink says that the fragment of a MutationLand has the unverified bytes of parts. It only renews the
+	// landing of an undamaged one, which another attempt may have copied from verified bytes.
+	IsLink bool
 }
 
 // GetMutation returns the change that an admitted request asks of a server with the view p. For a
@@ -161,7 +164,7 @@ type Mutation struct {
 func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 	switch r.Kind {
 	case RequestLand:
-		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}}
+		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}, IsLink: len(r.Fragment.Sources) > 0}
 	case RequestCommit:
 		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed, JoinEpoch: p.GetJoinEpoch()}
 	case RequestConfirm:
@@ -178,10 +181,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 	retiredBefore := len(retired)
 	switch m.Kind {
 	case MutationLand:
-		retired = k.retire(retired, m.Fragment.isSameFragment)
-		k.Fragments = append(k.Fragments, m.Fragment)
-		k.recordTimestamp(k.State.ID.Version)
-		changed = true
+		retired, changed = k.applyLand(m, retired), true
 	case MutationCommit:
 		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
 		if changed = isApplicable && k.State.Merge(&m.State); changed {
@@ -214,6 +214,18 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 	}
 	retired = k.retire(retired, k.isObsolete)
 	return retired, changed || len(retired) > retiredBefore
+}
+
+func (k *KeyState) applyLand(m *Mutation, retired []Fragment) []Fragment {
+	landed, previous := m.Fragment, len(retired)
+	retired = k.retire(retired, m.Fragment.isSameFragment)
+	if m.IsLink && previous < len(retired) && !retired[previous].IsDamaged && !mutation.IsDisabled("link replaces no copied fragment") {
+		landed, retired[previous] = retired[previous], landed
+		landed.Landed = m.Fragment.Landed
+	}
+	k.Fragments = append(k.Fragments, landed)
+	k.recordTimestamp(k.State.ID.Version)
+	return retired
 }
 
 func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, changed bool) {

@@ -72,6 +72,24 @@ func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 	checkContent(t, p, request.Key, whole, func(int) {})
 }
 
+func TestLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
+	t.Parallel()
+	p, cluster := newSmallProxy(t, t.TempDir())
+	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
+	joiner, err := p.newPartJoiner(&request)
+	require.NoError(t, err)
+	version, holder := generateVersionID(), cluster.GetHolder(request.Key, 0)
+	require.NoError(t, joiner.CopyParts(version, func() (*protocol.VersionPosition, error) {
+		flipStoredBit(t, holder, whole[:32])
+		return nil, nil
+	}))
+	require.NoError(t, joiner.LinkParts(protocol.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
+	state, err := holder.GetStore().GetState(request.Key)
+	require.NoError(t, err)
+	require.Len(t, state.Fragments, 1)
+	require.NoError(t, holder.GetStore().VerifyFragment(request.Key, &state.Fragments[0]))
+}
+
 // Attempts to complete one upload share a version, so a read may combine linked and copied fragments.
 func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 	t.Parallel()

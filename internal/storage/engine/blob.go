@@ -228,6 +228,7 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 	b := &blob{id: o.blobID, referenceCount: 1, isFinished: true, extents: o.children}
 	s.keepCompositionRecord(b, o.location)
 	s.markBlobDirty(b)
+	o.mutation.IsLink = true
 	s.landFragment(o, b.id.getLocation(), b.getSize(), now)
 	return nil
 }

@@ -171,6 +171,7 @@ func (s *server) linkFragment(call *call) bool {
 		if f.Version != part.version.ID || f.Index != landed.Index || f.IsDamaged {
 			continue
 		}
+		landed.Sources = []protocol.Source{{Key: part.key.name, Version: part.version.ID}}
 		landed.Data = addDamage(landed.Data, getDamage(c.payloads[f.Location.Offset]))
 		if isCorrupt(landed.Data) {
 			s.appendToLog(logEntry{apply: func() { s.chargeLinkedDamage(c.getRequest(landed.Version), part, f.Location.Offset) }})
@@ -192,8 +193,7 @@ func (s *server) chargeLinkedDamage(write, part *clientRequest, offset uint32) {
 	if part.mayBeLost || !part.mayBecomeCurrent() {
 		write.mayBeLost, write.key.mayBeUnreadable = true, true
 	}
-	if c.findChunks(&s.records[write.key.index].KeyState, write.version.ID) == (chunkSet{}) {
+	if s.records[write.key.index].GetHeld(write.version.ID) == 0 {
 		c.destroyData([]loss{recent}, func() {})
 	}
-	s.corruptStripes(write.key, recent.stripes, func(f *protocol.Fragment) bool { return f.Version == write.version.ID })
 }
