@@ -91,7 +91,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 	prometheus.waitForAlerts("SlowReads")
 	injectFault(t, cluster, fault.Settings{}, servers...)
 	injectFault(t, cluster, fault.Settings{SyncError: true}, servers[0])
-	prometheus.waitForAlerts("DiskWriteErrors")
+	prometheus.waitForAlerts("DiskWriteErrors", "ServersNotWorking")
 	injectFault(t, cluster, fault.Settings{}, servers[0])
 
 	t.Log("1, 3 and 5 servers down")
@@ -100,18 +100,22 @@ func TestDashboardAndAlerts(t *testing.T) {
 	require.NoError(t, err)
 	prometheus.waitForAlerts("ProcessDown", "PartitionsDegraded")
 	prometheus.waitForResult(`ecstore_control_partitions{available_slots="13"} == 64`)
+	prometheus.waitForResult(`ecstore_control_missing_fragments >= 9`)
 	prometheus.waitForResult(`absent(ALERTS{alertname=~"Ecstore(PartitionsAtRisk|PartitionsUnavailable|RequestErrors)"})`)
 	cluster.Kill(servers[1:3]...)
 	prometheus.waitForAlerts("PartitionsAtRisk", "ReplacementSuspended")
 	cluster.Kill(servers[3:5]...)
-	prometheus.waitForAlerts("PartitionsUnavailable", "RequestErrors", "RepairBacklog", "ObjectsAtRisk")
+	prometheus.waitForAlerts("PartitionsUnavailable", "RequestErrors", "RepairBacklog", "ObjectsAtRisk", "ObjectsUnfound")
 
 	t.Log("every selector of every rule matches a series")
 	for _, rule := range prometheus.listRules() {
 		selectors := selectorPattern.FindAllString(rule.Query, -1)
 		require.NotEmpty(t, selectors, rule.Name)
 		for _, selector := range selectors {
-			prometheus.waitForResult(selector)
+			// Only a proxy with TLS has a certificate.
+			if !strings.Contains(selector, "certificate") {
+				prometheus.waitForResult(selector)
+			}
 		}
 	}
 

@@ -20,17 +20,35 @@ groups:
         annotations:
           summary: '{{ $value }} partitions lack a slot. See `ecstore node list`.'
       - alert: EcstorePartitionsAtRisk
-        expr: sum(ecstore_control_partitions{available_slots=~"10|11"}) > 0
+        expr: sum(ecstore_control_partitions{available_slots=~"[0-9]|10|11"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: '{{ $value }} partitions lack 3 or 4 slots. Stop maintenance and restart the missing servers.'
+          summary: '{{ $value }} partitions lack 3 or more slots. Stop maintenance, and see `ecstore status`.'
       - alert: EcstorePartitionsUnavailable
-        expr: sum(ecstore_control_partitions{available_slots=~"[0-9]"}) > 0
+        expr: sum(ecstore_control_unavailable_partitions) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: '{{ $value }} partitions have fewer than 10 slots and refuse requests. Restart the missing servers.'
+          summary: '{{ $value }} partitions refuse writes. See `ecstore status`.'
+      - alert: EcstoreObjectsUnfound
+        expr: sum(ecstore_control_unfound_objects) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} objects have fewer than 10 reachable fragments. See `ecstore object list-unreadable`.'
+      - alert: EcstoreServersNotWorking
+        expr: sum by (condition) (ecstore_control_nodes{condition=~"down|unknown|failing|full"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} storage servers are {{ $labels.condition }}. See `ecstore node list`.'
+      - alert: EcstoreControlPlaneAlarm
+        expr: max(ecstore_control_alarms) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The control plane refuses changes, revocations included. See `ecstore status`.'
       - alert: EcstoreReplacementSuspended
         expr: ecstore_control_replacement_suspended == 1
         for: 15m
@@ -84,8 +102,14 @@ groups:
         annotations:
           summary: 'Fragments on {{ $labels.instance }} failed their checksums and are being rebuilt. Check its disk.'
       - alert: EcstoreDiskAlmostFull
-        expr: ecstore_storage_available_bytes / ecstore_storage_capacity_bytes < 0.15
+        expr: sum(ecstore_control_near_full_nodes) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free. Add servers.'
+          summary: '{{ $value }} storage servers will soon refuse fragments. `ecstore status` names them. Add servers.'
+      - alert: EcstoreCertificateExpiring
+        expr: ecstore_s3_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Replace its files and send SIGHUP.'
