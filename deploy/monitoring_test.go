@@ -83,7 +83,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 		prometheus.waitForResult("(" + query + ") >= 0")
 	}
 	prometheus.waitForResult(`ecstore_control_partitions{available_slots="14"} == 64`)
-	prometheus.waitForResult(`sum(ecstore_storage_keys) == 14 * 8`)
+	prometheus.waitForResult(`sum(ecstore_storage_keys) == 14 * 9`) // One is the catalog log entry of the bucket.
 	prometheus.waitForSilence()
 
 	t.Log("slow servers, then a failing disk")

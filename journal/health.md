@@ -59,3 +59,12 @@ every quorum includes each survivor.
 
 A key on which the new holders abstain has the same problem by itself once the survivors have restarted, so the command lifts
 those abstentions too.
+
+The tests then found a second dead end: entries of the catalog's log are objects too, and no S3 request can overwrite one, so
+health stayed `unavailable` after every user object had been replaced. Deleting an entry would end the log before later
+revocations. The command overwrites it with a checkpoint of the current catalog.
+
+## A server that returns just after its timeout
+
+It used to drop its fragments as the new holders rebuilt them, and then received slots again by copying. It now gets back every
+slot of which it is still a former holder. The map forgets a former holder's slot after the join, so the server reports it.

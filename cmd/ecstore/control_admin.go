@@ -49,7 +49,7 @@ func newResumeCommand() *cobra.Command {
 		if err := replayCatalogLog(ctx, s, force); err != nil {
 			return err
 		}
-		if err := s.ResumeMembership(ctx, force); err != nil {
+		if err := s.ResumeMembership(ctx, s.credentials, force); err != nil {
 			return err
 		}
 		return s.printMessage(map[string]any{"membership_paused": false}, "Membership changes are allowed.")

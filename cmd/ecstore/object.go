@@ -21,7 +21,7 @@ const (
 
 func newObjectCommand() *cobra.Command {
 	command := &cobra.Command{Use: "object", Short: "Examine stored objects"}
-	command.AddCommand(newOperatorCommand("inspect BUCKET KEY",
+	command.AddCommand(newListUnreadableCommand(), newOperatorCommand("inspect BUCKET KEY",
 		"Show the versions, markers and metadata timestamps on each of an object's 14 servers", cobra.ExactArgs(2), inspectObject))
 	return command
 }

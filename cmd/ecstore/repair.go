@@ -15,7 +15,7 @@ import (
 )
 
 func newRepairCommand() *cobra.Command {
-	return newGroupCommand("repair", "Show and pace repair", newRepairStatusCommand(), newRepairThrottleCommand())
+	return newGroupCommand("repair", "Show and pace repair", newRepairStatusCommand(), newRepairThrottleCommand(), newAcceptLossCommand())
 }
 
 func newRepairStatusCommand() *cobra.Command {

@@ -8,6 +8,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
 
@@ -65,7 +67,7 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 
 // ResumeMembership ends the pause after Restore. Unless force is set, every server that holds a
 // slot must confirm that it uses the map in etcd, which proves that none has a newer epoch.
-func (o *Operator) ResumeMembership(ctx context.Context, force bool) error {
+func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.Credentials, force bool) error {
 	settings, err := o.readSettings(ctx)
 	if err != nil {
 		return err
@@ -73,9 +75,13 @@ func (o *Operator) ResumeMembership(ctx context.Context, force bool) error {
 	if !settings.MembershipPaused {
 		return errors.New("membership changes are not paused")
 	}
+	answer, err := o.QueryHealth(ctx, credentials, HealthQuery{})
+	if err != nil {
+		return err
+	}
 	settings.MembershipPaused = false
 	_, err = o.updateMap(ctx, func(m *placement.Map) error {
-		if err := checkMapVersions(ctx, m); err != nil && !force {
+		if err := checkMapVersions(answer.Nodes, m); err != nil && !force {
 			return err
 		}
 		m.Version += resumeVersionIncrement
@@ -84,11 +90,11 @@ func (o *Operator) ResumeMembership(ctx context.Context, force bool) error {
 	return err
 }
 
-func checkMapVersions(ctx context.Context, m *placement.Map) error {
-	versions, slotCounts := probeNodes(ctx, m), m.CountSlots()
+func checkMapVersions(nodes []health.Node, m *placement.Map) error {
+	slotCounts := m.CountSlots()
 	var unconfirmed []string
 	for _, node := range m.Nodes {
-		if slotCounts[node.ID] > 0 && versions[node.ID] != m.Version {
+		if slotCounts[node.ID] > 0 && (int(node.ID) > len(nodes) || nodes[node.ID-1].MapVersion != m.Version) {
 			unconfirmed = append(unconfirmed, node.Name)
 		}
 	}

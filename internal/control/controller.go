@@ -79,7 +79,7 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	}
 	m, err = c.updateMap(ctx, func(m *placement.Map) error {
 		applyReports(m, reports)
-		m.Advance(latest.liveness.UpdateNodeStates(m, settings.DeadServerTimeout))
+		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)
 		return nil
 	}, deletions...)
 	return m, err

@@ -91,9 +91,9 @@ func TestRestoreRecoversEpochsNewerThanTheBackup(t *testing.T) {
 	c.waitForMap("upload", newest.HasSameContent)
 
 	c.servers[0].stop()
-	require.ErrorContains(t, c.ResumeMembership(ctx, false), "storage-0")
+	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, false), "storage-0")
 	c.servers[0].listen(t, newest)
-	waitUntil(t, "resume", func() bool { return c.ResumeMembership(ctx, false) == nil })
+	waitUntil(t, "resume", func() bool { return c.ResumeMembership(ctx, testCredentials, false) == nil })
 	newest = c.addServer()
 	waitUntil(t, "delivery of the map", func() bool { return proxy.GetMap().HasSameContent(newest) })
 	_, err = c.connect(t.TempDir(), true).GetBucket(ctx, "tiles")

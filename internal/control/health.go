@@ -36,6 +36,7 @@ type HealthAnswer struct {
 	// Obstacle, if not empty, is why the cluster cannot finish its work without an operator.
 	Obstacle   string             `json:"obstacle,omitempty"`
 	Partitions []health.Partition `json:"partitions,omitempty"`
+	EncodedMap []byte             `json:"encoded_map,omitempty"`
 }
 
 // ClusterStatus is the output of `ecstore status`.
@@ -87,10 +88,10 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		answer.RemainingSlots, answer.Obstacle = cluster.CountRemainingSlots()
 	}
 	if query.WithObstacle {
-		answer.Obstacle = cmp.Or(cluster.DescribeLoss(), answer.Obstacle)
+		answer.Obstacle = cmp.Or(prober.describeLoss(ctx, cluster), answer.Obstacle)
 	}
 	if query.WithPartitions {
-		answer.Partitions = cluster.Partitions
+		answer.Partitions, answer.EncodedMap = cluster.Partitions, m.Encode()
 	}
 	if query.WithControlPlane {
 		status.DomainTolerances = m.GetDomainTolerances()

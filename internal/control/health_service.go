@@ -70,7 +70,7 @@ func (o *Operator) QueryHealth(ctx context.Context, credentials *security.Creden
 	for {
 		answer, err := o.queryMembers(ctx, client, query)
 		if errors.Is(err, errNoHealthService) {
-			prober := &prober{name: "operator", credentials: credentials}
+			prober := newOperatorProber(credentials)
 			defer prober.close()
 			return o.answerHealthQuery(ctx, prober, query)
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
@@ -128,11 +127,7 @@ func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 	require.NoError(t, err)
 	transport := rpc.NewServer(rpc.ServerConfig{ClusterID: m.ClusterID, NodeID: uint32(m.FindNode(s.node.Name).ID), Credentials: testCredentials}, s)
 	go transport.Serve(listener)
-	adminListener, err := net.Listen("tcp", s.node.AdminAddress)
-	require.NoError(t, err)
-	adminServer := admin.Start(adminListener, admin.Options{Name: s.node.Name, Metrics: prometheus.NewRegistry(), GetMapVersion: s.getMapVersion})
 	s.stop = func() {
-		adminServer.Close()
 		transport.Close()
 		listener.Close()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,6 +20,7 @@ const (
 	// memberChangeTimeout covers an election, and the 5 s for which etcd refuses changes after a
 	// member has connected.
 	memberChangeTimeout = 30 * time.Second
+	memberStatusTimeout = 3 * time.Second
 	memberRetryDelay    = 250 * time.Millisecond
 )
 
@@ -43,19 +45,22 @@ func (o *Operator) ListMembers(ctx context.Context) ([]Member, error) {
 		return nil, o.wrapError(err)
 	}
 	members := make([]Member, len(response.Members))
-	runConcurrently(len(members), func(index int) {
-		source := response.Members[index]
-		member := Member{ID: fmt.Sprintf("%x", source.ID), Name: source.Name, PeerAddress: getPeerAddress(source)}
-		if len(source.ClientURLs) > 0 {
-			member.Address = strings.TrimPrefix(source.ClientURLs[0], peerScheme)
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			if status, err := o.etcd.Status(ctx, member.Address); err == nil {
-				member.Reachable, member.Leader = true, status.Leader == source.ID
+	var queries sync.WaitGroup
+	for index, source := range response.Members {
+		queries.Go(func() {
+			member := Member{ID: fmt.Sprintf("%x", source.ID), Name: source.Name, PeerAddress: getPeerAddress(source)}
+			if len(source.ClientURLs) > 0 {
+				member.Address = strings.TrimPrefix(source.ClientURLs[0], peerScheme)
+				ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
+				defer cancel()
+				if status, err := o.etcd.Status(ctx, member.Address); err == nil {
+					member.Reachable, member.Leader = true, status.Leader == source.ID
+				}
 			}
-		}
-		members[index] = member
-	})
+			members[index] = member
+		})
+	}
+	queries.Wait()
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.PeerAddress, b.PeerAddress) })
 	return members, nil
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -31,6 +30,10 @@ type prober struct {
 	// client is created with the first map, which has the cluster ID.
 	once   sync.Once
 	client *rpc.Client
+}
+
+func newOperatorProber(credentials *security.Credentials) *prober {
+	return &prober{name: "operator", credentials: credentials}
 }
 
 func (p *prober) getClient(clusterID string) *rpc.Client {
@@ -103,7 +106,7 @@ func assembleVersion1Report(ctx context.Context, peer *rpc.Peer, m *placement.Ma
 	for index := range report.Slots {
 		probes.Go(func() error {
 			slot := &report.Slots[index]
-			reply, err := probePartition(ctx, peer, m, slot.Partition)
+			reply, err := scanPartition(ctx, peer, m, &protocol.ScanRequest{Partition: slot.Partition})
 			if err == nil {
 				slot.ReplicaState, slot.LacksFragments = reply.ReplicaState, reply.Rebuilding || hasUnresolvedKeys
 				slot.UnsettledKeyCount = (status.UnsettledKeys + int64(len(report.Slots)) - 1) / int64(len(report.Slots))
@@ -112,17 +115,4 @@ func assembleVersion1Report(ctx context.Context, peer *rpc.Peer, m *placement.Ma
 		})
 	}
 	return report, probes.Wait()
-}
-
-func probePartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, partition protocol.PartitionID) (*protocol.ScanReply, error) {
-	request := wire.AppendScanRequest(nil, &protocol.ScanRequest{Partition: partition, Assignment: m.Partitions[partition]})
-	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(request))
-	if err != nil {
-		return nil, err
-	}
-	reply, err := wire.DecodeScanReply(payload)
-	if err == nil && reply.Status != protocol.StatusOK {
-		err = fmt.Errorf("the probe of partition %d got status=%s", partition, reply.Status)
-	}
-	return reply, err
 }

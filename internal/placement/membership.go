@@ -82,17 +82,23 @@ func (p *planner) replaceLostSlots() {
 	for partition := range p.Partitions {
 		assignment := &p.Partitions[partition]
 		for slot := range protocol.AllSlots.All() {
-			if !p.isLost(assignment.Nodes[slot]) || !p.canReplace(assignment, slot) {
-				continue
-			}
-			if destination := p.selectReplacement(assignment, slot); destination != nil {
-				p.members[assignment.Nodes[slot]].countSlot(slot, -1)
-				destination.countSlot(slot, 1)
-				p.incomingCounts[destination.ID]++
-				assignment.ChangeHolder(slot, destination.ID)
+			if p.isLost(assignment.Nodes[slot]) && p.canReplace(assignment, slot) {
+				p.replaceHolder(assignment, slot)
 			}
 		}
 	}
+}
+
+// replaceHolder reports whether it has found a node for slot.
+func (p *planner) replaceHolder(assignment *protocol.Assignment, slot protocol.Slot) bool {
+	destination := p.selectReplacement(assignment, slot)
+	if destination != nil {
+		p.members[assignment.Nodes[slot]].countSlot(slot, -1)
+		destination.countSlot(slot, 1)
+		p.incomingCounts[destination.ID]++
+		assignment.ChangeHolder(slot, destination.ID)
+	}
+	return destination != nil
 }
 
 // canReplace reports whether a new holder of slot could join with the servers that respond. Safety

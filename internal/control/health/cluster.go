@@ -46,6 +46,7 @@ func Assess(m *placement.Map, probes []Probe) *Cluster {
 // applySlots counts only the slots that the map gives to n, whose server may have an older or a newer map.
 func (c *Cluster) applySlots(n *Node, reports []SlotReport) {
 	voterCount, completeCount := 0, 0
+	n.lostSlots = map[protocol.PartitionID]protocol.Slot{}
 	for _, report := range reports {
 		if int(report.Partition) >= len(c.Partitions) {
 			continue
@@ -53,6 +54,7 @@ func (c *Cluster) applySlots(n *Node, reports []SlotReport) {
 		assignment, p := &c.Map.Partitions[report.Partition], &c.Partitions[report.Partition]
 		slot, isHolder := assignment.FindSlot(n.ID)
 		if !isHolder {
+			n.lostSlots[report.Partition] = report.Slot
 			continue
 		}
 		// The report of a joining slot may stem from an earlier assignment period of the same server.
@@ -80,8 +82,7 @@ func (p *Partition) applySlot(slot protocol.Slot, report *SlotReport, n *Node) {
 	}
 	isVoter := report.ReplicaState == protocol.ReplicaVoter
 	addIf(&p.Counted, n.IsWorking() && report.ReplicaState != protocol.ReplicaJoining)
-	addIf(&p.Voters, isVoter)
-	addIf(&p.Witnesses, isVoter || report.ReplicaState == protocol.ReplicaStale)
+	countVote(slot, report.ReplicaState, &p.Voters, &p.Witnesses)
 	addIf(&p.Writable, p.Counted.Contains(slot) && n.Condition != ConditionFull)
 	addIf(&p.Complete, isVoter && !report.LacksFragments)
 	addIf(&p.Unsettled, report.UnsettledKeyCount > 0)

@@ -142,7 +142,7 @@ func TestDrainWithoutDestinationIsNotFinished(t *testing.T) {
 
 func FuzzDecodeReport(f *testing.F) {
 	m := buildTestMap(f, 14)
-	seed := &Report{Status: &admin.StorageStatus{Full: true}, MapVersion: 7, DiskError: "failed", Slots: []SlotReport{{3, protocol.ReplicaStale, true, 4, 5, 6}}}
+	seed := &Report{Status: &admin.StorageStatus{Full: true}, MapVersion: 7, DiskError: "failed", Slots: []SlotReport{{3, 2, protocol.ReplicaStale, true, 4, 5, 6}}}
 	decoded, err := DecodeReport(seed.AppendTo(nil))
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)

@@ -1,48 +1,50 @@
 package health
 
 import (
-	"fmt"
 	"slices"
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
-// DescribeLoss returns "" unless a partition has lost more than the erasure code tolerates, and no server
-// that could still return would help.
-func (c *Cluster) DescribeLoss() string {
-	for index := range c.Partitions {
-		p := &c.Partitions[index]
-		if c.IsBlocked(protocol.PartitionID(index)) {
-			return fmt.Sprintf("partition %d has lost too many disks to recover: see `ecstore repair accept-loss`", index)
-		}
-		if count := p.countUnfoundObjects(); count > 0 && p.Voters == protocol.AllSlots && !c.awaitsServer(index) {
-			return fmt.Sprintf("%d objects of partition %d have fewer than %d fragments: see `ecstore object list-unreadable`", count, index, protocol.DataFragmentCount)
-		}
-	}
-	return ""
+// MayHaveLostObjects reports whether repair has counted unfound objects in the partition, and no server
+// that could still return or catch up would help.
+func (c *Cluster) MayHaveLostObjects(partition protocol.PartitionID) bool {
+	p := &c.Partitions[partition]
+	return p.countUnfoundObjects() > 0 && p.Voters == protocol.AllSlots && c.FormatAwaitedServers(partition) == ""
 }
 
 // IsBlocked reports whether the partition can neither replace its removed holders nor catch up, although
 // all its other servers respond.
 func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
 	p, assignment := &c.Partitions[partition], &c.Map.Partitions[partition]
-	if p.Counted.Count() >= protocol.CommitQuorum && p.HasQuorum() || c.awaitsServer(int(partition)) {
+	if p.Counted.Count() >= protocol.CommitQuorum && p.HasQuorum() || c.FormatAwaitedServers(partition) != "" {
 		return false
 	}
 	// Joining slots can still inherit the state of their predecessors.
-	return assignment.Joining == 0 || slices.ContainsFunc(listServers(assignment), func(id protocol.NodeID) bool { return !c.Nodes[id-1].IsWorking() })
+	return assignment.Joining == 0 || slices.ContainsFunc(ListServers(assignment), func(id protocol.NodeID) bool { return !c.Nodes[id-1].IsWorking() })
 }
 
-// awaitsServer reports whether the partition lists a server that is not removed and is not known to work.
-func (c *Cluster) awaitsServer(partition int) bool {
-	return slices.ContainsFunc(listServers(&c.Map.Partitions[partition]), func(id protocol.NodeID) bool {
+// FormatAwaitedServers names the servers that the partition lists and that are neither removed nor known to work.
+func (c *Cluster) FormatAwaitedServers(partition protocol.PartitionID) string {
+	return c.describeNodes(slices.DeleteFunc(ListServers(&c.Map.Partitions[partition]), func(id protocol.NodeID) bool {
 		n := &c.Nodes[id-1]
-		return (n.Status == nil || !n.IsWorking()) && n.State != placement.StateRemoved
-	})
+		return n.Status != nil && n.IsWorking() || n.State == placement.StateRemoved
+	}), nil)
 }
 
-// listServers returns the holders and the former holders.
-func listServers(assignment *protocol.Assignment) []protocol.NodeID {
+// SelectNewWitnesses returns the fewest empty slots that give the partition a quorum as witnesses. Each
+// quorum then includes all servers that have kept their disks, so whatever one of them knows stays current.
+func (p *Partition) SelectNewWitnesses() (selected protocol.SlotSet) {
+	for slot := range (p.Counted &^ p.Witnesses).All() {
+		if !protocol.HasCurrentQuorum(p.Voters, p.Witnesses|selected, true) {
+			selected.Add(slot)
+		}
+	}
+	return selected
+}
+
+// ListServers returns the holders and the former holders.
+func ListServers(assignment *protocol.Assignment) []protocol.NodeID {
 	return slices.Concat(assignment.Nodes[:], assignment.GetFormerHolders())
 }

@@ -2,6 +2,8 @@ package health
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"ecstore/internal/placement"
 )
@@ -21,4 +23,17 @@ func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 		obstacle = fmt.Sprintf("no active server can take the %d slots of %s: add a node", leavingCount, c.formatNames(isLeaving))
 	}
 	return max(plannedCount, leavingCount+formerCount), obstacle
+}
+
+// AdvanceMap is one step of the controller on m, which may be newer than c.Map. A dead server that works
+// again gets back the slots of which it is still a former holder, so that it keeps their fragments.
+func (c *Cluster) AdvanceMap(m *placement.Map, liveness *Liveness, deadServerTimeout time.Duration) {
+	previousNodes := slices.Clone(m.Nodes)
+	down := liveness.UpdateNodeStates(m, deadServerTimeout)
+	for index, previous := range previousNodes {
+		if previous.State == placement.StateDead && m.Nodes[index].State == placement.StateActive {
+			m.ReturnSlots(previous.ID, c.Nodes[index].lostSlots, down)
+		}
+	}
+	m.Advance(down)
 }

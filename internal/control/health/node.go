@@ -3,6 +3,7 @@ package health
 import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 // Condition is the worst thing that is known about a server.
@@ -41,6 +42,9 @@ type Node struct {
 	Status *admin.StorageStatus `json:"status"`
 	// Error explains ConditionDown, ConditionUnknown and ConditionFailing.
 	Error string `json:"error,omitempty"`
+
+	// lostSlots holds the reported slots that the map gives to others.
+	lostSlots map[protocol.PartitionID]protocol.Slot
 }
 
 // ListNodes returns the nodes of m before any probe, each with ConditionDown or ConditionUnused.

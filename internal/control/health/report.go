@@ -21,13 +21,15 @@ type Report struct {
 	MapVersion uint64               `json:"map_version"`
 	// DiskError is why a write that the server made for this report failed, other than for lack of space.
 	DiskError string `json:"disk_error,omitempty"`
-	// Slots has an entry for each partition in which the server believes that it holds a slot.
+	// Slots has an entry for each partition in which the server believes that it is a holder or a former holder.
 	Slots []SlotReport `json:"-"`
 }
 
 // SlotReport describes one slot of a server.
 type SlotReport struct {
-	Partition    protocol.PartitionID
+	Partition protocol.PartitionID
+	Slot      protocol.Slot
+	// ReplicaState is protocol.ReplicaJoining if the server has lost the slot.
 	ReplicaState protocol.ReplicaState
 	// LacksFragments says that the server has no intact home fragment of some committed version, or
 	// abstains on a key.
@@ -57,7 +59,7 @@ func (r *Report) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendString(append(buffer, byte(wire.MessageHealthReply)), string(header))
 	buffer = codec.AppendUvarint(buffer, uint64(len(r.Slots)))
 	for _, slot := range r.Slots {
-		buffer = append(codec.AppendUvarint(buffer, uint64(slot.Partition)), byte(slot.ReplicaState))
+		buffer = append(codec.AppendUvarint(buffer, uint64(slot.Partition)), byte(slot.Slot), byte(slot.ReplicaState))
 		buffer = codec.AppendBool(buffer, slot.LacksFragments)
 		for _, count := range [...]int64{slot.KeyCount, slot.UnsettledKeyCount, slot.UnfoundCount} {
 			buffer = codec.AppendUvarint(buffer, uint64(count))
@@ -73,7 +75,8 @@ func DecodeReport(payload []byte) (*Report, error) {
 	report.Slots = make([]SlotReport, r.ReadCount("slot_count", placement.MaxPartitionCount))
 	for index := range report.Slots {
 		report.Slots[index] = SlotReport{
-			Partition: protocol.PartitionID(r.ReadUvarint()), ReplicaState: protocol.ReplicaState(r.ReadUint8()), LacksFragments: r.ReadBool(),
+			Partition: protocol.PartitionID(r.ReadUvarint32()), Slot: protocol.Slot(r.ReadEnum("slot", protocol.SlotCount-1)),
+			ReplicaState: protocol.ReplicaState(r.ReadUint8()), LacksFragments: r.ReadBool(),
 			KeyCount: r.ReadSize(), UnsettledKeyCount: r.ReadSize(), UnfoundCount: r.ReadSize(),
 		}
 	}

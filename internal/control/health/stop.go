@@ -53,7 +53,7 @@ func (c *Cluster) CheckStop(stopping map[protocol.NodeID]bool, maxUnavailable in
 	}
 	for index := range c.Partitions {
 		p, assignment := &c.Partitions[index], &c.Map.Partitions[index]
-		listed := listServers(assignment)
+		listed := ListServers(assignment)
 		if !slices.ContainsFunc(listed, func(id protocol.NodeID) bool { return stopping[id] }) {
 			continue
 		}

@@ -74,9 +74,9 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 	requestSequence, deadline := uint64(r.store.GetPosition().Sequence), time.Now().Add(settleTimeout)
 	// The views are loaded first, so that the backlog of a voter includes what its catch-up has adopted.
 	for id, view := range r.listPartitions() {
-		if stats := r.store.GetPartitionStats(id); view.IsHolder {
+		if stats := r.store.GetPartitionStats(id); view.Assignment.IsListed(r.Node) {
 			slots = append(slots, health.SlotReport{
-				Partition: id, ReplicaState: view.ReplicaState, KeyCount: stats.KeyCount - stats.ReclaimableCount,
+				Partition: id, Slot: view.Slot, ReplicaState: view.ReplicaState, KeyCount: stats.KeyCount - stats.ReclaimableCount,
 				LacksFragments: stats.NeedsRepairCount > 0, UnsettledKeyCount: stats.NeedsRepairCount,
 			})
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fsutil"
+	"ecstore/internal/coordinator"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/clusterfile"
 	"ecstore/internal/tools/devcluster"
@@ -154,6 +156,7 @@ func isPortFree(address string) bool {
 }
 
 // Restart starts killed processes again, updates cluster.json and waits until they are ready.
+// A proxy need not reach the storage servers.
 func (c *Cluster) Restart(names ...string) {
 	for _, name := range names {
 		command, err := c.GetProcess(name).Start()
@@ -163,7 +166,10 @@ func (c *Cluster) Restart(names ...string) {
 	require.NoError(c.t, clusterfile.Write(filepath.Join(c.Directory, clusterfile.FileName), c.Cluster))
 	for _, name := range names {
 		address := c.GetAdminAddress(name)
-		require.Eventually(c.t, func() bool { return admin.CheckReady(c.t.Context(), address) == nil }, waitTimeout, pollInterval, "%s is not ready", name)
+		require.Eventually(c.t, func() bool {
+			err := admin.CheckReady(c.t.Context(), address)
+			return err == nil || strings.Contains(err.Error(), coordinator.ErrTooFewServers.Error())
+		}, waitTimeout, pollInterval, "%s is not ready", name)
 	}
 }
 

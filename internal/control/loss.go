@@ -1,0 +1,155 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+const maxConcurrentPromotions = 128
+
+// lossTimeout bounds the wait for the partitions of an accepted loss to take writes.
+const lossTimeout = 2 * time.Minute
+
+// Loss is the part of a cluster that refuses writes until an operator gives up its lost disks.
+type Loss struct {
+	Partitions []protocol.PartitionID `json:"partitions"`
+	// UnreadableObjects counts the objects of Partitions that the remaining servers know and cannot serve.
+	UnreadableObjects int `json:"unreadable_objects"`
+	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
+	HiddenKeys []string `json:"-"`
+}
+
+// FindLoss fails if it finds no loss only because servers are down that may return.
+func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials) (*Loss, error) {
+	cluster, err := o.queryCluster(ctx, credentials)
+	if err != nil {
+		return nil, err
+	}
+	prober := newOperatorProber(credentials)
+	defer prober.close()
+	loss := &Loss{Partitions: []protocol.PartitionID{}}
+	var errAwaited error
+	for partition := range protocol.PartitionID(len(cluster.Partitions)) {
+		if awaited := cluster.FormatAwaitedServers(partition); awaited != "" {
+			if cluster.Partitions[partition].IsUnavailable() {
+				errAwaited = fmt.Errorf("partition %d waits for %s: start these servers, or run `ecstore node replace` on those whose disks are lost", partition, awaited)
+			}
+			continue
+		}
+		isBlocked, hasCaughtUp, unreadableCount := cluster.IsBlocked(partition), cluster.Partitions[partition].Voters == protocol.AllSlots, 0
+		err := prober.scanUnreadable(ctx, cluster, partition, func(key UnreadableKey) bool {
+			isBlocked, unreadableCount = isBlocked || !key.HasQuorum && hasCaughtUp, unreadableCount+1
+			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
+				loss.HiddenKeys = append(loss.HiddenKeys, key.Key)
+			}
+			return true
+		})
+		if err != nil && !errors.Is(err, errNoHolder) {
+			return nil, err
+		}
+		if isBlocked {
+			loss.Partitions, loss.UnreadableObjects = append(loss.Partitions, partition), loss.UnreadableObjects+unreadableCount
+		}
+	}
+	if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
+		return loss, errAwaited
+	}
+	return loss, cluster.Map.ClusterVersion.Require(format.Version2, "accepting a loss")
+}
+
+// AcceptLoss returns once the partitions of loss take writes. It deletes nothing, and can be repeated.
+func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credentials, loss *Loss) error {
+	prober := newOperatorProber(credentials)
+	defer prober.close()
+	for deadline := time.Now().Add(lossTimeout); ; sleep(ctx, memberRetryDelay) {
+		cluster, err := o.queryCluster(ctx, credentials)
+		if err != nil {
+			return err
+		}
+		blocked := slices.DeleteFunc(slices.Clone(loss.Partitions), func(partition protocol.PartitionID) bool { return !cluster.IsBlocked(partition) })
+		if len(blocked) == 0 {
+			return prober.promoteWitnesses(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%d partitions still refuse writes after %s", len(blocked), lossTimeout)
+		}
+		m, err := o.abandonRemovedHolders(ctx, cluster, blocked)
+		if err == nil && m.Version == cluster.Map.Version {
+			err = prober.promoteWitnesses(ctx, cluster, blocked, (*health.Partition).SelectNewWitnesses)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
+func (o *Operator) ReplaceHiddenRecords(ctx context.Context, log *mirror.Log, loss *Loss) error {
+	if len(loss.HiddenKeys) == 0 {
+		return nil
+	}
+	current, err := o.readCatalog(ctx)
+	if err == nil {
+		err = o.flushOutbox(ctx, log, format.Version2)
+	}
+	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
+		err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
+	}
+	return err
+}
+
+// abandonRemovedHolders changes the map only if it is still that of cluster.
+func (o *Operator) abandonRemovedHolders(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID) (*placement.Map, error) {
+	if settings, err := o.readSettings(ctx); err != nil || settings.MembershipPaused {
+		return nil, cmp.Or(err, errMembershipPaused)
+	}
+	down := map[protocol.NodeID]bool{}
+	for _, node := range cluster.Nodes {
+		down[node.ID] = !node.IsWorking()
+	}
+	return o.updateMap(ctx, func(m *placement.Map) error {
+		if m.Version != cluster.Map.Version {
+			return nil
+		}
+		return m.AbandonRemovedHolders(partitions, down)
+	})
+}
+
+// promoteWitnesses sends wire.MessageAcceptLoss to the selected slots of each of partitions.
+func (p *prober) promoteWitnesses(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID, selectSlots func(*health.Partition) protocol.SlotSet) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentPromotions)
+	for _, partition := range partitions {
+		assignment := &cluster.Map.Partitions[partition]
+		for slot := range selectSlots(&cluster.Partitions[partition]).All() {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, lossTimeout)
+				defer cancel()
+				node := cluster.Map.GetNode(assignment.Nodes[slot])
+				peer := p.getClient(cluster.Map.ClusterID).GetPeer(uint32(node.ID), node.Address)
+				payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendAcceptLoss(nil, partition, assignment.Epoch)))
+				if err = cmp.Or(err, wire.DecodeAcceptLossReply(payload)); err != nil {
+					return fmt.Errorf("accept the loss in partition %d on %s: %w", partition, node.Name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,39 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/health"
+)
+
+func TestSpaceAlarmIsReportedAndEndsByItself(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	member := c.members[0]
+	member.stop()
+	member.options.quotaBytes = 4 << 20
+	member.start(t)
+	c.waitForQuorum()
+	index := 0
+	waitUntil(t, "the space alarm", func() bool {
+		index++
+		_, err := c.commit(ctx, nil, clientv3.OpPut(fmt.Sprint("/filler/", index), strings.Repeat("x", 1<<18)))
+		return errors.Is(err, rpctypes.ErrNoSpace)
+	})
+	answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true})
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" }))
+
+	// The values stay in the history, as those of a map that changes often do.
+	_, err = c.etcd.Delete(ctx, "/filler/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	waitUntil(t, "a revocation", func() bool { return c.RevokeAccessKey(ctx, c.log, c.accessKey.ID) == nil })
+}

@@ -1,0 +1,198 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+// scanTimeout bounds one request of a partitionScanner.
+const scanTimeout = 10 * time.Second
+
+// UnreadableKey is a store key whose GET fails with the servers that are up.
+type UnreadableKey struct {
+	Key       string
+	Partition protocol.PartitionID
+	health.KeyCondition
+}
+
+// ListUnreadable yields the unreadable keys of all partitions, and ends with an error if it cannot
+// examine one. It reads the servers' indexes from this process.
+func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Credentials) iter.Seq2[UnreadableKey, error] {
+	return func(yield func(UnreadableKey, error) bool) {
+		cluster, err := o.queryCluster(ctx, credentials)
+		prober := newOperatorProber(credentials)
+		defer prober.close()
+		for index := 0; cluster != nil && index < len(cluster.Partitions); index++ {
+			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), func(key UnreadableKey) bool { return yield(key, nil) })
+			if errors.Is(scanErr, errScanStopped) {
+				return
+			}
+			if err = cmp.Or(scanErr, err); scanErr != nil && !errors.Is(scanErr, errNoHolder) {
+				break
+			}
+		}
+		if err != nil {
+			yield(UnreadableKey{}, err)
+		}
+	}
+}
+
+// queryCluster returns the leader's model.
+func (o *Operator) queryCluster(ctx context.Context, credentials *security.Credentials) (*health.Cluster, error) {
+	answer, err := o.QueryHealth(ctx, credentials, HealthQuery{WithPartitions: true})
+	if err != nil {
+		return nil, err
+	}
+	m, err := placement.Decode(answer.EncodedMap)
+	if err != nil {
+		return nil, err
+	}
+	return &health.Cluster{Map: m, Nodes: answer.Nodes, Partitions: answer.Partitions}, nil
+}
+
+// describeLoss returns "" unless a partition has lost more than the erasure code tolerates, and no server
+// that could still return would help. The servers' counts of unfound objects can be old, so it looks for one.
+func (p *prober) describeLoss(ctx context.Context, cluster *health.Cluster) (description string) {
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	for index := 0; description == "" && index < len(cluster.Partitions); index++ {
+		if partition := protocol.PartitionID(index); cluster.IsBlocked(partition) {
+			description = fmt.Sprintf("partition %d has lost too many disks to recover: see `ecstore repair accept-loss`", partition)
+		} else if cluster.MayHaveLostObjects(partition) && errors.Is(p.scanUnreadable(ctx, cluster, partition, func(UnreadableKey) bool { return false }), errScanStopped) {
+			description = fmt.Sprintf("partition %d has objects that cannot be rebuilt: see `ecstore object list-unreadable`", partition)
+		}
+	}
+	return description
+}
+
+var (
+	errScanStopped = errors.New("the scan was stopped by its caller")
+	errNoHolder    = errors.New("no holder responds, so the keys cannot be listed")
+)
+
+// partitionScanner reads one partition on the servers that have reported to the leader.
+type partitionScanner struct {
+	m         *placement.Map
+	partition protocol.PartitionID
+	// peers has holderCount holders, and then former holders.
+	peers       []*rpc.Peer
+	holderCount int
+	examined    map[string]bool
+}
+
+// scanUnreadable returns errScanStopped as soon as visit returns false.
+func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID, visit func(UnreadableKey) bool) error {
+	state, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
+	if !state.IsDegraded() {
+		return nil
+	}
+	s := partitionScanner{m: cluster.Map, partition: partition, examined: map[string]bool{}}
+	for index, id := range health.ListServers(assignment) {
+		if node := &cluster.Nodes[id-1]; node.Status != nil {
+			if s.peers = append(s.peers, p.getClient(s.m.ClusterID).GetPeer(uint32(id), node.Address)); index < protocol.SlotCount {
+				s.holderCount++
+			}
+		}
+	}
+	if s.holderCount == 0 {
+		return fmt.Errorf("partition %d: %w", partition, errNoHolder)
+	}
+	// A complete object is in no backlog, and stays readable while enough of its servers vote.
+	phase := protocol.ScanChanges
+	if state.Voters.Count() >= protocol.DataFragmentCount {
+		phase = protocol.ScanBacklog
+	}
+	for _, peer := range s.peers[:s.holderCount] {
+		for page := (&protocol.ScanReply{More: true, Next: protocol.ScanResume{Phase: phase}}); page.More && page.Next.Phase == phase; {
+			var err error
+			if page, err = scanPartition(ctx, peer, s.m, &protocol.ScanRequest{Partition: partition, ScanResume: page.Next}); err != nil {
+				return err
+			}
+			if err := s.examineKeys(ctx, page.Entries, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// examineKeys asks all servers about those of entries that are objects and have not been examined.
+func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.ScanEntry, visit func(UnreadableKey) bool) error {
+	var keys []string
+	for index := range entries {
+		if key := entries[index].Key; entries[index].State.IsLive() && !s.examined[key] {
+			keys, s.examined[key] = append(keys, key), true
+		}
+	}
+	reportsByPeer := make([][]health.KeyReport, len(s.peers))
+	var queries errgroup.Group
+	for index := range s.peers {
+		queries.Go(func() (err error) {
+			reportsByPeer[index], err = s.queryKeys(ctx, index, keys)
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return err
+	}
+	reports := make([]health.KeyReport, len(s.peers))
+	for keyIndex, key := range keys {
+		for index := range reports {
+			reports[index] = reportsByPeer[index][keyIndex]
+		}
+		if condition := health.AssessKey(reports); !condition.IsReadable && !visit(UnreadableKey{key, s.partition, condition}) {
+			return errScanStopped
+		}
+	}
+	return nil
+}
+
+func (s *partitionScanner) queryKeys(ctx context.Context, peerIndex int, keys []string) (reports []health.KeyReport, _ error) {
+	for len(reports) < len(keys) {
+		reply, err := scanPartition(ctx, s.peers[peerIndex], s.m, &protocol.ScanRequest{Partition: s.partition, Keys: keys[len(reports):]})
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Entries) == 0 {
+			return nil, fmt.Errorf("the server at %s describes no key of partition %d", s.peers[peerIndex].Address(), s.partition)
+		}
+		if peerIndex >= s.holderCount {
+			reply.ReplicaState = protocol.ReplicaJoining
+		}
+		for index := range reply.Entries {
+			reports = append(reports, health.KeyReport{ScanEntry: &reply.Entries[index], ReplicaState: reply.ReplicaState})
+		}
+	}
+	return reports, nil
+}
+
+// scanPartition sends request with its assignment in m, and fails unless the reply has protocol.StatusOK.
+func scanPartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, request *protocol.ScanRequest) (reply *protocol.ScanReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	request.Assignment = m.Partitions[request.Partition]
+	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendScanRequest(nil, request)))
+	if err == nil {
+		reply, err = wire.DecodeScanReply(payload)
+	}
+	if err == nil && reply.Status != protocol.StatusOK {
+		err = fmt.Errorf("the reply has status=%s", reply.Status)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scan partition %d at %s: %w", request.Partition, peer.Address(), err)
+	}
+	return reply, nil
+}

@@ -1,0 +1,31 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"ecstore/internal/protocol"
+)
+
+// AbandonRemovedHolders gives each slot of partitions whose holder is removed and down to another node,
+// also where Advance refuses that. The new holders do not join, which needs protocol.CommitQuorum slots:
+// they start like servers with wiped disks. That is safe only if the old holders never run again.
+func (m *Map) AbandonRemovedHolders(partitions []protocol.PartitionID, down map[protocol.NodeID]bool) error {
+	m.Moves = slices.DeleteFunc(m.Moves, func(move Move) bool { return slices.Contains(partitions, move.Partition) })
+	p := newPlanner(m, down)
+	for _, partition := range partitions {
+		assignment := &m.Partitions[partition]
+		for slot := range protocol.AllSlots.All() {
+			holder := p.members[assignment.Nodes[slot]]
+			if holder.State != StateRemoved || !down[holder.ID] {
+				continue
+			}
+			assignment.FinishJoins(protocol.AllSlots)
+			if !p.replaceHolder(assignment, slot) {
+				return fmt.Errorf("no active server can take the slot of %s in partition %d: add a node", holder.Name, partition)
+			}
+			assignment.FinishJoins(protocol.AllSlots)
+		}
+	}
+	return nil
+}

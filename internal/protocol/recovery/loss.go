@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"errors"
+
+	"ecstore/internal/protocol"
+)
+
+// AcceptLoss makes a holder count as a server that kept its disk wherever it counts as empty: in the
+// partition, and on single keys. That gives up the writes that only lost disks knew of, so only an
+// operator orders it. It does nothing in another epoch.
+func AcceptLoss(host Host, epoch protocol.Epoch) error {
+	isCurrent := false
+	err := host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition {
+		if isCurrent = p != nil && p.IsHolder && p.CheckEpoch(epoch) == nil; isCurrent && p.ReplicaState == protocol.ReplicaEmpty {
+			return p.BecomeWitness()
+		}
+		return p
+	})
+	for after, more := uint64(0), isCurrent; more && err == nil; {
+		var records []protocol.Record
+		records, more, err = host.ListBacklog(after, repairPageSize)
+		var changes []Change
+		for i := range records {
+			if after = records[i].Sequence; records[i].Abstention == protocol.ReplicaEmpty {
+				changes = append(changes, newAbstention(records[i].Key, protocol.ReplicaStale))
+			}
+		}
+		err = errors.Join(err, host.Apply(epoch, changes))
+	}
+	return err
+}

@@ -1,0 +1,25 @@
+package repair
+
+import (
+	"fmt"
+	"log/slog"
+
+	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+// handleAcceptLoss answers wire.MessageAcceptLoss, which only `ecstore repair accept-loss` sends.
+func (s *Service) handleAcceptLoss(call rpc.Call, payload []byte) {
+	partition, epoch, err := wire.DecodeAcceptLoss(payload)
+	if err == nil && int(partition) >= len(s.workers) {
+		err = fmt.Errorf("partition=%d exceeds partition_count=%d", partition, len(s.workers))
+	}
+	s.startTask(func() {
+		if err == nil {
+			err = recovery.AcceptLoss(s.getWorker(partition), epoch)
+			slog.Warn("an operator has accepted a loss", "partition", partition, "epoch", epoch, "error", err)
+		}
+		call.Reply(rpc.Bytes(wire.AppendAcceptLossReply(nil, err)))
+	})
+}
