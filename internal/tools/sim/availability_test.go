@@ -63,6 +63,7 @@ func TestFragmentsLandAfterFirstRepliesWithoutCommit(t *testing.T) {
 	})
 }
 
+//mutation:requires handoff fragments stay until their version is complete
 func TestHandoffFragmentsDroppedJustAfterDiskLosses(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		s.stop(span(10, 13))

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts check what a new holder relies on when it inherits its slot.
+
+//mutation:requires a predecessor changes no record
+//mutation:requires no tombstone is reclaimed while a slot is joining
+func TestTombstonesStayWhileASlotIsJoining(t *testing.T) {
+	runScript(t, func(s *script) {
+		deletion := s.change(0, requestDelete)
+		predecessor := s.removeHolder(1)
+		s.stop(only(1))
+		s.enableRepair()
+		s.wait(2 * timing.ReclaimAge)
+		require.Equal(s.t, allSlots&^only(1), s.findMarkers(deletion))
+		require.Equal(s.t, deletion.id, getRequestID(predecessor.records[0].State.ID.Version.ID))
+		s.restart(only(1))
+		s.requireConvergence()
+	})
+}
+
+//mutation:requires no slot is inherited from a wiped disk
+func TestNewHolderOfAWipedDiskIsNoWitness(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.stop(span(9, 13))
+		s.restart(span(0, 8))
+		s.wipeDisks(only(1))
+		s.removeHolder(1)
+		s.wait(4 * timing.Deadline)
+		require.Equal(s.t, protocol.ReplicaJoining, s.getHolder(1).disk.partition.ReplicaState)
+		s.restart(only(9))
+		s.wait(4 * timing.Deadline)
+		require.Equal(s.t, protocol.ReplicaEmpty, s.getHolder(1).disk.partition.ReplicaState, "9 servers have kept their disks")
+		s.restart(span(10, 13))
+		s.requireConvergence()
+	})
+}
