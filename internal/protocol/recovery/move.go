@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
@@ -58,13 +59,12 @@ func (r *Recovery) copyEntries(p *protocol.Partition, slot protocol.Slot, entrie
 		if err != nil {
 			return err
 		}
-		held := local.GetHeld(entry.State.ID.Version.ID)
-		if entry.State.IsLive() && entry.Held.Contains(slot) && !held.Contains(slot) {
+		if entry.State.IsLive() && entry.Held.Contains(slot) && !local.GetHeld(entry.State.ID.Version.ID).Contains(slot) {
 			rebuilds = append(rebuilds, Rebuild{Key: entry.Key, State: entry.State, Index: slot, Sources: sources})
 		}
-		// Complete retires the other indexes. One from an earlier assignment period may be the server's home fragment
-		// again, in an epoch that it has yet to learn.
-		isComplete := entry.Complete && (held&^(1<<slot) == 0 || mutation.IsDisabled("a copy keeps the fragments of an earlier assignment period"))
+		// Complete retires the other indexes, damaged or not, and the source's flag may be older than the loss of those.
+		hasOthers := slices.ContainsFunc(local.Fragments, func(f protocol.Fragment) bool { return f.Index != slot })
+		isComplete := entry.Complete && (!hasOthers || mutation.IsDisabled("a copy keeps the fragments of an earlier assignment period"))
 		changes = append(changes,
 			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationCommit, State: entry.State, Confirmed: entry.Confirmed}},
 			Change{entry.Key, protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: entry.State.ID, Complete: isComplete, Home: slot}})

@@ -141,6 +141,22 @@ func TestFormerHolderHasTenthFragment(t *testing.T) {
 	}
 }
 
+//mutation:requires a copy keeps the fragments of an earlier assignment period
+func TestCopyKeepsTenthFragmentAfterReadError(t *testing.T) {
+	runMembershipScript(t, func(s *script) {
+		s.wipeDisks(span(10, 13))
+		s.waitForVoters(allSlots)
+		former := s.moveSlots(only(0))[0]
+		former.markDamaged(s.key, former.records[0].Fragments[0])
+		fetches := s.hold(func(m *message) bool { return rebuildFetches(m) && m.call.driver.owner != &former.process })
+		s.waitForJoins()
+		s.planMove(5, former)
+		s.waitUntil("the move is complete", func() bool { return s.getHolder(5) == former })
+		fetches.discard()
+		s.requireRepaired(s.v1)
+	})
+}
+
 func TestFifthDeadServerIsReplaced(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		s.stop(only(4))
