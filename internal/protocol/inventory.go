@@ -66,10 +66,10 @@ func (f *KeyInventory) AddSource(node NodeID, entry *ScanEntry) {
 }
 
 // AddHolder counts the fragments and the marker of the holder of slot, which is not ReplicaJoining.
-func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, entry *ScanEntry) {
+func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed DataTimestamp, entry *ScanEntry) {
 	f.AddSource(node, entry)
 	f.entries[slot] = entry
-	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed})
+	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Reclaimed: reclaimed})
 }
 
 // GetReplied returns the slots of AddHolder.
@@ -80,13 +80,17 @@ func (f *KeyInventory) GetEntry(slot Slot) *ScanEntry { return f.entries[slot] }
 
 // SelectTarget merges the states that the write-back rule allows if their stored fragments pass a verification,
 // which gives the newest such version with its newest metadata. It counts no fragment of a version in
-// rejected. Only voters propose: the marker of a restored disk may have been deleted by a tombstone
-// that is gone.
+// rejected. The marker of a restored disk may have been deleted by a tombstone that is gone, so a
+// stale server proposes only what a Read would have to believe.
 func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 	f.Target = State{}
-	for slot := range f.voters.All() {
+	proposers := f.voters
+	if !f.hasQuorum(false) && f.hasQuorum(true) && !mutation.IsDisabled("witnesses propose a target if there are too few voters") {
+		proposers = f.witnesses
+	}
+	for slot := range proposers.All() {
 		state := &f.entries[slot].State
-		if f.Target.ID.Covers(&state.ID) {
+		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) {
 			continue
 		}
 		stored := f.findReachable(state.ID.Version.ID, (*ScanEntry).findStored)

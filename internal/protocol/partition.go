@@ -26,6 +26,9 @@ type Partition struct {
 	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.
 	WasWitness bool
+	// HasRejoined adds that the server has since got the slot back, and then counted as empty on no key. An
+	// abstention from its later catch-up takes nothing from what it had acknowledged.
+	HasRejoined bool
 	// IgnoresCursors says that the cursors of a stale server may have advanced while it lacked keys.
 	IgnoresCursors bool
 }
@@ -110,6 +113,7 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 	adopted.Assignment, adopted.IsHolder = assignment, isHolder
 	adopted.WasWitness = (previous.WasWitness || previous.IsHolder && previous.ReplicaState <= ReplicaStale) &&
 		assignment.GetFirstPredecessor(previous.Slot).Node == self
+	adopted.HasRejoined = previous.HasRejoined && adopted.WasWitness
 	switch {
 	case !isHolder:
 		// Slot keeps naming the slot that the server has lost.

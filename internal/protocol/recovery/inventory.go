@@ -31,7 +31,9 @@ type serverReport struct {
 	// replicaState is the worst of all replies, and clock the first reading of the server's clock.
 	replicaState protocol.ReplicaState
 	clock        protocol.Instant
-	// deadline is the end of the query's validity on that clock.
+	// reclaimed is that of the latest reply, and so not older than any entry.
+	reclaimed protocol.DataTimestamp
+	// deadline is the end of the query's validity on the server's clock.
 	deadline protocol.Instant
 }
 
@@ -111,6 +113,7 @@ func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) 
 		s.clock, s.deadline = reply.Clock, clock.Translate(deadline)
 	}
 	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
+	s.reclaimed = reply.Reclaimed
 	return reply.Clock.Boot == s.clock.Boot
 }
 
@@ -147,7 +150,7 @@ func (s *inventoryQuery) getKeyInventory(index int) *keyInventory {
 	f := &keyInventory{key: s.keys[index], query: s}
 	for slot, report := range s.holders {
 		if report != nil {
-			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, &report.entries[index])
+			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, report.reclaimed, &report.entries[index])
 		}
 	}
 	for _, report := range s.sources {

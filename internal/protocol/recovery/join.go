@@ -40,7 +40,8 @@ func (r *Recovery) join(p *protocol.Partition) error {
 	r.delayCatchUp()
 	return r.updateView(p, func(view *protocol.Partition) {
 		// Later, those abstentions could not be told from the ones that inheriting the slot may lift.
-		view.ReplicaState, view.WasWitness = protocol.ReplicaEmpty, view.WasWitness && !hasEmptyKeys
+		view.WasWitness = view.WasWitness && (view.HasRejoined || !hasEmptyKeys)
+		view.ReplicaState, view.HasRejoined = protocol.ReplicaEmpty, view.WasWitness
 	})
 }
 

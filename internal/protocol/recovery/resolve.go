@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -34,18 +35,28 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	deadline := r.getLocalDeadline()
 	reads := make([]protocol.Read, len(keys))
 	r.host.RunReads(&p.Assignment, keys, reads)
+	// A read that fails can take the whole deadline, after which the results of the others may not be stored.
+	isLate := false
+	for i := range reads {
+		isLate = isLate || hasFailed(&reads[i]) && r.host.Now().Uptime > deadline.Uptime-r.timing.GetRecoveryInterval()
+	}
 
 	var requests []protocol.Request
 	var changes []Change
 	var reclaimed protocol.DataTimestamp
+	var repeatedKeys []string
 	for i, key := range keys {
 		read, local := &reads[i], &locals[i]
 		abstention := max(p.ReplicaState, local.Abstention)
 		switch result := read.Result(); {
-		case !read.IsDone() || read.Err() != nil:
+		case hasFailed(read):
 			changes = append(changes, newAbstention(key, abstention))
 			continue
 		case result.Marker != nil:
+			if isLate && !mutation.IsDisabled("a failed read does not block the other keys of catch-up") {
+				repeatedKeys = append(repeatedKeys, key)
+				continue
+			}
 			requests = append(requests, r.newCommit(p, key, result, &result.ID, deadline))
 		default:
 			reclaimed = reclaimed.Max(read.GetAbsentReclaimed())
@@ -64,8 +75,13 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	if err := r.host.Execute(requests); err != nil {
 		return err
 	}
-	return r.applyAbstentions(p, changes)
+	if err := r.applyAbstentions(p, changes); err != nil {
+		return err
+	}
+	return r.resolveKeys(p, repeatedKeys)
 }
+
+func hasFailed(read *protocol.Read) bool { return !read.IsDone() || read.Err() != nil }
 
 // appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
 // of data like any other, so the server abstains first.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -35,7 +36,7 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	before := host.GetPartition()
 	reply.Position, reply.Rebuilding = host.GetPosition(), host.IsRebuilding()
 	cursor := host.ResolvePosition(request.Cursor)
-	if err := listEntries(host, request, cursor, &entryPage{reply: reply, hasJoinEpochs: !before.IsHolder}); err != nil {
+	if err := listEntries(host, request, cursor, &entryPage{reply: reply, view: before}); err != nil {
 		return err
 	}
 	// The replica state must not be newer than the entries, and the other fields not older.
@@ -67,9 +68,9 @@ func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, p
 
 // entryPage fills a reply up to its bounds.
 type entryPage struct {
-	reply         *protocol.ScanReply
-	size          int
-	hasJoinEpochs bool
+	reply *protocol.ScanReply
+	size  int
+	view  *protocol.Partition
 }
 
 // isFull also marks the reply as incomplete.
@@ -123,8 +124,11 @@ func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []proto
 		Key: key, State: k.State, Confirmed: k.Confirmed, Complete: k.Complete, Abstention: k.Abstention,
 		Held: k.GetHeld(k.State.ID.Version.ID), Inventory: inventory,
 	})
-	if p.hasJoinEpochs {
-		p.reply.Entries[len(p.reply.Entries)-1].JoinEpoch = k.JoinEpoch
+	// A server without a slot reports what the holder may inherit.
+	if entry := &p.reply.Entries[len(p.reply.Entries)-1]; !p.view.IsHolder {
+		if entry.JoinEpoch = k.JoinEpoch; p.view.HasRejoined && !mutation.IsDisabled("the abstentions of a later join are not inherited") {
+			entry.Abstention = min(k.Abstention, protocol.ReplicaStale)
+		}
 	}
 	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
 }

@@ -53,17 +53,19 @@ func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
 func (r *Reader) readEpoch() protocol.Epoch   { return protocol.Epoch(r.ReadUvarint32()) }
 func (r *Reader) readNodeID() protocol.NodeID { return protocol.NodeID(r.ReadUvarint32()) }
 
-// The optional fields of a partition. Neither has a value.
+// The optional fields of a partition. None has a value.
 const (
 	partitionWasWitness fieldTag = iota + 1
 	partitionIgnoresCursors
+	partitionHasRejoined
 )
 
 // AppendPartition appends a server's view of a partition, as its disk keeps it. It must end a record.
 func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
 	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
 	buffer = codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
-	return appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
+	buffer = appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
+	return appendFlagField(buffer, partitionHasRejoined, p.HasRejoined)
 }
 
 // ReadPartition reverses AppendPartition.
@@ -71,6 +73,6 @@ func (r *Reader) ReadPartition() *protocol.Partition {
 	return &protocol.Partition{
 		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
 		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
-		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors),
+		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors), HasRejoined: r.takeField(partitionHasRejoined),
 	}
 }

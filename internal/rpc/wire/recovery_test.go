@@ -55,7 +55,7 @@ func TestInvalidScansAreRejected(t *testing.T) {
 func TestPartitionRoundTrip(t *testing.T) {
 	expected := &protocol.Partition{
 		Assignment: movedAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
-		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true,
+		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true,
 	}
 	reader := NewReader(AppendPartition(nil, expected))
 	require.Equal(t, expected, reader.ReadPartition())

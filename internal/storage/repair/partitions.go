@@ -190,6 +190,8 @@ func (s *Service) adoptMap() (isAdopted bool) {
 		_, isHolder := assignment.FindSlot(s.Node)
 		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination) && view.Adopt(s.Node, assignment) != view {
 			writes.Go(func() error { return recovery.AdoptAssignment(s.getWorker(id), assignment) })
+		} else if view != nil && !view.IsHolder && s.store.GetPartitionStats(id).KeyCount > 0 {
+			s.getWorker(id).wake() // Its drop may have waited for the cluster version.
 		}
 	}
 	if err := writes.Wait(); err != nil {

@@ -42,3 +42,22 @@ func TestNewHolderOfAWipedDiskIsNoWitness(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+//mutation:requires the abstentions of a later join are not inherited
+func TestSlotIsInheritedFromAPredecessorThatHadJoinedAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.removeHolder(1)
+		s.interrupt(requestDelete, 0, span(2, 9))
+		reads := s.hold(requestsTo(protocol.RequestRead, allSlots))
+		require.True(s.t, s.tryChangeHolder(1, first))
+		s.waitUntil("the returned holder abstains", func() bool { return first.records[0].Abstention == protocol.ReplicaEmpty })
+		require.True(s.t, s.tryChangeHolder(1, s.servers[15]))
+		writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+		s.enableRepair()
+		s.waitUntil("the slot has joined", func() bool { return s.assignment.Joining == 0 })
+		require.Equal(s.t, protocol.ReplicaStale, s.getHolder(1).records[0].Abstention)
+		reads.discard()
+		writeBacks.discard()
+		s.requireConvergence()
+	})
+}
