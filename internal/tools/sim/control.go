@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/admin"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -92,6 +93,7 @@ func (c *cluster) countMapChanges(m *placement.Map) {
 	c.counters.addIf(c.assignment.History != nil && next.History == nil, "membership: former holders left the map")
 	for slot, node := range c.assignment.Nodes {
 		c.counters.addIf(next.Nodes[slot] != node && m.GetNode(node).State == placement.StateDead, "membership: holder replaced after the dead timeout")
+		c.counters.addIf(next.Nodes[slot] != node && c.clusterMap.GetNode(next.Nodes[slot]).State == placement.StateDead, "membership: returning server got a slot")
 	}
 }
 
@@ -126,9 +128,13 @@ func (c *cluster) wakeController() {
 func (c *cluster) runControllerStep() {
 	leader := &c.controller
 	leader.isStepPending = false
-	leader.liveness.Observe(c.addOtherPartitions(c.clusterMap), c.answersProbe, c.now)
+	observed := health.Assess(c.clusterMap, c.probeServers())
+	isWorking := func(node protocol.NodeID) bool {
+		return int(node) > len(c.servers) || observed.Nodes[node-1].IsWorking()
+	}
+	leader.liveness.Observe(c.addOtherPartitions(c.clusterMap), isWorking, c.now)
 	c.counters.addIf(leader.liveness.IsSuspended(), "membership: a probe suspended replacements")
-	c.updateMap(func(m *placement.Map) { m.Advance(leader.liveness.UpdateNodeStates(m, c.config.deadTimeout)) })
+	c.updateMap(func(m *placement.Map) { observed.AdvanceMap(m, &leader.liveness, c.config.deadTimeout) })
 	// Only these two change the outcome of a later step without an event.
 	awaitsTimer := slices.ContainsFunc(c.servers, func(s *server) bool {
 		mayExpire := c.config.deadTimeout > 0 && !leader.liveness.IsSuspended() && !s.getNode().State.IsLost()
@@ -154,12 +160,20 @@ func (c *cluster) addOtherPartitions(m *placement.Map) *placement.Map {
 	return m
 }
 
-func (c *cluster) answersProbe(node protocol.NodeID) bool {
-	if int(node) > len(c.servers) {
-		return true
+// probeServers reports only what the planner depends on.
+func (c *cluster) probeServers() []health.Probe {
+	probes, leader := make([]health.Probe, len(c.servers)), &c.controller.process
+	status := new(admin.StorageStatus)
+	for index, s := range c.servers {
+		if !s.isUp || s.pausedUntil >= c.now+probeTimeout || s.cutOff.contains(leader) || leader.cutOff.contains(&s.process) {
+			continue
+		}
+		probes[index].Report = &health.Report{Status: status}
+		if p := s.disk.partition; p != nil && p.Assignment.IsListed(s.node) {
+			probes[index].Report.Slots = []health.SlotReport{{Slot: p.Slot, ReplicaState: p.ReplicaState}}
+		}
 	}
-	s, leader := c.getServer(node), &c.controller.process
-	return s.isUp && s.pausedUntil < c.now+probeTimeout && !s.cutOff.contains(leader) && !leader.cutOff.contains(&s.process)
+	return probes
 }
 
 func (s *server) getNode() *placement.Node { return s.cluster.clusterMap.GetNode(s.node) }

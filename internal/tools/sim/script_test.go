@@ -16,8 +16,7 @@ import (
 
 var tracesScripts = flag.Bool("trace-scripts", false, "print every event of the scripted tests")
 
-// scriptSeedCount is the number of message orders in which each script runs.
-const scriptSeedCount = 8
+var scriptSeedCount = flag.Uint64("script-orders", 8, "number of message orders in which each script runs")
 
 const allSlots = protocol.AllSlots
 
@@ -49,7 +48,7 @@ func runEmptyScript(t *testing.T, body func(s *script)) {
 }
 
 func runConfiguredScript(t *testing.T, configure func(*config), body func(s *script)) {
-	for seed := range uint64(scriptSeedCount) {
+	for seed := range *scriptSeedCount {
 		t.Run(fmt.Sprint("order", seed), func(t *testing.T) {
 			config := config{
 				keyCount: 1, proxyCount: 2, spareCount: 2, baseLatency: 100 * time.Microsecond, jitter: 200 * time.Microsecond,

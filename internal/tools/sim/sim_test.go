@@ -33,6 +33,8 @@ func TestSeedsPass(t *testing.T) {
 		"collection: dropped abandoned fragments", "collection: dropped abandoned markers",
 		"collection: reclaimed tombstones", "fault: confirm lost in a crash",
 		"membership: former holder dropped a key", "membership: move completed", "membership: server joined",
+		"membership: holder replaced after the dead timeout", "membership: returning server got a slot",
+		"membership: former holders left the map", "membership: a probe suspended replacements", "server: marked a fragment as damaged",
 		"read: received fragments of several versions", "read: rejected a corrupt fragment", "read: returned cached bytes",
 		"read: used all 28 requests", "read: wrote a state back", "repair: rebuilt a fragment", "repair: rebuilt a handoff fragment",
 		"server: refused a stale epoch", "server: refused an expired change", "server: sent a retired fragment",
