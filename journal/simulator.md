@@ -23,7 +23,7 @@ turns "idle servers do nothing" into a check, and exposed defect 6.
 
 **Mutants by overlay.** Switches in production code were ruled out, and corrupting messages cannot express
 most broken rules. One build per mutant would cost a compile and a link each, so all patches go into one
-overlay and an environment variable selects one.
+overlay and an environment variable selects one. [Named rules](fault-budget.md) replaced this later.
 
 **Swarm parameters were not enough.** With independent draws, catch-up dropped a marker whose tombstone was
 gone 8 times in 50,000 seeds. A profile for deletes, long idle periods and old disks raised that to 267 in
