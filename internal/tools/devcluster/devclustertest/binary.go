@@ -68,8 +68,12 @@ func BuildCommit(t testing.TB, commit string) string {
 	return path
 }
 
-// BuildBinary returns the path of the ecstore binary of this checkout.
+// BuildBinary returns the path of the ecstore binary of this checkout. On a machine without the
+// source, ECSTORE_TEST_BINARY names a prebuilt one.
 func BuildBinary(t testing.TB) string {
+	if path := os.Getenv("ECSTORE_TEST_BINARY"); path != "" {
+		return path
+	}
 	path, err := buildOnce()
 	require.NoError(t, err)
 	return path
