@@ -60,7 +60,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, nodeCount int) *cluster {
 	t.Parallel()
-	c := &cluster{Recorder: NewRecorder(), t: t}
+	c := &cluster{t: t}
 	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", "32"}})
 	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
 		c.servers = append(c.servers, process.ID)
@@ -70,12 +70,18 @@ func startCluster(t *testing.T, nodeCount int) *cluster {
 	process.Argv = append(process.Argv, "--cache-size", "0")
 	c.Kill(process.ID)
 	c.Restart(process.ID)
+	return c.createBucket(bucketName)
+}
+
+// createBucket returns the same processes with the clients and the empty history of a new bucket.
+func (c *cluster) createBucket(bucket string) *cluster {
+	c = &cluster{Cluster: c.Cluster, Recorder: NewRecorder(), t: c.t, servers: c.servers}
 	for index := range proxyCount {
 		transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-		t.Cleanup(transport.CloseIdleConnections)
-		c.clients = append(c.clients, c.newClient(index, bucketName, transport, c.Recorder))
-		_, err := c.clients[index].S3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
-		require.NoError(t, err)
+		c.t.Cleanup(transport.CloseIdleConnections)
+		c.clients = append(c.clients, c.newClient(index, bucket, transport, c.Recorder))
+		_, err := c.clients[index].S3.CreateBucket(c.t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucket)})
+		require.NoError(c.t, err)
 	}
 	return c
 }
@@ -198,16 +204,19 @@ func (c *cluster) waitUntilRepaired() {
 // readAllKeys lists the bucket and reads every key that a request has named.
 func (c *cluster) readAllKeys(client *Client) {
 	client.ListObjects("", 1000)
-	var keys []string
+	for _, key := range c.listRequestedKeys() {
+		client.GetObject(key, GetOptions{})
+	}
+}
+
+func (c *cluster) listRequestedKeys() (keys []string) {
 	for _, r := range c.GetHistory().Requests {
 		if r.Kind != KindList {
 			keys = append(keys, r.Key)
 		}
 	}
 	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) {
-		client.GetObject(key, GetOptions{})
-	}
+	return slices.Compact(keys)
 }
 
 // checkHistory fails the test for every violation.

@@ -1,0 +1,320 @@
+package audit
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/security"
+	"ecstore/internal/control"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/rpc"
+	"ecstore/internal/tools/devcluster"
+	"ecstore/internal/tools/inspect"
+)
+
+var (
+	soakDuration    = flag.Duration("soak", 0, "run TestSoak with this duration of load")
+	soakServerCount = flag.Int("soak-servers", 60, "storage servers of TestSoak")
+)
+
+const (
+	soakInterval    = 20 * time.Millisecond
+	soakStepCount   = 14
+	soakDeadTimeout = 3 * time.Second
+	// maxDiskLossCount disks may be lost at any time after a write, and twice as many once it is complete.
+	maxDiskLossCount = 2
+	// maxAffectedCount servers may fail in a round that permits no refusal, besides those that it begins with.
+	maxAffectedCount = 2
+	maxOutageCount   = 7
+)
+
+// soak runs rounds of overlapping faults. Each round loads a bucket of its own, whose objects are not
+// requested again before the last round has ended.
+type soak struct {
+	*cluster
+	// leaving holds the servers that have been drained or replaced, and not added again.
+	leaving     map[string]bool
+	eventCounts map[string]int
+}
+
+// soakRound aims all its faults at the present and former holders of one key.
+type soakRound struct {
+	*soak
+	targetKey string
+	// victims holds the servers that may fail.
+	victims       []string
+	diskLossCount int
+	// outages has the function that ends the fault of each server that is unavailable.
+	outages map[string]func()
+}
+
+// TestSoak overlaps moves, dead-server timeouts, lost disks and damage with unfinished repair.
+func TestSoak(t *testing.T) {
+	if *soakDuration == 0 {
+		t.Skip("requires -soak")
+	}
+	s := &soak{startCluster(t, *soakServerCount), map[string]bool{}, map[string]int{}}
+	s.RunCommand("node", "dead-timeout", soakDeadTimeout.String())
+	var buckets []*cluster
+	var loadDuration time.Duration
+	defer func() {
+		for _, bucket := range buckets {
+			bucket.checkHistory()
+		}
+		t.Logf("RESULT rounds=%d load_duration=%v events=%v", len(buckets), loadDuration.Round(time.Second), s.eventCounts)
+	}()
+	for loadDuration < *soakDuration {
+		s.cluster = s.createBucket(fmt.Sprint("round-", len(buckets)))
+		buckets = append(buckets, s.cluster)
+		loadDuration += s.runRound(len(buckets)%3 == 2)
+	}
+	s.RunCommand("node", "wait")
+	s.waitUntilHealthy()
+	// A read reports missing fragments to repair, so the servers are inspected first.
+	t.Logf("RESULT complete_objects=%d", s.countCompleteObjects(buckets))
+	for _, bucket := range buckets {
+		bucket.readAllKeys(bucket.clients[uncachedProxy])
+	}
+}
+
+// countCompleteObjects fails the test for each object of which a server lacks its home fragment.
+func (c *cluster) countCompleteObjects(buckets []*cluster) (count int) {
+	config, err := devcluster.ReadConfig(c.Directory)
+	require.NoError(c.t, err)
+	credentials, err := security.LoadCredentials(config.GetSecretFile())
+	require.NoError(c.t, err)
+	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig()})
+	require.NoError(c.t, err)
+	defer operator.Close()
+	clusterMap, err := operator.ReadMap(c.t.Context())
+	require.NoError(c.t, err)
+	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "audit", Credentials: credentials})
+	defer client.Close()
+	for _, bucket := range buckets {
+		record, err := operator.ReadBucket(c.t.Context(), bucket.clients[0].Bucket)
+		require.NoError(c.t, err)
+		for _, key := range bucket.listRequestedKeys() {
+			report := inspect.InspectKey(c.t.Context(), client, clusterMap, record.FormatKey(key))
+			if marker := report.Slots[0].Marker; marker != nil && marker.Confirmed && !marker.Deleted {
+				count++
+			}
+			if !hasAllFragments(report) {
+				encoded, _ := json.Marshal(report)
+				c.t.Errorf("an object is incomplete: %s", encoded)
+			}
+		}
+	}
+	return count
+}
+
+// hasAllFragments ignores the remains of failed writes, which are collected later.
+func hasAllFragments(report *inspect.Report) bool {
+	return !slices.ContainsFunc(report.Slots, func(source inspect.SlotReport) bool {
+		isLive := source.Marker != nil && source.Marker.Confirmed && !source.Marker.Deleted
+		return source.Error != "" || isLive && slices.ContainsFunc(report.Slots, func(s inspect.SlotReport) bool {
+			return !slices.Contains(s.Fragments, inspect.FragmentReport{Version: source.Marker.Version, Index: s.Slot, Durable: true})
+		})
+	})
+}
+
+// runRound begins and ends with every object complete. It returns the duration of its load.
+func (s *soak) runRound(isTolerated bool) time.Duration {
+	s.logEvent("bucket=%s is_tolerated=%v time=%v", s.clients[0].Bucket, isTolerated, s.started.Format(time.StampMilli))
+	s.writeColdObjects()
+	s.waitUntilHealthy()
+	r := &soakRound{soak: s, targetKey: formatColdKey(1), outages: map[string]func(){}}
+	holders := r.listHolders(r.targetKey)
+	// These losses precede every write of the load, so only complete objects lose four disks.
+	s.RunCommand("repair", "throttle", pickElement([]string{"1KiB", "256KiB", "off"}))
+	for _, name := range holders[:maxDiskLossCount] {
+		r.loseDisk(name)
+	}
+	time.Sleep(healDelay)
+	started, stopLoad := time.Now(), s.start(soakInterval)
+	defer stopLoad()
+	if isTolerated {
+		r.victims = holders[maxDiskLossCount:][:maxAffectedCount]
+		s.RecordToleratedFault(reasonEpoch, func() { r.runSteps(func() {}) })
+	} else {
+		s.exceedTolerance(func() { r.runSteps(r.addVictims) })
+	}
+	stopLoad()
+	return time.Since(started)
+}
+
+func (c *cluster) writeColdObjects() {
+	nextKey := func() string { return formatColdKey(c.coldKeyCount.Add(1)) }
+	for range 200 {
+		c.pickClient().PutObject(nextKey(), pickSmallSize())
+	}
+	for range 3 {
+		c.pickClient().PutObject(nextKey(), minLargeSize+rand.Int64N(4<<20))
+		UploadMultipart(c.pickClient, nextKey(), partSize+pickSmallSize())
+	}
+}
+
+func pickElement[T any](elements []T) T { return elements[rand.N(len(elements))] }
+
+func (r *soakRound) addVictims() {
+	r.victims = slices.Compact(slices.Sorted(slices.Values(append(r.victims, r.listHolders(r.targetKey)...))))
+}
+
+func (r *soakRound) runSteps(updateVictims func()) {
+	for step := range soakStepCount {
+		if step%4 == 0 {
+			updateVictims()
+		}
+		for name := range r.outages {
+			if rand.N(4) == 0 {
+				r.endOutage(name)
+			}
+		}
+		switch name := pickElement(r.victims); rand.N(12) {
+		case 0, 1, 2, 3, 4:
+			for range 1 + rand.N(3) {
+				r.beginOutage(pickElement(r.victims))
+			}
+		case 5, 6, 7:
+			if r.diskLossCount++; r.diskLossCount <= maxDiskLossCount {
+				r.loseDisk(name)
+			}
+		case 8:
+			r.removeServer("drain", pickElement(r.listHolders(r.targetKey)))
+		case 9:
+			r.removeServer("replace", name)
+		case 10:
+			r.addRemovedServers()
+		case 11:
+			r.countEvent("control restart", "control-0")
+			r.Kill("control-0")
+			r.Restart("control-0")
+		}
+		time.Sleep(rand.N(2 * soakDeadTimeout))
+	}
+	for _, name := range slices.Collect(maps.Keys(r.outages)) {
+		r.endOutage(name)
+	}
+	r.addRemovedServers()
+	r.RunCommand("repair", "throttle", "off")
+	r.RunCommand("scrub", "--wait")
+	r.logEvent("scrubbed")
+	r.waitUntilHealthy()
+}
+
+func (s *soak) countEvent(event, name string) {
+	s.eventCounts[event]++
+	s.logEvent("%s: %s", event, name)
+}
+
+func (r *soakRound) beginOutage(name string) {
+	if r.outages[name] != nil || len(r.outages) == maxOutageCount {
+		return
+	}
+	r.eventCounts["outage"]++
+	if rand.N(2) == 0 {
+		r.outages[name] = r.injectRandomFault([]string{name})
+	} else {
+		r.killServers(name)
+		r.outages[name] = func() { r.Restart(name) }
+	}
+}
+
+func (r *soakRound) endOutage(name string) {
+	if end := r.outages[name]; end != nil {
+		r.logEvent("end the outage of %s", name)
+		end()
+		delete(r.outages, name)
+	}
+}
+
+func (r *soakRound) loseDisk(name string) {
+	if rand.N(3) == 0 {
+		r.eventCounts["damage"]++
+		r.corruptDisks(name)
+		return
+	}
+	r.eventCounts["wipe"]++
+	r.endOutage(name)
+	r.wipeServers(name)
+}
+
+func (s *soak) removeServer(command, name string) {
+	if !s.leaving[name] {
+		s.leaving[name] = true
+		s.countEvent(command, name)
+		s.RunCommand("node", command, name)
+	}
+}
+
+// addRemovedServers erases the disks that the cluster calls safe to destroy, which therefore count as no loss.
+func (r *soakRound) addRemovedServers() {
+	for name, node := range r.listNodes() {
+		if node.State == placement.StateRemoved && node.SafeToDestroy {
+			delete(r.leaving, name)
+			r.countEvent("add", name)
+			r.endOutage(name)
+			r.Kill(name)
+			r.replaceDisks("", name)
+			r.RunCommand("node", "add", name, "--address", node.Address, "--admin-address", node.AdminAddress, "--rack", node.Rack, "--host", node.Host)
+			r.Restart(name)
+		}
+	}
+}
+
+func (c *cluster) wipeServers(names ...string) {
+	c.Kill(names...)
+	c.replaceDisks("", names...)
+	c.Restart(names...)
+}
+
+func (c *cluster) decodeOutput(result any, arguments ...string) {
+	require.NoError(c.t, json.Unmarshal([]byte(c.RunCommand(append(arguments, "--json")...)), result))
+}
+
+// listNodes returns the newest node of each name.
+func (c *cluster) listNodes() map[string]health.Node {
+	var nodes []health.Node
+	c.decodeOutput(&nodes, "node", "list")
+	newest := map[string]health.Node{}
+	for _, node := range nodes {
+		newest[node.Name] = node
+	}
+	return newest
+}
+
+// listHolders returns the servers of key in random order.
+func (c *cluster) listHolders(key string) (names []string) {
+	var report inspect.Report
+	c.decodeOutput(&report, "object", "inspect", c.clients[0].Bucket, key)
+	for _, index := range rand.Perm(len(report.Slots)) {
+		names = append(names, report.Slots[index].Node)
+	}
+	return names
+}
+
+func (c *cluster) getStatus() (status control.ClusterStatus) {
+	c.decodeOutput(&status, "status")
+	return status
+}
+
+// waitUntilHealthy does not wait for planned moves, which must cost no tolerated loss.
+func (c *cluster) waitUntilHealthy() {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(500 * time.Millisecond) {
+		if status := c.getStatus(); status.Health == health.StateOK {
+			c.logEvent("healthy at map_version=%d", status.MapVersion)
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("the cluster is not healthy after %v:\n%s%s", waitTimeout, c.RunCommand("status"), c.RunCommand("node", "list"))
+		}
+	}
+}
