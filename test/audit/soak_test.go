@@ -243,8 +243,11 @@ func (r *soakRound) loseDisk(name string) {
 		return
 	}
 	r.eventCounts["wipe"]++
-	r.endOutage(name)
-	r.wipeServers(name)
+	if r.endOutage(name); r.leaving[name] {
+		r.addAgain(r.listNodes()[name])
+	} else {
+		r.wipeServers(name)
+	}
 }
 
 func (s *soak) removeServer(command, name string) {
@@ -257,17 +260,27 @@ func (s *soak) removeServer(command, name string) {
 
 // addRemovedServers erases the disks that the cluster calls safe to destroy, which therefore count as no loss.
 func (r *soakRound) addRemovedServers() {
-	for name, node := range r.listNodes() {
+	for _, node := range r.listNodes() {
 		if node.State == placement.StateRemoved && node.SafeToDestroy {
-			delete(r.leaving, name)
-			r.countEvent("add", name)
-			r.endOutage(name)
-			r.Kill(name)
-			r.replaceDisks("", name)
-			r.RunCommand("node", "add", name, "--address", node.Address, "--admin-address", node.AdminAddress, "--rack", node.Rack, "--host", node.Host)
-			r.Restart(name)
+			r.endOutage(node.Name)
+			r.addAgain(node)
 		}
 	}
+}
+
+// addAgain gives the name and the addresses of a leaving server to a new one with an empty disk.
+func (s *soak) addAgain(node health.Node) {
+	delete(s.leaving, node.Name)
+	s.countEvent("add", node.Name)
+	s.Kill(node.Name)
+	s.replaceDisks("", node.Name)
+	s.RunCommand("node", "replace", node.Name)
+	s.addNode(node)
+	s.Restart(node.Name)
+}
+
+func (c *cluster) addNode(node health.Node) {
+	c.RunCommand("node", "add", node.Name, "--address", node.Address, "--admin-address", node.AdminAddress, "--rack", node.Rack, "--host", node.Host)
 }
 
 func (c *cluster) wipeServers(names ...string) {
