@@ -3,6 +3,8 @@ package devclustertest
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -181,10 +183,21 @@ func (c *Cluster) GetAdminAddress(name string) string {
 
 // RunCommand runs an ecstore command with this cluster's --dir and returns its standard output.
 func (c *Cluster) RunCommand(arguments ...string) string {
+	output, err := c.TryCommand(arguments...)
+	require.NoError(c.t, err)
+	return output
+}
+
+// TryCommand is RunCommand for a command that may fail. The error contains the standard error output.
+func (c *Cluster) TryCommand(arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
 	var errorOutput bytes.Buffer
-	command := exec.CommandContext(c.t.Context(), BuildBinary(c.t), append(arguments, "--dir", c.Directory)...)
+	command := exec.CommandContext(ctx, BuildBinary(c.t), append(arguments, "--dir", c.Directory)...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
-	require.NoError(c.t, err, "ecstore %v: %s", arguments, &errorOutput)
-	return string(output)
+	if err != nil {
+		err = fmt.Errorf("ecstore %v: %w: %s", arguments, err, &errorOutput)
+	}
+	return string(output), err
 }
