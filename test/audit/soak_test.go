@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ var (
 )
 
 const (
-	soakInterval    = 20 * time.Millisecond
+	soakInterval    = 30 * time.Millisecond
 	soakStepCount   = 14
 	soakDeadTimeout = 3 * time.Second
 	// maxDiskLossCount disks may be lost at any time after a write, and twice as many once it is complete.
@@ -67,6 +68,7 @@ func TestSoak(t *testing.T) {
 	var buckets []*cluster
 	var loadDuration time.Duration
 	defer func() {
+		s.logHealthOnFailure()
 		for _, bucket := range buckets {
 			bucket.checkHistory()
 		}
@@ -274,7 +276,9 @@ func (s *soak) addAgain(node health.Node) {
 	s.countEvent("add", node.Name)
 	s.Kill(node.Name)
 	s.replaceDisks("", node.Name)
-	s.RunCommand("node", "replace", node.Name)
+	if _, err := s.TryCommand("node", "replace", node.Name); err != nil {
+		require.ErrorContains(s.t, err, "already removed")
+	}
 	s.addNode(node)
 	s.Restart(node.Name)
 }
@@ -327,7 +331,16 @@ func (c *cluster) waitUntilHealthy() {
 			return
 		}
 		if time.Now().After(deadline) {
-			c.t.Fatalf("the cluster is not healthy after %v:\n%s%s", waitTimeout, c.RunCommand("status"), c.RunCommand("node", "list"))
+			c.t.Fatalf("the cluster is not healthy after %v", waitTimeout)
 		}
+	}
+}
+
+func (c *cluster) logHealthOnFailure() {
+	if !c.t.Failed() {
+		return
+	}
+	for _, command := range []string{"status", "node list", "repair status", "object list-unreadable"} {
+		c.t.Log(c.TryCommand(strings.Fields(command)...))
 	}
 }
