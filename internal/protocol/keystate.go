@@ -22,6 +22,9 @@ type Fragment struct {
 	// IsDamaged says that a read of the fragment has failed. It then does not count as held, but stays
 	// a source of its intact chunks until a MutationLand replaces it.
 	IsDamaged bool
+	// HasCopy says that the stored bytes, which Size counts, are a whole copy that contains the fragment.
+	// It needs format 2.
+	HasCopy bool
 	// Timestamp is the data timestamp of the version, once a commit or a confirm has told it.
 	Timestamp DataTimestamp
 	// Landed is when the last piece arrived.
