@@ -54,7 +54,8 @@ soon fill the budget with slow reads. The refusal of unresponsive partitions did
 | Option | Outcome |
 |---|---|
 | The hint that a server is slow selects a second pool | Not built. A prompt ping clears that hint beside a slow disk. |
-| A server that has owed a reply for 100 ms counts as lagging for 5 s, and selects the pool (chosen) | Reads that began before that give their estimate back at their next timer, and waiting ones choose again |
+| A server that has owed a reply for 100 ms counts as lagging for 5 s, and selects the pool (014b26f) | On a starved machine, one pause sent a healthy key to the full pool for those 5 s |
+| The same, for twice the time that it has owed the reply, and only if others have answered (chosen) | Reads that began before that give their estimate back at their next timer, and waiting ones choose again |
 
 The test then still failed: the first estimate was the object's size, and a stripe with its parity takes 1.4 times that. Lagging reads
 get a quarter of the memory, about 55 reads of 640 KiB, and further ones get 503 after 2 s.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -69,13 +70,15 @@ func (r *Run) markStragglers(class trafficClass, slowness condition) {
 // minLag is far above the latency of a busy server.
 const minLag = 100 * time.Millisecond
 
-// markLagging makes the servers that have owed a read its reply for minLag count as lagging, for one deadline.
+// markLagging marks the servers that have owed a read its reply for minLag, although others have answered. A mark
+// outlasts the next hedge timer, which doubles the age, and so ends soon after a short pause.
 func (r *Run) markLagging() {
-	lagEnd := int64(r.now + r.cluster.config.Timing.Deadline)
 	for slot := range r.outstanding[classRead].All() {
-		if r.now-r.sentAt[slot] >= minLag {
-			r.Nodes[slot].lagEnd.Store(lagEnd)
-			r.cluster.lagEnd.Store(lagEnd)
+		if age := r.now - r.sentAt[slot]; age >= minLag && r.answered[classRead] != 0 {
+			// Concurrent marks may overwrite each other.
+			for _, lagEnd := range [...]*atomic.Int64{&r.Nodes[slot].lagEnd, &r.cluster.lagEnd} {
+				lagEnd.Store(max(lagEnd.Load(), int64(r.now+2*age)))
+			}
 		}
 	}
 }

@@ -139,7 +139,10 @@ func (p *Proxy) waitForMemory(call *readCall, key string) error {
 		}
 		call.ReleaseEstimate()
 	}
-	return call.WaitForMemory(true)
+	if err := call.WaitForMemory(true); err == nil || p.cluster.IsLagging(key) {
+		return err
+	}
+	return call.WaitForMemory(false)
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.
