@@ -30,7 +30,7 @@ fragments above 1 MiB still need them, and without them such a key would get 503
 ## Verification in first replies
 
 [Write-backs](write-backs.md#options) rejected it, because each read of a hot key would verify all its abandoned fragments. It is now bounded
-by 16 fragments and 1 MiB, beyond which the reply says that it is unverified. A key without an old unconfirmed fragment pays nothing.
+by 1 MiB, and on a voter by 16 fragments, beyond which the reply says that it is unverified. A key without an old unconfirmed fragment pays nothing.
 It needs no new message field. It removes one permitted refusal for objects up to 10 MiB: an unfinished version with one marker takes 23 requests instead of 33.
 Its cost on a hot key that has abandoned fragments was not measured.
 
@@ -43,8 +43,29 @@ Its cost on a hot key that has abandoned fragments was not measured.
 | A late probe lets another version's search begin | That took the budget of the probe's write-back | While follow-ups are outstanding, only their target is searched |
 | Any slot may have an unlisted home fragment | It asked slots that had the version confirmed, and had thus lost theirs | Those are asked last of all |
 | A read with ten replies spends what is left | When all connections fail one by one, four resends would have settled it | After five lost connections it waits for the others |
+| The bound of 16 verified fragments applies to all servers | After a mass restart, a read needed 9 probes and 9 write-backs | It applies to voters |
+| Early fetches go to late slots first | Seed 1027999 of fb8121b spent its spare requests on silent slots, and lacked one after three former holders | Former holders come first |
+| A late source is replaced like a failed one | Seed 1055553 of fb8121b made five guesses while a former holder's reply was on its way | Only a source that has timed out is replaced by a guess |
+
+The last two were the refusals in 500,000 seeds. No batch of that size has run since their fix.
 
 A stale conditional GET still takes two round trips if fewer than five servers reply promptly, since it then knows no committed version to ask for.
+
+## Permitted refusals
+
+`ecstore simulate --first-seed 1000001 --seeds 120000` at d4041db, with invariants, sent 3,885,949 requests and found no avoidable refusal.
+Its faults are far denser than any cluster's, so the counts only rank the cases.
+
+| Case | Refusals | Why it stays |
+|---|---|---|
+| Fewer than 10 servers | 382,274 | Nothing can be committed |
+| Neither 5 voters nor 10 disks | 29,162 | Promise 1 |
+| No current version can be rebuilt | 7,582 | Promise 1 |
+| The proxy was paused | 367 | The deadline |
+| A fault late in a read | 159 | The bound of 28 |
+| Probes and write-backs exceed the budget | 1 | The bound of 28 |
+
+The simulator has no large uploads, so their refusals were not counted, nor were those of contending completions.
 
 ## Memory
 

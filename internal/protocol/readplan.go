@@ -147,7 +147,9 @@ func (r *Read) planEarlyFetches(targets []target) requestBatch {
 		return requestBatch{}
 	}
 	s := &r.sources
-	return r.buildBatch(&targets[0], r.limitSources(s.getRepeatable()|s.byState[sourceUnasked], s.getBudget()-DataFragmentCount))
+	spareCount := s.getBudget() - DataFragmentCount
+	formerHolders := r.limitSources(s.byState[sourceUnasked], spareCount)
+	return r.buildBatch(&targets[0], formerHolders|r.chooseSlots(s.getRepeatable(), spareCount-formerHolders.Count()))
 }
 
 // buildBatch returns queries about t, which fetch what sources have not delivered yet.

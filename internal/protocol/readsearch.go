@@ -98,7 +98,15 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	}
 	p := plan{requestBatch: r.buildBatch(t, 0)}
 	asked := s.getOutstanding() & (t.requested | ^sources)
-	for risk, tier := range [...]SlotSet{asked & s.byState[sourcePending], unverified &^ asked, s.byState[sourceUnasked], s.getIdle() &^ r.replied, ^asked, asked} {
+	for risk, tier := range [...]SlotSet{
+		asked & s.byState[sourcePending],
+		unverified &^ asked,      // Probes.
+		s.byState[sourceUnasked], // Former holders.
+		s.getIdle() &^ r.replied, // Resends.
+		asked & s.byState[sourceLate],
+		^asked, // Guesses.
+		asked,
+	} {
 		if chosen := need.cover(tier&open&^p.sources, ^r.findReporters(t.state.ID.Version)); chosen != 0 {
 			p.sources, p.risk = p.sources|chosen, risk
 		}

@@ -59,10 +59,12 @@ func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, repl
 	if request.Verify {
 		remainingBytes = maxRequestedVerifyBytes
 	}
+	// A read may have to write back to 9 non-voters, and cannot afford a probe of each.
+	isCountBounded := !request.Verify && reply.ReplicaState == ReplicaVoter
 	selected := fragments
 	for i := range k.Fragments {
 		if f := &k.Fragments[i]; !k.isConfirmed(f) && !f.isRecent(reply.Clock) {
-			if remainingBytes -= f.Size; remainingBytes < 0 || !request.Verify && len(selected)-len(fragments) == maxUnrequestedVerifyCount {
+			if remainingBytes -= f.Size; remainingBytes < 0 || isCountBounded && len(selected)-len(fragments) == maxUnrequestedVerifyCount {
 				return fragments
 			}
 			selected = append(selected, *f)

@@ -104,10 +104,8 @@ func TestReadUsesFragmentsOfFormerHolders(t *testing.T) {
 			v2 := s.interrupt(requestPut, allSlots, span(2, 7))
 			s.wait(2 * time.Second)
 			outdated := s.assignment
-			s.hold(func(m *message) bool { return m.call != nil && m.call.driver.owner != &s.proxies[1].process })
-			require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
-			require.True(s.t, s.tryChangeHolder(1, s.servers[15]))
-			s.wait(time.Second)
+			s.replaceWithoutRebuild(0, s.servers[14])
+			s.replaceWithoutRebuild(1, s.servers[15])
 			if isMapOutdated {
 				s.proxies[1].assignment = outdated
 			}
@@ -115,4 +113,48 @@ func TestReadUsesFragmentsOfFormerHolders(t *testing.T) {
 			require.Equal(s.t, v2.id, s.requireOutcome(s.begin(1, kind), outcomeSuccess).observedData)
 		})
 	}
+}
+
+func TestNonVotersVerifyBehindManyFailedWrites(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		for range 20 {
+			s.interrupt(requestPut, allSlots, 0)
+		}
+		s.restart(allSlots)
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+// replaceWithoutRebuild gives slot to a spare server that gets no fragment.
+func (s *script) replaceWithoutRebuild(slot protocol.Slot, spare *server) {
+	s.hold(func(m *message) bool { return m.call != nil && m.call.driver.owner != &s.proxies[1].process })
+	require.True(s.t, s.tryChangeHolder(slot, spare))
+	s.wait(time.Second)
+}
+
+func TestEarlyFetchesAskFormerHoldersFirst(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.replaceWithoutRebuild(13, s.servers[14])
+		s.hold(s.via(1, repliesFrom(span(0, 3))))
+		get := s.begin(1, requestConditionalGet)
+		s.requireState(get, s.v1, s.v1)
+		require.Less(s.t, get.ended-get.started, time.Second)
+	})
+}
+
+func TestLateFormerHolderIsNotReplacedByGuesses(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Only V2 is current, and its tenth fragment is on the former holder.
+		v2 := s.interrupt(requestPut, span(0, 11), span(1, 9))
+		s.wait(2 * time.Second)
+		s.corrupt(v2, span(10, 11))
+		s.replaceWithoutRebuild(0, s.servers[14])
+		late := s.hold(s.via(1, repliesFrom(only(protocol.SlotCount))))
+		head := s.begin(1, requestHead)
+		require.Len(s.t, head.driver.calls, protocol.SlotCount+1)
+		late.release()
+		s.requireState(head, v2, v2)
+	})
 }
