@@ -27,7 +27,8 @@ func (r *Read) planSearch(targets []target) requestBatch {
 		return requestBatch{}
 	case unanswered != 0:
 		return r.planVotes(targets, unanswered)
-	case r.reconnected.Count() > MaxUnavailableSlots && s.getOutstanding()&^r.reconnected&^s.byState[sourceOverdue] != 0:
+	case r.reconnected.Count() > MaxUnavailableSlots && s.getOutstanding()&^r.reconnected&^s.byState[sourceOverdue] != 0 &&
+		!mutation.IsDisabled("follow-ups leave the requests of resends"):
 		// The other connections are likely to fail too, and their resends settle the read.
 		return requestBatch{}
 	default:

@@ -191,6 +191,7 @@ func TestPartSurvivesFourLossesAtItsAcknowledgement(t *testing.T) {
 	})
 }
 
+//mutation:requires follow-ups leave the requests of resends
 func TestConnectionsFailOneByOneAfterReplyTimeout(t *testing.T) {
 	forEachRead(t, func(s *script, kind requestKind) {
 		// V2 is acknowledged but unconfirmed, and the slots that lack it are among the first to answer.

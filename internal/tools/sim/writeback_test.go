@@ -93,6 +93,7 @@ func TestReadVerifiesAndCommitsIntactVersion(t *testing.T) {
 	}
 }
 
+//mutation:requires a first reply verifies old unconfirmed fragments
 func TestNonVotersVerifyWithoutProbe(t *testing.T) {
 	forEachRead(t, func(s *script, kind requestKind) {
 		v2 := s.interrupt(requestPut, allSlots, only(0))
