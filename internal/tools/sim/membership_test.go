@@ -83,7 +83,6 @@ func (s *script) isolate(servers ...*server) (heal func()) {
 
 //mutation:requires a former holder drops only resolved versions
 //mutation:requires former holders stay listed until the holders are clean
-//mutation:requires repair uses the fragments of former holders
 func TestHoldersTimeOutBeforeRepair(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		s.stop(span(12, 13))
@@ -118,6 +117,7 @@ func TestFormerHolderKeepsHandoffFragment(t *testing.T) {
 
 //mutation:requires a server without a slot serves its fragments
 //mutation:requires former holders stay listed until the holders are clean
+//mutation:requires repair uses the fragments of former holders
 func TestFormerHolderHasTenthFragment(t *testing.T) {
 	for name, disturbJoin := range map[string]func(s *script){
 		"undisturbed":         func(*script) {},
