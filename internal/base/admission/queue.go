@@ -1,0 +1,227 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+// dropFactor times Policy.Target is the longest wait in a flow that is being shed.
+const dropFactor = 4
+
+// Queue orders waiting items by start-time fair queueing: first among priorities, then among the tenants
+// of one. It is not safe for concurrent use.
+type Queue[T any] struct {
+	policy Policy
+	drop   func(T, error)
+	length int
+
+	classes [PriorityCount]class[T]
+	// virtualTime is the start time of the class that was served last.
+	virtualTime float64
+	// flows also has the empty flows that were recently used or shed.
+	flows       map[flowID]*flow[T]
+	nextCleanup time.Time
+}
+
+type flowID struct {
+	tenant   Tenant
+	priority Priority
+}
+
+// class holds the flows of one priority that have waiting items.
+type class[T any] struct {
+	flows                  []*flow[T]
+	startTime, virtualTime float64
+}
+
+type flow[T any] struct {
+	class     *class[T]
+	entries   []entry[T]
+	startTime float64
+	// delayedSince, if not zero, is since when the oldest entry has been older than the target.
+	delayedSince, sheddingEnd time.Time
+}
+
+type entry[T any] struct {
+	request Request
+	arrival time.Time
+	item    T
+}
+
+// NewQueue returns an empty Queue. Its methods call drop for each accepted item that Pop will not return.
+// drop must not use the Queue.
+func NewQueue[T any](policy Policy, drop func(item T, reason error)) *Queue[T] {
+	return &Queue[T]{policy: policy, drop: drop, flows: map[flowID]*flow[T]{}}
+}
+
+// GetLength returns the number of waiting items.
+func (q *Queue[T]) GetLength() int { return q.length }
+
+// Push adds item, or returns ErrExpired, ErrShed or ErrFull.
+func (q *Queue[T]) Push(request Request, item T, now time.Time) error {
+	if request.isExpired(now) {
+		return ErrExpired
+	}
+	f := q.getOrCreateFlow(flowID{request.Tenant, request.Priority}, now)
+	if q.shedArrival(f, now) {
+		return ErrShed
+	}
+	if q.length == q.policy.MaxLength && q.length > 0 {
+		longest := q.findLongestFlow()
+		if len(longest.entries) <= len(f.entries)+1 {
+			return ErrFull
+		}
+		q.drop(q.removeOldest(longest).item, ErrFull)
+	}
+	if c := f.class; len(f.entries) == 0 {
+		c.flows = append(c.flows, f)
+		c.startTime, f.startTime = max(c.startTime, q.virtualTime), max(f.startTime, c.virtualTime)
+	}
+	f.entries = append(f.entries, entry[T]{request, now, item})
+	q.length++
+	return nil
+}
+
+// ShouldShed reports whether Push would return ErrShed. If so, the caller must refuse request.
+func (q *Queue[T]) ShouldShed(request Request, now time.Time) bool {
+	f := q.flows[flowID{request.Tenant, request.Priority}]
+	return f != nil && q.shedArrival(f, now)
+}
+
+// Pop removes the item that is next, if there is any.
+func (q *Queue[T]) Pop(now time.Time) (item T, found bool) {
+	f := q.selectFlow(now, func(*Request) bool { return true })
+	if f == nil {
+		return item, false
+	}
+	return q.serveFlow(f), true
+}
+
+// DropOverdue drops every item that has expired or is shed. Pop does so only for the items that it reaches.
+func (q *Queue[T]) DropOverdue(now time.Time) {
+	for _, f := range q.flows {
+		if q.dropOldestOverdue(f, now); len(f.entries) == 0 {
+			continue
+		}
+		// The oldest entry is not expired, so the flow does not become empty.
+		f.entries = slices.DeleteFunc(f.entries, func(e entry[T]) bool {
+			isExpired := e.request.isExpired(now)
+			if isExpired {
+				q.length--
+				q.drop(e.item, ErrExpired)
+			}
+			return isExpired
+		})
+	}
+}
+
+func (q *Queue[T]) getOrCreateFlow(id flowID, now time.Time) *flow[T] {
+	if now.After(q.nextCleanup) {
+		q.nextCleanup = now.Add(q.policy.Interval)
+		for id, f := range q.flows {
+			if len(f.entries) == 0 && !now.Before(f.sheddingEnd) {
+				delete(q.flows, id)
+			}
+		}
+	}
+	f := q.flows[id]
+	if f == nil {
+		f = &flow[T]{class: &q.classes[id.priority]}
+		q.flows[id] = f
+	}
+	return f
+}
+
+func (q *Queue[T]) findLongestFlow() (longest *flow[T]) {
+	for _, f := range q.flows {
+		if longest == nil || len(f.entries) > len(longest.entries) {
+			longest = f
+		}
+	}
+	return longest
+}
+
+func (q *Queue[T]) shedArrival(f *flow[T], now time.Time) bool {
+	q.dropOldestOverdue(f, now)
+	return len(f.entries) > 0 && q.shedIfDelayed(f, q.policy.Target, now)
+}
+
+// shedIfDelayed reports whether f, which is not empty, has a standing queue and a delay above limit.
+func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time) bool {
+	delay := now.Sub(f.entries[0].arrival)
+	if delay <= q.policy.Target {
+		f.delayedSince = time.Time{}
+		return false
+	}
+	// The interval starts at this observation, so a pause of the whole process is not a standing queue.
+	if f.delayedSince.IsZero() {
+		f.delayedSince = now
+	}
+	if delay <= limit || now.Sub(f.delayedSince) < q.policy.Interval && !now.Before(f.sheddingEnd) {
+		return false
+	}
+	f.sheddingEnd = now.Add(q.policy.Interval)
+	return true
+}
+
+func (q *Queue[T]) dropOldestOverdue(f *flow[T], now time.Time) {
+	for len(f.entries) > 0 {
+		if f.entries[0].request.isExpired(now) {
+			q.drop(q.removeOldest(f).item, ErrExpired)
+		} else if q.shedIfDelayed(f, dropFactor*q.policy.Target, now) {
+			q.drop(q.removeOldest(f).item, ErrShed)
+		} else {
+			return
+		}
+	}
+}
+
+// selectFlow returns the flow that is next among those whose requests are eligible, or nil. Its oldest
+// entry is not overdue.
+func (q *Queue[T]) selectFlow(now time.Time, isEligible func(*Request) bool) *flow[T] {
+	for {
+		var next *flow[T]
+		for priority := range q.classes {
+			for _, f := range q.classes[priority].flows {
+				if (next == nil || f.startsBefore(next)) && isEligible(&f.entries[0].request) {
+					next = f
+				}
+			}
+		}
+		if next == nil {
+			return nil
+		}
+		if q.dropOldestOverdue(next, now); len(next.entries) > 0 {
+			return next
+		}
+	}
+}
+
+func (f *flow[T]) startsBefore(other *flow[T]) bool {
+	if f.class != other.class {
+		return f.class.startTime < other.class.startTime
+	}
+	return f.startTime < other.startTime
+}
+
+// serveFlow removes the oldest entry of f, and charges its cost.
+func (q *Queue[T]) serveFlow(f *flow[T]) T {
+	e, c := q.removeOldest(f), f.class
+	cost := float64(e.request.getCost())
+	q.virtualTime, c.virtualTime = max(q.virtualTime, c.startTime), max(c.virtualTime, f.startTime)
+	c.startTime, f.startTime = q.virtualTime+cost/priorityWeights[e.request.Priority], c.virtualTime+cost
+	return e.item
+}
+
+func (q *Queue[T]) removeOldest(f *flow[T]) entry[T] {
+	oldest := f.entries[0]
+	f.entries[0] = entry[T]{}
+	if q.length--; len(f.entries) > 1 {
+		f.entries = f.entries[1:]
+	} else {
+		// This keeps the capacity, so a queue that is mostly empty does not allocate.
+		f.entries, f.delayedSince = f.entries[:0], time.Time{}
+		f.class.flows = slices.DeleteFunc(f.class.flows, func(other *flow[T]) bool { return other == f })
+	}
+	return oldest
+}

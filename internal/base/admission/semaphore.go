@@ -1,0 +1,170 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A tenant gets more only while it holds at most tenantFactor times what is free. One tenant can thus hold
+	// 7/8 of the capacity, two 14/15, and a tenant that holds little finds room even if the others never release.
+	tenantFactor = 7
+	// Tenants are counted in a hash table without chaining. Those that collide have one share.
+	tenantCounterCount = 1024
+	// maxSweepInterval bounds how late a waiter learns of its deadline.
+	maxSweepInterval = 50 * time.Millisecond
+)
+
+// Config configures a Semaphore. Policy and Timeout are not needed for TryAcquire.
+type Config struct {
+	Policy
+	// Capacity bounds the total cost of the holders. A request that costs more runs alone.
+	Capacity int64
+	// Timeout, if not 0, bounds the wait of a request without a deadline.
+	Timeout time.Duration
+	// Shares has the fraction of the capacity at which a priority gets no more. 0 means no bound.
+	Shares [PriorityCount]float64
+}
+
+// Semaphore is a weighted semaphore whose waiters are in a Queue. While nothing waits, it takes no lock.
+type Semaphore struct {
+	config                Config
+	capacity, waiterCount atomic.Int64
+	used                  atomic.Int64
+	usedByPriority        [PriorityCount]atomic.Int64
+	usedByTenant          [tenantCounterCount]atomic.Int64
+
+	mutex            sync.Mutex
+	waiters          *Queue[chan error]
+	isSweepScheduled bool
+}
+
+// NewSemaphore returns a Semaphore of which nothing is held.
+func NewSemaphore(config Config) *Semaphore {
+	s := &Semaphore{config: config, waiters: NewQueue(config.Policy, func(result chan error, reason error) { result <- reason })}
+	s.capacity.Store(config.Capacity)
+	return s
+}
+
+// Acquire waits for the cost of request, or returns ErrExpired, ErrShed or ErrFull.
+func (s *Semaphore) Acquire(request Request) error {
+	if !request.Deadline.IsZero() && request.isExpired(time.Now()) {
+		return ErrExpired
+	}
+	if s.TryAcquire(request) {
+		return nil
+	}
+	result := make(chan error, 1)
+	s.mutex.Lock()
+	now := time.Now()
+	if request.Deadline.IsZero() && s.config.Timeout > 0 {
+		request.Deadline = now.Add(s.config.Timeout)
+	}
+	err := s.waiters.Push(request, result, now)
+	s.dispatchAndUnlock(now)
+	if err != nil {
+		return err
+	}
+	return <-result
+}
+
+// TryAcquire takes the cost of request if that needs no wait and passes no waiter.
+func (s *Semaphore) TryAcquire(request Request) bool {
+	return s.waiterCount.Load() == 0 && s.isWithinShares(&request) && s.takeCapacity(&request)
+}
+
+// Release returns the cost of request, to the tenant and the priority that acquired it.
+func (s *Semaphore) Release(request Request) {
+	s.addToShares(&request, -request.getCost())
+	s.used.Add(-request.getCost())
+	s.dispatchIfWaiting()
+}
+
+// ShouldShed reports whether Acquire would return ErrShed at once. If so, the caller must refuse request.
+func (s *Semaphore) ShouldShed(request Request) bool {
+	if s.waiterCount.Load() == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.waiters.ShouldShed(request, time.Now())
+}
+
+// SetCapacity replaces Config.Capacity. Holders keep what they have.
+func (s *Semaphore) SetCapacity(capacity int64) {
+	s.capacity.Store(capacity)
+	s.dispatchIfWaiting()
+}
+
+// GetCapacity returns the current capacity.
+func (s *Semaphore) GetCapacity() int64 { return s.capacity.Load() }
+
+// GetUsed returns the total cost of the holders.
+func (s *Semaphore) GetUsed() int64 { return s.used.Load() }
+
+// GetWaiterCount returns the number of waiting requests.
+func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
+
+// isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
+func (s *Semaphore) isWithinShares(request *Request) bool {
+	capacity := s.capacity.Load()
+	if share := s.config.Shares[request.Priority]; share > 0 && float64(s.usedByPriority[request.Priority].Load()) >= share*float64(capacity) {
+		return false
+	}
+	return s.usedByTenant[request.Tenant%tenantCounterCount].Load() <= tenantFactor*(capacity-s.used.Load())
+}
+
+func (s *Semaphore) takeCapacity(request *Request) bool {
+	for cost := request.getCost(); ; {
+		used := s.used.Load()
+		if used > 0 && used+cost > s.capacity.Load() {
+			return false
+		}
+		if s.used.CompareAndSwap(used, used+cost) {
+			s.addToShares(request, cost)
+			return true
+		}
+	}
+}
+
+func (s *Semaphore) addToShares(request *Request, cost int64) {
+	s.usedByTenant[request.Tenant%tenantCounterCount].Add(cost)
+	if s.config.Shares[request.Priority] > 0 {
+		s.usedByPriority[request.Priority].Add(cost)
+	}
+}
+
+func (s *Semaphore) dispatchIfWaiting() {
+	if s.waiterCount.Load() > 0 {
+		s.mutex.Lock()
+		s.dispatchAndUnlock(time.Now())
+	}
+}
+
+// dispatchAndUnlock admits waiters until the next one does not fit.
+func (s *Semaphore) dispatchAndUnlock(now time.Time) {
+	defer s.mutex.Unlock()
+	// A concurrent Release either sees this count, or has freed its capacity before the loop looks.
+	s.waiterCount.Store(int64(s.waiters.GetLength()))
+	for {
+		f := s.waiters.selectFlow(now, s.isWithinShares)
+		if f == nil || !s.takeCapacity(&f.entries[0].request) {
+			break
+		}
+		s.waiters.serveFlow(f) <- nil
+	}
+	s.waiterCount.Store(int64(s.waiters.GetLength()))
+	if s.waiters.GetLength() > 0 && !s.isSweepScheduled {
+		s.isSweepScheduled = true
+		time.AfterFunc(min(max(s.config.Target, time.Millisecond), maxSweepInterval), s.sweepWaiters)
+	}
+}
+
+func (s *Semaphore) sweepWaiters() {
+	s.mutex.Lock()
+	now := time.Now()
+	s.isSweepScheduled = false
+	s.waiters.DropOverdue(now)
+	s.dispatchAndUnlock(now)
+}
