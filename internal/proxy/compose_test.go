@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -32,24 +33,33 @@ func putParts(t *testing.T, p *Proxy, sizes ...int) (request object.ComposeReque
 	return request, whole
 }
 
-// flipStoredBit changes the first bit of content in the segments of node.
-func flipStoredBit(t *testing.T, node *storagetest.Node, content []byte) {
+// flipStoredBit changes the first bit of content, which is a part of key, in every fragment on a running server.
+func flipStoredBit(t *testing.T, cluster *storagetest.Cluster, key string, content []byte) (flippedCount int) {
 	const directory = "store/segments/"
-	names, err := node.FS.List(directory)
-	require.NoError(t, err)
-	for _, name := range names {
-		file, err := node.FS.OpenReadWrite(directory+name, vfs.WriteCategoryUnspecified)
+	for _, node := range cluster.Nodes {
+		if node.Server == nil {
+			continue
+		}
+		require.Eventually(t, func() bool {
+			state, err := node.GetStore().GetState(key)
+			return err == nil && state.State.IsLive()
+		}, time.Minute, time.Millisecond, "the commit, which follows the fragments, did not arrive")
+		names, err := node.FS.List(directory)
 		require.NoError(t, err)
-		defer file.Close()
-		stored, err := io.ReadAll(file)
-		require.NoError(t, err)
-		if offset := bytes.Index(stored, content); offset >= 0 {
-			_, err = file.WriteAt([]byte{content[0] ^ 1}, int64(offset))
+		for _, name := range names {
+			file, err := node.FS.OpenReadWrite(directory+name, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			return
+			defer file.Close()
+			stored, err := io.ReadAll(file)
+			require.NoError(t, err)
+			if offset := bytes.Index(stored, content); offset >= 0 {
+				_, err = file.WriteAt([]byte{content[0] ^ 1}, int64(offset))
+				require.NoError(t, err)
+				flippedCount++
+			}
 		}
 	}
-	t.Fatalf("node=%d does not store the content", node.ID)
+	return flippedCount
 }
 
 func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
@@ -57,11 +67,15 @@ func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
 	for slot := range protocol.Slot(3) {
-		flipStoredBit(t, cluster.GetHolder(request.Key, slot), whole[int(slot)*erasure.MaxChunkLength:][:32])
+		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[int(slot)*erasure.MaxChunkLength:][:32]))
 	}
 	stopped := []*storagetest.Node{cluster.GetHolder(request.Key, 3), cluster.GetHolder(request.Key, 4)}
 	for _, node := range stopped {
 		node.Stop()
+	}
+	// A slow upload leaves handoff fragments, which would replace those of the stopped servers.
+	for _, index := range []int{3, 4} {
+		flipStoredBit(t, cluster, request.Sources[0].Key, whole[index*erasure.MaxChunkLength:][:32])
 	}
 	require.ErrorIs(t, p.Compose(request), object.ErrUnavailable)
 	for _, node := range stopped {
@@ -80,14 +94,14 @@ func TestLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
 	require.NoError(t, err)
 	version, holder := generateVersionID(), cluster.GetHolder(request.Key, 0)
 	require.NoError(t, joiner.CopyParts(version, func() (*protocol.VersionPosition, error) {
-		flipStoredBit(t, holder, whole[:32])
+		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[:32]))
 		return nil, nil
 	}))
 	require.NoError(t, joiner.LinkParts(protocol.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
 	state, err := holder.GetStore().GetState(request.Key)
 	require.NoError(t, err)
-	require.Len(t, state.Fragments, 1)
-	require.NoError(t, holder.GetStore().VerifyFragment(request.Key, &state.Fragments[0]))
+	home := slices.IndexFunc(state.Fragments, func(f protocol.Fragment) bool { return f.Index == 0 })
+	require.NoError(t, holder.GetStore().VerifyFragment(request.Key, &state.Fragments[home]))
 }
 
 // Attempts to complete one upload share a version, so a read may combine linked and copied fragments.

@@ -196,4 +196,7 @@ func (s *server) chargeLinkedDamage(write, part *clientRequest, offset uint32) {
 	if s.records[write.key.index].GetHeld(write.version.ID) == 0 {
 		c.destroyData([]loss{recent}, func() {})
 	}
+	if !c.isScrubDisabled {
+		s.startScrub()
+	}
 }
