@@ -11,6 +11,15 @@ import (
 // Chunks has one slice for each fragment index.
 type Chunks = [protocol.SlotCount][]byte
 
+// SplitChunks returns empty slices that divide memory equally, in the order of their indexes.
+func SplitChunks(memory []byte) (chunks Chunks) {
+	capacity := len(memory) / len(chunks)
+	for index := range chunks {
+		chunks[index] = memory[index*capacity:][:0:capacity]
+	}
+	return chunks
+}
+
 // ErrTooFewChunks means that a stripe has fewer than 10 chunks.
 var ErrTooFewChunks = errors.New("too few chunks to reconstruct a stripe")
 

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 
 	"github.com/dchest/siphash"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/mutation"
 )
 
 // DigestKey is random per store. Clients never see it, so they cannot choose keys whose digests collide.
@@ -18,9 +21,12 @@ type Digest struct {
 // ComputeDigest returns Digest.Sum. Its value is part of the disk and wire formats.
 func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	headers, tags := id.Metadata[RegisterHeaders], id.Metadata[RegisterTags]
+	if mutation.IsDisabled("a digest covers the metadata") {
+		headers, tags = MetadataTimestamp{}, MetadataTimestamp{}
+	}
 	input := append(make([]byte, 0, 64), id.Version.ID[:]...)
 	for _, word := range [...]uint64{
-		siphash.Hash(k[0], k[1], []byte(key)), id.Version.Timestamp.dataNanos,
+		siphash.Hash(k[0], k[1], buffer.AliasBytes(key)), id.Version.Timestamp.dataNanos,
 		headers.metadataNanos, headers.writer, tags.metadataNanos, tags.writer,
 	} {
 		input = binary.LittleEndian.AppendUint64(input, word)
@@ -31,6 +37,32 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 // IsSettled reports whether the ID of the state and the index of its one fragment imply the whole report
 // about the key.
 func (k *KeyState) IsSettled() bool {
-	return k.State.IsLive() && k.Confirmed == k.State.ID && k.Abstention == ReplicaVoter &&
+	isConfirmed := k.Confirmed == k.State.ID || mutation.IsDisabled("only a confirmed state has a digest")
+	return k.State.IsLive() && isConfirmed && k.Abstention == ReplicaVoter &&
 		len(k.Fragments) == 1 && k.isDurable(&k.Fragments[0]) && !k.Fragments[0].IsDamaged
+}
+
+func (d *Digest) matches(key string, id *StateID) bool {
+	return !id.Version.IsZero() && d.Key.ComputeDigest(key, id) == d.Sum
+}
+
+// MayUseDigest reports whether Digest.Report can succeed for r.
+func (r *Request) MayUseDigest() bool {
+	fetchesKnown := r.Fetch.Mode == FetchTarget || r.Fetch.Mode == FetchDurable && r.Fetch.Version != r.Known.Version.ID
+	return r.Kind == RequestRead && !fetchesKnown && (r.AllowsDigest || !r.Known.Version.IsZero())
+}
+
+// Report is KeyState.Report and SelectUnverified for a request with MayUseDigest, and a record that IsSettled, has
+// the digest d and holds the fragment index. It returns false, and changes nothing, if the reply needs the record.
+func (d *Digest) Report(request *Request, index Slot, reply *Reply) bool {
+	switch {
+	case d.matches(request.Key, &request.Known):
+		reply.State.ID, reply.Confirmed = request.Known, request.Known
+	case request.AllowsDigest && request.Fetch.Mode == FetchNothing && reply.ReplicaState == ReplicaVoter && reply.Epoch == request.Epoch:
+		reply.Digest = *d
+	default:
+		return false
+	}
+	reply.Held, reply.IsVerified = 1<<index, request.Describe
+	return true
 }

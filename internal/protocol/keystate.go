@@ -167,7 +167,8 @@ type Mutation struct {
 func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 	switch r.Kind {
 	case RequestLand:
-		return Mutation{Kind: MutationLand, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, Landed: now}, IsLink: len(r.Fragment.Sources) > 0}
+		landed := Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, HasCopy: r.Fragment.HasCopy, Landed: now}
+		return Mutation{Kind: MutationLand, Fragment: landed, IsLink: len(r.Fragment.Sources) > 0}
 	case RequestCommit:
 		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed, JoinEpoch: p.GetJoinEpoch()}
 	case RequestConfirm:

@@ -33,6 +33,8 @@ type Request struct {
 	Verify bool
 	// NeedsWallClock (Read, Land) asks for Reply.WallNanos.
 	NeedsWallClock bool
+	// AllowsDigest (Read with Describe and FetchNothing) permits Reply.Digest.
+	AllowsDigest bool
 
 	// Fetch (Read, Commit) asks for fragments.
 	Fetch Fetch
@@ -72,6 +74,8 @@ type StreamID uint64
 type Fetch struct {
 	Mode    FetchMode
 	Version VersionID
+	// AcceptsCopy asks for all fragments of a whole copy, and for Reply.LacksCopy.
+	AcceptsCopy bool
 	// Stream is set by the driver. A fragment too large for a reply is opened under this ID.
 	Stream StreamID
 }
@@ -86,6 +90,10 @@ type Upload struct {
 	Data   []byte
 	// More is set on every piece but the last.
 	More bool
+	// HasCopy says that Data is the whole copy that contains the fragment.
+	HasCopy bool
+	// ReplacesCopy is set only by a server that discards its own whole copy. A full store admits that land.
+	ReplacesCopy bool
 	// Sources, instead of Data, makes the fragment the concatenation of the server's fragments with
 	// the same Index of these versions.
 	Sources []Source
@@ -167,6 +175,10 @@ type Reply struct {
 	// IsVerified says that each fragment of an unconfirmed version in Held and Inventory has just
 	// landed, or has just passed its checksums.
 	IsVerified bool
+	// LacksCopy says that the server would store a whole copy of FragmentVersion.
+	LacksCopy bool
+	// Digest, unless it is zero, replaces State and Confirmed of a voter whose record IsSettled.
+	Digest Digest
 
 	// Fragments all belong to FragmentVersion.
 	FragmentVersion VersionID

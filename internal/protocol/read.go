@@ -39,6 +39,11 @@ type ReadOptions struct {
 	Conditional bool
 	// SpareVotes is the number of voters asked beyond VoteQuorum, so that a slow one costs nothing.
 	SpareVotes int
+	// UsesFormat2 allows digests and whole copies.
+	UsesFormat2 bool
+	// ExpectsCopy, with UsesFormat2, says that the key probably has a whole copy or no object. The read then
+	// begins by asking only the copy slot for bytes.
+	ExpectsCopy bool
 	// versionOnly accepts any register values of a current, committed version.
 	versionOnly bool
 	// needsWallClock sets Request.NeedsWallClock in first requests.
@@ -66,8 +71,10 @@ type candidate struct {
 type Read struct {
 	exchange
 	evidence
-	options ReadOptions
-	sources sourceTable
+	options   ReadOptions
+	sources   sourceTable
+	digests   digestTable
+	wholeCopy copyRecord
 	// candidates is in ascending order of version.
 	candidates []candidate
 	// targets is the buffer for decideResult.
@@ -83,6 +90,10 @@ func (r *Read) Init(route Route, options ReadOptions) {
 	r.Route, r.options, r.confirmed = route, options, options.Known.ID
 	r.inventory, r.candidates, r.targets = inventory, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
+	if options.UsesFormat2 && options.Sink != nil {
+		r.wholeCopy.slot = GetCopySlot(route.Key)
+		r.wholeCopy.isExpected = options.ExpectsCopy && (!options.Known.IsLive() || options.Known.Marker.AllowsCopy())
+	}
 }
 
 // Result returns the state that a successful Read chose. It is not live for an absent key.
@@ -120,7 +131,15 @@ func (r *Read) Start() {
 
 // HandleReply implements Operation.
 func (r *Read) HandleReply(source Slot, tag Tag, reply *Reply) {
-	defer r.advance()
+	if reply.Digest != (Digest{}) && r.digests.allowed.Contains(source) {
+		r.recordDigest(source, reply)
+	} else {
+		r.receiveReply(source, tag, reply)
+	}
+	r.advance()
+}
+
+func (r *Read) receiveReply(source Slot, tag Tag, reply *Reply) {
 	nodes := r.Assignment.Nodes
 	replicaState, _ := r.screenReply(source, reply)
 	if reply.Assignment != nil {
@@ -137,7 +156,7 @@ func (r *Read) HandleReply(source Slot, tag Tag, reply *Reply) {
 	if source >= SlotCount {
 		replicaState = ReplicaJoining
 	}
-	isValid := reply.Status == StatusOK && (!isDescribed || (reply.State.Marker != nil) != reply.State.ID.Version.IsZero())
+	isValid := reply.Status == StatusOK && reply.Digest == Digest{} && (!isDescribed || (reply.State.Marker != nil) != reply.State.ID.Version.IsZero())
 	switch {
 	case !isAwaited:
 		if isValid && (s.getOutstanding() &^ s.reported).Contains(source) {
@@ -184,6 +203,7 @@ func (r *Read) HandleTimer(timer Timer) {
 // closer. It fails the read once nothing is outstanding.
 func (r *Read) advance() {
 	for !r.done {
+		r.resolveDigests()
 		var isDecided bool
 		if r.targets, isDecided = r.decideResult(r.targets[:0], &r.result); isDecided {
 			r.finish(nil)
@@ -205,16 +225,23 @@ func (r *Read) sendBatch(batch *requestBatch) {
 	if invariants.Enabled {
 		r.checkBatch(batch)
 	}
+	var digestSlots SlotSet
+	if s.requestCount == 0 {
+		digestSlots = r.chooseDigestSlots(batch)
+		r.digests.allowed = digestSlots
+	}
 	for source := range batch.sources.All() {
 		request, bit := r.prepareRequest(RequestRead), SlotSet(1)<<source
 		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
 			request.Kind, request.State = RequestCommit, batch.target.state
 		} else {
-			request.Describe, request.Verify = true, batch.verifies
+			request.Describe, request.Verify, request.AllowsDigest = true, batch.verifies, digestSlots.Contains(source)
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
 		}
 		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
 			request.Fetch.Mode = FetchNothing
+		} else {
+			request.Fetch.AcceptsCopy = r.options.UsesFormat2 && source == r.wholeCopy.slot
 		}
 		if !r.sendRequest(source, s.getNextTag(source)) {
 			r.endRequest(source, sourceFailed)
@@ -267,7 +294,9 @@ func (r *Read) recordAnswer(source Slot, replicaState ReplicaState, reply *Reply
 		c.delivered |= c.requested & final & s.fetching
 		c.queried |= c.requested & final &^ s.writing
 		if len(reply.Fragments) > 0 && c.described.ID.Version.ID == reply.FragmentVersion && c.described.IsLive() && r.options.Sink != nil {
-			r.receiveFragments(source, c, reply.Fragments)
+			if r.receiveFragments(source, c, reply.Fragments); source == r.wholeCopy.slot {
+				r.recordCopy(c, reply)
+			}
 		}
 	}
 }
@@ -284,6 +313,7 @@ func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *
 	index, isFound := r.findCandidate(reply.State.ID.Version)
 	if !isFound {
 		r.candidates = slices.Insert(r.candidates, index, candidate{described: reply.State})
+		r.wholeCopy.isExpected = r.wholeCopy.isExpected && (!reply.State.IsLive() || reply.State.Marker.AllowsCopy())
 	}
 	if c := &r.candidates[index]; hasVote {
 		if r.recordReply(source, replicaState, reply); c.describers == 0 {
@@ -345,6 +375,9 @@ func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {
 		}
 		moveSource(slot, moved, &s.reported, &s.fetching, &s.writing, &r.verified)
 		s.readOnly.Remove(slot)
+		if !mutation.IsDisabled("the digest of a replaced server is discarded") {
+			r.digests.unmatched.Remove(slot)
+		}
 		for i := range r.candidates {
 			r.candidates[i].describers.Remove(slot)
 			moveSource(slot, moved, &r.candidates[i].delivered, &r.candidates[i].queried)

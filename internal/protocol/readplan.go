@@ -34,11 +34,14 @@ type plan struct {
 
 // planRequests returns the requests to send now.
 func (r *Read) planRequests(targets []target) requestBatch {
+	if batch, isPlanned := r.planCopyFetch(targets); isPlanned {
+		return batch
+	}
 	s := &r.sources
 	prompt := s.byState[sourcePending] &^ s.reported & AllSlots
 	shortfall := r.countShortfall(targets)
 	if !r.hasHedged && 0 < shortfall && shortfall <= prompt.Count() {
-		return requestBatch{}
+		return r.planListedFetches(targets)
 	}
 	completion := r.chooseCompletion(targets)
 	t := completion.target
@@ -49,9 +52,13 @@ func (r *Read) planRequests(targets []target) requestBatch {
 		}
 	}
 	unasked := s.byState[sourceUnasked] & AllSlots
-	healthy := unasked &^ r.Slow
+	// A slot with an unmatched digest is asked last, because another may describe its state.
+	healthy := cmp.Or(unasked&^r.Slow&^r.digests.unmatched, unasked&^r.Slow)
 	switch missingCount := shortfall - prompt.Count(); {
 	case unasked == 0:
+	case s.requestCount == 0 && r.reliesOnCopy():
+		copySlot := SlotSet(1) << r.wholeCopy.slot
+		return r.planVotes(targets, copySlot|r.chooseSlots(unasked&^copySlot, shortfall-(copySlot&^r.NonVoters).Count()))
 	case s.requestCount == 0:
 		return r.planVotes(targets, r.chooseSlots(unasked, shortfall))
 	case r.hasHedged:
@@ -92,12 +99,12 @@ func (r *Read) countShortfall(targets []target) (count int) {
 		if c := &r.candidates[0]; len(r.candidates) == 1 && r.lacksBytes(c, &c.described) {
 			lacking = c
 		}
-	case options.Sink != nil && !options.KnownBytes && !options.Conditional:
+	case options.Sink != nil && !options.KnownBytes && !options.Conditional && !r.reliesOnCopy():
 		count = DataFragmentCount
 	default:
 		count = VoteQuorum + options.SpareVotes
 	}
-	if lacking == nil {
+	if lacking == nil || r.reliesOnCopy() && (len(targets) == 0 || !targets[0].isCommitted) {
 		return count
 	}
 	indexes := lacking.received
@@ -118,7 +125,7 @@ func (r *Read) isUnanimous() bool {
 			return false
 		}
 	}
-	return true
+	return r.digests.unmatched&r.sources.byState[sourceUnasked] == 0
 }
 
 // planVotes returns first requests to slots. They ask for bytes unless no reply can be expected to need them.
@@ -133,12 +140,29 @@ func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
 		needsBytes = needsBytes || r.lacksBytes(c, &c.described)
 	}
 	if r.options.Sink != nil && needsBytes && !(r.options.Conditional && mutation.IsDisabled("later first requests of a conditional read fetch")) {
-		batch.fetching = AllSlots
+		if batch.fetching = AllSlots; r.reliesOnCopy() {
+			batch.fetching = 1 << r.wholeCopy.slot
+		}
 	}
 	if r.options.KnownBytes {
 		batch.fetch.Version = r.options.Known.ID.Version.ID
 	}
 	return batch
+}
+
+// planListedFetches saves a round trip while first requests are out for the remaining fragments of a committed
+// target. It fetches those that earlier replies have only listed.
+func (r *Read) planListedFetches(targets []target) requestBatch {
+	if len(targets) == 0 || !targets[0].isCommitted {
+		return requestBatch{}
+	}
+	t, listing := &targets[0], SlotSet(0)
+	for source := range (r.sources.byState[sourceReady] &^ t.delivered).All() {
+		if r.findHeld(source, t.candidate, false)&^t.received != 0 {
+			listing.Add(source)
+		}
+	}
+	return r.buildBatch(t, r.limitSources(listing, r.sources.getSpareBudget()))
 }
 
 // planEarlyFetches saves a round trip while votes are late. It leaves the budget for fetching another version.

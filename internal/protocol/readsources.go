@@ -48,6 +48,11 @@ func (s *sourceTable) setState(sources SlotSet, state sourceState) {
 // getBudget returns the number of requests that the read may still send.
 func (s *sourceTable) getBudget() int { return MaxReadRequests - s.requestCount }
 
+// getSpareBudget returns what remains after a request to each unasked source, and 10 fetches.
+func (s *sourceTable) getSpareBudget() int {
+	return s.getBudget() - s.byState[sourceUnasked].Count() - DataFragmentCount
+}
+
 // getExpected returns the sources that owe a reply, and have not timed out.
 func (s *sourceTable) getExpected() SlotSet { return s.byState[sourcePending] | s.byState[sourceLate] }
 

@@ -8,8 +8,9 @@ type UpdateOptions struct {
 	Value string
 	// ComputeValue derives the new value from the current version. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
-	// Known has the meaning of ReadOptions.Known.
-	Known State
+	// Known and UsesFormat2 have the meaning that they have in ReadOptions.
+	Known       State
+	UsesFormat2 bool
 	// Writer is random and unique per update.
 	Writer uint64
 
@@ -33,7 +34,7 @@ type Update struct {
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped = querier{}, options, false
 	u.origin = options.Origin
-	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true, needsWallClock: u.origin.UsesServerClocks})
+	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, needsWallClock: u.origin.UsesServerClocks})
 }
 
 // Start implements Operation.

@@ -39,6 +39,8 @@ type WriteOptions struct {
 	// Placements, if not nil, says where the earlier pieces of a large object went. The last piece
 	// follows them, and cannot be handed off.
 	Placements *Placements
+	// StoresCopy gives the land of the copy slot Upload.HasCopy. It needs format 2 and Marker.AllowsCopy.
+	StoresCopy bool
 }
 
 // Write lands the fragments of a new version, then commits its marker. Landing continues until the
@@ -57,12 +59,13 @@ type Write struct {
 	timedOut                          bool
 	// unreclaimed holds the slots that have reclaimed no tombstone at or above options.Position.
 	unreclaimed SlotSet
+	copySlot    Slot
 }
 
 // Init prepares w, which may have been used before, for Start.
 func (w *Write) Init(route Route, options WriteOptions) {
 	*w = Write{}
-	w.Route, w.options, w.origin = route, options, options.Origin
+	w.Route, w.options, w.origin, w.copySlot = route, options, options.Origin, GetCopySlot(route.Key)
 }
 
 // GetPlacements returns the fragments that have landed or still may.
@@ -95,6 +98,7 @@ func (w *Write) Start() {
 func (w *Write) sendFragment(slot, index Slot) {
 	request := w.prepareRequest(RequestLand)
 	request.Fragment, request.NeedsWallClock = Upload{Version: w.options.Version, Index: index}, w.origin.UsesServerClocks
+	request.Fragment.HasCopy = w.options.StoresCopy && slot == index && slot == w.copySlot
 	w.sent[slot].Add(index)
 	if w.sendRequest(slot, tagLand+Tag(index)) {
 		w.outstanding[slot].Add(index)

@@ -14,6 +14,9 @@ import (
 // GetClusterVersion implements object.Store.
 func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().ClusterVersion }
 
+// usesFormat2 is false until the servers store whole copies and digests.
+func (p *Proxy) usesFormat2() bool { return false }
+
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
 	if p.GetClusterVersion() >= format.Version2 {
 		return protocol.Origin{UsesServerClocks: true, Client: client}

@@ -89,6 +89,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
 	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
+	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), p.copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		call.cachedBytes = call.entry.retainBytes()
@@ -111,6 +112,9 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	state := call.read.Result()
 	if err == nil {
 		streak.observeRead(state.ID.Version != call.cachedVersion || call.read.GetVersionCount() > 1)
+		if options.Sink != nil {
+			p.copies.observeRead(call)
+		}
 		p.cache.validate(request.Key, call.entry, state)
 		if !state.IsLive() {
 			err = protocol.ErrNotFound
@@ -166,6 +170,9 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	if call.read.GetVersionCount() > 1 {
 		p.metrics.mixedReads.Inc()
 	}
+	if call.read.HasReceivedCopy() {
+		p.metrics.copyReads.Inc()
+	}
 	if call.CorruptFragments > 0 {
 		p.metrics.corruptFragments.Add(float64(call.CorruptFragments))
 	}
@@ -195,6 +202,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		p.logger.Error("object failed verification", "key", key, "error", err)
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
+	p.restoreCopy(call, data.GetBytes())
 	p.cache.insert(key, state, data.Retain(1))
 	result.Bytes = data
 	return nil

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	backendRequests                         prometheus.Histogram
 	mixedReads, cacheHits, corruptFragments prometheus.Counter
+	copyReads, restoredCopies               prometheus.Counter
 	cacheLimit                              prometheus.Gauge
 }
 
@@ -26,6 +27,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		mixedReads:       newCounter("ecstore_proxy_mixed_version_reads_total", "Reads whose servers reported more than one data version."),
 		cacheHits:        newCounter("ecstore_proxy_cache_hits_total", "Reads that a quorum allowed to use cached bytes."),
 		corruptFragments: newCounter("ecstore_proxy_corrupt_fragments_total", "Fetched fragments that failed their checksums."),
+		copyReads:        newCounter("ecstore_proxy_whole_copy_reads_total", "Reads that received a whole copy."),
+		restoredCopies:   newCounter("ecstore_proxy_restored_whole_copies_total", "Whole copies that reads sent to a server that lacked them."),
 		cacheLimit: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "ecstore_proxy_cache_limit_bytes", Help: "The cache size, less the memory that the cache has yielded to connections and transfers.",
 		}),

@@ -59,6 +59,7 @@ type Proxy struct {
 	readAdmission, writeAdmission    *admission
 	readSharer, putSharer, tagSharer sharer
 	spareVotes                       spareVotePolicy
+	copies                           copyPolicy
 }
 
 var _ object.Store = (*Proxy)(nil)

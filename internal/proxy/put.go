@@ -116,6 +116,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 			options.Placements[slot] = 0 // The slot moved during the upload.
 		}
 	}
+	options.StoresCopy = p.usesFormat2() && options.Marker.AllowsCopy()
 	call.write.Init(route, options)
 	if err := call.run.Execute(&call.write); err != nil {
 		return object.Info{}, err

@@ -37,6 +37,7 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	call.run.Recycler = call
 	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead), protocol.UpdateOptions{
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
+		UsesFormat2: p.usesFormat2(),
 	})
 	if err := call.run.Execute(&call.update); err != nil {
 		return classifyError(err)

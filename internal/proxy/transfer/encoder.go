@@ -55,10 +55,8 @@ func (e *Encoder) reserveMemory(hasProgress bool) error {
 		return err
 	}
 	e.memory = buffer.Get(size)
-	e.data = e.memory[:e.next.Length]
-	for index := range e.fragments {
-		e.fragments[index] = e.memory[e.next.Length+index*pieceLength:][:0:pieceLength]
-	}
+	fragmentBytes := size - e.next.Length
+	e.fragments, e.data = erasure.SplitChunks(e.memory[:fragmentBytes]), e.memory[fragmentBytes:]
 	return nil
 }
 
@@ -145,5 +143,8 @@ func (e *Encoder) Attach(request *protocol.Request) {
 	if request.Kind == protocol.RequestLand {
 		upload := &request.Fragment
 		upload.Offset, upload.Data, upload.More = e.offset, e.fragments[upload.Index], e.more
+		if upload.HasCopy {
+			upload.Data = e.memory[:protocol.DataFragmentCount*len(upload.Data)]
+		}
 	}
 }

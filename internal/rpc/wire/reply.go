@@ -19,6 +19,8 @@ const (
 // The optional fields of a reply with StatusOK.
 const (
 	replyWallNanos fieldTag = iota + 1
+	replyLacksCopy
+	replyDigest
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
@@ -50,6 +52,11 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 	}
 	if reply.WallNanos != 0 {
 		buffer = codec.AppendUint64(append(buffer, byte(replyWallNanos)), reply.WallNanos)
+	}
+	buffer = appendFlagField(buffer, replyLacksCopy, reply.LacksCopy)
+	if digest := &reply.Digest; *digest != (protocol.Digest{}) {
+		buffer = codec.AppendUint64(append(buffer, byte(replyDigest)), digest.Key[0])
+		buffer = codec.AppendUint64(codec.AppendUint64(buffer, digest.Key[1]), digest.Sum)
 	}
 	return buffer
 }
@@ -95,6 +102,9 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	}
 	if r.takeField(replyWallNanos) {
 		reply.WallNanos = r.ReadUint64()
+	}
+	if reply.LacksCopy = r.takeField(replyLacksCopy); r.takeField(replyDigest) {
+		reply.Digest = protocol.Digest{Key: protocol.DigestKey{r.ReadUint64(), r.ReadUint64()}, Sum: r.ReadUint64()}
 	}
 	return r.Finish()
 }

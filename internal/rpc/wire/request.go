@@ -17,6 +17,9 @@ const (
 const (
 	requestNeedsWallClock fieldTag = iota + 1
 	requestAssignment
+	requestAllowsDigest
+	requestAcceptsCopy
+	requestHasCopy
 )
 
 // AppendRequest appends the fields of request that belong to its kind.
@@ -45,7 +48,9 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	if request.Assignment != nil {
 		buffer = AppendAssignment(append(buffer, byte(requestAssignment)), request.Assignment)
 	}
-	return buffer
+	buffer = appendFlagField(buffer, requestAllowsDigest, request.AllowsDigest)
+	buffer = appendFlagField(buffer, requestAcceptsCopy, request.Fetch.AcceptsCopy)
+	return appendFlagField(buffer, requestHasCopy, request.Fragment.HasCopy)
 }
 
 // EstimateRequestSize exceeds the length that AppendRequest adds, unless a marker has many parts.
@@ -87,6 +92,10 @@ func DecodeRequest(payload []byte, request *protocol.Request) error {
 		if request.Assignment = new(r.ReadAssignment()); request.Assignment.Epoch == 0 {
 			r.Fail("assignment has epoch=0")
 		}
+	}
+	request.AllowsDigest, request.Fetch.AcceptsCopy = r.takeField(requestAllowsDigest), r.takeField(requestAcceptsCopy)
+	if request.Fragment.HasCopy = r.takeField(requestHasCopy); request.Fragment.HasCopy {
+		r.checkCopy(&request.Fragment)
 	}
 	return r.Finish()
 }
@@ -155,5 +164,14 @@ func (r *Reader) readUpload(upload *protocol.Upload) {
 	upload.Data = r.ReadBytes(math.MaxInt32)
 	if len(upload.Sources) > 0 && (len(upload.Data) > 0 || upload.Offset > 0 || upload.More) {
 		r.Fail("land has both sources and a piece")
+	}
+}
+
+// checkCopy requires one piece that divides into 10 inline fragments, of which upload.Index is one.
+func (r *Reader) checkCopy(upload *protocol.Upload) {
+	size := len(upload.Data)
+	if upload.Index >= protocol.DataFragmentCount || upload.Offset > 0 || upload.More ||
+		size == 0 || size%protocol.DataFragmentCount != 0 || size > protocol.DataFragmentCount*MaxInlineFragment {
+		r.Fail("whole copy has index=%d offset=%d more=%t size=%d", upload.Index, upload.Offset, upload.More, size)
 	}
 }

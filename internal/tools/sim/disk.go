@@ -227,7 +227,7 @@ func (s *server) withdrawFragment(k *key, f *protocol.Fragment, reply *protocol.
 }
 
 // readFragments adds to reply every readable fragment of version, each index once.
-func (s *server) readFragments(k *key, version protocol.VersionID, reply *protocol.Reply) {
+func (s *server) readFragments(k *key, fetch *protocol.Fetch, version protocol.VersionID, reply *protocol.Reply) {
 	var indexes protocol.SlotSet
 	addFragment := func(f *protocol.Fragment) bool {
 		if f.Version != version || indexes.Contains(f.Index) {
@@ -238,7 +238,7 @@ func (s *server) readFragments(k *key, version protocol.VersionID, reply *protoc
 			return false
 		}
 		indexes.Add(f.Index)
-		reply.Fragments = append(reply.Fragments, protocol.FragmentData{Index: f.Index, Data: s.cluster.payloads[f.Location.Offset]})
+		reply.AddFragment(fetch, f, s.getStoredBytes(f))
 		return true
 	}
 	reply.FragmentVersion = version

@@ -113,6 +113,9 @@ func formatReply(reply *protocol.Reply) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "epoch=%d %s %s confirmed=%s held=%s", reply.Epoch, formatReplicaState(reply.ReplicaState),
 		formatStateID(&reply.State.ID), formatStateID(&reply.Confirmed), formatSlots(reply.Held))
+	if reply.Digest != (protocol.Digest{}) {
+		text.WriteString(" digest")
+	}
 	for _, entry := range reply.Inventory {
 		fmt.Fprintf(&text, " v%d/%d", getRequestID(entry.Version), entry.Index)
 	}

@@ -90,7 +90,7 @@ func (p *proxy) startRequest(r *clientRequest) {
 // attachDriver makes the checks of r observe d.
 func (r *clientRequest) attachDriver(d *driver) {
 	r.driver, d.opensStreams, d.isWriter = d, !r.verifiesBytes, r.kind == requestPut
-	d.getPayload = func(upload *protocol.Upload) []byte { return encodeFragment(upload.Version, upload.Index) }
+	d.getPayload = encodeUpload
 	d.onSend, d.onReply, d.onReroute = r.observeSend, r.observeReply, r.observeReroute
 }
 
@@ -124,7 +124,7 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 			values = r.copied.Values
 		}
 		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
-			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart})
+			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, StoresCopy: c.config.usesFormat2 && !c.config.streamsFragments && !r.isPart})
 		return write
 	case r.kind == requestDelete:
 		deletion := new(protocol.Delete)
@@ -133,10 +133,11 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	case r.kind.isUpdate():
 		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
-			Origin: r.getOrigin(), Writer: c.random.Uint64()})
+			Origin: r.getOrigin(), Writer: c.random.Uint64(), UsesFormat2: c.config.usesFormat2})
 		return update
 	}
-	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
+	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes, UsesFormat2: c.config.usesFormat2}
+	options.ExpectsCopy = !c.drawChance(c.config.noCopyHintRate)
 	if r.kind != requestHead {
 		options.Sink, options.KnownBytes, options.Conditional = r, entry.hasBytes, r.kind == requestConditionalGet
 	}
@@ -150,7 +151,9 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 	r.err = operation.Err()
 	state, outcome := operation.Result(), outcomeSuccess
 	if read, isRead := operation.(*protocol.Read); isRead {
-		r.checkBudget(read.GetSpareSlots())
+		if r.checkBudget(read.GetSpareSlots()); r.err == nil {
+			r.restoreCopy(read)
+		}
 	}
 	switch {
 	case errors.Is(r.err, protocol.ErrNotFound):
@@ -223,6 +226,7 @@ func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {
 	if call.request.Kind == protocol.RequestCommit && reply.State.ID.Version == r.version && reply.Clock.Boot != r.landBoots[call.slot] {
 		r.acknowledgedLands[call.slot] &= reply.Held
 	}
+	r.cluster.counters.addIf(reply.Digest != protocol.Digest{}, "read: received a digest")
 	if reply.Assignment != nil {
 		r.proxy.learnAssignment(reply.Assignment)
 	}

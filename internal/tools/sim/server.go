@@ -180,9 +180,10 @@ func (s *server) executeRequest(call *call) {
 func (s *server) enqueueChange(k *key, request *protocol.Request, acknowledge func()) {
 	view, now := s.disk.partition, s.getInstant()
 	apply := func() {
+		data := s.admitCopy(&request.Fragment)
 		mutation := request.GetMutation(view, now)
 		if request.Kind == protocol.RequestLand {
-			s.storePayload(k, &mutation.Fragment, request.Fragment.Data)
+			s.storePayload(k, &mutation.Fragment, data)
 		}
 		s.applyMutation(k, &mutation)
 	}
@@ -208,11 +209,11 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 	request, k := &call.request, call.driver.key
 	reply := new(protocol.Reply)
 	s.disk.partition.BeginReply(reply, request.Epoch, status, s.getInstant())
-	if status == protocol.StatusOK {
-		state := &s.records[k.index].KeyState
+	if state := &s.records[k.index].KeyState; status == protocol.StatusOK && !s.reportDigest(state, request, reply) {
 		state.Report(request, reply)
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
-			s.readFragments(k, version, reply)
+			s.readFragments(k, &request.Fetch, version, reply)
+			reply.LacksCopy = request.Fetch.AcceptsCopy && !s.cluster.config.streamsFragments && state.LacksCopy(s.disk.partition.Slot, version)
 		}
 		if request.Verify || reply.ReplicaState != protocol.ReplicaVoter || s.index >= s.cluster.config.version1ServerCount {
 			withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)

@@ -41,6 +41,7 @@ func TestSeedsPass(t *testing.T) {
 		"server: withdrew a corrupt fragment from a report", "repair: could not verify an unfinished version",
 		"write-back: spread a verified unfinished version", "read: succeeded with a third request to a slot",
 		"membership: operation followed a new epoch", "write: committed a multipart part",
+		"read: received a digest", "read: received a whole copy", "read: restored a whole copy",
 		"self-copy: succeeded", "client: disconnected before the commit",
 		"upload: aborted", "upload: copied the part", "upload: repeated completion met a later change",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,

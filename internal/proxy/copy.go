@@ -1,0 +1,47 @@
+package proxy
+
+import (
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/erasure"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+// maxCopyMissRate is near the break-even: relying on a copy takes 5 requests instead of 10, or 14 if there is none.
+const maxCopyMissRate = 0.5
+
+// copyPolicy decides protocol.ReadOptions.ExpectsCopy. A read accepts a copy either way, so the rate recovers.
+type copyPolicy struct{ missRate sampledMean }
+
+func (p *copyPolicy) expectsCopy() bool { return p.missRate.getMean() < maxCopyMissRate }
+
+// observeRead takes a successful read that had a sink.
+func (p *copyPolicy) observeRead(call *readCall) {
+	known, state := call.entry.getState(), call.read.Result()
+	switch {
+	case known.IsLive() && !known.Marker.AllowsCopy():
+	case !state.IsLive() || call.read.HasReceivedCopy():
+		p.missRate.observeValue(0)
+	case call.NeedsBytes(*state):
+		p.missRate.observeValue(1)
+	}
+}
+
+// restoreCopy sends data, the verified result of call, to a copy slot that has asked for it.
+func (p *Proxy) restoreCopy(call *readCall, data []byte) {
+	request := call.read.BuildCopyLand()
+	if request == nil {
+		return
+	}
+	layout := erasure.NewLayout(call.read.Result().Marker)
+	stripe, size := layout.GetFirstStripe(), int(layout.GetFragmentSize())
+	memory := buffer.Get(protocol.SlotCount * size)
+	defer buffer.Put(memory)
+	fragments := erasure.SplitChunks(memory)
+	stripe.Encode(&fragments, data)
+	request.Fragment.Data = memory[:protocol.DataFragmentCount*size]
+	if call.run.Nodes[request.Fragment.Index].Peer.Notify(rpc.LaneInteractive, rpc.Bytes(wire.AppendRequest(nil, request))) == nil {
+		p.metrics.restoredCopies.Inc()
+	}
+}
