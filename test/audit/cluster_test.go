@@ -35,8 +35,9 @@ var (
 )
 
 const (
-	bucketName = "audit"
-	proxyCount = 3
+	bucketName     = "audit"
+	proxyCount     = 3
+	partitionCount = 32
 	// uncachedProxy runs without a cache, so each of its GETs decodes fragments.
 	uncachedProxy = 1
 	waitTimeout   = 3 * time.Minute
@@ -61,7 +62,7 @@ type cluster struct {
 func startCluster(t *testing.T, nodeCount int) *cluster {
 	t.Parallel()
 	c := &cluster{t: t}
-	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", "32"}})
+	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", fmt.Sprint(partitionCount)}})
 	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
 		c.servers = append(c.servers, process.ID)
 	}
@@ -101,8 +102,10 @@ func (c *cluster) killProxy(index int) {
 
 func formatProxyName(index int) string { return fmt.Sprint("proxy-", index) }
 
-func (c *cluster) shuffleServers() {
-	rand.Shuffle(len(c.servers), func(i, j int) { c.servers[i], c.servers[j] = c.servers[j], c.servers[i] })
+func (c *cluster) shuffleServers() { shuffleNames(c.servers) }
+
+func shuffleNames(names []string) {
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 }
 
 func (c *cluster) logEvent(format string, arguments ...any) {

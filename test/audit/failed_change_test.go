@@ -2,13 +2,19 @@ package audit
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+	"ecstore/internal/tools/inspect"
 )
 
 // sendToTiles sends one request for each of 20 keys at once.
@@ -48,4 +54,94 @@ func TestResumedProxyExecutesNoDeadRequest(t *testing.T) {
 	})
 	c.waitUntilRepaired()
 	c.readAllKeys(c.clients[pausedProxy])
+}
+
+func TestFailedDeleteOfAFastProxyRemovesNoLaterWrite(t *testing.T) {
+	runScript(t, 14, func(c *cluster) {
+		c.putTiles()
+		c.waitUntilHealthy()
+		const fastProxy = 2
+		reached, failing := c.servers[:2], c.servers[2:]
+		c.setFaults(fault.Settings{ClockSkewMilliseconds: 60_000}, formatProxyName(fastProxy))
+		c.exceedTolerance(func() {
+			c.setFaults(fault.Settings{SyncError: true}, failing...)
+			c.sendToTiles(http.StatusServiceUnavailable, func(_ int, key string) *Request { return c.clients[fastProxy].DeleteObject(key) })
+			c.waitUntil("a server has a tombstone", func() bool {
+				return slices.ContainsFunc(c.inspectKeys([]string{"tile/0"})[0].Slots, func(s inspect.SlotReport) bool { return s.Marker != nil && s.Marker.Deleted })
+			})
+			c.Kill(reached...)
+			c.clearFaults(failing...)
+		})
+		c.putTiles()
+		c.Restart(reached...)
+	})
+}
+
+// changeKey overwrites, deletes or tags key, by index.
+func (c *cluster) changeKey(index int, key string) {
+	switch client := c.clients[0]; index % 3 {
+	case 0:
+		client.PutObject(key, 1000)
+	case 1:
+		client.DeleteObject(key)
+	default:
+		client.UpdateTag(key)
+	}
+}
+
+func TestSelfCopyUndoesNoConcurrentChange(t *testing.T) {
+	runScript(t, 14, func(c *cluster) {
+		for index := range 300 {
+			put := c.clients[0].PutObject(fmt.Sprint("tile/", index), 20_000)
+			var rival sync.WaitGroup
+			rival.Go(func() { c.changeKey(index, put.Key) })
+			if index%2 == 0 {
+				c.clients[2].UpdateMetadata(put.Key, put.ETag)
+			} else {
+				c.clients[2].UpdateChecksum(put.Key)
+			}
+			rival.Wait()
+		}
+	})
+}
+
+// Slow replies keep the proxy between the publication and the removal of the upload's record.
+func TestCompletionThatIsRetriedAfterACrashUndoesNothing(t *testing.T) {
+	runScript(t, 14, func(c *cluster) {
+		const crashingProxy = 2
+		c.setFaults(fault.Settings{ReplyDelayMilliseconds: 50}, c.servers...)
+		interruptedCount := 0
+		for index := range 12 {
+			key := fmt.Sprint("tile/", index)
+			upload, first := UploadParts(c.pickClient, key, 1000), make(chan *Request, 1)
+			go func() { first <- c.clients[crashingProxy].CompleteUpload(upload) }()
+			for !c.clients[0].HeadObject(key).isSuccess() && len(first) == 0 {
+			}
+			if c.crashProxy(crashingProxy); (<-first).isRefused() {
+				interruptedCount++
+			}
+			c.changeKey(index, key)
+			c.clients[0].CompleteUpload(upload)
+		}
+		t.Logf("RESULT interrupted_completions=%d", interruptedCount)
+		require.Positive(t, interruptedCount)
+		c.clearFaults(c.servers...)
+	})
+}
+
+func TestExactlyOneOfCompletionAndAbortSucceeds(t *testing.T) {
+	runScript(t, 14, func(c *cluster) {
+		completedCount := 0
+		for index := range 200 {
+			started := time.Now()
+			upload, completion := UploadParts(c.pickClient, fmt.Sprint("tile/", index), 1000), make(chan *Request)
+			go func() { completion <- c.clients[2].CompleteUpload(upload) }()
+			time.Sleep(rand.N(2 * time.Since(started)))
+			isAborted := c.clients[0].AbortUpload(upload).isSuccess()
+			if require.NotEqual(t, isAborted, (<-completion).isSuccess()); !isAborted {
+				completedCount++
+			}
+		}
+		t.Logf("RESULT completed_uploads=%d", completedCount)
+	})
 }

@@ -1,25 +1,19 @@
 package audit
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/security"
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
-	"ecstore/internal/rpc"
-	"ecstore/internal/tools/devcluster"
-	"ecstore/internal/tools/inspect"
+	"ecstore/internal/protocol"
 )
 
 var (
@@ -47,10 +41,10 @@ type soak struct {
 	eventCounts map[string]int
 }
 
-// soakRound aims all its faults at the present and former holders of one key.
+// soakRound aims all its faults at the present and former holders of one partition.
 type soakRound struct {
 	*soak
-	targetKey string
+	partition protocol.PartitionID
 	// victims holds the servers that may fail.
 	victims       []string
 	diskLossCount int
@@ -79,53 +73,9 @@ func TestSoak(t *testing.T) {
 		buckets = append(buckets, s.cluster)
 		loadDuration += s.runRound(len(buckets)%3 == 2)
 	}
-	s.RunCommand("node", "wait")
-	s.waitUntilHealthy()
-	// A read reports missing fragments to repair, so the servers are inspected first.
-	t.Logf("RESULT complete_objects=%d", s.countCompleteObjects(buckets))
 	for _, bucket := range buckets {
-		bucket.readAllKeys(bucket.clients[uncachedProxy])
+		s.eventCounts["complete object"] += bucket.requireCompleteObjects()
 	}
-}
-
-// countCompleteObjects fails the test for each object of which a server lacks its home fragment.
-func (c *cluster) countCompleteObjects(buckets []*cluster) (count int) {
-	config, err := devcluster.ReadConfig(c.Directory)
-	require.NoError(c.t, err)
-	credentials, err := security.LoadCredentials(config.GetSecretFile())
-	require.NoError(c.t, err)
-	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig()})
-	require.NoError(c.t, err)
-	defer operator.Close()
-	clusterMap, err := operator.ReadMap(c.t.Context())
-	require.NoError(c.t, err)
-	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "audit", Credentials: credentials})
-	defer client.Close()
-	for _, bucket := range buckets {
-		record, err := operator.ReadBucket(c.t.Context(), bucket.clients[0].Bucket)
-		require.NoError(c.t, err)
-		for _, key := range bucket.listRequestedKeys() {
-			report := inspect.InspectKey(c.t.Context(), client, clusterMap, record.FormatKey(key))
-			if marker := report.Slots[0].Marker; marker != nil && marker.Confirmed && !marker.Deleted {
-				count++
-			}
-			if !hasAllFragments(report) {
-				encoded, _ := json.Marshal(report)
-				c.t.Errorf("an object is incomplete: %s", encoded)
-			}
-		}
-	}
-	return count
-}
-
-// hasAllFragments ignores the remains of failed writes, which are collected later.
-func hasAllFragments(report *inspect.Report) bool {
-	return !slices.ContainsFunc(report.Slots, func(source inspect.SlotReport) bool {
-		isLive := source.Marker != nil && source.Marker.Confirmed && !source.Marker.Deleted
-		return source.Error != "" || isLive && slices.ContainsFunc(report.Slots, func(s inspect.SlotReport) bool {
-			return !slices.Contains(s.Fragments, inspect.FragmentReport{Version: source.Marker.Version, Index: s.Slot, Durable: true})
-		})
-	})
 }
 
 // runRound begins and ends with every object complete. It returns the duration of its load.
@@ -133,8 +83,9 @@ func (s *soak) runRound(isTolerated bool) time.Duration {
 	s.logEvent("bucket=%s is_tolerated=%v time=%v", s.clients[0].Bucket, isTolerated, s.started.Format(time.StampMilli))
 	s.writeColdObjects()
 	s.waitUntilHealthy()
-	r := &soakRound{soak: s, targetKey: formatColdKey(1), outages: map[string]func(){}}
-	holders := r.listHolders(r.targetKey)
+	r := &soakRound{soak: s, partition: rand.N[protocol.PartitionID](partitionCount), outages: map[string]func(){}}
+	holders := r.listHolders(r.partition)
+	shuffleNames(holders)
 	// These losses precede every write of the load, so only complete objects lose four disks.
 	s.RunCommand("repair", "throttle", pickElement([]string{"1KiB", "256KiB", "off"}))
 	for _, name := range holders[:maxDiskLossCount] {
@@ -167,14 +118,12 @@ func (c *cluster) writeColdObjects() {
 func pickElement[T any](elements []T) T { return elements[rand.N(len(elements))] }
 
 func (r *soakRound) addVictims() {
-	r.victims = slices.Compact(slices.Sorted(slices.Values(append(r.victims, r.listHolders(r.targetKey)...))))
+	r.victims = slices.Compact(slices.Sorted(slices.Values(append(r.victims, r.listHolders(r.partition)...))))
 }
 
 func (r *soakRound) runSteps(updateVictims func()) {
-	for step := range soakStepCount {
-		if step%4 == 0 {
-			updateVictims()
-		}
+	for range soakStepCount {
+		updateVictims()
 		for name := range r.outages {
 			if rand.N(4) == 0 {
 				r.endOutage(name)
@@ -190,7 +139,7 @@ func (r *soakRound) runSteps(updateVictims func()) {
 				r.loseDisk(name)
 			}
 		case 8:
-			r.removeServer("drain", pickElement(r.listHolders(r.targetKey)))
+			r.removeServer("drain", pickElement(r.listHolders(r.partition)))
 		case 9:
 			r.removeServer("replace", name)
 		case 10:
@@ -281,66 +230,4 @@ func (s *soak) addAgain(node health.Node) {
 	}
 	s.addNode(node)
 	s.Restart(node.Name)
-}
-
-func (c *cluster) addNode(node health.Node) {
-	c.RunCommand("node", "add", node.Name, "--address", node.Address, "--admin-address", node.AdminAddress, "--rack", node.Rack, "--host", node.Host)
-}
-
-func (c *cluster) wipeServers(names ...string) {
-	c.Kill(names...)
-	c.replaceDisks("", names...)
-	c.Restart(names...)
-}
-
-func (c *cluster) decodeOutput(result any, arguments ...string) {
-	require.NoError(c.t, json.Unmarshal([]byte(c.RunCommand(append(arguments, "--json")...)), result))
-}
-
-// listNodes returns the newest node of each name.
-func (c *cluster) listNodes() map[string]health.Node {
-	var nodes []health.Node
-	c.decodeOutput(&nodes, "node", "list")
-	newest := map[string]health.Node{}
-	for _, node := range nodes {
-		newest[node.Name] = node
-	}
-	return newest
-}
-
-// listHolders returns the servers of key in random order.
-func (c *cluster) listHolders(key string) (names []string) {
-	var report inspect.Report
-	c.decodeOutput(&report, "object", "inspect", c.clients[0].Bucket, key)
-	for _, index := range rand.Perm(len(report.Slots)) {
-		names = append(names, report.Slots[index].Node)
-	}
-	return names
-}
-
-func (c *cluster) getStatus() (status control.ClusterStatus) {
-	c.decodeOutput(&status, "status")
-	return status
-}
-
-// waitUntilHealthy does not wait for planned moves, which must cost no tolerated loss.
-func (c *cluster) waitUntilHealthy() {
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(500 * time.Millisecond) {
-		if status := c.getStatus(); status.Health == health.StateOK {
-			c.logEvent("healthy at map_version=%d", status.MapVersion)
-			return
-		}
-		if time.Now().After(deadline) {
-			c.t.Fatalf("the cluster is not healthy after %v", waitTimeout)
-		}
-	}
-}
-
-func (c *cluster) logHealthOnFailure() {
-	if !c.t.Failed() {
-		return
-	}
-	for _, command := range []string{"status", "node list", "repair status", "object list-unreadable"} {
-		c.t.Log(c.TryCommand(strings.Fields(command)...))
-	}
 }
