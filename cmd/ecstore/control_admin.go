@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 )
 
@@ -46,7 +48,15 @@ func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error
 func newResumeCommand() *cobra.Command {
 	var force bool
 	command := newOperatorCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		if err := replayCatalogLog(ctx, s, force); err != nil {
+		err := replayCatalogLog(ctx, s, false)
+		if err != nil && force {
+			select {
+			case <-ctx.Done():
+			case <-time.After(control.ProxyReplayDelay):
+				err = replayCatalogLog(ctx, s, true)
+			}
+		}
+		if err != nil {
 			return err
 		}
 		if err := s.ResumeMembership(ctx, s.credentials, force); err != nil {

@@ -14,6 +14,8 @@ const (
 	logPollInterval = time.Second
 	// logTimeout bounds a wait for another goroutine's use of the log, whose every call can last a deadline.
 	logTimeout = 10 * time.Second
+	// ProxyReplayDelay is the time in which a running proxy notices a restore and completes it from its own copy.
+	ProxyReplayDelay = 3 * maxRetryDelay
 )
 
 // FollowCatalogLog must precede any change of a bucket. Until Close, the client then reads log once per
@@ -63,8 +65,8 @@ func (c *Client) pollLog() {
 	if err := c.applyLog(); err != nil {
 		slog.Debug("cannot update the catalog from the storage servers", "error", err)
 	}
-	if c.state.Load().isReplayPending {
-		if err := c.ReplayCatalogLog(c.lifetime, c.log, false); err != nil {
+	if current := c.state.Load(); current.isReplayPending {
+		if err := c.replayCatalogLog(c.lifetime, c.log, current.catalog, false); err != nil {
 			slog.Warn("cannot complete the restore of the catalog", "error", err)
 		}
 	}

@@ -25,13 +25,14 @@ type testLog struct {
 	store         *objecttest.Store
 	callCount     atomic.Int64
 	isUnavailable atomic.Bool
+	lostKey       atomic.Value
 }
 
 func newTestLog() *testLog {
 	l := &testLog{store: objecttest.NewStore()}
 	l.log = mirror.NewLog(l.store, testCredentials)
-	l.store.InjectError = func(string, string) error {
-		if l.callCount.Add(1); l.isUnavailable.Load() {
+	l.store.InjectError = func(_, key string) error {
+		if l.callCount.Add(1); l.isUnavailable.Load() || l.lostKey.Load() == key {
 			return object.ErrUnavailable
 		}
 		return nil
@@ -151,12 +152,12 @@ func TestPollCostFollowsTheChanges(t *testing.T) {
 	}
 	client := newDisconnectedClient(l.log, contents)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 1, l.callCount.Load())
+	require.EqualValues(t, 2, l.callCount.Load())
 
 	require.NoError(t, l.log.StoreChange(8, catalog.Change{Contents: catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"3": nil}, LogSequence: 8}}))
 	l.callCount.Store(0)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 2, l.callCount.Load())
+	require.EqualValues(t, 3, l.callCount.Load())
 	_, err := client.GetAccessKey(t.Context(), "3")
 	require.ErrorIs(t, err, errNoLease)
 }
@@ -202,4 +203,35 @@ func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
 		Buckets:    map[string]*catalog.Bucket{"closed": closed, "deleted": {Name: "deleted", ConfigurationVersion: 2, DeletionCount: 2}},
 		AccessKeys: map[string]*catalog.AccessKey{"valid": {}},
 	}, contents)
+}
+
+func TestRevocationAfterAForcedReplayReachesOlderCopies(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	backup, proxy := c.takeBackup(), newDisconnectedClient(c.log, c.readContents())
+	c.restoreBackup(backup)
+	c.isUnavailable.Store(true)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	c.isUnavailable.Store(false)
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Empty(t, c.readContents().AccessKeys)
+	require.NoError(t, proxy.applyLog())
+	require.Equal(t, c.readContents(), proxy.state.Load().catalog)
+}
+
+func TestProxyCompletesARestoreWhoseLogEntriesAreLost(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	proxy, backup := c.connect(t.TempDir(), true), c.takeBackup()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "newer"}))
+	expected := c.readContents()
+	c.lostKey.Store(object.FormatLogKey(1))
+	c.restoreBackup(backup)
+	waitUntil(t, "replay", func() bool { return c.ReplayCatalogLog(ctx, c.log, false) == nil })
+	require.Equal(t, expected, c.readContents())
 }

@@ -15,6 +15,11 @@ import (
 // It does nothing in any other state, and several processes may call it at once. With force, it abandons
 // the changes that it cannot read.
 func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force bool) error {
+	return d.replayCatalogLog(ctx, log, catalog.Contents{}, force)
+}
+
+// replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes.
+func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, force bool) error {
 	if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
 		return err
 	}
@@ -23,6 +28,9 @@ func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force b
 		return err
 	}
 	contents := restored.catalog.Clone()
+	if replica.LogSequence > contents.LogSequence {
+		contents = replica.Clone()
+	}
 	completion := []clientv3.Op{clientv3.OpDelete(restoredSequenceKey), touchCatalog()}
 	if err := recoverContents(log, &contents); err != nil && !force {
 		return err

@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -13,7 +15,8 @@ import (
 	"ecstore/internal/object"
 )
 
-// Log holds the changes of the catalog, one object each, numbered from 1 without gaps. The first is a checkpoint.
+// Log holds the changes of the catalog, one object each, in series of consecutive numbers. A series begins
+// with a checkpoint, and a new one only when a restore abandons the rest of the previous.
 type Log struct {
 	store object.Store
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
@@ -82,13 +85,16 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 	}
 }
 
-// UpdateContents applies the changes after contents.LogSequence, with one read for each and one more.
+// UpdateContents applies the changes after contents.LogSequence, with one read for each and two more.
 // After an error, contents has the changes that preceded it.
 func (l *Log) UpdateContents(contents *catalog.Contents) error {
 	for {
 		change, err := l.readChange(contents.LogSequence + 1)
 		if change == nil {
-			return err
+			var seriesError error
+			if change, seriesError = l.readChange(GetNextSeriesStart(contents.LogSequence)); change == nil {
+				return cmp.Or(err, seriesError)
+			}
 		}
 		l.decryptSecrets(change)
 		contents.ApplyChange(change)
@@ -100,10 +106,11 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 func (l *Log) ExtendToContents(contents catalog.Contents) error {
 	lastSequence := contents.LogSequence
 	for ; lastSequence%seriesLength > 0; lastSequence-- {
-		if change, err := l.readChange(lastSequence); err != nil {
-			return err
-		} else if change != nil {
+		// An entry that has lost its fragments leaves no gap.
+		if _, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(lastSequence), MetadataOnly: true}); err == nil {
 			break
+		} else if !errors.Is(err, object.ErrNotFound) {
+			return fmt.Errorf("find the end of the catalog's log on the storage servers: %w", err)
 		}
 	}
 	for sequence := lastSequence + 1; sequence <= contents.LogSequence; sequence++ {
