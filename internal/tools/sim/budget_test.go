@@ -19,8 +19,13 @@ func (s *script) addFragment(slot protocol.Slot, put *clientRequest, index proto
 	holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment})
 }
 
+func runWithAndWithoutProbes(t *testing.T, body func(s *script)) {
+	runProbeScript(t, body)
+	runScript(t, body)
+}
+
 func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Slots 4-13 have ten indexes. After the probe of slot 12, 13 requests remain for 14 slots.
 		v2 := s.interrupt(requestPut, allSlots, span(4, 11))
 		s.corrupt(v2, span(0, 3))
@@ -33,7 +38,7 @@ func TestShortBudgetSkipsSourceOfDuplicateIndex(t *testing.T) {
 }
 
 func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// One write-back suffices, but only the last of five slots answers it.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		s.wait(2 * time.Second)
@@ -44,7 +49,7 @@ func TestProbesLeaveBudgetForEveryWriteBack(t *testing.T) {
 }
 
 func TestSpareProbeReplacesLostOne(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Handoff fragments make seven of 13 probes suffice. They leave at the first reply timeout.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 		for slot := range protocol.Slot(3) {
@@ -75,7 +80,7 @@ func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 
 //mutation:requires a pause postpones the reply timeout
 func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Any five consecutive slots suggest V2, and all of them together make V1 current.
 		s.interrupt(requestPut, allSlots, 0b01010101010101)
 		s.wait(2 * time.Second)
@@ -132,7 +137,7 @@ func TestReadAsksAgainWhenSlotHasJoined(t *testing.T) {
 }
 
 func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Ten probes stall. With the two that replace them, they leave just the two write-backs that V2 needs.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.wait(2 * time.Second)
@@ -145,7 +150,7 @@ func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
 }
 
 func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.
 		s.loseFragments(only(10))
 		s.interrupt(requestPut, allSlots, only(0))
@@ -161,7 +166,7 @@ func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
 }
 
 func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// The new holder of slot 9 is the tenth server. It verifies its fragment unasked, which saves a probe.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 4))
 		s.addFragment(0, v2, 10)
@@ -183,7 +188,7 @@ func TestReadAsksJoiningSlotThatQuorumNeedsBeforeProbes(t *testing.T) {
 
 func TestProbesLeaveBudgetForSlotThatHasYetToReply(t *testing.T) {
 	for _, lag := range []time.Duration{0, 400 * time.Millisecond} {
-		runProbeScript(t, func(s *script) {
+		runWithAndWithoutProbes(t, func(s *script) {
 			// Eight of nine probes suffice. The former holder of slot 9 costs a request, and the new one is the tenth server.
 			v2 := s.interrupt(requestPut, allSlots, span(0, 4))
 			s.addFragment(0, v2, 10)
@@ -235,7 +240,7 @@ func TestReadTurnsToVersionThatOnlyFollowUpsReport(t *testing.T) {
 }
 
 func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// V2 has lost too many fragments for a write-back, and V3 reaches only one slot that lacks V2.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
 		s.corrupt(v2, span(0, 1))
@@ -270,7 +275,7 @@ func TestReadPrefersListedFragmentsToSlotList(t *testing.T) {
 }
 
 func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Slots 4-13 have ten indexes, and the slot list names another on slot 0. After the probe of
 		// slot 5, 13 requests remain for 14 slots.
 		v2 := s.interrupt(requestPut, allSlots&^span(2, 3), span(6, 13))
@@ -283,7 +288,7 @@ func TestShortBudgetDoesNotRelyOnLostFragment(t *testing.T) {
 }
 
 func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Ten of twelve slots are probed at the first reply timeout, which leaves four write-backs. Two suffice.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.wait(2 * time.Second)
@@ -296,7 +301,7 @@ func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
 
 //mutation:requires outstanding follow-ups keep the budget of their next step
 func TestStalledProbesKeepBudgetOfTheirWriteBack(t *testing.T) {
-	runProbeScript(t, func(s *script) {
+	runWithAndWithoutProbes(t, func(s *script) {
 		// Ten probes stall. The four other slots cannot verify V2, and their probes would leave no write-back.
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.corrupt(v2, span(10, 13))
