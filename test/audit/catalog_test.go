@@ -103,6 +103,11 @@ func TestNoWriteToADeletedBucketIsAcknowledged(t *testing.T) {
 				require.NoError(t, err)
 				writers = append(writers, writer)
 			}
+			// The PUTs must span the deletion, however slow the machine is.
+			started := time.Now()
+			_, err := c.clients[0].S3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: aws.String(bucketName)})
+			require.NoError(t, err)
+			maxDelay := max(testCase.maxDelay, 2*time.Since(started))
 			if time.Sleep(healDelay); testCase.isCut {
 				cut()
 			}
@@ -112,7 +117,7 @@ func TestNoWriteToADeletedBucketIsAcknowledged(t *testing.T) {
 				var clients sync.WaitGroup
 				for index, writer := range batch {
 					clients.Go(func() {
-						time.Sleep(rand.N(testCase.maxDelay))
+						time.Sleep(rand.N(maxDelay))
 						puts[index] = writer.PutObject("k", 100)
 					})
 					clients.Go(func() {

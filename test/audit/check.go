@@ -16,6 +16,8 @@ const (
 	MaxBackendRequests = 28
 	dataFragmentCount  = 10
 	replyTimeout       = 2 * time.Second
+	// abortTimeout is how long an abort waits for a completion that has preceded it.
+	abortTimeout = 5 * time.Second
 	// failedChangeWindow after its end, a refused change is ordered before every change that starts.
 	failedChangeWindow = time.Second
 	// maxHandoffSize is the largest upload whose fragments can all be handed off.
@@ -70,6 +72,8 @@ type checker struct {
 	digests  map[contentRange]uint64
 	// uploads has the requests that complete or abort each multipart upload.
 	uploads map[Content][]*Request
+	// versionChanges has the writes and deletes of each key.
+	versionChanges map[string][]*Request
 }
 
 type contentRange struct {
@@ -80,11 +84,14 @@ type contentRange struct {
 // Check applies every Rule to history, whose bucket was empty at the start.
 func Check(history *History) Result {
 	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}, uploads: map[Content][]*Request{}}
-	c.AnswerCounts, c.Refusals = map[Kind]int{}, map[string][]*Request{}
+	c.AnswerCounts, c.Refusals, c.versionChanges = map[Kind]int{}, map[string][]*Request{}, map[string][]*Request{}
 	etags := map[Content]string{}
 	for index, r := range history.Requests {
 		if r.Content.IsMultipart {
 			c.uploads[r.Content] = append(c.uploads[r.Content], &history.Requests[index])
+		}
+		if r.Kind == KindWrite || r.Kind == KindDelete {
+			c.versionChanges[r.Key] = append(c.versionChanges[r.Key], &history.Requests[index])
 		}
 		if r.Kind == KindWrite {
 			etag := r.Content.computeETag()
@@ -129,11 +136,27 @@ func (c *checker) checkStatus(r *Request) {
 	case http.StatusPreconditionFailed:
 		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{}
 	case http.StatusNotFound:
-		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || len(c.uploads[r.Content]) > 1
+		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || c.mayHaveEnded(r)
 	}
 	if !isValid {
 		c.report(RuleStatus, r, "unexpected status for If-Match=%s If-None-Match=%s range=%v", r.IfMatch, r.IfNoneMatch, r.Range)
 	}
+}
+
+// mayHaveEnded reports whether another request can have ended the upload of r. A completion that a
+// concurrent change of the key supersedes ends it with a 404 too, and so does an abort after its timeout.
+func (c *checker) mayHaveEnded(r *Request) bool {
+	requests := c.uploads[r.Content]
+	return slices.ContainsFunc(requests, func(other *Request) bool { return other != r && other.Start <= r.End }) &&
+		slices.ContainsFunc(requests, func(ending *Request) bool {
+			return ending.Start <= r.End && (ending.Status != http.StatusNotFound || ending.End-ending.Start >= abortTimeout || c.overlapsOtherVersion(ending))
+		})
+}
+
+func (c *checker) overlapsOtherVersion(r *Request) bool {
+	return slices.ContainsFunc(c.versionChanges[r.Key], func(change *Request) bool {
+		return change.Content != r.Content && change.Start <= r.End && r.Start <= change.End+failedChangeWindow
+	})
 }
 
 func (c *checker) checkAvailability(r *Request) {

@@ -207,6 +207,13 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			s.getKey()
 			s.replayGet(func() { s.putKey(); s.CompleteUpload(upload) })
 		}},
+		{"upload is lost", RuleStatus, func(s script) {
+			upload := s.uploadParts()
+			for range 2 {
+				s.answerNext(newStatus(404))
+				s.CompleteUpload(upload)
+			}
+		}},
 		{"completed upload is aborted", RuleStatus, func(s script) {
 			upload := s.uploadParts()
 			s.CompleteUpload(upload)

@@ -56,6 +56,7 @@ func (c *cluster) readDataFragments(key string) {
 }
 
 func TestFiveFragmentsDamagedInDifferentStripesAreRepaired(t *testing.T) {
+	t.Parallel()
 	for name, findDamage := range map[string]func(c *cluster, key string){
 		"Scrub":    func(c *cluster, _ string) { c.RunCommand("scrub", "--wait") },
 		"Download": func(c *cluster, key string) { c.clients[uncachedProxy].GetObject(key, GetOptions{}) },

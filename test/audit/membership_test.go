@@ -87,6 +87,7 @@ func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 
 // A dead server has the tenth fragment while its slot changes hands.
 func TestTenthFragmentOnADeadServerSurvives(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(c *cluster, newHolder string){
 		"NewHolderJoins":   func(*cluster, string) {},
 		"NewHolderIsWiped": func(c *cluster, newHolder string) { c.wipeServers(newHolder) },
