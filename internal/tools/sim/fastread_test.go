@@ -143,5 +143,6 @@ func TestDigestOfReplacedServerIsNoVote(t *testing.T) {
 		s.wait(time.Second)
 		toDescriber.release()
 		require.Equal(s.t, outcomePending, head.outcome)
+		require.Equal(s.t, s.servers[14].node, head.driver.calls[len(head.driver.calls)-1].server.node, "the new holder is asked")
 	})
 }
