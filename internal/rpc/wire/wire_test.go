@@ -49,6 +49,14 @@ var (
 			Fragments:       []protocol.FragmentData{{Index: 1, Data: []byte("fragment")}, {Index: 12, Data: []byte{}}},
 		},
 	}
+
+	// A message with optional fields is still valid without them.
+	optionalFieldRequests = []protocol.Request{
+		{Kind: protocol.RequestRead, Describe: true, NeedsWallClock: true, AllowsDigest: true},
+		{Kind: protocol.RequestRead, Fetch: protocol.Fetch{Mode: protocol.FetchDurable, AcceptsCopy: true}},
+		{Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 9, Data: make([]byte, 40), HasCopy: true}},
+	}
+	optionalFieldReplies = []protocol.Reply{{LacksCopy: true}, {WallNanos: 1, Digest: protocol.Digest{Key: protocol.DigestKey{2, 3}, Sum: 4}}}
 )
 
 // messageCodec adapts the functions of one message type to the shared checks.
@@ -85,7 +93,9 @@ func (c messageCodec[Message]) fuzz(f *testing.F, samples ...Message) {
 	})
 }
 
-func FuzzRequest(f *testing.F) { adaptCodec(AppendRequest, DecodeRequest).fuzz(f, sampleRequests...) }
+func FuzzRequest(f *testing.F) {
+	adaptCodec(AppendRequest, DecodeRequest).fuzz(f, append(optionalFieldRequests, sampleRequests...)...)
+}
 
 func FuzzPeekRequest(f *testing.F) {
 	for _, request := range sampleRequests {
@@ -101,7 +111,9 @@ func FuzzPeekRequest(f *testing.F) {
 	})
 }
 
-func FuzzReply(f *testing.F) { adaptCodec(AppendReply, DecodeReply).fuzz(f, sampleReplies...) }
+func FuzzReply(f *testing.F) {
+	adaptCodec(AppendReply, DecodeReply).fuzz(f, append(optionalFieldReplies, sampleReplies...)...)
+}
 
 func FuzzPingReply(f *testing.F) {
 	messageCodec[PingReply]{AppendPingReply, DecodePingReply}.fuzz(f, PingReply{sampleClock, true})
@@ -147,6 +159,10 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		"slot=14":                  {Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 14}},
 		"upload_offset=":           {Kind: protocol.RequestLand, Fragment: protocol.Upload{Offset: -1}},
 		"both sources and a piece": {Kind: protocol.RequestLand, Fragment: protocol.Upload{More: true, Sources: make([]protocol.Source, 1)}},
+		"whole copy has index=10":  {Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 10, Data: make([]byte, 40), HasCopy: true}},
+		"more=true size=40":        {Kind: protocol.RequestLand, Fragment: protocol.Upload{More: true, Data: make([]byte, 40), HasCopy: true}},
+		"size=41":                  {Kind: protocol.RequestLand, Fragment: protocol.Upload{Data: make([]byte, 41), HasCopy: true}},
+		"size=0":                   {Kind: protocol.RequestRead, Fragment: protocol.Upload{HasCopy: true}},
 		"without a marker":         headersWithoutMarker,
 		"no data timestamp":        {Kind: protocol.RequestCommit},
 		"object_size=":             newCommit(&protocol.Marker{Size: -1}),
