@@ -71,6 +71,13 @@ func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
 func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	config := &o.config
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "open-loop operations per second; with --capacity, the first rate tried")
+	flags.Func("burst", "multiply the rate during a `burst`, such as at=5s,for=3s,factor=3 (repeatable)", func(text string) error {
+		burst, err := bench.ParseBurst(text)
+		config.Bursts = append(config.Bursts, burst)
+		return err
+	})
+	flags.IntVar(&config.RetryCount, "retries", 0, "repeat a refused request up to this many times, with exponential backoff")
+	flags.IntVar(&config.RequestsPerConnection, "requests-per-connection", 0, "close each connection after this many requests (default: never)")
 	flags.IntVar(&config.ClientCount, "clients", 0, "run a closed loop with this many clients")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the measured load; 0 runs only the preload and the final read")
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "checked but unmeasured load before the measured load")

@@ -12,6 +12,9 @@ import (
 
 var errBlockEnded = fmt.Errorf("%w: reset after an injected network block", ErrConnectionLost)
 
+// GetFaults returns the ServerConfig.Faults of the server that received the message.
+func (c Call) GetFaults() *fault.Injector { return c.connection.server.config.Faults }
+
 // blocker applies injected network blocks to one link. Once it has dropped a
 // frame it drops all later ones in that direction, because TCP never delivers
 // a stream with a gap. It closes the link when the block ends, which fails the
@@ -26,6 +29,7 @@ type blocker struct {
 
 func (b *blocker) initializeBlocker(link *link, faults *fault.Injector, peerName string) {
 	b.link, b.faults, b.peerName = link, faults, peerName
+	link.socket.faults = faults
 }
 
 func (b *blocker) shouldDropInbound() bool {

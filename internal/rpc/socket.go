@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/fault"
 	"ecstore/internal/base/rawsocket"
 )
 
@@ -19,6 +20,9 @@ type socket struct {
 	tls    *tls.Conn
 	bridge *tlsBridge
 	reader frameReader
+	faults *fault.Injector
+	// limitedReadCount is the bytes of the current WaitAndRead, while faults limits the link.
+	limitedReadCount int
 }
 
 func newSocket(tcp net.Conn) (*socket, error) {

@@ -61,6 +61,7 @@ func (w *windowRead) AppendTo(destination []byte) []byte {
 	if w.status == protocol.StatusOK && w.window.Length > 0 {
 		frame := wire.AppendStreamData(reserveCapacity(destination, wire.StreamDataOverhead+w.window.Length), wire.StreamData{})
 		data := frame[len(frame) : len(frame)+w.window.Length]
+		w.call.GetFaults().WaitForDiskRead()
 		length, err := w.reader.ReadAt(data, w.window.Offset)
 		if length == len(data) {
 			// The receiver verifies too, and uses the intact chunks.

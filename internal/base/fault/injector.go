@@ -18,6 +18,8 @@ import (
 type Injector struct {
 	current    atomic.Pointer[snapshot]
 	stopReload func()
+	disk       throttle
+	link       [Outbound + 1]throttle
 }
 
 type snapshot struct {

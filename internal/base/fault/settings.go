@@ -15,8 +15,8 @@ import (
 const AllPeers = "*"
 
 const (
-	maxReplyDelayMilliseconds = 3600 * 1000
-	maxClockSkewMilliseconds  = 100 * 365 * 24 * 3600 * 1000
+	maxDelayMilliseconds     = 3600 * 1000
+	maxClockSkewMilliseconds = 100 * 365 * 24 * 3600 * 1000
 )
 
 // Settings is the content of a fault file. The zero value injects no fault.
@@ -34,6 +34,11 @@ type Settings struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 	// SyncError makes a storage server's fsync calls fail.
 	SyncError bool `json:"sync_error,omitempty"`
+	// DiskReadsPerSecond limits a storage server's reads of fragments, and DiskLatencyMilliseconds adds to each.
+	DiskReadsPerSecond      int   `json:"disk_reads_per_second,omitempty"`
+	DiskLatencyMilliseconds int64 `json:"disk_latency_ms,omitempty"`
+	// LinkMegabitsPerSecond limits the RPC traffic of the process in each direction.
+	LinkMegabitsPerSecond int `json:"link_mbit_per_second,omitempty"`
 }
 
 // WriteSettings atomically replaces the fault file at path. A running process
@@ -72,8 +77,14 @@ func readSettings(path string) (Settings, error) {
 }
 
 func (s Settings) validateRanges() error {
-	if s.ReplyDelayMilliseconds < 0 || s.ReplyDelayMilliseconds > maxReplyDelayMilliseconds {
-		return fmt.Errorf("reply_delay_ms=%d is outside the range 0 to %d", s.ReplyDelayMilliseconds, maxReplyDelayMilliseconds)
+	if s.ReplyDelayMilliseconds < 0 || s.ReplyDelayMilliseconds > maxDelayMilliseconds {
+		return fmt.Errorf("reply_delay_ms=%d is outside the range 0 to %d", s.ReplyDelayMilliseconds, maxDelayMilliseconds)
+	}
+	if s.DiskLatencyMilliseconds < 0 || s.DiskLatencyMilliseconds > maxDelayMilliseconds {
+		return fmt.Errorf("disk_latency_ms=%d is outside the range 0 to %d", s.DiskLatencyMilliseconds, maxDelayMilliseconds)
+	}
+	if s.DiskReadsPerSecond < 0 || s.LinkMegabitsPerSecond < 0 {
+		return fmt.Errorf("disk_reads_per_second=%d and link_mbit_per_second=%d must not be negative", s.DiskReadsPerSecond, s.LinkMegabitsPerSecond)
 	}
 	if s.ClockSkewMilliseconds < -maxClockSkewMilliseconds || s.ClockSkewMilliseconds > maxClockSkewMilliseconds {
 		return fmt.Errorf("clock_skew_ms=%d exceeds the limit of %d in magnitude", s.ClockSkewMilliseconds, maxClockSkewMilliseconds)

@@ -18,6 +18,7 @@ import (
 const (
 	maxRate            = 10_000_000
 	maxConnectionCount = 1 << 16
+	maxRetryCount      = 10
 	maxThreadCount     = 256
 	maxTimelineLength  = 100_000
 	maxTimeout         = 30 * time.Minute
@@ -32,6 +33,12 @@ type Config struct {
 
 	// Rate is the open-loop rate in operations per second.
 	Rate float64
+	// Bursts raise the rate of the measured load. They are in order of time.
+	Bursts []Burst
+	// RetryCount is how often the load repeats a refused request.
+	RetryCount int
+	// RequestsPerConnection, if positive, closes each connection of the load after that many requests.
+	RequestsPerConnection int
 	// ClientCount, if positive, selects a closed loop with that many clients.
 	ClientCount int
 	// MaxConnections bounds the open loop's requests in flight.
@@ -88,6 +95,12 @@ func (c *Config) validate() error {
 		return fmt.Errorf("timeout=%s must be positive and at most %s", c.Timeout, maxTimeout)
 	case c.TimelineInterval <= 0 || max(c.Duration, c.ProbeDuration)/c.TimelineInterval > maxTimelineLength:
 		return fmt.Errorf("interval=%s must be positive and divide the run into at most %d intervals", c.TimelineInterval, maxTimelineLength)
+	case c.RetryCount < 0 || c.RetryCount > maxRetryCount:
+		return fmt.Errorf("retries=%d must be from 0 to %d", c.RetryCount, maxRetryCount)
+	case c.RequestsPerConnection < 0:
+		return fmt.Errorf("requests_per_connection=%d must not be negative", c.RequestsPerConnection)
+	case len(c.Bursts) > 0 && (c.SearchCapacity || c.ClientCount > 0):
+		return errors.New("a burst needs an open loop, and cannot be combined with a capacity search")
 	case c.SearchCapacity && c.ClientCount > 0:
 		return errors.New("a capacity search needs an open loop, so client_count must be 0")
 	case c.SearchCapacity && (c.ProbeDuration <= 0 || c.Duration <= 0):
@@ -106,5 +119,5 @@ func (c *Config) validate() error {
 			return fmt.Errorf("%s fault at=%s is not within duration=%s", scripted.Kind, scripted.At, c.Duration)
 		}
 	}
-	return c.Workload.Validate()
+	return errors.Join(validateBursts(c.Bursts, c.Duration), c.Workload.Validate())
 }

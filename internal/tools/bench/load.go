@@ -3,12 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"ecstore/internal/tools/bench/client"
 	"ecstore/internal/tools/bench/eventloop"
 	"ecstore/internal/tools/bench/history"
+	"ecstore/internal/tools/bench/workload"
 )
 
 const (
@@ -22,10 +24,14 @@ const (
 	// which would limit the load (journal/fault-runs.md).
 	minOpenLoopThreads = 4
 	standbyDelay       = 5 * time.Millisecond
+	// A retry waits for a random part of firstBackoff, which doubles with each attempt.
+	firstBackoff = 100 * time.Millisecond
 )
 
 // generateLoad sends the workload for duration and waits for every response.
-func (r *runner) generateLoad(ctx context.Context, name string, rate float64, duration time.Duration) {
+func (r *runner) generateLoad(ctx context.Context, name string, rate float64, duration time.Duration, bursts []Burst) {
+	r.limitConnectionUse(r.config.RequestsPerConnection)
+	defer r.limitConnectionUse(0)
 	start := r.log.Now()
 	label := fmt.Sprintf("%s, %.0f operations/s for %s", name, rate, duration)
 	if r.config.ClientCount > 0 {
@@ -36,8 +42,8 @@ func (r *runner) generateLoad(ctx context.Context, name string, rate float64, du
 		r.sequenceBase += r.runClosedLoop(ctx, start+duration)
 		return
 	}
-	loop := &openLoop{runner: r, ctx: ctx, start: start, interval: float64(time.Second) / rate,
-		requestCount: uint64(rate * duration.Seconds()), activeThreadCount: r.chooseThreadCount(rate)}
+	loop := &openLoop{runner: r, ctx: ctx, schedule: newSchedule(start, duration, rate, bursts)}
+	loop.activeThreadCount = r.chooseThreadCount(loop.peakRate)
 	r.runThreads(max(loop.activeThreadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
 	r.sequenceBase += loop.requestCount
 }
@@ -47,7 +53,7 @@ func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestC
 	r.runSessions(r.config.ClientCount, func(task *eventloop.Task, session *client.Session) {
 		for r.log.Now() < end && ctx.Err() == nil {
 			sequence := r.sequenceBase + nextIndex.Add(1) - 1
-			if outcome, _ := r.execute(session, r.sampler.DrawRequest(sequence), sequence, 0); outcome == history.Unreachable {
+			if outcome := r.executeWithBackoff(task, session, r.sampler.DrawRequest(sequence), sequence, 0); outcome == history.Unreachable {
 				task.Sleep(firstRetryDelay) // a failed dial may not have let the other tasks run
 			}
 		}
@@ -55,22 +61,16 @@ func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestC
 	return nextIndex.Load()
 }
 
-// openLoop sends request i at start + i × interval, whatever the responses do.
+// openLoop sends each request at its scheduled time, whatever the responses do.
 // The backlog is implicit in nextIndex, so it takes no memory. Whichever thread
 // is awake and has an idle worker takes the requests that are due.
 type openLoop struct {
 	*runner
-	ctx          context.Context
-	start        time.Duration
-	interval     float64
-	requestCount uint64
-	nextIndex    atomic.Uint64
+	ctx context.Context
+	schedule
+	nextIndex atomic.Uint64
 	// Threads from the index activeThreadCount on are on standby.
 	activeThreadCount int
-}
-
-func (l *openLoop) getScheduledTime(index uint64) time.Duration {
-	return l.start + time.Duration(float64(index)*l.interval)
 }
 
 // claimDueRequest returns the index of the next request if it is due at now.
@@ -131,8 +131,9 @@ func (l *openLoop) runThread(thread thread, threadIndex, maxWorkerCount int) {
 
 // waitForWork returns at the latest about when the next request is delay late.
 func (l *openLoop) waitForWork(loop *eventloop.Loop, delay time.Duration) {
-	untilNext := l.getScheduledTime(l.nextIndex.Load()) + delay - l.log.Now()
-	if untilNext > batchInterval || untilNext > 0 && l.interval > float64(batchInterval) {
+	index := l.nextIndex.Load()
+	untilNext := l.getScheduledTime(index) + delay - l.log.Now()
+	if untilNext > batchInterval || untilNext > 0 && l.findSegment(index).interval > float64(batchInterval) {
 		loop.WaitForEvent(untilNext)
 	} else {
 		eventloop.SleepThread(batchInterval)
@@ -151,7 +152,7 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 		worker, session := &worker{task: task, index: index}, pool.client.NewSession(task)
 		pool.all = append(pool.all, worker)
 		for !worker.stopped {
-			l.performRequest(session, worker.index)
+			l.performRequest(task, session, worker.index)
 			if !worker.stopped {
 				pool.idle = append(pool.idle, worker)
 				task.Suspend()
@@ -160,11 +161,27 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 	})
 }
 
-func (l *openLoop) performRequest(session *client.Session, index uint64) {
+func (l *openLoop) performRequest(task *eventloop.Task, session *client.Session, index uint64) {
 	sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
 	if request := l.sampler.DrawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
 		l.drop(request, scheduledTime)
 	} else {
-		_, _ = l.execute(session, request, sequence, scheduledTime) // recorded
+		l.executeWithBackoff(task, session, request, sequence, scheduledTime)
+	}
+}
+
+// executeWithBackoff records each attempt as an operation of its own, and returns the outcome of the last.
+func (r *runner) executeWithBackoff(task *eventloop.Task, session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) history.Outcome {
+	outcome, _ := r.execute(session, request, sequence, scheduledTime)
+	for retryIndex := 0; retryIndex < r.config.RetryCount && outcome.IsRefusal(); retryIndex++ {
+		task.Sleep(rand.N(firstBackoff << retryIndex))
+		outcome, _ = r.execute(session, request, sequence+uint64(retryIndex)+1, 0)
+	}
+	return outcome
+}
+
+func (r *runner) limitConnectionUse(requestCount int) {
+	for _, thread := range r.threads {
+		thread.client.RequestsPerConnection = requestCount
 	}
 }

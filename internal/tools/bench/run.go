@@ -176,7 +176,7 @@ func (r *runner) record(operation *history.Operation, scheduledTime time.Duratio
 
 func (r *runner) warmUp(ctx context.Context, rate float64) {
 	if r.config.Warmup > 0 {
-		r.generateLoad(ctx, "warmup", rate, r.config.Warmup)
+		r.generateLoad(ctx, "warmup", rate, r.config.Warmup, nil)
 	}
 }
 
@@ -195,7 +195,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 	if r.injector != nil {
 		finishFaults = r.injector.Start(ctx, &r.progress)
 	}
-	r.generateLoad(ctx, "load", rate, duration)
+	r.generateLoad(ctx, "load", rate, duration, r.config.Bursts)
 	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
 	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
 	if r.config.Cluster.System == client.SystemECStore {

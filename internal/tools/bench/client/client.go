@@ -19,6 +19,9 @@ const SystemECStore = "ecstore"
 
 // Client holds the connection pools that the sessions of one event loop share.
 type Client struct {
+	// RequestsPerConnection, if positive, closes a connection after that many requests.
+	RequestsPerConnection int
+
 	cluster   *clusterfile.Cluster
 	dataset   *workload.Dataset
 	log       *history.Log

@@ -26,7 +26,8 @@ type connection struct {
 	// stream is the socket, or a TLS connection over it.
 	stream net.Conn
 	// idleSince is on the log's clock.
-	idleSince time.Duration
+	idleSince    time.Duration
+	requestCount int
 }
 
 // writeSegments consumes the list segments.

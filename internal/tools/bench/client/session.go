@@ -78,7 +78,9 @@ func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, op
 	if err != nil {
 		operation.Outcome = classifyError(err)
 	}
-	if s.reusable && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
+	connection.requestCount++
+	isExhausted := s.client.RequestsPerConnection > 0 && connection.requestCount >= s.client.RequestsPerConnection
+	if s.reusable && !isExhausted && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
 		connection.idleSince, endpoint.idle = operation.End, append(endpoint.idle, connection)
 	} else {
 		connection.socket.Close()

@@ -75,7 +75,7 @@ func (i *Injector) runFault(loadCtx context.Context, spec Fault, t *target, rand
 // performAction runs both steps of steps, spec.Duration apart, and records their times.
 func (i *Injector) performAction(loadCtx context.Context, spec *Fault, t *target, steps action) *Event {
 	event := &Event{Kind: spec.Kind, Process: t.ID, Role: t.Role, Parameters: spec.describeParameters(),
-		Began: i.readClock(), isTolerable: spec.Kind == Skew || (spec.Kind == Lag && spec.Delay < stallDelay)}
+		Began: i.readClock(), isTolerable: spec.Kind == Skew || spec.Kind.lowersCapacity() || (spec.Kind == Lag && spec.Delay < stallDelay)}
 	i.addEvent(event)
 	err := steps.begin()
 	event.Applied = i.readClock()

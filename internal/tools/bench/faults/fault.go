@@ -28,20 +28,30 @@ const (
 	Corrupt  Kind = "corrupt"
 	DiskFull Kind = "disk-full"
 	Skew     Kind = "skew"
+	SlowDisk Kind = "slow-disk"
+	SlowLink Kind = "slow-link"
 )
 
-var kinds = []Kind{Lag, Pause, Kill, Restart, Cut, Wipe, Restore, Corrupt, DiskFull, Skew}
+// randomKinds leaves out the kinds that lower the capacity, because their refusals depend on the load.
+var (
+	randomKinds = []Kind{Lag, Pause, Kill, Restart, Cut, Wipe, Restore, Corrupt, DiskFull, Skew}
+	kinds       = slices.Concat(randomKinds, []Kind{SlowDisk, SlowLink})
+)
+
+func (k Kind) lowersCapacity() bool { return k == SlowDisk || k == SlowLink }
 
 func (k Kind) losesData() bool { return k == Wipe || k == Restore || k == Corrupt }
 
-func (k Kind) usesFaultFile() bool { return k == Lag || k == Cut || k == DiskFull || k == Skew }
+func (k Kind) usesFaultFile() bool {
+	return k == Lag || k == Cut || k == DiskFull || k == Skew || k.lowersCapacity()
+}
 
 // supportsRole reports whether the fault has an effect on a process with role.
 func (k Kind) supportsRole(role string) bool {
 	switch k {
 	case Pause, Kill, Restart:
 		return true
-	case Skew:
+	case Skew, SlowLink:
 		return role == clusterfile.RoleProxy || role == clusterfile.RoleStorage
 	default:
 		return role == clusterfile.RoleStorage
@@ -76,10 +86,15 @@ type Fault struct {
 	Direction string        // of Cut
 	Peers     []string      // of Cut; empty means all
 	ByteCount int           // of Corrupt
+
+	ReadsPerSecond    int           // of SlowDisk; 0 means unlimited
+	Latency           time.Duration // of SlowDisk
+	MegabitsPerSecond int           // of SlowLink
 }
 
 func newFault(kind Kind) Fault {
-	return Fault{Kind: kind, Delay: 200 * time.Millisecond, ClockSkew: 5 * time.Minute, Direction: directionBoth, ByteCount: 64}
+	return Fault{Kind: kind, Delay: 200 * time.Millisecond, ClockSkew: 5 * time.Minute, Direction: directionBoth, ByteCount: 64,
+		ReadsPerSecond: 640, MegabitsPerSecond: 1000}
 }
 
 // Parse parses a fault such as "at=10s,for=20s,kind=lag,servers=3,delay=200ms".
@@ -91,6 +106,7 @@ func Parse(text string) (Fault, error) {
 		"ids": fields.SetList(&parsed.IDs), "servers": fields.SetInt(&parsed.ServerCount), "racks": fields.SetInt(&parsed.RackCount),
 		"role": fields.SetString(&parsed.Role), "delay": fields.SetDuration(&parsed.Delay), "skew": fields.SetDuration(&parsed.ClockSkew),
 		"direction": fields.SetString(&parsed.Direction), "peers": fields.SetList(&parsed.Peers), "bytes": fields.SetInt(&parsed.ByteCount),
+		"reads": fields.SetInt(&parsed.ReadsPerSecond), "latency": fields.SetDuration(&parsed.Latency), "mbit": fields.SetInt(&parsed.MegabitsPerSecond),
 	})
 	if parsed.Duration == untilLoadEnds && (parsed.Kind == Restart || parsed.Kind == Wipe) {
 		parsed.Duration = 0
@@ -125,6 +141,10 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("direction=%q must be %s, %s or %s", f.Direction, directionBoth, directionInbound, directionOutbound)
 	case f.ByteCount < 1:
 		return fmt.Errorf("bytes=%d must be positive", f.ByteCount)
+	case f.ReadsPerSecond < 0 || f.Latency < 0 || f.Latency > time.Hour:
+		return fmt.Errorf("reads=%d must not be negative, and latency=%s must be from 0 to 1h", f.ReadsPerSecond, f.Latency)
+	case f.MegabitsPerSecond < 1:
+		return fmt.Errorf("mbit=%d must be positive", f.MegabitsPerSecond)
 	}
 	return nil
 }
@@ -142,6 +162,10 @@ func (f *Fault) describeParameters() string {
 		return fmt.Sprintf("skew=%s", f.ClockSkew)
 	case Corrupt:
 		return fmt.Sprintf("bytes=%d", f.ByteCount)
+	case SlowDisk:
+		return fmt.Sprintf("reads=%d latency=%s", f.ReadsPerSecond, f.Latency)
+	case SlowLink:
+		return fmt.Sprintf("mbit=%d", f.MegabitsPerSecond)
 	case Cut:
 		return fmt.Sprintf("direction=%s peers=%v", f.Direction, f.listBlockedPeers())
 	default:
@@ -164,6 +188,10 @@ func (f *Fault) buildSettings() fault.Settings {
 		settings.ReplyDelayMilliseconds = f.Delay.Milliseconds()
 	case Skew:
 		settings.ClockSkewMilliseconds = f.ClockSkew.Milliseconds()
+	case SlowDisk:
+		settings.DiskReadsPerSecond, settings.DiskLatencyMilliseconds = f.ReadsPerSecond, f.Latency.Milliseconds()
+	case SlowLink:
+		settings.LinkMegabitsPerSecond = f.MegabitsPerSecond
 	case Cut:
 		if f.Direction != directionOutbound {
 			settings.BlockInbound = f.listBlockedPeers()

@@ -123,13 +123,13 @@ func (i *Injector) prepareScript() (err error) {
 
 func (i *Injector) prepareRandomMode() error {
 	for _, name := range i.options.RandomKinds {
-		if !slices.Contains(kinds, Kind(name)) {
-			return fmt.Errorf("fault kind %q must be one of %v", name, kinds)
+		if !slices.Contains(randomKinds, Kind(name)) {
+			return fmt.Errorf("fault kind %q must be one of %v", name, randomKinds)
 		}
 		i.randomKinds = append(i.randomKinds, Kind(name))
 	}
 	if len(i.randomKinds) == 0 {
-		i.randomKinds = kinds
+		i.randomKinds = randomKinds
 	}
 	if len(i.cluster.FilterByRole(clusterfile.RoleStorage)) == 0 {
 		return errors.New("the cluster file lists no running storage server")
