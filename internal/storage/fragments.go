@@ -44,6 +44,9 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 // readFragment returns the bytes of a small fragment, and opens a large one as a stream.
 func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (data []byte, err error) {
 	s, key := e.server, e.request.Key
+	if !mayBlock && e.call.GetFaults().IsDiskSlow() {
+		return nil, engine.ErrWouldBlock
+	}
 	if fragment.Size > wire.MaxInlineFragment {
 		if !mayBlock {
 			return nil, engine.ErrWouldBlock
@@ -57,6 +60,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 	data = buffer.Get(int(fragment.Size) + len(key) + engine.ReadOverheadBytes)[:0]
 	e.buffers = append(e.buffers, data)
 	if mayBlock {
+		e.call.GetFaults().WaitForDiskRead()
 		return s.store.ReadFragment(data, key, fragment)
 	}
 	return s.store.TryReadFragment(data, key, fragment)

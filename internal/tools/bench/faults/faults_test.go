@@ -88,8 +88,8 @@ func TestEpisodesRespectLimits(t *testing.T) {
 	const episodeCount = 3000
 	cluster, seen, exceedingCount := describeCluster(t, 14), map[string]bool{}, 0
 	for seed := range uint64(episodeCount) {
-		episode := generateEpisode(cluster, kinds, rand.New(rand.NewPCG(seed, 0)))
-		require.Equal(t, episode, generateEpisode(cluster, kinds, rand.New(rand.NewPCG(seed, 0))))
+		episode := generateEpisode(cluster, randomKinds, rand.New(rand.NewPCG(seed, 0)))
+		require.Equal(t, episode, generateEpisode(cluster, randomKinds, rand.New(rand.NewPCG(seed, 0))))
 		affected, serverCount, dataLossCount := map[string]bool{}, 0, 0
 		for _, generated := range episode {
 			for _, id := range generated.IDs {
