@@ -21,8 +21,12 @@ can write, and the zero value of every field is the worst one.
 
 The first two were only argued. The second survives as the fallback of a new command that meets an old control member, with the same code.
 
-Decoding and evaluating one round of 1,000 servers and 8,192 partitions takes 19 ms, for 1.4 MB of reports
-(`go test ./internal/control/health -bench Round`, one run on a shared AMD EPYC; no network).
+One round against 1,000 servers with 8,192 partitions takes 50 to 53 ms and 1.7 MB of reports (`go test ./internal/control -run none
+-bench ProbeCluster -count 3 -cpu 4`, on a busy AMD EPYC; the servers are in the same process and send prepared reports).
+
+The first version asked only the storage servers, on the guess that a proxy's network fault would show in their backlogs. Seed 26 of
+the random test had two bad disks, two servers cut off from the proxy and no write since, and the approved stop was the fifth. Proxies
+now ping all servers for each `status` and `ok-to-stop`. Periodic reports would be as old as their period, so the request goes through etcd.
 
 ## Knowing that a voter has its fragments
 
@@ -38,7 +42,8 @@ Decoding and evaluating one round of 1,000 servers and 8,192 partitions takes 19
 The cost is that `ok-to-stop` now waits for the rebuilds of the rack that was restarted last, not only for its votes.
 
 Writes in flight are in the backlog too. An age limit would hide a write of the last seconds that has missed a server. The report
-instead notes the sequence at the request, and waits up to 1 s for all older records to leave.
+instead notes the sequence at the request, and waits up to 1 s for all older records to leave. Under 3,000 operations/s
+of the tile workload on 20 servers, 30 of 30 answers were `ok` and 20 of 20 stops were approved.
 
 ## Smaller decisions
 

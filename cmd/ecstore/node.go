@@ -41,7 +41,7 @@ func completeNodeField(getValue func(placement.Node) string) cobra.CompletionFun
 
 func newNodeListCommand() *cobra.Command {
 	return newOperatorCommand("list", "List the storage servers", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{})
+		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithProxies: true})
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 func newOKToStopCommand() *cobra.Command {
-	query := control.HealthQuery{Stop: new(health.Selection)}
+	query := control.HealthQuery{Stop: new(health.Selection), WithProxies: true}
 	command := newNodeCheckCommand("ok-to-stop", "Exit with 0 if the servers can stop now without making an object unavailable", "stop", &query, query.Stop)
 	command.Flags().IntVar(&query.MaxUnavailable, "max-unavailable", protocol.ToleratedLossCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
 	return command

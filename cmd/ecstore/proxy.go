@@ -78,6 +78,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	config.Store, config.ShouldShed = store, store.ShouldShed
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
+	p.control.ReportReachability(p.name, cluster.FindUnreachable)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
 	go multipart.RunCollector(ctx, config.Store, f.uploadExpiry, slog.Default())
 

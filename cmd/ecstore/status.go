@@ -15,7 +15,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	return newOperatorCommand("status", "Show the health of the cluster", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithControlPlane: true})
+		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithControlPlane: true, WithProxies: true})
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
@@ -18,7 +22,9 @@ type HealthQuery struct {
 	Destroy *health.Selection `json:"destroy,omitempty"`
 	// WithControlPlane adds the members, their alarms, the upgrade and the failure domains to Status.
 	WithControlPlane bool `json:"with_control_plane,omitempty"`
-	WithMembership   bool `json:"with_membership,omitempty"`
+	// WithProxies makes the proxies ping the storage servers too.
+	WithProxies    bool `json:"with_proxies,omitempty"`
+	WithMembership bool `json:"with_membership,omitempty"`
 	// WithObstacle is for commands that wait.
 	WithObstacle   bool `json:"with_obstacle,omitempty"`
 	WithPartitions bool `json:"with_partitions,omitempty"`
@@ -64,7 +70,20 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 	if status.Settings, err = o.readSettings(ctx); err != nil {
 		return nil, err
 	}
-	cluster := prober.probeCluster(ctx, m)
+	var proxies []health.ProxyReport
+	var proxyQuery errgroup.Group
+	if query.WithProxies {
+		proxyQuery.Go(func() (err error) {
+			proxies, err = o.queryProxies(ctx)
+			return err
+		})
+	}
+	probes := prober.probeServers(ctx, m)
+	// During the space alarm, which the status reports, the proxies cannot be asked.
+	if err := proxyQuery.Wait(); err != nil && (query.Stop != nil || !errors.Is(err, rpctypes.ErrNoSpace)) {
+		return nil, err
+	}
+	cluster := health.Assess(m, probes, proxies...)
 	answer.Nodes, status.Summary = cluster.Nodes, cluster.Summarize()
 	status.Health, status.Problems = status.GetState(), cluster.ListProblems(&status.Summary)
 	if status.Settings.MembershipPaused {

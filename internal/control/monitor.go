@@ -61,7 +61,7 @@ func (m *monitor) run(ctx context.Context) {
 }
 
 func (m *monitor) runRound(ctx context.Context, clusterMap *placement.Map) *observation {
-	cluster := m.prober.probeCluster(ctx, clusterMap)
+	cluster := health.Assess(clusterMap, m.prober.probeServers(ctx, clusterMap))
 	previous := cmp.Or(m.latest.Load(), &observation{cluster: new(health.Cluster)})
 	next := &observation{cluster, cluster.Summarize(), previous.liveness}
 	next.liveness.Observe(clusterMap, func(id protocol.NodeID) bool { return cluster.Nodes[id-1].IsWorking() }, time.Since(processStart))

@@ -45,8 +45,8 @@ func (p *prober) getClient(clusterID string) *rpc.Client {
 
 func (p *prober) close() { p.getClient("").Close() }
 
-// probeCluster asks all servers that are in use for their reports, at once.
-func (p *prober) probeCluster(ctx context.Context, m *placement.Map) *health.Cluster {
+// probeServers asks all servers that are in use for their reports, at once.
+func (p *prober) probeServers(ctx context.Context, m *placement.Map) []health.Probe {
 	client := p.getClient(m.ClusterID)
 	ctx, cancel := context.WithTimeout(ctx, reportReplyTimeout)
 	defer cancel()
@@ -58,7 +58,7 @@ func (p *prober) probeCluster(ctx context.Context, m *placement.Map) *health.Clu
 		}
 	}
 	pending.Wait()
-	return health.Assess(m, probes)
+	return probes
 }
 
 func fetchReport(ctx context.Context, client *rpc.Client, m *placement.Map, node *placement.Node) (*health.Report, error) {

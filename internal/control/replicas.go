@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -49,9 +50,13 @@ func (c *Client) reportCatalogRevisions() {
 		}
 	}
 	c.leaseEnd.Store(nil)
+	c.deregister(key)
+}
+
+func (c *Client) deregister(key string) {
 	ctx, cancel := context.WithTimeout(context.Background(), deregistrationTimeout)
 	defer cancel()
-	_, _ = c.commit(ctx, nil, clientv3.OpDelete(key)) // WaitForReplicas removes a key that stays.
+	_, _ = c.commit(ctx, nil, clientv3.OpDelete(key)) // waitForProxies removes a key that stays.
 }
 
 // renewLease extends the lease if key and the catalog both have revision, after it has stored that in
@@ -91,21 +96,28 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return d.waitForProxies(ctx, replicaPrefix, "a catalog change", func(entry *mvccpb.KeyValue) bool {
+		reported, _ := strconv.ParseInt(string(entry.Value), 10, 64)
+		return reported >= revision
+	})
+}
+
+// waitForProxies returns once every entry under prefix has confirmed. It deletes those that exceed replicaTimeout.
+func (d database) waitForProxies(ctx context.Context, prefix, subject string, hasConfirmed func(*mvccpb.KeyValue) bool) error {
 	deadline := time.Now().Add(replicaTimeout)
 	for interval := minReplicaPollInterval; ; interval = min(2*interval, maxReplicaPollInterval) {
-		response, err := d.readKeys(ctx, replicaPrefix, clientv3.WithPrefix())
+		response, err := d.readKeys(ctx, prefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
 		}
 		isWaiting := false
 		for _, entry := range response.Kvs {
-			reported, _ := strconv.ParseInt(string(entry.Value), 10, 64)
-			if key := string(entry.Key); reported < revision && time.Now().After(deadline) {
-				slog.Warn("a proxy did not confirm a catalog change", "reported_revision", reported, "revision", revision)
+			if key, isLate := string(entry.Key), !hasConfirmed(entry); isLate && time.Now().After(deadline) {
+				slog.Warn("a proxy did not confirm "+subject, "last_report", string(entry.Value))
 				if _, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, entry.ModRevision)}, clientv3.OpDelete(key)); err != nil {
 					return err
 				}
-			} else if reported < revision {
+			} else if isLate {
 				isWaiting = true
 			}
 		}

@@ -28,7 +28,7 @@ func TestSpaceAlarmIsReportedAndEndsByItself(t *testing.T) {
 		_, err := c.commit(ctx, nil, clientv3.OpPut(fmt.Sprint("/filler/", index), strings.Repeat("x", 1<<18)))
 		return errors.Is(err, rpctypes.ErrNoSpace)
 	})
-	answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true})
+	answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true, WithProxies: true})
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" }))
 

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
-	"slices"
+	"reflect"
 	"time"
 
-	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )
@@ -27,23 +27,62 @@ var ErrTooFewServers = errors.New("too few storage servers are reachable")
 func (c *Cluster) CheckReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(c.GetMap().Nodes), func(node placement.Node) bool { return node.State.IsLost() })
-	sample := rand.Perm(len(nodes))[:min(len(nodes), readinessSampleSize)]
-	outcomes := make(chan error, len(sample))
-	for _, index := range sample {
-		go func() {
-			_, err := c.GetNode(nodes[index].ID).Peer.Exchange(ctx, rpc.LaneInteractive, &pingMessage)
-			outcomes <- err
-		}()
-	}
+	nodes := c.listHolders()
+	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
+	nodes = nodes[:min(len(nodes), readinessSampleSize)]
 	replyCount := 0
 	var lastErr error
-	for range sample {
-		if err := <-outcomes; err != nil {
+	for _, err := range c.pingNodes(ctx, nodes) {
+		if err != nil {
 			lastErr = err
 		} else if replyCount++; replyCount == protocol.VoteQuorum {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %d of %d answered, and a request needs %d: %v", ErrTooFewServers, replyCount, len(sample), protocol.VoteQuorum, lastErr)
+	return fmt.Errorf("%w: %d of %d answered, and a request needs %d: %v", ErrTooFewServers, replyCount, len(nodes), protocol.VoteQuorum, lastErr)
+}
+
+// FindUnreachable returns the servers that do not answer a ping within the reply timeout. It returns none if
+// the process is not ready, since that gets no requests.
+func (c *Cluster) FindUnreachable(ctx context.Context) (unreachable []protocol.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, c.GetTiming().GetReplyTimeout())
+	defer cancel()
+	nodes := c.listHolders()
+	for id, err := range c.pingNodes(ctx, nodes) {
+		if err != nil {
+			unreachable = append(unreachable, id)
+		}
+	}
+	if len(nodes)-len(unreachable) < protocol.VoteQuorum {
+		return nil
+	}
+	return unreachable
+}
+
+// listHolders returns the nodes that hold a slot.
+func (c *Cluster) listHolders() (nodes []protocol.NodeID) {
+	for id, slotCount := range c.GetMap().CountSlots() {
+		if slotCount > 0 {
+			nodes = append(nodes, protocol.NodeID(id))
+		}
+	}
+	return nodes
+}
+
+// pingNodes pings all nodes at once, and yields the outcomes as they arrive.
+func (c *Cluster) pingNodes(ctx context.Context, nodes []protocol.NodeID) iter.Seq2[protocol.NodeID, error] {
+	return func(yield func(protocol.NodeID, error) bool) {
+		outcomes, finished := make([]error, len(nodes)), make(chan int, len(nodes))
+		for index, id := range nodes {
+			go func() {
+				_, outcomes[index] = c.GetNode(id).Peer.Exchange(ctx, rpc.LaneInteractive, &pingMessage)
+				finished <- index
+			}()
+		}
+		for range nodes {
+			if index := <-finished; !yield(nodes[index], outcomes[index]) {
+				return
+			}
+		}
+	}
 }

@@ -32,6 +32,9 @@ func TestServersThatRespondWithoutWorkingAreNotHealthy(t *testing.T) {
 	h.requireDegraded(health.ConditionFailing)
 	h.setFaults(fault.Settings{DiskFull: true}, formatNames(0, 3)...)
 	h.requireDegraded(health.ConditionFull)
+	h.setFaults(fault.Settings{BlockInbound: []string{"proxy-0"}}, formatNames(0, 3)...)
+	h.getStatus() // The servers report their last failed write once more.
+	h.requireDegraded(health.ConditionUnreachable)
 	h.setFaults(fault.Settings{}, formatNames(0, 3)...)
 	h.waitForState(health.StateOK)
 

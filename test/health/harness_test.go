@@ -48,9 +48,7 @@ func startHarness(t *testing.T, nodeCount int) *harness {
 	h := &harness{cluster, t, cluster.NewS3Client(0), map[string][]byte{}}
 	_, err := h.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucket)})
 	require.NoError(t, err)
-	for index := range objectCount {
-		require.NoError(t, h.putObject(fmt.Sprint(index)))
-	}
+	h.putAllObjects()
 	h.waitForState(health.StateOK)
 	return h
 }
@@ -62,6 +60,12 @@ func (h *harness) putObject(key string) error {
 		h.bodies[key] = body
 	}
 	return err
+}
+
+func (h *harness) putAllObjects() {
+	for index := range objectCount {
+		require.NoError(h.t, h.putObject(fmt.Sprint(index)))
+	}
 }
 
 // getObject fails the test on any answer other than the object or a 503.

@@ -162,9 +162,7 @@ func (r *faultRun) tryStop(count int) (isApproved bool) {
 	r.counts["approved stop"]++
 	r.Kill(names...)
 	require.Empty(r.t, r.listRefusedKeys())
-	for index := range objectCount {
-		require.NoError(r.t, r.putObject(fmt.Sprint(index)))
-	}
+	r.putAllObjects()
 	r.Restart(names...)
 	r.unaffected = slices.Concat(r.unaffected[count:], names)
 	return true

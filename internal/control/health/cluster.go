@@ -1,6 +1,8 @@
 package health
 
 import (
+	"slices"
+
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
@@ -26,6 +28,8 @@ type Partition struct {
 	Complete protocol.SlotSet
 	// Unsettled holds the slots that have keys which are not known to be complete on all slots.
 	Unsettled protocol.SlotSet
+	// Unreachable holds the slots that some proxy cannot reach.
+	Unreachable protocol.SlotSet
 	// KeyCount and UnfoundCount are the highest that a slot reported.
 	KeyCount, UnfoundCount int64
 	// rebuildCount is the sum of the backlogs of the voters that lack fragments.
@@ -33,14 +37,37 @@ type Partition struct {
 }
 
 // Assess evaluates probes, which is in the order of m.Nodes.
-func Assess(m *placement.Map, probes []Probe) *Cluster {
+func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 	c := &Cluster{Map: m, Nodes: ListNodes(m), Partitions: make([]Partition, len(m.Partitions))}
 	for index, probe := range probes {
 		if c.Nodes[index].applyProbe(probe); probe.Report != nil {
 			c.applySlots(&c.Nodes[index], probe.Report.Slots)
 		}
 	}
+	c.applyProxyReports(proxies)
 	return c
+}
+
+func (c *Cluster) applyProxyReports(proxies []ProxyReport) {
+	isUnreachable := make([]bool, len(c.Nodes)+1)
+	for _, proxy := range proxies {
+		for _, id := range proxy.Unreachable {
+			if c.Map.GetNode(id) == nil {
+				continue
+			}
+			isUnreachable[id] = true
+			if n := &c.Nodes[id-1]; slices.Index(Conditions, n.Condition) > slices.Index(Conditions, ConditionUnreachable) {
+				n.Condition, n.Error = ConditionUnreachable, "no answer to the ping of "+proxy.Name
+			}
+		}
+	}
+	for partition := range c.Partitions {
+		for slot, id := range c.Map.Partitions[partition].Nodes {
+			if isUnreachable[id] {
+				c.Partitions[partition].Unreachable.Add(protocol.Slot(slot))
+			}
+		}
+	}
 }
 
 // applySlots counts only the slots that the map gives to n, whose server may have an older or a newer map.
@@ -93,7 +120,7 @@ func (p *Partition) applySlot(slot protocol.Slot, report *SlotReport, n *Node) {
 }
 
 // GetAvailable returns the slots on which both reads and writes can rely.
-func (p *Partition) GetAvailable() protocol.SlotSet { return p.Complete & p.Writable }
+func (p *Partition) GetAvailable() protocol.SlotSet { return p.Complete & p.Writable &^ p.Unreachable }
 
 // IsDegraded reports whether an object may lack a fragment, or a write a slot.
 func (p *Partition) IsDegraded() bool {

@@ -2,7 +2,6 @@ package health
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -153,25 +152,4 @@ func FuzzDecodeReport(f *testing.F) {
 			require.Equal(t, StateUnavailable, summary.GetState())
 		}
 	})
-}
-
-// BenchmarkRound is the leader's work for one round of 1,000 servers, apart from the network.
-func BenchmarkRound(b *testing.B) {
-	m := buildTestMap(b, 1000)
-	m.Partitions = slices.Repeat(m.Partitions, 128)
-	probes := newHealthyProbes(m)
-	payloads, byteCount := make([][]byte, len(probes)), 0
-	for index, probe := range probes {
-		payloads[index] = probe.Report.AppendTo(nil)
-		byteCount += len(payloads[index])
-	}
-	for b.Loop() {
-		for index, payload := range payloads {
-			probes[index].Report, probes[index].Err = DecodeReport(payload)
-		}
-		c := Assess(m, probes)
-		require.Zero(b, c.Summarize().DegradedPartitions)
-		require.NoError(b, c.CheckStop(selectFirst(2), 2))
-	}
-	b.ReportMetric(float64(byteCount), "report-bytes")
 }

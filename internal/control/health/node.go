@@ -15,7 +15,9 @@ const (
 	// ConditionRebuilding servers vote in all their partitions, and lack fragments in some.
 	ConditionRebuilding Condition = "rebuilding"
 	ConditionCatchingUp Condition = "catching-up"
-	ConditionFull       Condition = "full"
+	// ConditionUnreachable servers answer the leader, and not some proxy.
+	ConditionUnreachable Condition = "unreachable"
+	ConditionFull        Condition = "full"
 	// ConditionFailing servers respond, and cannot write to their disks.
 	ConditionFailing Condition = "failing"
 	// ConditionUnknown servers respond, and their state could not be read.
@@ -26,7 +28,7 @@ const (
 )
 
 // Conditions lists the conditions of servers that are in use, from the worst to the best.
-var Conditions = []Condition{ConditionDown, ConditionUnknown, ConditionFailing, ConditionFull, ConditionCatchingUp, ConditionRebuilding, ConditionUp}
+var Conditions = []Condition{ConditionDown, ConditionUnknown, ConditionFailing, ConditionFull, ConditionUnreachable, ConditionCatchingUp, ConditionRebuilding, ConditionUp}
 
 // Node is a node of the map, with what its server reports.
 type Node struct {
@@ -40,7 +42,7 @@ type Node struct {
 	MapVersion    uint64 `json:"map_version"`
 	// Status is nil unless the server has reported it.
 	Status *admin.StorageStatus `json:"status"`
-	// Error explains ConditionDown, ConditionUnknown and ConditionFailing.
+	// Error explains ConditionDown, ConditionUnknown, ConditionFailing and ConditionUnreachable.
 	Error string `json:"error,omitempty"`
 
 	// lostSlots holds the reported slots that the map gives to others.

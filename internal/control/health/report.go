@@ -42,6 +42,12 @@ type SlotReport struct {
 	UnfoundCount int64
 }
 
+// ProxyReport lists the storage servers that did not answer the pings of one proxy.
+type ProxyReport struct {
+	Name        string            `json:"name"`
+	Unreachable []protocol.NodeID `json:"unreachable,omitempty"`
+}
+
 // Probe is the outcome of asking one server for its Report.
 type Probe struct {
 	// Report is nil if the server did not respond, or was not asked.

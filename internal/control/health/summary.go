@@ -102,12 +102,13 @@ type Problem struct {
 }
 
 var conditionDescriptions = map[Condition]string{
-	ConditionDown:       "servers that do not answer on their RPC addresses",
-	ConditionUnknown:    "servers of the previous release that do not answer on their admin addresses",
-	ConditionFailing:    "servers whose disks fail writes",
-	ConditionFull:       "servers whose disks are full",
-	ConditionCatchingUp: "servers that do not vote in all their partitions yet",
-	ConditionRebuilding: "servers that lack fragments",
+	ConditionDown:        "servers that do not answer on their RPC addresses",
+	ConditionUnknown:     "servers of the previous release that do not answer on their admin addresses",
+	ConditionFailing:     "servers whose disks fail writes",
+	ConditionFull:        "servers whose disks are full",
+	ConditionUnreachable: "servers that a proxy cannot reach",
+	ConditionCatchingUp:  "servers that do not vote in all their partitions yet",
+	ConditionRebuilding:  "servers that lack fragments",
 }
 
 // ListProblems explains summary, which is that of c, from the worst problem to the least.

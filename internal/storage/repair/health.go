@@ -51,9 +51,9 @@ func (r *healthReporter) Handle(call rpc.Call, _ []byte) {
 func (r *healthReporter) buildReport() *health.Report {
 	ctx, cancel := context.WithTimeout(r.ctx, control.ReportTimeout)
 	defer cancel()
+	report := &health.Report{MapVersion: r.Control.GetMap().Version, Status: new(r.GetStatus())}
 	writeErrors := make(chan error, 1)
 	r.startTask(func() { writeErrors <- r.store.CheckWrites() })
-	report := &health.Report{MapVersion: r.Control.GetMap().Version, Status: new(r.GetStatus())}
 	report.Slots = r.describeSlots()
 	var err error
 	select {
@@ -65,6 +65,9 @@ func (r *healthReporter) buildReport() *health.Report {
 		report.Status.Full = true
 	} else if err != nil {
 		report.DiskError = err.Error()
+	} else if report.Status.WritesFailing {
+		// The check writes to a file of its own, which may work while the log does not.
+		report.DiskError = "the latest write before this check failed"
 	}
 	return report
 }

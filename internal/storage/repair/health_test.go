@@ -1,0 +1,49 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
+)
+
+func TestReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObject("complete", 100)
+	c.waitForRepair()
+	c.stop(c.servers[13])
+	c.putObjects("waiting", 40)
+	server := c.servers[0]
+	reporter := newHealthReporter(server.service)
+	c.waitUntil(func(t require.TestingT) {
+		slot := reporter.buildReport().Slots[0]
+		require.False(t, slot.LacksFragments)
+		require.EqualValues(t, 40, slot.UnsettledKeyCount)
+	})
+	c.stop(c.servers[9:13]...) // No rebuild is possible now.
+	c.dropFragment(server, "complete")
+	require.True(t, reporter.buildReport().Slots[0].LacksFragments)
+}
+
+func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObject("key", 100)
+	// Repair ends the abstentions of a minority.
+	c.waitUntil(func(t require.TestingT) {
+		for _, server := range c.servers {
+			c.applyMutation(server, "key", protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaEmpty})
+		}
+		_, err := c.tryPut("key", []byte("refused"), object.PartIdentity{})
+		require.Error(t, err)
+	})
+	require.NoError(t, recovery.AcceptLoss(c.servers[0].service.getWorker(0), 2))
+	require.Equal(t, protocol.ReplicaEmpty, getState(t, c.servers[0], "key").Abstention, "an order for another epoch took effect")
+	for _, server := range c.servers {
+		require.NoError(t, recovery.AcceptLoss(server.service.getWorker(0), 1))
+	}
+	c.putObject("key", 200)
+	c.checkObjects()
+}
