@@ -45,7 +45,17 @@ func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 		}
 	}
 	c.applyProxyReports(proxies)
+	for index := range c.Partitions {
+		// Repair does not see the complete objects of a partition whose servers are down.
+		if p := &c.Partitions[index]; p.IsUnavailable() && c.countRespondingServers(&m.Partitions[index]) < protocol.DataFragmentCount {
+			p.UnfoundCount = max(p.UnfoundCount, p.KeyCount)
+		}
+	}
 	return c
+}
+
+func (c *Cluster) countRespondingServers(assignment *protocol.Assignment) int {
+	return len(slices.DeleteFunc(ListServers(assignment), func(id protocol.NodeID) bool { return c.Nodes[id-1].Condition == ConditionDown }))
 }
 
 func (c *Cluster) applyProxyReports(proxies []ProxyReport) {

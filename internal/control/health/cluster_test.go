@@ -108,6 +108,9 @@ func TestDownServerCountsAsMissingFragments(t *testing.T) {
 	_, summary := assessWithFault(buildTestMap(t, 14), 2, stopServer)
 	require.EqualValues(t, 2*64*10, summary.MissingFragments)
 	require.Equal(t, 64, summary.PartitionsBySlots[12])
+	require.Zero(t, summary.UnfoundObjects)
+	_, summary = assessWithFault(buildTestMap(t, 14), 5, stopServer)
+	require.EqualValues(t, 64*10, summary.UnfoundObjects)
 }
 
 func TestFormerHolderIsNeededUntilItIsUnlisted(t *testing.T) {
@@ -137,6 +140,14 @@ func TestDrainWithoutDestinationIsNotFinished(t *testing.T) {
 	count, obstacle := Assess(m, newHealthyProbes(m)).CountRemainingSlots()
 	require.Equal(t, 64, count)
 	require.Contains(t, obstacle, "64 slots of storage-3")
+
+	// The only spare has taken a slot of the draining server before another holder died.
+	require.NoError(t, m.AddNodes([]placement.Node{{Name: "spare", Address: "spare.invalid:1"}}))
+	slot, _ := m.Partitions[0].FindSlot(4)
+	m.Partitions[0].ChangeHolder(slot, 15)
+	m.Nodes[0].State = placement.StateDead
+	_, obstacle = Assess(m, newHealthyProbes(m)).CountRemainingSlots()
+	require.Contains(t, obstacle, "add a node")
 }
 
 func FuzzDecodeReport(f *testing.F) {

@@ -6,20 +6,24 @@ import (
 	"time"
 
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 // CountRemainingSlots returns an estimate that is 0 exactly when every slot is on its final server with its
 // fragments, and why the planner cannot get there, if it cannot. It costs more than Summarize.
 func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 	isLeaving := func(n *Node) bool { return n.State != placement.StateActive && n.Slots > 0 }
-	plannedCount, leavingCount, formerCount := c.Map.EstimateRemainingSlots(), 0, 0
+	plannedCount, leavingCount, formerCount, activeCount := c.Map.EstimateRemainingSlots(), 0, 0, 0
 	for index := range c.Nodes {
 		n := &c.Nodes[index]
 		if formerCount += n.FormerSlots; isLeaving(n) {
 			leavingCount += n.Slots
+		} else if n.State == placement.StateActive {
+			activeCount++
 		}
 	}
-	if plannedCount+formerCount == 0 && leavingCount > 0 {
+	// With too few servers a dead holder stays, and its partition never releases its former holders.
+	if (plannedCount == 0 || activeCount < protocol.SlotCount) && leavingCount > 0 {
 		obstacle = fmt.Sprintf("no active server can take the %d slots of %s: add a node", leavingCount, c.formatNames(isLeaving))
 	}
 	return max(plannedCount, leavingCount+formerCount), obstacle

@@ -119,7 +119,7 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 			problems = append(problems, Problem{code, fmt.Sprintf(format, arguments...)})
 		}
 	}
-	addIf(summary.UnfoundObjects > 0, "unfound", "%d objects have fewer than %d reachable fragments: see `ecstore object list-unreadable`",
+	addIf(summary.UnfoundObjects > 0, "unfound", "about %d objects have fewer than %d reachable fragments: see `ecstore object list-unreadable`",
 		summary.UnfoundObjects, protocol.DataFragmentCount)
 	addIf(summary.BlockedPartitions > 0, "blocked", "%d partitions have lost too many disks to recover: see `ecstore repair accept-loss`", summary.BlockedPartitions)
 	addIf(summary.UnavailablePartitions > 0, "unavailable", "%d partitions refuse writes", summary.UnavailablePartitions)
