@@ -23,7 +23,7 @@ func newStorageCommand() *cobra.Command {
 	var commitInterval time.Duration
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		if cacheSize >= minTunedCache {
-			heap.Configure(int64(cacheSize) - engine.GetOffHeapBytes(int64(cacheSize)) + storageOverhead)
+			heap.Configure(int64(cacheSize) + storageOverhead)
 		}
 		options := engine.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
 		options.MinCommitInterval = commitInterval

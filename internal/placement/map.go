@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -92,7 +90,7 @@ type Map struct {
 
 // GetPartition returns the partition of a store key.
 func (m *Map) GetPartition(key string) protocol.PartitionID {
-	return protocol.PartitionID(xxhash.Sum64String(object.GetPlacementKey(key)) % uint64(len(m.Partitions)))
+	return protocol.PartitionID(object.GetPartitionIndex(key, len(m.Partitions)))
 }
 
 // GetNode returns the node with the given id, or nil.

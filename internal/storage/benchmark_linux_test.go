@@ -65,7 +65,7 @@ func serveUntilEOF(directory string) error {
 		return err
 	}
 	const cacheBytes, overheadBytes = 256 << 20, 192 << 20
-	heap.Configure(cacheBytes - engine.GetOffHeapBytes(cacheBytes) + overheadBytes)
+	heap.Configure(cacheBytes + overheadBytes)
 	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: engine.Options{Directory: directory}})
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func Open(config Config) (*Server, error) {
 	if s.getWallTime = config.GetWallTime; s.getWallTime == nil {
 		s.getWallTime = config.Faults.Now
 	}
-	config.Store.Boot = s.boot
+	config.Store.Boot, config.Store.PartitionCount = s.boot, config.PartitionCount
 	if config.Faults != nil {
 		config.Store.InjectFault = func(operation engine.FileOperation) error { return getInjectedError(config.Faults, operation) }
 	}

@@ -7,6 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -163,6 +165,39 @@ func (u *upgrade) restartServers(binary string, first, count int) {
 	}
 }
 
+// rollBackServers requires that the release refuses the converted stores, and then starts it on empty ones.
+func (u *upgrade) rollBackServers(names ...string) {
+	u.repeatCommand(append([]string{"node", "ok-to-stop"}, names...)...)
+	u.Terminate(names...)
+	for _, name := range names {
+		server := u.GetProcess(name)
+		server.Argv[0] = u.release
+		store := filepath.Join(server.DataDirectory, "store")
+		before := readDirectoryTree(u.t, store)
+		ctx, cancel := context.WithTimeout(u.t.Context(), waitTimeout)
+		output, err := exec.CommandContext(ctx, server.Argv[0], server.Argv[1:]...).CombinedOutput()
+		cancel()
+		require.Error(u.t, err)
+		require.Contains(u.t, string(output), "unknown store format")
+		require.True(u.t, maps.Equal(before, readDirectoryTree(u.t, store)), "the release changed store=%q", store)
+		require.NoError(u.t, os.RemoveAll(store))
+	}
+	u.Restart(names...)
+}
+
+func readDirectoryTree(t *testing.T, root string) map[string]string {
+	contents := make(map[string]string)
+	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		contents[path] = string(content)
+		return err
+	}))
+	return contents
+}
+
 func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...string) {
 	u.t.Helper()
 	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
@@ -188,8 +223,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		require.Contains(t, u.RunCommand("status"), "server storage-4")
 		u.shareBucket("from-new", 0, 1)
 		u.shareBucket("from-old", 1, 0)
-		// Until the required version rises, an upgraded server can be rolled back.
-		u.restartServers(u.release, 2, 2)
+		u.rollBackServers(formatServerNames(2, 2)...)
 		u.restartServers(current, 2, 12)
 	})
 	u.runUnderLoad([]int{0, 2}, func() {

@@ -66,7 +66,11 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	}
 	e.shard.mutex.Unlock()
 
+	if mutation.Kind == protocol.MutationLand {
+		s.copyBytes += getCopyBytes(&mutation.Fragment)
+	}
 	for index := range retired {
+		s.copyBytes -= getCopyBytes(&retired[index])
 		if location := retired[index].Location; isBlobLocation(location) {
 			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)
 		} else {
@@ -78,6 +82,13 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	s.recordChange(e, before)
 	s.markEntryDirty(e, growth)
 	return true
+}
+
+func getCopyBytes(fragment *protocol.Fragment) int64 {
+	if fragment.HasCopy {
+		return fragment.Size
+	}
+	return 0
 }
 
 func (s *Store) landFragment(o *operation, location protocol.Location, size int64, now time.Duration) {

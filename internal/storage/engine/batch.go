@@ -19,6 +19,8 @@ const keyWindowBytes = 8
 type indexBatch struct {
 	data    []byte
 	records []batchRecord
+	// clearedTables lose all their keys before the records apply.
+	clearedTables []byte
 }
 
 // batchRecord is a key at offset in indexBatch.data, followed by its value.
@@ -77,6 +79,9 @@ func (b *indexBatch) buildPebbleBatch(db *pebble.DB) *pebble.Batch {
 	b.sortRecords(b.records, 0)
 	batch := db.NewBatchWithSize(headerBytes + len(b.data) + typicalRecordOverheadBytes*len(b.records))
 	// A batch without an index returns no errors.
+	for _, table := range b.clearedTables {
+		_ = batch.DeleteRange([]byte{table}, []byte{table + 1}, nil)
+	}
 	for index := range b.records {
 		if ahead := index + 3*prefetchDistance; ahead < len(b.records) {
 			r := &b.records[ahead]

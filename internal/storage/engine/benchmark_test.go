@@ -15,6 +15,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
@@ -75,7 +76,12 @@ func (d *loadDriver) getKey(index int) string {
 }
 
 func (d *loadDriver) submit(keyIndex int, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) {
-	d.noteError(d.target.Submit(d.getKey(keyIndex), protocol.PartitionID(keyIndex%loadPartitionCount), mutation, upload, completion))
+	key := d.getKey(keyIndex)
+	d.noteError(d.target.Submit(key, getLoadPartition(key), mutation, upload, completion))
+}
+
+func getLoadPartition(key string) protocol.PartitionID {
+	return protocol.PartitionID(object.GetPartitionIndex(key, loadPartitionCount))
 }
 
 func (d *loadDriver) noteError(err error) {

@@ -22,8 +22,8 @@ type bootTable struct {
 
 	mutex sync.Mutex
 	codes map[protocol.BootID]uint32
-	// indexedCount codes are in the index. Only the checkpointer uses it.
-	indexedCount int
+	// storedCount codes are in the dictionary. Only the checkpointer uses it.
+	storedCount int
 }
 
 func newBootTable() *bootTable {

@@ -3,13 +3,11 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"ecstore/internal/protocol"
 )
 
-// bulkGroupLength is the number of objects in one log group and one index batch of BulkLoad.
+// bulkGroupLength is the number of objects in one log group of BulkLoad.
 const bulkGroupLength = 20_000
 
 // BulkObject is one complete object as one server holds it.
@@ -28,11 +26,11 @@ type BulkSource struct {
 	GetObject func(index int, key string) BulkObject
 }
 
-// BulkLoad creates a store with the segments and the index that complete writes of the objects of
+// BulkLoad creates a store with the files that complete writes of the objects of
 // source would leave, for measurements at scale. It bypasses the committer and writes the index in
 // key order, which is many times faster. After a failure the directory must be deleted.
 func BulkLoad(options Options, source BulkSource) (err error) {
-	s, err := Open(options)
+	s, err := openStopped(options)
 	if err != nil {
 		return err
 	}
@@ -40,27 +38,17 @@ func BulkLoad(options Options, source BulkSource) (err error) {
 	if !s.recovery.IsNew {
 		return fmt.Errorf("%w: directory=%q already holds a store", ErrInvalid, options.Directory)
 	}
-	indexes := make(map[protocol.PartitionID][]int)
+	loader := s.newStateLoader()
 	for first := 0; first < source.Count; first += bulkGroupLength {
-		if err := s.loadGroup(&source, first, indexes); err != nil {
+		if err := s.loadGroup(&source, first, loader); err != nil {
 			return err
 		}
 	}
-	for _, partition := range slices.Sorted(maps.Keys(indexes)) {
-		var c checkpoint
-		for _, index := range indexes[partition] {
-			c.key = appendFeedKey(c.key[:0], FilterAll, partition, Sequence(index+1))
-			c.put(c.key, []byte(source.GetKey(index)))
-		}
-		if err := s.index.write(&c.indexBatch); err != nil {
-			return err
-		}
-	}
-	return nil
+	return loader.flush()
 }
 
-// loadGroup writes the fragments and key states from index first, and adds each index to its partition.
-func (s *Store) loadGroup(source *BulkSource, first int, indexes map[protocol.PartitionID][]int) error {
+// loadGroup writes the fragments and key states from index first.
+func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) error {
 	var operations []*operation
 	for index := first; index < min(first+bulkGroupLength, source.Count); index++ {
 		key := source.GetKey(index)
@@ -69,15 +57,10 @@ func (s *Store) loadGroup(source *BulkSource, first int, indexes map[protocol.Pa
 		o.record = record{kind: recordFragment, key: key, partition: object.Partition, data: object.Data}
 		o.mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
 		o.encoded, operations = o.encode(o.encoded), append(operations, o)
-		indexes[o.partition] = append(indexes[o.partition], index)
 	}
-	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
 	if err := s.appendGroup(operations); err != nil {
 		return err
 	}
-	var c checkpoint
-	s.mutex.Lock()
 	for _, o := range operations {
 		s.sequence++
 		s.addLiveRecord(o.location)
@@ -90,13 +73,13 @@ func (s *Store) loadGroup(source *BulkSource, first int, indexes map[protocol.Pa
 		summary, p := summarizeState(&state, o.partition, s.sequence), s.getPartition(o.partition)
 		s.countKey(p, &summary, 1)
 		p.lastSequence = s.sequence
-		c.key, c.value = appendStateKey(c.key[:0], getStateTable(&summary), o.key), appendKeyState(c.value[:0], s.index.boots, &state, &summary)
-		c.put(c.key, c.value)
+		if err := loader.addState(o.key, &state, summary); err != nil {
+			return err
+		}
 		s.releaseOperation(o)
 	}
-	s.mutex.Unlock()
 	if s.advancePosition(logPosition{s.log.active.id, s.log.offset}); int64(s.log.offset) >= s.options.SegmentBytes {
-		s.sealSegment()
+		s.sealSegment(&s.log)
 	}
-	return s.index.write(&c.indexBatch)
+	return nil
 }

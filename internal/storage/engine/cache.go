@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -59,8 +58,9 @@ type entry struct {
 	isReferenced bool
 
 	// Guarded by Store.mutex.
-	// indexed describes the state in the index, or in the checkpoint that is being written.
-	indexed keySummary
+	// indexed and indexedBytes describe the state in the state log, or in the checkpoint that is being written.
+	indexed      keySummary
+	indexedBytes int32
 	// generation is that of the latest change, and capturedGeneration that of indexed.
 	generation, capturedGeneration generation
 	// changeList is the partition that has the entry at changes[changeIndex], or nil.
@@ -122,84 +122,38 @@ type cacheShard struct {
 	cost  int64
 	// evictionIndex is the slot that eviction examines next.
 	evictionIndex int
-	// encoded is current for every key that is not in table, because each eviction updates it.
-	encoded encodedCache
-	buffer  []byte
+	missCount     int64
+	// readMemory and fragments are scratch space for reading a state.
+	readMemory []byte
+	fragments  [2]protocol.Fragment
 	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
 	_     [64]byte
 	table entryTable
 	_     [72]byte
 }
 
-// keyCache is not a general-purpose cache, because entries are pinned and updated in place. A change
-// decodes the state of its key into an entry. A read of an encoded state leaves it encoded.
+// keyCache holds the states that have changed since the last checkpoint, and recently used ones. It is
+// not a general-purpose cache, because entries are pinned and updated in place.
 type keyCache struct {
-	seed       maphash.Seed
-	boots      *bootTable
 	shardLimit int64
-	// memory backs the encoded caches. It is outside the Go heap, where it would raise the garbage
-	// collector's goal by its size. The next three fields locate a bucket in it without a lock.
-	memory                 []byte
-	address                uintptr
-	shardBytes, tableBytes int
-	// hasEncoded says that prefetching a bucket can be of use.
-	hasEncoded atomic.Bool
 	_          [64]byte
 	shards     [shardCount]cacheShard
 }
 
-func newKeyCache(entryBytes, encodedBytes int64, boots *bootTable) *keyCache {
-	c := &keyCache{seed: maphash.MakeSeed(), boots: boots, shardLimit: entryBytes / shardCount}
-	c.memory = mapAnonymous(int(encodedBytes))
-	c.address, c.shardBytes = uintptr(unsafe.Pointer(unsafe.SliceData(c.memory))), len(c.memory)/shardCount/bucketBytes*bucketBytes
+func newKeyCache(byteCount int64) *keyCache {
+	c := &keyCache{shardLimit: byteCount / shardCount}
 	for index := range c.shards {
 		c.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
-		c.shards[index].encoded = newEncodedCache(c.memory[index*c.shardBytes:][:c.shardBytes])
 	}
-	c.tableBytes = len(c.shards[0].encoded.buckets)
 	return c
 }
 
-// findShard also returns the hash of key.
-func (c *keyCache) findShard(key string) (*cacheShard, uint64) {
-	hash := maphash.String(c.seed, key)
-	return &c.shards[hash%shardCount], hash
-}
-
-// pin returns nil if key is not cached.
-func (c *keyCache) pin(key string) *entry {
-	shard, hash := c.findShard(key)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	e := c.findEntry(shard, hash, key, true)
-	if e != nil {
-		e.pinCount.Add(1)
-	}
-	return e
-}
-
-// findEntry returns nil if the state of key is only in the index. It requires shard.mutex.
-func (c *keyCache) findEntry(shard *cacheShard, hash uint64, key string, shouldCache bool) *entry {
-	if e := shard.table.find(hash, key); e != nil {
-		return e
-	}
-	if value := shard.encoded.get(hash, key); value != nil {
-		if state, summary, err := decodeKeyState(value, c.boots); err == nil {
-			return c.newEntry(shard, hash, key, &state, summary, shouldCache)
-		}
-	}
-	return nil
-}
-
-// newEntry requires shard.mutex.
-func (c *keyCache) newEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, summary keySummary, shouldCache bool) *entry {
-	if !shouldCache {
-		return &entry{key: key, state: *state, summary: summary}
-	}
+// addEntry copies key and the fragments of state. It requires shard.mutex.
+func (c *keyCache) addEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, stored storedState) *entry {
 	c.evict(shard)
-	e := &entry{hash: hash, shard: shard, state: *state, summary: summary, indexed: summary}
-	e.key = buffer.AliasString(append(e.inlineKey[:0], key...))
-	e.compactFragments()
+	e := &entry{hash: hash, shard: shard, summary: stored.summary, indexed: stored.summary, indexedBytes: stored.liveBytes}
+	e.key, e.state.Fragments = buffer.AliasString(append(e.inlineKey[:0], key...)), e.inlineFragments[:0]
+	copyKeyState(&e.state, state)
 	e.updateCost()
 	e.addresses.update(&e.state.State)
 	shard.table.insert(hash, e)
@@ -231,9 +185,6 @@ func (c *keyCache) evictEntries(entries []*entry) {
 		c.prefetchSlots(e.hash)
 	}
 	for _, e := range entries {
-		e.shard.prefetchEncoded(e.hash)
-	}
-	for _, e := range entries {
 		e.shard.mutex.Lock()
 		if index := e.shard.table.findIndex(e); index >= 0 && !e.isReferenced && e.pinCount.Load() == 0 {
 			c.removeEntry(index, e)
@@ -245,43 +196,16 @@ func (c *keyCache) evictEntries(entries []*entry) {
 
 // removeEntry requires shard.mutex, and that e is at slotIndex and not pinned.
 func (c *keyCache) removeEntry(slotIndex int, e *entry) {
-	shard := e.shard
-	shard.table.removeAt(slotIndex)
-	shard.cost -= e.cost
-	if e.generation == 0 && shard.encoded.get(e.hash, e.key) != nil {
-		return // The entry has not changed since it was decoded.
-	}
-	const maxBufferBytes = 4 << 10
-	value := appendKeyState(shard.buffer[:0], c.boots, &e.state, &e.summary)
-	if c.putEncoded(shard, e.hash, e.key, value); cap(value) <= maxBufferBytes {
-		shard.buffer = value
-	}
+	e.shard.table.removeAt(slotIndex)
+	e.shard.cost -= e.cost
 }
 
-// putEncoded requires shard.mutex.
-func (c *keyCache) putEncoded(shard *cacheShard, hash uint64, key string, value []byte) {
-	if !c.hasEncoded.Load() {
-		c.hasEncoded.Store(true)
-	}
-	shard.encoded.put(hash, key, value)
-}
-
-func (c *keyCache) close() {
+func (c *keyCache) getTotals() (cost, missCount int64) {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		shard.encoded = encodedCache{}
+		cost, missCount = cost+shard.cost, missCount+shard.missCount
 		shard.mutex.Unlock()
 	}
-	unmapAnonymous(c.memory)
-}
-
-func (c *keyCache) getCost() (cost int64) {
-	for index := range c.shards {
-		shard := &c.shards[index]
-		shard.mutex.Lock()
-		cost += shard.cost + int64(shard.encoded.liveBytes)
-		shard.mutex.Unlock()
-	}
-	return cost
+	return cost, missCount
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -35,6 +36,8 @@ type dirtySet struct {
 	blobs      []*blob
 	releases   map[blobID]struct{}
 	named      map[string]struct{}
+	// moveRecords holds the state records of the fragments that compaction has moved in the tables.
+	moveRecords []byte
 
 	memoryBytes, logBytes int64
 	// The thresholds are random, so that the servers of a partition do not all checkpoint at once.
@@ -51,12 +54,35 @@ func (s *Store) newDirtySet(g generation) dirtySet {
 	}
 }
 
-// checkpoint is the state of the store at one log position, on its way into the index. Key states
+// checkpoint is the state of the store at one log position, on its way to the disk. Key states
 // are copied on write: each is encoded by the checkpointer or by its next change, whichever is first.
 type checkpoint struct {
 	dirtySet
+	keyBatch
+	header checkpointRecord
+	value  []byte
+}
+
+// keyBatch collects changed keys: their states for the state log, and their order for the index.
+type keyBatch struct {
 	indexBatch
-	key, value []byte
+	states *stateBatch
+	key    []byte
+}
+
+// putEntry replaces e.indexed by the current state. An overwrite or a tag update leaves the index unchanged.
+func (b *keyBatch) putEntry(e *entry) {
+	before, after := getStateTable(&e.indexed), getStateTable(&e.summary)
+	if before != after && before != 0 {
+		b.key = appendStateKey(b.key[:0], before, e.key)
+		b.put(b.key, nil)
+	}
+	if before != after && after != 0 {
+		b.key = appendStateKey(b.key[:0], after, e.key)
+		b.set(b.key, nil)
+	}
+	b.states.putState(e)
+	e.indexed = e.summary
 }
 
 func (c *checkpoint) putCount(table byte, id, count uint64) {
@@ -103,26 +129,8 @@ func (s *Store) captureEntry(e *entry) {
 	if c == nil || e.generation != c.generation || e.capturedGeneration == c.generation {
 		return
 	}
-	before, after := &e.indexed, &e.summary
-	if table := getStateTable(before); table != 0 && table != getStateTable(after) {
-		c.key = appendStateKey(c.key[:0], table, e.key)
-		c.put(c.key, nil)
-	}
-	if after.exists() {
-		c.key, c.value = appendStateKey(c.key[:0], getStateTable(after), e.key), appendKeyState(c.value[:0], s.index.boots, &e.state, after)
-		c.put(c.key, c.value)
-	}
-	for filter := range filterCount {
-		if before.sequence != after.sequence && before.matches[filter] {
-			c.key = appendFeedKey(c.key[:0], filter, before.partition, before.sequence)
-			c.put(c.key, nil)
-		}
-		if before.sequence != after.sequence && after.matches[filter] {
-			c.key, c.value = appendFeedKey(c.key[:0], filter, after.partition, after.sequence), append(c.value[:0], e.key...)
-			c.set(c.key, c.value)
-		}
-	}
-	e.indexed, e.capturedGeneration = e.summary, c.generation
+	c.putEntry(e)
+	e.capturedGeneration = c.generation
 }
 
 func (s *Store) runCheckpointer() {
@@ -164,7 +172,7 @@ func (s *Store) waitUntilCheckpointDue() bool {
 	}
 }
 
-// writeCheckpoint makes every applied change durable in the index. One goroutine calls it at a time.
+// writeCheckpoint makes every applied change durable without the log. One goroutine calls it at a time.
 func (s *Store) writeCheckpoint() error {
 	if s.unfinished != nil {
 		if err := s.finishCheckpoint(); err != nil {
@@ -178,13 +186,17 @@ func (s *Store) writeCheckpoint() error {
 
 // beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
 func (s *Store) beginCheckpoint() {
-	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state and
-	// its feed keys take about a fifth of the cost of an entry.
-	const costPerBatchByte, recordsPerEntry = 5, 4
+	c := &checkpoint{keyBatch: keyBatch{states: &s.stateBatch}}
+	if err := c.states.copyOldestRecords(s.states); err != nil {
+		s.logFailure("cannot compact the state log", s.handleStateError(err))
+	}
+	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state
+	// takes about an eighth of the cost of an entry.
+	const costPerBatchByte = 8
 	s.mutex.Lock()
-	byteCount, recordCount := s.dirty.memoryBytes/costPerBatchByte, recordsPerEntry*len(s.dirty.entries)
+	byteCount, entryCount := int(s.dirty.memoryBytes/costPerBatchByte)+len(s.dirty.moveRecords), len(s.dirty.entries)
 	s.mutex.Unlock()
-	c := &checkpoint{indexBatch: indexBatch{make([]byte, 0, byteCount), make([]batchRecord, 0, recordCount)}}
+	c.states.data, c.states.updates = slices.Grow(c.states.data, byteCount), slices.Grow(c.states.updates, entryCount+entryCount/8)
 
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
@@ -195,8 +207,9 @@ func (s *Store) beginCheckpoint() {
 	s.checkpointScheduled.clear()
 	s.checkpointDue.clear()
 
-	header := checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence})}
-	c.put([]byte{tableCheckpoint}, header.encode())
+	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.next, s.copyBytes}
+	// The moves precede the states, because a key is not moved in the table once it has changed.
+	c.states.data = append(c.states.data, c.moveRecords...)
 	for _, p := range c.partitions {
 		c.value = appendPartition(c.value[:0], p)
 		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
@@ -218,16 +231,29 @@ func (s *Store) beginCheckpoint() {
 	}
 }
 
-// finishCheckpoint writes s.unfinished, and then lets the cache forget what the index has.
+// finishCheckpoint writes s.unfinished, and then lets the cache forget what the state log has.
 func (s *Store) finishCheckpoint() error {
 	c := s.unfinished
+	if err := s.checkDirectory(); err != nil {
+		return err
+	}
+	if err := c.states.write(); err != nil {
+		return fmt.Errorf("append to the state log: %w", err)
+	}
+	c.put([]byte{tableCheckpoint}, c.header.encode())
 	s.index.setBusy(c.isDue)
 	if err := s.index.write(&c.indexBatch); err != nil {
 		return err
 	}
+	if err := c.states.publish(); err != nil {
+		s.logFailure("cannot delete a file of the state log", err)
+	}
 	s.mutex.Lock()
 	s.durableGeneration.Store(uint64(c.generation))
 	s.unfinished = nil
+	if c.states.next.needsCompaction(0) {
+		s.scheduleCheckpoint()
+	}
 	for _, b := range c.blobs {
 		s.evictBlob(b)
 	}
@@ -239,9 +265,16 @@ func (s *Store) finishCheckpoint() error {
 			s.cache.evictEntries(chunk)
 		}
 	})
-	s.counters.indexBytes.Store(s.index.getDiskBytes())
+	s.measureIndex()
 	s.maintenanceWakeup.notify()
+	s.checkpointFinished.notify()
 	return nil
+}
+
+func (s *Store) measureIndex() {
+	_, tableBytes := s.states.measureTables()
+	s.counters.tableBytes.Store(tableBytes)
+	s.counters.indexBytes.Store(s.index.getDiskBytes() + s.states.getDiskBytes())
 }
 
 func (s *Store) captureEntries() {

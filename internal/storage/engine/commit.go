@@ -57,7 +57,7 @@ func (s *Store) runCommitter() {
 		status := s.waitForOperations()
 		if status.isEmpty {
 			s.applyMutex.Lock()
-			s.sealSegment()
+			s.sealSegment(&s.log)
 			s.applyMutex.Unlock()
 			return
 		}
@@ -67,7 +67,7 @@ func (s *Store) runCommitter() {
 		operations = s.queue.take(operations)
 		start, urgentCount := s.getUptime(), 0
 		for _, o := range operations {
-			if !o.isLazy && !o.isMove() && o.kind != 0 {
+			if !o.isLazy && o.kind != 0 {
 				urgentCount++
 			}
 		}
@@ -123,7 +123,7 @@ func (s *Store) commitGroup(operations []*operation) {
 	s.applyMutex.Lock()
 	flushers, shouldSeal := s.applyGroup(operations, err)
 	if shouldSeal || int64(s.log.offset) >= s.options.SegmentBytes {
-		s.sealSegment()
+		s.sealSegment(&s.log)
 	}
 	s.applyMutex.Unlock()
 	for _, flusher := range flushers {
@@ -145,7 +145,11 @@ func (s *Store) waitForCheckpoint() error {
 		if s.isCheckpointFailing.Load() {
 			return fmt.Errorf("%w: checkpoints are failing", ErrOverloaded)
 		}
-		time.Sleep(backlogPollDelay)
+		select {
+		case <-time.After(backlogPollDelay):
+		case <-s.committerStopped:
+			return ErrClosed
+		}
 	}
 	return nil
 }

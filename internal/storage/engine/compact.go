@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"ecstore/internal/protocol"
 )
 
 const (
@@ -25,8 +23,6 @@ const (
 	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
 	minVictimGarbageBytes = 3 * blockBytes
 	victimSampleCount     = 1024
-	// compactionBatchBytes bounds the bytes that a client's change can queue behind.
-	compactionBatchBytes = 512 << 10
 	// damagedSegmentDelay postpones a segment with unreadable live records, which only repair removes.
 	damagedSegmentDelay = 10 * time.Minute
 )
@@ -106,16 +102,20 @@ func (s *Store) requestSeal() error {
 	return batch.wait()
 }
 
-// compactSegment copies the live records of g to the end of the log, after which g is empty.
+// compactSegment copies the live records of g, after which g is empty.
 func (s *Store) compactSegment(g *segment) error {
 	s.mutex.Lock()
 	isActive := g.isActive
 	s.mutex.Unlock()
+	if g == s.compacted.active {
+		s.sealSegment(&s.compacted)
+		return nil
+	}
 	if isActive {
 		return s.requestSeal()
 	}
 	c := compaction{store: s, copiesRetired: s.disk.Load().isLow}
-	err := errors.Join(c.copyLiveRecords(g), c.batch.wait())
+	err := errors.Join(c.copyLiveRecords(g), c.flush())
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -129,107 +129,4 @@ func (s *Store) compactSegment(g *segment) error {
 		g.readableUntil = 0
 	}
 	return nil
-}
-
-type compaction struct {
-	store      *Store
-	batch      operationBatch
-	batchBytes int
-	viewBuffer ViewBuffer
-	// copiesRetired includes the records in their grace period, so that the segment need not outlast it.
-	copiesRetired bool
-}
-
-func (c *compaction) copyLiveRecords(g *segment) error {
-	// Only this goroutine frees segments, so g is still in the table.
-	if _, err := c.store.segments.pin(g.id); err != nil {
-		return err
-	}
-	defer g.unpin()
-	file, err := c.store.segments.getFile(g)
-	if err != nil {
-		return err
-	}
-	reader := groupReader{file: file, segment: g.id}
-	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
-		header, isFound, err := reader.findHeader(offset)
-		var group []byte
-		if isFound {
-			group, err = reader.read(header.start.offset, header.length)
-		}
-		if err != nil {
-			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.
-			return fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		if !isFound {
-			break
-		}
-		for location, encoded := range splitRecords(&header, group) {
-			if err := c.copyIfLive(location, encoded); err != nil {
-				return err
-			}
-		}
-		offset = header.getEnd()
-	}
-	return nil
-}
-
-func (c *compaction) hasLiveRecords(g *segment) bool {
-	c.store.mutex.Lock()
-	defer c.store.mutex.Unlock()
-	return g.liveBytes != 0
-}
-
-// copyIfLive verifies only the records that it copies, and marks the fragments of corrupt ones.
-func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
-	var r record
-	if len(encoded) <= recordHeaderBytes {
-		return nil
-	}
-	if r.kind = recordKind(encoded[recordHeaderBytes]); r.kind != recordFragment && !r.belongsToBlob() || r.decode(encoded) != nil {
-		return nil
-	}
-	isLive, err := c.isRecordLive(&r, location)
-	if !isLive {
-		return err
-	}
-	if cause := verifyChecksum(encoded, location); cause != nil {
-		state, err := c.store.GetState(r.key)
-		if index := findSameFragment(state.Fragments, &r.mutation.Fragment); index >= 0 {
-			err = c.store.MarkDamaged(r.key, &state.Fragments[index], cause)
-		}
-		return err
-	}
-	o := newOperation(len(r.key) + len(r.data))
-	o.record, o.movedFrom = r, location
-	c.batch.submit(c.store, o)
-	c.store.counters.compactedBytes.Add(int64(len(encoded)))
-	if c.batchBytes += len(encoded) + operationOverheadBytes; c.batchBytes < compactionBatchBytes {
-		return nil
-	}
-	c.batchBytes = 0
-	return c.batch.wait()
-}
-
-func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
-	s := c.store
-	if r.kind == recordFragment {
-		visit := func(state *protocol.KeyState) { isLive = findFragmentAt(state, location) >= 0 }
-		if !s.TryView(r.key, &c.viewBuffer, visit) {
-			err = s.loadEntry(r.key, false, func(e *entry) { visit(&e.state) })
-		}
-		return isLive || c.copiesRetired && s.retired.getExpiry(r.key, r.mutation.Fragment.Version, location) > s.getUptime(), err
-	}
-	b, err := s.pinBlob(r.blobID)
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	defer s.unpinBlob(b)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := b.findRecord(r)
-	return current != nil && *current == location, nil
 }

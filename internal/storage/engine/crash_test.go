@@ -3,8 +3,10 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -72,7 +74,8 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		return options
 	}
 	s, current := openStore(t, newOptions()), newModel()
-	kinds := make(map[errorfs.OpKind]int)
+	// kinds counts the operations by their kind and their file name without its number.
+	kinds := make(map[errorfs.Op]int)
 	var clock uint64
 	var compactedBytes int64
 	for stepIndex := range 200 {
@@ -92,12 +95,14 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 			s = openStore(t, newOptions())
 		}
 		for _, image := range recorder.acknowledge() {
-			kinds[image.operation.Kind]++
+			kinds[errorfs.Op{Kind: image.operation.Kind, Path: strings.TrimLeft(path.Base(image.operation.Path), "0123456789abcdef")}]++
 			requireRecovery(t, image, before, current.normalize())
 		}
 	}
 	require.NotZero(t, compactedBytes+s.GetStats().CompactedBytes, "no crash point was in a compaction")
-	require.Greater(t, kinds[errorfs.OpRename], 1, "no crash point was in the recycling of a segment")
+	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: segmentSuffix}], "no crash point was in the recycling of a segment")
+	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: temporarySnapshotFileName}], "no crash point was in a snapshot")
+	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRemove, Path: stateFileSuffix}], "no crash point was in a compaction of the state log")
 }
 
 func requireRecovery(t *testing.T, image crashImage, candidates ...*model) {
@@ -216,9 +221,10 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	s.captureEntries()
 	require.NoError(t, s.finishCheckpoint())
 
-	indexed, _, err := s.index.getKeyState("key")
+	var stored ViewBuffer
+	_, err := s.readState("key", s.states.appendCandidates(nil, s.states.hashKey("key"), "key"), &stored, new([]byte), true)
 	require.NoError(t, err)
-	require.Equal(t, newStateID(1), indexed.State.ID)
+	require.Equal(t, newStateID(1), stored.state.State.ID)
 	restarted := openStore(t, newTestOptions(cloneSynced(fileSystem)))
 	requireVersion(t, restarted, "key", 2, 200)
 	requireNoLeak(t, restarted)

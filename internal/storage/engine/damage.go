@@ -166,7 +166,7 @@ func (s *Store) findMissingSegments() (isFound bool) {
 		return false
 	}
 	for _, name := range names {
-		if id, isSegment := parseSegmentName(name); isSegment {
+		if id, isSegment := parseNumberedName(name, segmentSuffix); isSegment {
 			delete(unlisted, id)
 		}
 	}
@@ -185,6 +185,16 @@ func (s *Store) findMissingSegments() (isFound bool) {
 		}
 	}
 	return isFound
+}
+
+// sealMissingOutput keeps compaction from appending to a deleted file.
+func (s *Store) sealMissingOutput() {
+	s.mutex.Lock()
+	isMissing := s.space.missing[s.compacted.active]
+	s.mutex.Unlock()
+	if isMissing {
+		s.sealSegment(&s.compacted)
+	}
 }
 
 // noteMissingSegment requires s.mutex, as does isMissing.

@@ -80,7 +80,7 @@ func TestBitFlipIsDetected(t *testing.T) {
 	// Damage to the last group cannot be told from a torn write, so nothing depends on it.
 	require.NoError(t, putRecord(s, "last", "1"))
 	intact := cloneSynced(fileSystem)
-	paths := append(listFiles(t, intact, indexDirectoryName), listFiles(t, intact, segmentDirectoryName)...)
+	paths := slices.Concat(listFiles(t, intact, indexDirectoryName), listFiles(t, intact, stateDirectoryName), listFiles(t, intact, segmentDirectoryName))
 	outcomes := make(map[string]int)
 	for attempt := range 15 * len(paths) {
 		path := paths[attempt%len(paths)]
@@ -212,8 +212,10 @@ func TestLostIndexIsRebuiltFromSegments(t *testing.T) {
 func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := openStore(t, newManualOptions(fileSystem))
+	// The keys are long and incompressible, so that they fill most of the index.
+	formatKey := func(number uint64) string { return fmt.Sprintf("%x", generateBytes(newVersionID(number), 0, 50)) }
 	for number := range uint64(500) {
-		writeVersion(t, s, fmt.Sprint("key", number), number+1, 10)
+		writeVersion(t, s, formatKey(number), number+1, 10)
 	}
 	require.NoError(t, s.Close())
 	options, notifications := newManualOptions(fileSystem), make(chan error, 1)
@@ -229,24 +231,19 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	tables := slices.Concat(levels...)
 	require.Len(t, tables, 1)
 	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
-	var unreadableKey string
-	for number := range uint64(500) {
-		key := fmt.Sprint("key", number)
-		if state, err := s.GetState(key); err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
-			unreadableKey = key
-		} else {
-			require.Equal(t, newStateID(number+1), state.State.ID)
-		}
-	}
-	require.NotEmpty(t, unreadableKey)
-	require.ErrorIs(t, s.Apply(unreadableKey, testPartition, newDelete(1000), nil), ErrCorrupt)
+	_, err = s.listItems("", 500)
+	require.ErrorIs(t, err, ErrCorrupt)
 	require.Error(t, <-notifications)
 	_ = s.Close()
 
 	s = openStore(t, options)
 	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
-	require.NotNil(t, getState(t, s, unreadableKey).State.Marker)
+	items, err := s.listItems("", 501)
+	require.NoError(t, err)
+	require.Len(t, items, 500)
+	for number := range uint64(500) {
+		require.Equal(t, newStateID(number+1), getState(t, s, formatKey(number)).State.ID)
+	}
 }
 
 func TestScrubReportsDamagedFragments(t *testing.T) {

@@ -2,8 +2,11 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -16,11 +19,15 @@ const (
 	rebuildFileName      = "REBUILD"
 	indexDirectoryName   = "index"
 	segmentDirectoryName = "segments"
-	// damagedIndexDirectoryName holds the index that the latest rebuild has replaced.
-	damagedIndexDirectoryName = "index.damaged"
+	stateDirectoryName   = "states"
+	// damagedSuffix marks the directories that the latest rebuild has replaced.
+	damagedSuffix = ".damaged"
 )
 
-// directory is the top level of the files of a store.
+// rebuiltDirectoryNames hold what a rebuild derives again.
+var rebuiltDirectoryNames = []string{indexDirectoryName, stateDirectoryName}
+
+// directory is one directory of a store.
 type directory struct {
 	fs   vfs.FS
 	path string
@@ -42,7 +49,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	return err
 }
 
-// readFile returns the first bytes of a file, and false if it does not exist.
+// readFile returns the first MiB of a file, and false if it does not exist.
 func (d directory) readFile(name string) (content string, exists bool, err error) {
 	file, err := d.fs.Open(d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,7 +58,7 @@ func (d directory) readFile(name string) (content string, exists bool, err error
 	if err != nil {
 		return "", false, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, 256))
+	data, err := io.ReadAll(io.LimitReader(file, 1<<20))
 	return string(data), true, errors.Join(err, file.Close())
 }
 
@@ -84,22 +91,34 @@ func (d directory) requestRebuild(cause error) error {
 	if _, isRequested, err := d.readFile(rebuildFileName); isRequested || err != nil {
 		return err
 	}
-	if err := d.fs.RemoveAll(d.getPath(damagedIndexDirectoryName)); err != nil {
-		return err
+	for _, name := range rebuiltDirectoryNames {
+		if err := d.fs.RemoveAll(d.getPath(name + damagedSuffix)); err != nil {
+			return err
+		}
 	}
 	return d.writeFile(rebuildFileName, cause.Error())
 }
 
-// moveDamagedIndex renames the index, unless an interrupted rebuild has done so.
-func (d directory) moveDamagedIndex() error {
-	_, err := d.fs.Stat(d.getPath(damagedIndexDirectoryName))
+// moveDamagedDirectory renames a directory, unless an interrupted rebuild has done so.
+func (d directory) moveDamagedDirectory(name string) error {
+	_, err := d.fs.Stat(d.getPath(name + damagedSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = d.fs.Rename(d.getPath(indexDirectoryName), d.getPath(damagedIndexDirectoryName))
+		err = d.fs.Rename(d.getPath(name), d.getPath(name+damagedSuffix))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+func formatNumberedName(number uint64, suffix string) string {
+	return fmt.Sprintf("%016x%s", number, suffix)
+}
+
+func parseNumberedName(name, suffix string) (number uint64, isMatch bool) {
+	digits, hasSuffix := strings.CutSuffix(name, suffix)
+	number, err := strconv.ParseUint(digits, 16, 64)
+	return number, hasSuffix && len(digits) == 16 && err == nil
 }
 
 // injectedError marks the errors of Options.InjectFault as failures of the disk, not of its contents.

@@ -1,11 +1,13 @@
 // Package engine keeps the data of one storage server: one protocol.KeyState per key, the bytes of
 // the fragments, and small named records.
 //
-// Every change is appended to a segment log, which also is the permanent location of fragment
-// bytes. Changes are synced in groups and then applied, in log order, to a cache of key states.
-// Checkpoints write the changed states to a Pebble index, so a restart replays only the log after
-// the last checkpoint. A segment is recycled once a checkpoint has recorded that nothing refers to
-// it. docs/disk-format.md describes the files.
+// Every change is appended to a segment log, which also is the first location of fragment bytes.
+// Changes are synced in groups and then applied, in log order, to a cache of key states. A checkpoint
+// appends the changed states to the state log, where in-memory hash tables find the state of any key
+// with one read. It commits by a write to a Pebble index, which has the order of the keys, the blobs
+// and the counters. A restart replays only the segment log after the last checkpoint. A segment is
+// recycled once a checkpoint has recorded that nothing refers to it. docs/disk-format.md describes the
+// files.
 //
 // All methods are safe for concurrent use. No method retains a key, a name or a byte slice of its
 // caller.

@@ -22,7 +22,8 @@ var (
 	ErrWouldBlock = errors.New("read would block")
 	// ErrUnknownFormat means that this build cannot decode the format version, or data with a valid checksum.
 	ErrUnknownFormat = errors.New("unknown store format")
-	// ErrIndexDamaged means that the index has failed a checksum or lacks a file. Open then rebuilds it.
+	// ErrIndexDamaged means that the index or the state log has failed a checksum or lacks a file. Open
+	// then rebuilds both.
 	ErrIndexDamaged = errors.New("the index is damaged")
 	// ErrDirectoryMissing means that the directory of the open store no longer exists.
 	ErrDirectoryMissing = errors.New("the data directory is missing")

@@ -1,22 +1,21 @@
 package engine
 
 import (
+	"fmt"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// tryReadCached fills buffer if the page cache holds all of it. Every failure is left to a blocking
-// read to diagnose. A file without a descriptor is in memory.
-func tryReadCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int64) bool {
-	var count int
-	if descriptor == vfs.InvalidFd {
-		count, _ = (*file).ReadAt(buffer, offset)
-	} else {
-		count = readWithoutWaiting(descriptor, buffer, offset)
+// readCached returns the number of bytes that the page cache could supply. Every failure is left to a
+// blocking read to diagnose. A file without a descriptor is in memory.
+func readCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int64) (count int) {
+	if descriptor != vfs.InvalidFd {
+		return max(0, readWithoutWaiting(descriptor, buffer, offset))
 	}
-	return count == len(buffer)
+	count, _ = (*file).ReadAt(buffer, offset)
+	return count
 }
 
 // readWithoutWaiting returns a negative count after an error. The call cannot block, so it bypasses
@@ -24,8 +23,7 @@ func tryReadCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int
 func readWithoutWaiting(descriptor uintptr, buffer []byte, offset int64) int {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))
-	// Segment offsets fit in the low half of the offset argument on every architecture.
-	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return int(count)
 }
 
@@ -43,15 +41,11 @@ func startWriteback(file vfs.File, offset, length int64) {
 	}
 }
 
-// mapAnonymous returns zeroed memory outside the Go heap, or nil if there is none. Pages become
-// resident when they are first written.
+// mapAnonymous returns zeroed, resident memory outside the Go heap. Like make, it panics if there is none.
 func mapAnonymous(size int) []byte {
-	// Smaller mappings belong to the many small processes of a test cluster.
-	const minHugePageMappingBytes = 32 << 20
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err == nil && size >= minHugePageMappingBytes {
-		// A kernel without huge pages refuses, which costs only speed.
-		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
+	if err != nil {
+		panic(fmt.Sprintf("map byte_count=%d for a key table: %v", size, err))
 	}
 	return memory
 }

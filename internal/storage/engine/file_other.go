@@ -4,8 +4,8 @@ package engine
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// tryReadCached always fails, because only Linux has a non-blocking read of regular files.
-func tryReadCached(*vfs.File, uintptr, []byte, int64) bool { return false }
+// readCached reads nothing, because only Linux has a non-blocking read of regular files.
+func readCached(*vfs.File, uintptr, []byte, int64) int { return 0 }
 
 func disableAccessTimes(vfs.File) {}
 

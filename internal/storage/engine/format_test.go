@@ -2,7 +2,9 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,6 +110,25 @@ func FuzzIndexValue(f *testing.F) {
 			require.NoError(t, second.decode(first.encode()))
 			require.Equal(t, first, second)
 		}
+	})
+}
+
+// FuzzStateRecord gives arbitrary bodies a valid header.
+func FuzzStateRecord(f *testing.F) {
+	for kind := stateRecordPut; kind <= stateRecordPadding; kind++ {
+		f.Add((&stateRecord{kind: kind, key: "key", replaced: 7, fragment: fragmentAddress{5, 40}}).appendTo(nil, 0)[recordHeaderBytes:])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		encoded := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(recordHeaderBytes+len(body))), body...)
+		binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoli))
+		var first, second stateRecord
+		if length, err := first.decode(encoded, 0); length == 0 || err != nil {
+			return
+		}
+		canonical := first.appendTo(nil, 9)
+		length, err := second.decode(canonical, 9)
+		require.NoError(t, err)
+		require.Equal(t, canonical[:length], second.appendTo(nil, 9))
 	})
 }
 

@@ -24,7 +24,7 @@ const (
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		Directory: testDirectory, FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
-		CacheBytes: 64 << 10, SegmentBytes: 64 << 10,
+		CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * blockBytes,
 		GracePeriod: 10 * time.Millisecond, CheckpointInterval: 10 * time.Millisecond,
 	}
 }

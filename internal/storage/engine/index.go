@@ -8,18 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"ecstore/internal/base/codec"
-	"ecstore/internal/protocol"
 )
 
-// index is the Pebble database that holds the last checkpoint. After a failed write the instance
-// keeps serving reads, and the next write replaces it with a newly opened one.
+// index is the Pebble database that holds the last checkpoint, except for the key states. After a
+// failed write the instance keeps serving reads, and the next write replaces it with a newly opened one.
 type index struct {
 	fs         vfs.FS
 	directory  string
 	cacheBytes int64
-	boots      *bootTable
 	logger     *slog.Logger
 	onDamage   func(error)
 	// checkDirectory precedes each write, because Pebble would create a missing directory again.
@@ -81,21 +77,13 @@ func (x *index) close() {
 	x.replaced.Wait()
 }
 
-// write applies batch and the new boot codes atomically and durably. After an error they may or may
+// write applies batch atomically and durably. After an error it may or may
 // not be on disk, so the caller must write the same batch again before any other.
 func (x *index) write(batch *indexBatch) error {
 	if err := x.makeWritable(); err != nil {
 		return err
 	}
-	boots := x.boots.getBoots()
-	for index := x.boots.indexedCount; index < len(boots); index++ {
-		batch.put(formatNumericKey(tableBootCode, uint64(index+1)), codec.AppendUint64(nil, uint64(boots[index])))
-	}
-	if err := x.current.write(batch); err != nil {
-		return err
-	}
-	x.boots.indexedCount = len(boots)
-	return nil
+	return x.current.write(batch)
 }
 
 // setBusy is indexInstance.setBusy.
@@ -121,24 +109,6 @@ func (x *index) get(key []byte, decode func(value []byte) error) (isFound bool, 
 		err = errors.Join(decode(value), closer.Close())
 	}
 	return err == nil, instance.classifyError(err)
-}
-
-// getKeyState returns the zero state for an absent key.
-func (x *index) getKeyState(key string) (state protocol.KeyState, summary keySummary, err error) {
-	indexKey := appendStateKey(make([]byte, 0, 1+len(key)), tableListable, key)
-	decode := func(value []byte) (err error) {
-		state, summary, err = decodeKeyState(value, x.boots)
-		return err
-	}
-	isFound, err := x.get(indexKey, decode)
-	if !isFound && err == nil {
-		indexKey[0] = tableUnlisted
-		_, err = x.get(indexKey, decode)
-	}
-	if err != nil {
-		err = fmt.Errorf("read key=%q from the index: %w", key, err)
-	}
-	return state, summary, err
 }
 
 // getBlob returns a blob without references if there is none.

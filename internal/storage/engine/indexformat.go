@@ -13,11 +13,9 @@ import (
 const (
 	tableBlob       = 'b'
 	tableCheckpoint = 'c'
-	tableBootCode   = 'd'
-	tableFeed       = 'f'
-	// A key state is in one of two tables, so that a listing does not step over tombstones.
-	tableListable  = 'k'
-	tableUnlisted  = 'u'
+	// A key is in one of two tables, without a value, so that a listing does not step over tombstones.
+	tableListable  = 'l'
+	tableUnlisted  = 'm'
 	tableNamed     = 'n'
 	tablePartition = 'p'
 	tableRelease   = 'r'
@@ -40,11 +38,6 @@ func getStateTable(summary *keySummary) byte {
 
 func appendStateKey(buffer []byte, table byte, key string) []byte {
 	return append(append(buffer, table), key...)
-}
-
-func appendFeedKey(buffer []byte, filter Filter, partition protocol.PartitionID, sequence Sequence) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, tableFeed, byte(filter)), uint32(partition))
-	return binary.BigEndian.AppendUint64(buffer, uint64(sequence))
 }
 
 func formatNumericKey(table byte, id uint64) []byte {
@@ -114,6 +107,9 @@ type checkpointRecord struct {
 	position appliedPosition
 	// boots has the last checkpointed sequence of each boot, ending with the boot that wrote the record.
 	boots []Position
+	// states is nil in an index that convertIndex has yet to convert.
+	states    *stateLogRange
+	copyBytes int64
 }
 
 func (c *checkpointRecord) encode() []byte {
@@ -121,6 +117,11 @@ func (c *checkpointRecord) encode() []byte {
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, c.position.isSealed), uint64(len(c.boots)))
 	for _, end := range c.boots {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, uint64(end.Boot)), uint64(end.Sequence))
+	}
+	if c.states != nil {
+		for _, value := range []int64{c.states.start, c.states.end, c.states.liveBytes, c.copyBytes} {
+			buffer = codec.AppendUvarint(buffer, uint64(value))
+		}
 	}
 	return buffer
 }
@@ -133,6 +134,9 @@ func (c *checkpointRecord) decode(value []byte) error {
 	}
 	for index := range c.boots {
 		c.boots[index] = Position{protocol.BootID(reader.ReadUint64()), Sequence(reader.ReadUvarint())}
+	}
+	if reader.Len() != 0 {
+		c.states, c.copyBytes = &stateLogRange{reader.ReadSize(), reader.ReadSize(), reader.ReadSize()}, reader.ReadSize()
 	}
 	return finishDecoding(&reader, "checkpoint record")
 }

@@ -15,8 +15,6 @@ type KeyIterator struct {
 	tables []*indexIterator
 	// unindexed holds the keys that the snapshot may lack or have in another table.
 	unindexed *btree.BTreeG[string]
-	// durable is the durable generation when the snapshot was taken.
-	durable generation
 	// lowerBound is the least key that Next may return.
 	lowerBound string
 	err        error
@@ -36,7 +34,7 @@ func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
 	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1}
 	s.mutex.Lock()
-	i.unindexed, i.durable = s.unindexed.Clone(), s.getDurableGeneration()
+	i.unindexed = s.unindexed.Clone()
 	for _, table := range tables {
 		var iterator *indexIterator
 		if iterator, i.err = s.index.newIterator([]byte{table}, []byte{table + 1}); i.err != nil {
@@ -71,11 +69,11 @@ func (i *KeyIterator) Seek(start string) {
 // Next returns the next key, or false at the end or after an error, which Close returns.
 func (i *KeyIterator) Next() (Item, bool) {
 	for i.err == nil {
-		key, source, isFound := i.findLeastKey()
+		key, isFound := i.findLeastKey()
 		if !isFound || i.err != nil {
 			break
 		}
-		item, summary, err := i.readCurrent(key, source)
+		item, summary, err := i.store.readItem(key)
 		i.lowerBound, i.err = key+"\x00", err
 		for _, iterator := range i.tables {
 			if iterator.Valid() && string(iterator.Key()[1:]) == key {
@@ -89,8 +87,7 @@ func (i *KeyIterator) Next() (Item, bool) {
 	return Item{}, false
 }
 
-// findLeastKey also returns the table iterator that is at the key, if there is one.
-func (i *KeyIterator) findLeastKey() (key string, source *indexIterator, isFound bool) {
+func (i *KeyIterator) findLeastKey() (key string, isFound bool) {
 	i.unindexed.AscendGreaterOrEqual(i.lowerBound, func(first string) bool {
 		key, isFound = first, true
 		return false
@@ -98,24 +95,11 @@ func (i *KeyIterator) findLeastKey() (key string, source *indexIterator, isFound
 	for _, iterator := range i.tables {
 		if !iterator.Valid() {
 			i.err = errors.Join(i.err, iterator.getError())
-		} else if !isFound || string(iterator.Key()[1:]) <= key {
-			key, source, isFound = string(iterator.Key()[1:]), iterator, true
+		} else if !isFound || string(iterator.Key()[1:]) < key {
+			key, isFound = string(iterator.Key()[1:]), true
 		}
 	}
-	return key, source, isFound
-}
-
-// readCurrent uses the value of the snapshot if it is current, by the argument of loadEntry.
-func (i *KeyIterator) readCurrent(key string, source *indexIterator) (Item, keySummary, error) {
-	shard, hash := i.store.cache.findShard(key)
-	shard.mutex.Lock()
-	isCurrent := source != nil && shard.table.find(hash, key) == nil && i.durable == i.store.getDurableGeneration()
-	shard.mutex.Unlock()
-	if !isCurrent {
-		return i.store.readItem(key)
-	}
-	state, summary, err := decodeKeyState(source.Value(), i.store.index.boots)
-	return Item{key, summary.partition, summary.sequence, state}, summary, source.instance.classifyError(err)
+	return key, isFound
 }
 
 // Close releases the iterator, and returns the error that ended the iteration, if any.

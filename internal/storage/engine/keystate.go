@@ -23,7 +23,10 @@ const (
 // ignores it, because it uses no uptime of an earlier boot.
 const damagedUptimeFlag = 1 << 62
 
-// appendKeyState appends the encoding that the index and the encoded cache share. The strings come
+// copyIndexFlag is set in the index of a fragment with HasCopy.
+const copyIndexFlag = 1 << 7
+
+// appendKeyState appends the value of a state record. The strings come
 // last, so that a decoder copies them in one piece.
 func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, summary *keySummary) []byte {
 	id, marker, attributes := &state.State.ID, state.State.Marker, ""
@@ -48,7 +51,7 @@ func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, s
 		if fragment.IsDamaged {
 			uptime |= damagedUptimeFlag
 		}
-		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)), uptime)
+		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)|packFlag(fragment.HasCopy, copyIndexFlag)), uptime)
 		buffer = appendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
 	}
 	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
@@ -74,7 +77,7 @@ func appendLiveMarker(buffer []byte, boots *bootTable, marker *protocol.Marker) 
 	return buffer
 }
 
-// ViewBuffer is the memory for a key state that is cached only in its encoding. The marker and the
+// ViewBuffer is the memory for a key state that is read from the state log. The marker and the
 // strings of such a state are valid until the buffer is used again. The zero value is ready for use.
 type ViewBuffer struct {
 	state  protocol.KeyState
@@ -147,7 +150,11 @@ func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version pr
 	if isOtherVersion {
 		version.ID, version.Timestamp = reader.ReadVersionID(), reader.ReadDataTimestamp()
 	}
-	fragment.Version, fragment.Timestamp, fragment.Index = version.ID, version.Timestamp, reader.ReadSlot()
+	index := reader.ReadUint8()
+	if fragment.Index, fragment.HasCopy = protocol.Slot(index&^copyIndexFlag), index&copyIndexFlag != 0; fragment.Index >= protocol.SlotCount {
+		reader.Fail("fragment_index=%d is not a slot", fragment.Index)
+	}
+	fragment.Version, fragment.Timestamp = version.ID, version.Timestamp
 	uptime := reader.ReadUvarint()
 	fragment.Landed, fragment.IsDamaged = protocol.Instant{Boot: boot, Uptime: time.Duration(uptime &^ damagedUptimeFlag)}, uptime&damagedUptimeFlag != 0
 	fragment.Size, fragment.Location = reader.ReadSize(), readLocation(reader)

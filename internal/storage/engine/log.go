@@ -12,30 +12,34 @@ import (
 
 const writebackChunkBytes = 512 << 10
 
-// logWriter is the append side of the log. Only the committer uses it.
+// logWriter appends groups to segments. Each has one goroutine.
 type logWriter struct {
 	// active is nil until the next group needs a segment. A segment is never appended to after a
 	// restart or a failed write, so nothing valid can follow a torn group.
 	active *segment
 	file   vfs.File
 	offset uint32
-	// previous is where the log ended when active was begun.
+	// previous is where the log ended when active was begun, or noPredecessor.
 	previous logPosition
-	// lastCounter is the upper half of the highest segment ID so far.
-	lastCounter uint64
-	buffer      []byte
+	buffer   []byte
 }
 
 // appendGroup writes and syncs the records of operations, and sets their locations.
 func (s *Store) appendGroup(operations []*operation) error {
-	w := &s.log
-	if w.active == nil {
-		if err := s.beginSegment(); err != nil {
-			return fmt.Errorf("begin a segment: %w", err)
-		}
+	if err := s.ensureSegment(&s.log); err != nil {
+		return err
 	}
-	group := w.buildGroup(operations)
-	err := w.writeAndSync(group)
+	group := s.log.buildGroup(operations)
+	if err := s.writeToSegment(&s.log, group); err != nil {
+		return err
+	}
+	s.counters.commitBytes.Add(int64(len(group)))
+	return nil
+}
+
+// writeToSegment writes and syncs a result of finishGroup.
+func (s *Store) writeToSegment(w *logWriter, group []byte) error {
+	err := writeAndSync(w.file, group, int64(w.offset))
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(group)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -47,51 +51,71 @@ func (s *Store) appendGroup(operations []*operation) error {
 		// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
 		// header keeps a restart from reporting it as durable.
 		_, _ = w.file.WriteAt(make([]byte, groupHeaderBytes), int64(w.offset))
-		s.sealFailedSegment()
+		s.sealFailedSegment(w)
 		return err
 	}
 	s.spareBytes.Add(-int64(len(group)))
 	w.offset += uint32(len(group))
-	s.counters.commitBytes.Add(int64(len(group)))
 	return nil
 }
 
-// writeAndSync starts the writeback of each chunk of a large group while it copies the next one.
-func (w *logWriter) writeAndSync(group []byte) error {
-	for offset := int64(w.offset); ; offset += writebackChunkBytes {
-		chunk := group[:min(len(group), writebackChunkBytes)]
-		if _, err := w.file.WriteAt(chunk, offset); err != nil {
+// writeAndSync starts the writeback of each chunk of data while it copies the next one.
+func writeAndSync(file vfs.File, data []byte, offset int64) error {
+	for ; ; offset += writebackChunkBytes {
+		chunk := data[:min(len(data), writebackChunkBytes)]
+		if _, err := file.WriteAt(chunk, offset); err != nil {
 			return err
 		}
-		if group = group[len(chunk):]; len(group) == 0 {
-			return w.file.SyncData()
+		if data = data[len(chunk):]; len(data) == 0 {
+			return file.SyncData()
 		}
-		startWriteback(w.file, offset, writebackChunkBytes)
+		startWriteback(file, offset, writebackChunkBytes)
 	}
 }
 
 func (w *logWriter) buildGroup(operations []*operation) []byte {
-	group := append(w.buffer[:0], make([]byte, groupHeaderBytes)...)
+	group := w.beginGroup()
 	for _, o := range operations {
-		if !o.needsRecord() {
-			continue
+		if o.needsRecord() {
+			group, o.location = w.appendRecord(group, o.encoded)
 		}
-		start := len(group)
-		group = append(group, o.encoded...)
-		o.location = protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(o.encoded))}
-		bindChecksum(group[start:], o.location)
 	}
+	return w.finishGroup(group)
+}
+
+func (w *logWriter) beginGroup() []byte {
+	return append(w.buffer[:0], make([]byte, groupHeaderBytes)...)
+}
+
+// appendRecord binds the checksum of the record to the location that it returns.
+func (w *logWriter) appendRecord(group, encoded []byte) ([]byte, protocol.Location) {
+	start := len(group)
+	group = append(group, encoded...)
+	location := protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(encoded))}
+	bindChecksum(group[start:], location)
+	return group, location
+}
+
+func (w *logWriter) finishGroup(group []byte) []byte {
 	header := groupHeader{logPosition{w.active.id, w.offset}, uint32(len(group)), w.previous}
 	header.encode(group)
 	w.buffer = append(group, make([]byte, alignToBlock(header.length)-header.length)...)
 	return w.buffer
 }
 
+func (s *Store) ensureSegment(w *logWriter) error {
+	if w.active != nil {
+		return nil
+	}
+	if err := s.beginSegment(w); err != nil {
+		return fmt.Errorf("begin a segment: %w", err)
+	}
+	return nil
+}
+
 // beginSegment prefers a free file, because overwriting allocated blocks needs no journal commit.
-func (s *Store) beginSegment() error {
-	w := &s.log
-	w.lastCounter++
-	g := &segment{id: w.lastCounter<<32 | uint64(rand.Uint32()), isActive: true}
+func (s *Store) beginSegment(w *logWriter) error {
+	g := &segment{id: uint64(s.lastSegmentCounter.Add(1))<<32 | uint64(rand.Uint32()), isActive: true}
 	path := s.segments.getPath(g.id)
 	if free, isFound := s.takeFreeFile(); isFound {
 		if s.fs.Rename(s.segments.getPath(free.id), path) == nil {
@@ -118,19 +142,22 @@ func (s *Store) beginSegment() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.registerSegment(g)
-	w.active, w.offset, w.previous = g, 0, s.applied.logPosition
+	if w.active, w.offset = g, 0; w == &s.log {
+		w.previous = s.applied.logPosition
+	}
 	return nil
 }
 
 // sealSegment ends the active segment, all of whose synced groups must have been applied.
-func (s *Store) sealSegment() {
-	w := &s.log
+func (s *Store) sealSegment(w *logWriter) {
 	if w.active == nil {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w.active.isActive, s.applied.isSealed = false, true
+	if w.active.isActive = false; w == &s.log {
+		s.applied.isSealed = true
+	}
 	// The segment can be freed only after a checkpoint whose position is past it.
 	s.adjustLiveBytes(w.active, 0)
 	w.active.unpin()
@@ -139,11 +166,11 @@ func (s *Store) sealSegment() {
 
 // sealFailedSegment also deletes the active segment if it has no synced group, because no checkpoint
 // or later segment can refer to it. A failing disk would otherwise gain a file per group.
-func (s *Store) sealFailedSegment() {
-	g := s.log.active
-	s.sealSegment()
+func (s *Store) sealFailedSegment(w *logWriter) {
+	g := w.active
+	s.sealSegment(w)
 	s.mutex.Lock()
-	isUnused := s.log.offset == 0 && s.segments.byID[g.id] == g && s.tryUnregisterSegment(g)
+	isUnused := w.offset == 0 && s.segments.byID[g.id] == g && s.tryUnregisterSegment(g)
 	s.mutex.Unlock()
 	if isUnused {
 		s.deleteSegmentFile(g.id)

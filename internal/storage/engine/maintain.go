@@ -75,11 +75,11 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 		return false, false
 	}
 	hasRetired, hasUploads, hasReleases := s.retired.expire(now), s.uploads.expire(now), s.releaseBlobs(now)
+	s.sealMissingOutput()
 	s.freeEmptySegments(now)
 
 	// Under load, free files and some garbage are kept, because both make writes cheaper.
-	writtenBytes := s.counters.commitBytes.Load() - s.counters.compactedBytes.Load()
-	isIdle := s.activity.isIdle(now, writtenBytes, s.options.CheckpointInterval)
+	isIdle := s.activity.isIdle(now, s.counters.commitBytes.Load(), s.options.CheckpointInterval)
 	if isIdle || s.disk.Load().isLow || s.isCheckpointFailing.Load() {
 		s.index.setBusy(false)
 		s.deleteFreeFiles(now)

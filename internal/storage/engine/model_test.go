@@ -231,7 +231,10 @@ func requireNoLeak(t testing.TB, s *Store) {
 		return s.space.liveBytes == 0 && s.space.fileBytes <= s.options.SegmentBytes && len(s.space.free) == 0 &&
 			len(s.blobs) == 0 && len(s.releases) == 0 && s.unindexed.Len() == 0 && !s.dirty.isScheduled && s.unfinished == nil
 	})
-	for _, table := range []byte{tableBlob, tableFeed, tableListable, tableUnlisted, tableRelease, tableSegment} {
+	tableKeyCount, _ := s.states.measureTables()
+	require.Zero(t, tableKeyCount)
+	require.Zero(t, s.states.getCommitted().liveBytes)
+	for _, table := range []byte{tableBlob, tableListable, tableUnlisted, tableRelease, tableSegment} {
 		require.NoError(t, s.index.visitTable(table, func(key, _ []byte) error { return fmt.Errorf("table=%c still has key=%q", table, key) }))
 	}
 }

@@ -25,6 +25,15 @@ type Recovery struct {
 // Open opens or creates the store in options.Directory. Damage is not an error: see GetRecovery.
 // With ErrUnknownFormat, the segments and the index are unchanged.
 func Open(options Options) (*Store, error) {
+	s, err := openStopped(options)
+	if err == nil {
+		s.start()
+	}
+	return s, err
+}
+
+// openStopped is Open without the background goroutines.
+func openStopped(options Options) (*Store, error) {
 	options.setDefaults()
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -51,7 +60,6 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.path, err), lock.Close())
 	}
 	s.lock = lock
-	s.start()
 	return s, nil
 }
 
@@ -97,17 +105,19 @@ func isDiskFailure(err error) bool {
 }
 
 func (s *Store) prepareDirectories() error {
-	if s.isRebuilding {
-		if err := s.root.moveDamagedIndex(); err != nil {
-			return err
+	for _, name := range rebuiltDirectoryNames {
+		if s.isRebuilding {
+			if err := s.root.moveDamagedDirectory(name); err != nil {
+				return err
+			}
+		}
+		if s.recovery.IsNew || s.isRebuilding {
+			if err := s.fs.RemoveAll(s.root.getPath(name)); err != nil {
+				return err
+			}
 		}
 	}
-	if s.recovery.IsNew || s.isRebuilding {
-		if err := s.fs.RemoveAll(s.index.directory); err != nil {
-			return err
-		}
-	}
-	for _, path := range []string{s.index.directory, s.segments.directory} {
+	for _, path := range []string{s.index.directory, s.states.log.path, s.segments.directory} {
 		if err := createDirectory(s.fs, path); err != nil {
 			return err
 		}
@@ -127,12 +137,23 @@ func (s *Store) loadState() error {
 	case err != nil:
 		return err
 	case isFound:
-		s.applied, s.sequence = header.position, header.boots[len(header.boots)-1].Sequence
+		s.applied, s.sequence, s.copyBytes = header.position, header.boots[len(header.boots)-1].Sequence, header.copyBytes
 		s.earlierBoots = header.boots[max(0, len(header.boots)-maxBootCount):]
 	case !s.recovery.IsNew && !s.isRebuilding:
 		return errors.New("it has no checkpoint record")
 	}
 	if err := errors.Join(s.loadSegments(), s.loadTables()); err != nil {
+		return err
+	}
+	switch {
+	case s.isRebuilding:
+		err = s.salvageMarkers()
+	case header.states != nil:
+		err = s.states.load(*header.states, s.keyCounts[FilterAll])
+	case isFound:
+		err = s.convertIndex(&header)
+	}
+	if err != nil {
 		return err
 	}
 	return s.replayLog()
@@ -147,9 +168,8 @@ func (s *Store) loadSegments() error {
 	if err != nil {
 		return err
 	}
-	s.log.lastCounter = s.applied.segment >> 32
 	for _, name := range names {
-		id, isSegment := parseSegmentName(name)
+		id, isSegment := parseNumberedName(name, segmentSuffix)
 		if !isSegment {
 			continue
 		}
@@ -165,7 +185,6 @@ func (s *Store) loadSegments() error {
 		} else if g.fileBytes < g.liveBytes {
 			s.noteMissingSegment(g)
 		}
-		s.log.lastCounter = max(s.log.lastCounter, id>>32)
 		delete(liveBytes, id)
 	}
 	for id, byteCount := range liveBytes {
@@ -173,17 +192,16 @@ func (s *Store) loadSegments() error {
 		s.registerSegment(g)
 		s.noteMissingSegment(g)
 	}
+	lastID := s.applied.segment
+	for id := range s.segments.byID {
+		lastID = max(lastID, id)
+	}
+	s.lastSegmentCounter.Store(getCounter(lastID))
 	return nil
 }
 
 func (s *Store) loadTables() error {
 	return errors.Join(
-		s.visitNumericTable(tableBootCode, func(code uint64, value *diskformat.Reader) {
-			boots := s.index.boots
-			if boots.indexedCount++; uint64(boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
-				value.Fail("boot_code=%d is out of sequence", code)
-			}
-		}),
 		s.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)
@@ -215,6 +233,9 @@ func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *diskf
 // finishRecovery makes the creation of the store, or the loss of its named records, durable before
 // anybody can act on it. Otherwise the first checkpoint is left to the background.
 func (s *Store) finishRecovery() error {
+	if err := s.states.removeUnusedFiles(); err != nil {
+		return err
+	}
 	if s.recovery.Damage != nil {
 		for name := range s.named {
 			s.setNamedRecord(name, nil)
@@ -229,14 +250,20 @@ func (s *Store) finishRecovery() error {
 	if err := s.writeCheckpoint(); err != nil {
 		return err
 	}
+	if s.recovery.IsNew {
+		if err := s.RaiseFormat(s.options.InitialFormat); err != nil {
+			return err
+		}
+	}
 	if s.isRebuilding {
+		// The rebuild of an unconverted store has converted it.
+		if err := s.root.writeFormat(s.GetFormat()); err != nil {
+			return err
+		}
 		if err := s.root.removeFile(rebuildFileName); err != nil {
 			return err
 		}
 		s.isRebuilding = false
-	}
-	if s.recovery.IsNew {
-		return s.RaiseFormat(s.options.InitialFormat)
 	}
 	return nil
 }

@@ -49,7 +49,11 @@ type Options struct {
 	Boot protocol.BootID
 	// InitialFormat is the format of a store that Open creates. Default: format.Latest.
 	InitialFormat format.Version
-	// CacheBytes bounds the memory of cached key states and index blocks. Default: 256 MiB.
+	// PartitionCount is that of the cluster. With any other value, ScanPartition also reads the keys of
+	// other partitions. Default: 1.
+	PartitionCount int
+	// CacheBytes bounds the memory of cached key states, checkpoints and index blocks. The key tables
+	// take about 36 bytes per key in addition. Default: 256 MiB.
 	CacheBytes int64
 	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Open limits it
 	// to 1/256 of the file system. Default: 32 MiB.
@@ -77,6 +81,9 @@ type Options struct {
 	OnFailure func(error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// snapshotLogBytes of the state log make a snapshot of the tables due.
+	snapshotLogBytes int64
 }
 
 func (o *Options) setDefaults() {
@@ -85,6 +92,8 @@ func (o *Options) setDefaults() {
 	}
 	o.Boot = cmp.Or(o.Boot, protocol.BootID(rand.Uint64()|1))
 	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)
+	o.PartitionCount = max(o.PartitionCount, 1)
+	o.snapshotLogBytes = cmp.Or(o.snapshotLogBytes, 512<<20)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())

@@ -49,13 +49,13 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 	var entries [MaxPrefetchCount]*entry
 	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
 		for index, hint := range chunk {
-			_, hashes[index] = s.cache.findShard(hint.Key)
+			hashes[index] = s.states.hashKey(hint.Key)
 			s.cache.prefetchSlots(hashes[index])
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			shard := &s.cache.shards[hash%shardCount]
 			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
-				shard.prefetchEncoded(hash)
+				s.states.findTable(chunk[index].Key).prefetchEntry(getFingerprint(hash))
 			} else if chunk[index].IsChange {
 				prefetch.OwnValue(entries[index])
 			} else {
@@ -76,16 +76,6 @@ func (c *keyCache) prefetchSlots(hash uint64) {
 	slots := c.shards[shardIndex].table.getSlots()
 	prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
 	prefetch.OwnValue(&c.shards[shardIndex].mutex)
-	if c.hasEncoded.Load() {
-		prefetch.LoadRange(c.address+uintptr(shardIndex*c.shardBytes+getBucketOffset(hash, c.tableBytes)), 1)
-	}
-}
-
-func (shard *cacheShard) prefetchEncoded(hash uint64) {
-	if shard.mutex.TryLock() {
-		shard.encoded.prefetchRecord(hash)
-		shard.mutex.Unlock()
-	}
 }
 
 func (a *stateAddresses) prefetchState(needsValues bool) {

@@ -22,7 +22,7 @@ func (s *Store) prepareOperations(operations []*operation) {
 	var misses []*operation
 	for _, o := range operations {
 		if o.entry == nil && o.hasKeyState() {
-			o.entry = s.cache.pin(o.key)
+			o.entry = s.tryPinEntry(o.key)
 		}
 		if (o.entry == nil && o.hasKeyState()) || o.belongsToBlob() {
 			misses = append(misses, o)

@@ -59,14 +59,19 @@ func newOperation(payloadBytes int) *operation {
 	return o
 }
 
-// releaseOperation unpins what o holds, and returns it to its pool.
-func (s *Store) releaseOperation(o *operation) {
+func (s *Store) unpinDependencies(o *operation) {
 	if o.entry != nil {
 		o.entry.unpin()
 	}
 	for _, b := range o.blobs {
 		s.unpinBlob(b)
 	}
+	o.entry, o.blobs = nil, nil
+}
+
+// releaseOperation unpins what o holds, and returns it to its pool.
+func (s *Store) releaseOperation(o *operation) {
+	s.unpinDependencies(o)
 	*o = operation{encoded: o.encoded[:0], sizeClass: o.sizeClass}
 	operationPools[o.sizeClass].Put(o)
 }

@@ -98,7 +98,7 @@ func (s *Store) readRecord(r *record, buffer []byte, g *segment, location protoc
 		if err := s.readSegment(g, buffer, int64(location.Offset)); err != nil {
 			return err
 		}
-	} else if file := g.file.Load(); file == nil || !tryReadCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) {
+	} else if file := g.file.Load(); file == nil || readCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
 		return ErrWouldBlock
 	}
 	if err := verifyChecksum(buffer, location); err != nil {

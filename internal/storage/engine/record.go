@@ -35,6 +35,12 @@ const (
 	maxRecordBytes    = 4 << 20
 )
 
+// The flags of a fragment or piece record. The values are part of the format.
+const (
+	landIsMove = 1 << iota
+	landHasCopy
+)
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // record is the decoded form of a log record. key and data alias the encoding.
@@ -50,7 +56,8 @@ type record struct {
 	hasMore     bool
 	children    []extent
 
-	// movedFrom is set in the copy that compaction makes of a fragment, a piece or a composition.
+	// movedFrom is set when compaction applies the copy of a fragment, a piece or a composition. The
+	// previous release logged its copies with it.
 	movedFrom protocol.Location
 	data      []byte
 }
@@ -105,7 +112,7 @@ func (r *record) appendLand(buffer []byte) []byte {
 	if r.kind == recordPiece {
 		buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(r.pieceOffset)), r.hasMore)
 	}
-	if buffer = codec.AppendBool(buffer, r.isMove()); r.isMove() {
+	if buffer = append(buffer, packFlag(r.isMove(), landIsMove)|packFlag(fragment.HasCopy, landHasCopy)); r.isMove() {
 		buffer = appendLocation(buffer, r.movedFrom)
 	}
 	return buffer
@@ -149,7 +156,8 @@ func (r *record) readLand(reader *diskformat.Reader) {
 	if r.kind == recordPiece {
 		r.pieceOffset, r.hasMore = reader.ReadSize(), reader.ReadBool()
 	}
-	if reader.ReadBool() {
+	flags := reader.ReadEnum("land_flags", landIsMove|landHasCopy)
+	if r.mutation.Fragment.HasCopy = flags&landHasCopy != 0; flags&landIsMove != 0 {
 		r.movedFrom = readLocation(reader)
 	}
 }

@@ -39,6 +39,12 @@ func (s *Store) replayLog() error {
 		}
 	}
 	s.applied.isSealed = true
+	if !s.isRebuilding {
+		return nil
+	}
+	if err := s.salvageCompactedSegments(); err != nil {
+		return err
+	}
 	return s.landSalvagedBlobs()
 }
 
@@ -74,7 +80,8 @@ func (s *Store) findReplaySpans() (spans []replaySpan, err error) {
 		if id <= checkpoint.segment {
 			break
 		}
-		if isLinked && id > expected.segment {
+		// After the checkpoint, only a compacted segment can have live records yet.
+		if isLinked && id > expected.segment || s.segments.byID[id].liveBytes != 0 {
 			continue
 		}
 		var header groupHeader
@@ -84,6 +91,9 @@ func (s *Store) findReplaySpans() (spans []replaySpan, err error) {
 			return err
 		}); err != nil {
 			return nil, err
+		}
+		if isFound && header.previous == noPredecessor {
+			continue
 		}
 		end := uint32(unknownEnd)
 		if isLinked && id == expected.segment && isFound {
@@ -166,7 +176,9 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 		}
 	}
 	s.recovery.ReplayedRecordCount += len(operations)
-	s.advancePosition(logPosition{header.start.segment, header.getEnd()})
+	if header.previous != noPredecessor {
+		s.advancePosition(logPosition{header.start.segment, header.getEnd()})
+	}
 	if s.isRebuilding && s.dirty.isDue {
 		return s.writeCheckpoint()
 	}

@@ -2,12 +2,92 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"ecstore/internal/protocol"
 )
+
+// salvageMarkers begins a rebuild with the markers in the valid records of the replaced state log. It
+// takes no fragment from there, because the scan of the segments finds where those are now.
+func (s *Store) salvageMarkers() error {
+	var replaced stateLog
+	replaced.initialize(directory{s.fs, s.states.log.path + damagedSuffix}, 0)
+	defer replaced.close()
+	if err := replaced.open(math.MaxInt64); err != nil {
+		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
+	}
+	var r stateRecord
+	reader := stateReader{log: &replaced}
+	for _, file := range replaced.getFiles() {
+		reader.position, reader.window = max(reader.position, file.start), nil
+		for hasMore := true; hasMore; {
+			switch err := reader.readRecord(&r); {
+			case errors.Is(err, ErrUnknownFormat):
+				return err
+			case err != nil:
+				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.window) != 0; hasMore {
+					reader.skipBytes(stateAlignment)
+				}
+			case r.kind == stateRecordPut || r.kind == stateRecordRemoval:
+				if err := s.salvageMarker(&r, replaced.boots); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
+	e, err := s.pinEntry(r.key)
+	if err != nil {
+		return err
+	}
+	defer e.unpin()
+	mutation, partition := protocol.Mutation{Kind: protocol.MutationForget, State: e.state.State}, e.summary.partition
+	if r.kind == stateRecordPut {
+		state, summary, err := decodeKeyState(r.value, boots)
+		if err != nil {
+			return err
+		}
+		if partition = summary.partition; state.State.Marker != nil {
+			mutation = protocol.Mutation{Kind: protocol.MutationCommit, State: state.State, Confirmed: state.Confirmed, JoinEpoch: state.JoinEpoch}
+		}
+	}
+	s.mutex.Lock()
+	s.applyMutation(e, partition, &mutation, 0)
+	s.mutex.Unlock()
+	if s.dirty.isDue {
+		return s.writeCheckpoint()
+	}
+	return nil
+}
+
+// salvageCompactedSegments lands the records of the segments that compaction has written.
+func (s *Store) salvageCompactedSegments() error {
+	for _, id := range slices.Sorted(maps.Keys(s.segments.byID)) {
+		err := s.withGroupReader(id, func(reader *groupReader) error {
+			for offset := uint32(0); ; {
+				header, isFound, err := reader.findHeader(offset)
+				if !isFound || header.previous != noPredecessor {
+					return err
+				}
+				if err := s.replayGroup(reader, &header, true); err != nil {
+					return err
+				}
+				offset = header.getEnd()
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // salvagedBlob collects the records of one blob while the index is rebuilt. Compaction leaves them
 // in any order, so blobs are assembled after the replay.

@@ -45,7 +45,7 @@ func (c *readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.counters.readCount.Add(1); tryReadCached(&f.File, f.Fd(), buffer, offset) {
+	if f.counters.readCount.Add(1); readCached(&f.File, f.Fd(), buffer, offset) == len(buffer) {
 		return len(buffer), nil
 	}
 	f.counters.diskReadCount.Add(1)
@@ -78,16 +78,16 @@ func BenchmarkLargeStore(b *testing.B) {
 		return
 	}
 	var hasCrashed atomic.Bool
-	options := Options{Directory: b.TempDir(), InjectFault: func(FileOperation) error {
+	options := Options{Directory: b.TempDir(), PartitionCount: loadPartitionCount, InjectFault: func(FileOperation) error {
 		if hasCrashed.Load() {
 			return syscall.EIO
 		}
 		return nil
 	}}
 	d := newLoadDriver(nil, b.N, 16)
-	require.NoError(b, BulkLoad(options, BulkSource{Count: b.N, GetKey: d.getKey, GetObject: func(index int, _ string) BulkObject {
+	require.NoError(b, BulkLoad(options, BulkSource{Count: b.N, GetKey: d.getKey, GetObject: func(_ int, key string) BulkObject {
 		d.clock++
-		return BulkObject{Partition: protocol.PartitionID(index % loadPartitionCount), State: d.newState(d.clock), Data: d.data}
+		return BulkObject{Partition: getLoadPartition(key), State: d.newState(d.clock), Data: d.data}
 	}}))
 	debug.FreeOSMemory()
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0), "reset the peak resident size")
@@ -105,7 +105,7 @@ func BenchmarkLargeStore(b *testing.B) {
 	evictFromPageCache(b, options.Directory)
 
 	counting, start := &readCountingFS{FS: vfs.Default}, time.Now()
-	s = openStore(b, Options{Directory: options.Directory, FS: counting})
+	s = openStore(b, Options{Directory: options.Directory, FS: counting, PartitionCount: loadPartitionCount})
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	b.ReportMetric(float64(s.GetRecovery().ReplayedRecordCount), "replayed-records")
 	require.EqualValues(b, b.N, s.GetStats().KeyCount)

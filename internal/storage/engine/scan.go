@@ -2,8 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -74,22 +72,25 @@ func (s *Store) ResolvePosition(position Position) Sequence {
 	return 0
 }
 
+// minFeedLength changes are taken from a pass over a table, because the oldest may all be stale.
+const minFeedLength = 64
+
 // change is one entry of a change feed.
 type change struct {
 	sequence Sequence
-	key      string
+	// key is set if the change is cached, and otherwise it is in the state record of stored.
+	key    string
+	stored tableEntry
 }
 
-// feedSnapshot is the feed of one partition and filter at the sequence end.
+// feedSnapshot is the start of the feed of one partition and filter at the sequence end.
 type feedSnapshot struct {
 	end Sequence
-	// recent holds the oldest changes that the index may lack, and isTruncated says that there are more.
-	recent      []change
+	// changes is in ascending order. isTruncated says that there are more.
+	changes     []change
 	isTruncated bool
-	// indexed is nil if no other key matches.
-	indexed *indexIterator
-	// expectedCount is a lower bound on the keys of the feed.
-	expectedCount int64
+	// logStart is that of the state log at the snapshot.
+	logStart int64
 }
 
 // ScanPartition returns up to limit keys of partition that match filter and whose latest change is
@@ -100,96 +101,76 @@ func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, aft
 		return Page{}, fmt.Errorf("%w: filter=%d, limit=%d", ErrInvalid, filter, limit)
 	}
 	start := s.ResolvePosition(after)
-	feed, err := s.snapshotFeed(partition, filter, start, limit)
-	if err != nil {
-		return Page{}, err
+	feed := s.snapshotFeed(partition, filter, start, max(limit, minFeedLength))
+	page := Page{Next: Position{s.options.Boot, start}, HasMore: true}
+	var memory []byte
+	for index := range feed.changes {
+		next := &feed.changes[index]
+		if len(page.Records) == limit {
+			return page, nil
+		}
+		if next.stored.fingerprint != 0 {
+			var r stateRecord
+			if err := s.states.log.readRecord(&r, &next.stored, &memory, true); err != nil && s.states.getCommitted().start != feed.logStart {
+				return page, nil // Compaction may have moved the record, and the next page finds it.
+			} else if err != nil {
+				return Page{}, fmt.Errorf("scan partition=%d: %w", partition, s.handleStateError(err))
+			}
+			next.key = r.key
+		}
+		item, summary, err := s.readItem(next.key)
+		if err != nil {
+			return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
+		}
+		// A table entry is stale if the key has a later change within the snapshot.
+		isStale := summary.sequence != next.sequence && summary.sequence <= feed.end
+		if summary.matches[filter] && summary.partition == partition && !isStale {
+			page.Records = slices.Grow(page.Records, min(len(feed.changes)-index, limit-len(page.Records)))
+			page.Records = append(page.Records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
+		}
+		page.Next.Sequence = next.sequence
 	}
-	if feed.indexed != nil {
-		feed.indexed.SeekGE(appendFeedKey(nil, filter, partition, start+1))
+	if s.states.isClosed.Load() {
+		return Page{}, ErrClosed
 	}
-	page, err := s.fillPage(&feed, filter, start, limit)
-	if feed.indexed != nil {
-		err = errors.Join(err, feed.indexed.close())
-	}
-	if err != nil {
-		return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
+	if !feed.isTruncated {
+		page.Next.Sequence, page.HasMore = feed.end, false
 	}
 	return page, nil
 }
 
-func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, start Sequence, limit int) (feed feedSnapshot, err error) {
+func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, start Sequence, limit int) (feed feedSnapshot) {
+	// An entry leaves the list of changes only after the table has its state.
+	s.states.publishMutex.RLock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	feed.end = s.sequence
-	p := s.partitions[partition]
-	if p == nil || p.keyCounts[filter] == 0 || p.lastSequence <= start {
-		return feed, nil
-	}
-	for _, recent := range p.changes {
-		if recent.matches[filter] && recent.sequence > start {
-			feed.recent = append(feed.recent, change{recent.sequence, recent.entry.key})
-		}
-	}
-	slices.SortFunc(feed.recent, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
-	if feed.expectedCount = int64(len(feed.recent)); start == 0 {
-		feed.expectedCount = p.keyCounts[filter]
-	}
-	hasAllKeys := int64(len(feed.recent)) == p.keyCounts[filter]
-	if feed.isTruncated = len(feed.recent) > limit; feed.isTruncated {
-		feed.recent = feed.recent[:limit]
-	}
-	if hasAllKeys {
-		return feed, nil // The usual case for a backlog of writes in flight.
-	}
-	// An entry leaves the list, under s.mutex, only after the index has it.
-	feed.indexed, err = s.index.newIterator(appendFeedKey(nil, filter, partition, 0), appendFeedKey(nil, filter, partition, feed.end+1))
-	return feed, err
-}
-
-// takeChange merges the two sources by sequence.
-func (f *feedSnapshot) takeChange() (next change, isFound bool) {
-	if len(f.recent) == 0 && f.isTruncated {
-		return change{}, false
-	}
-	if f.indexed != nil && f.indexed.Valid() {
-		indexKey := f.indexed.Key()
-		sequence := Sequence(binary.BigEndian.Uint64(indexKey[len(indexKey)-8:]))
-		if len(f.recent) == 0 || sequence <= f.recent[0].sequence {
-			next, isFound = change{sequence, string(f.indexed.Value())}, true
-			f.indexed.Next()
-		}
-	}
-	if len(f.recent) != 0 && (!isFound || f.recent[0].sequence == next.sequence) {
-		next, isFound, f.recent = f.recent[0], true, f.recent[1:]
-	}
-	return next, isFound
-}
-
-func (s *Store) fillPage(feed *feedSnapshot, filter Filter, start Sequence, limit int) (Page, error) {
-	page := Page{Next: Position{s.options.Boot, start}, HasMore: true}
-	for {
-		next, isFound := feed.takeChange()
-		if !isFound && !feed.isTruncated {
-			page.Next.Sequence, page.HasMore = feed.end, false
-		}
-		if !isFound || len(page.Records) == limit {
-			return page, nil
-		}
-		err := s.loadEntry(next.key, false, func(e *entry) {
-			// An index entry is stale if the key has a later one within the snapshot.
-			isStale := e.summary.sequence != next.sequence && e.summary.sequence <= feed.end
-			if !e.summary.matches[filter] || isStale {
-				return
+	feed.end, feed.logStart = s.sequence, s.states.committed.start
+	needsTables := false
+	if p := s.partitions[partition]; p != nil && p.keyCounts[filter] != 0 && p.lastSequence > start {
+		matchCount := int64(0)
+		for _, recent := range p.changes {
+			if !recent.matches[filter] {
+				continue
 			}
-			if page.Records == nil {
-				page.Records = make([]protocol.Record, 0, min(feed.expectedCount, int64(limit)))
+			if matchCount++; recent.sequence > start {
+				feed.changes = append(feed.changes, change{sequence: recent.sequence, key: recent.entry.key})
 			}
-			item := e.copyItem()
-			page.Records = append(page.Records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
-		})
-		if err != nil {
-			return Page{}, err
 		}
-		page.Next.Sequence = next.sequence
+		// A backlog usually has only writes in flight, which are all cached.
+		needsTables = matchCount != p.keyCounts[filter]
 	}
+	s.mutex.Unlock()
+	if needsTables {
+		for _, table := range s.states.partitionTables[partition] {
+			for _, stored := range table.findOldest(filter, start, limit+1) {
+				feed.changes = append(feed.changes, change{sequence: stored.getSequence(), stored: stored})
+			}
+		}
+	}
+	s.states.publishMutex.RUnlock()
+	slices.SortFunc(feed.changes, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
+	feed.changes = slices.CompactFunc(feed.changes, func(a, b change) bool { return a.sequence == b.sequence })
+	if feed.isTruncated = len(feed.changes) > limit; feed.isTruncated {
+		feed.changes = feed.changes[:limit]
+	}
+	return feed
 }

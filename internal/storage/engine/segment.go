@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,29 +73,33 @@ type segmentTable struct {
 	fs        vfs.FS
 	directory string
 
-	// mutex guards both maps. byID changes only under Store.mutex too, so either one permits reading it.
+	// mutex guards the maps. byID changes only under Store.mutex too, so either one permits reading it.
 	mutex sync.RWMutex
 	// pinnedCount counts the reads since the last group. It shares a cache line with mutex.
 	pinnedCount atomic.Int64
 	byID        map[uint64]*segment
+	ids         map[uint32]uint64
 	open        map[*segment]struct{}
 	isClosed    bool
 }
 
 func (t *segmentTable) getPath(id uint64) string {
-	return t.fs.PathJoin(t.directory, fmt.Sprintf("%016x%s", id, segmentSuffix))
+	return t.fs.PathJoin(t.directory, formatNumberedName(id, segmentSuffix))
 }
 
-func parseSegmentName(name string) (id uint64, isSegment bool) {
-	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
-	id, err := strconv.ParseUint(digits, 16, 64)
-	return id, hasSuffix && len(digits) == 16 && err == nil
-}
+func getCounter(id uint64) uint32 { return uint32(id >> 32) }
 
 func (t *segmentTable) add(g *segment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID[g.id] = g
+	t.byID[g.id], t.ids[getCounter(g.id)] = g, g.id
+}
+
+// findID returns the ID of the segment with counter, or 0.
+func (t *segmentTable) findID(counter uint32) uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.ids[counter]
 }
 
 func (t *segmentTable) cloneIndex() map[uint64]*segment {
@@ -180,6 +182,7 @@ func (t *segmentTable) tryRemove(g *segment) bool {
 	}
 	t.closeFile(g)
 	delete(t.byID, g.id)
+	delete(t.ids, getCounter(g.id))
 	return true
 }
 

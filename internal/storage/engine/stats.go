@@ -10,7 +10,9 @@ type Stats struct {
 	KeyCount, NeedsRepairCount, ReclaimableCount int64
 	// LiveBytes is the size of the log records that hold referenced fragments.
 	LiveBytes int64
-	// DiskBytes is the size of the segments, and of the index at the last checkpoint.
+	// CopyBytes is the size of the fragments with HasCopy.
+	CopyBytes int64
+	// DiskBytes is the size of the segments, and of the index and the state log at the last checkpoint.
 	DiskBytes int64
 	// CapacityBytes and AvailableBytes describe the file system, if it reports its usage.
 	CapacityBytes, AvailableBytes int64
@@ -29,16 +31,19 @@ type Stats struct {
 	CheckpointCount, CompactedBytes             int64
 	CacheBytes, CacheMissCount                  int64
 	QueuedBytes                                 int64
+	// TableBytes is the memory of the key tables, which Options.CacheBytes does not bound.
+	TableBytes int64
 }
 
 type counters struct {
-	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount atomic.Int64
-	compactedBytes, cacheMissCount, indexBytes, damagedFragmentCount            atomic.Int64
+	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount  atomic.Int64
+	compactedBytes, cacheMissCount, indexBytes, tableBytes, damagedFragmentCount atomic.Int64
 }
 
 // GetStats does no I/O.
 func (s *Store) GetStats() Stats {
 	c, disk := &s.counters, s.disk.Load()
+	cacheBytes, missCount := s.cache.getTotals()
 	stats := Stats{
 		CapacityBytes:        disk.capacityBytes,
 		AvailableBytes:       disk.availableBytes,
@@ -54,14 +59,15 @@ func (s *Store) GetStats() Stats {
 		FailedCommitCount:    c.failedCommitCount.Load(),
 		CheckpointCount:      int64(s.getDurableGeneration()),
 		CompactedBytes:       c.compactedBytes.Load(),
-		CacheBytes:           s.cache.getCost(),
-		CacheMissCount:       c.cacheMissCount.Load(),
+		CacheBytes:           cacheBytes,
+		CacheMissCount:       c.cacheMissCount.Load() + missCount,
+		TableBytes:           c.tableBytes.Load(),
 		QueuedBytes:          s.queue.getStatus().byteCount,
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats.KeyCount, stats.NeedsRepairCount = s.keyCounts[FilterAll], s.keyCounts[FilterNeedsRepair]
-	stats.ReclaimableCount, stats.LiveBytes = s.keyCounts[FilterReclaimable], s.space.liveBytes
+	stats.ReclaimableCount, stats.LiveBytes, stats.CopyBytes = s.keyCounts[FilterReclaimable], s.space.liveBytes, s.copyBytes
 	stats.DiskBytes += s.space.fileBytes + s.space.getFreeFileBytes()
 	for g := range s.space.missing {
 		stats.MissingBytes += g.liveBytes

@@ -18,7 +18,7 @@ import (
 
 // Store is an open data directory.
 //
-// Lock order: applyMutex, diskMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
+// Lock order: applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
 // held during completions, and only diskMutex during I/O. Reading a cached key or a single-record fragment
 // takes neither applyMutex nor mutex.
 type Store struct {
@@ -39,6 +39,7 @@ type Store struct {
 
 	cache    *keyCache
 	index    *index
+	states   *stateIndex
 	segments segmentTable
 	retired  retiredTable
 	uploads  uploadTable
@@ -51,6 +52,10 @@ type Store struct {
 	// completedState is the copy that the current completion receives.
 	completedState protocol.KeyState
 
+	// compacted is owned by the maintenance goroutine, and stateBatch by the checkpointer.
+	compacted  logWriter
+	stateBatch stateBatch
+
 	activity activityMeter
 
 	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
@@ -62,6 +67,8 @@ type Store struct {
 	applied    appliedPosition
 	partitions map[protocol.PartitionID]*partitionState
 	keyCounts  [filterCount]int64
+	// copyBytes is Stats.CopyBytes.
+	copyBytes int64
 	// unindexed holds the dirty keys that the index lacks, or has in the other state table.
 	unindexed *btree.BTreeG[string]
 	named     map[string][]byte
@@ -80,6 +87,7 @@ type Store struct {
 	spareBytes atomic.Int64
 
 	durableGeneration                                  atomic.Uint64
+	lastSegmentCounter                                 atomic.Uint32
 	lastBlobID                                         atomic.Uint64
 	isClosed                                           atomic.Bool
 	isBacklogged, isCommitFailing, isCheckpointFailing atomic.Bool
@@ -87,6 +95,7 @@ type Store struct {
 	counters                                           counters
 
 	checkpointScheduled, checkpointDue signal
+	checkpointFinished                 signal
 	maintenanceWakeup, listingDue      signal
 	closing, committerStopped          chan struct{}
 	background                         sync.WaitGroup
@@ -95,22 +104,17 @@ type Store struct {
 	failureLog                         rate.Sometimes
 }
 
-// GetOffHeapBytes returns the part of Options.CacheBytes that the Go memory limit does not count.
-func GetOffHeapBytes(cacheBytes int64) int64 { return cacheBytes * 9 / 16 }
-
 func newStore(options Options, root directory) *Store {
 	const btreeDegree = 16
-	indexCacheBytes, encodedBytes := options.CacheBytes/8, GetOffHeapBytes(options.CacheBytes)
-	entryBytes := options.CacheBytes - indexCacheBytes - encodedBytes
-	boots := newBootTable()
+	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
 		checkpointMemoryBytes: entryBytes * 5 / 8,
 
-		cache: newKeyCache(entryBytes, encodedBytes, boots),
+		cache: newKeyCache(entryBytes), states: newStateIndex(&options, root), compacted: logWriter{previous: noPredecessor},
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
-			byID: make(map[uint64]*segment), open: make(map[*segment]struct{}),
+			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
@@ -126,12 +130,12 @@ func newStore(options Options, root directory) *Store {
 		salvaged:   make(map[blobID]*salvagedBlob),
 
 		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(), listingDue: newSignal(),
-		closing: make(chan struct{}), committerStopped: make(chan struct{}),
+		checkpointFinished: newSignal(), closing: make(chan struct{}), committerStopped: make(chan struct{}),
 		failures: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.index = &index{
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
-		cacheBytes: indexCacheBytes / heapFactor, boots: boots, logger: options.Logger,
+		cacheBytes: indexCacheBytes / heapFactor, logger: options.Logger,
 		onDamage: s.handleIndexDamage, checkDirectory: s.checkDirectory,
 	}
 	s.dirty = s.newDirtySet(1)
@@ -140,7 +144,7 @@ func newStore(options Options, root directory) *Store {
 }
 
 func (s *Store) start() {
-	s.counters.indexBytes.Store(s.index.getDiskBytes())
+	s.measureIndex()
 	s.checkFreeSpace()
 	s.lazyTimer = time.NewTimer(lazyCommitDelay)
 	s.lazyTimer.Stop()
@@ -150,7 +154,7 @@ func (s *Store) start() {
 	})
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runMaintenance)
-	s.background.Go(s.warmCache)
+	s.background.Go(s.runSnapshotWriter)
 	s.background.Go(s.watchFiles)
 	if s.options.OnFailure != nil {
 		go s.forwardFailure()
@@ -172,7 +176,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() {
-	s.cache.close()
+	s.states.close()
 	s.index.close()
 	s.segments.close()
 }

@@ -203,7 +203,6 @@ func TestTryReadFragmentDoesNotOpenFiles(t *testing.T) {
 	writeVersion(t, s, "key", 1, 2000)
 	require.NoError(t, s.Close())
 	s = openStore(t, options)
-	require.False(t, s.TryView("key", new(ViewBuffer), func(*protocol.KeyState) {}))
 	fragment := findFragments(t, s, "key", 1)[0]
 	_, err := s.TryReadFragment(nil, "key", &fragment)
 	require.ErrorIs(t, err, ErrWouldBlock)

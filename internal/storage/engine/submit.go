@@ -18,7 +18,7 @@ const controlQueueBytes = maxQueuedBytes + maxQueuedBytes/2
 // operation, because the state of a hot key can have thousands of fragments while the queue is long.
 var statePool = sync.Pool{New: func() any { return new(protocol.KeyState) }}
 
-// Submit orders a change of key after everything submitted before, without I/O. If it returns an
+// Submit orders a change of key after everything submitted before, without blocking. If it returns an
 // error, completion is not called. Otherwise completion, which may be nil, is called once the change
 // is synced and applied. For a confirm of a cached key, and for a commit that changes nothing,
 // Submit itself calls completion before it returns.
@@ -38,7 +38,7 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	if mutation.Kind == protocol.MutationLand {
 		return s.submitLand(key, partition, mutation, upload, completion)
 	}
-	e := s.cache.pin(key)
+	e := s.tryPinEntry(key)
 	state := statePool.Get().(*protocol.KeyState)
 	defer statePool.Put(state)
 	isAnswered, needsRecord := false, true
@@ -92,7 +92,7 @@ func (s *Store) Barrier(completion Completion) error {
 // enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
 func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	if o.hasKeyState() && o.entry == nil {
-		o.entry = s.cache.pin(o.key)
+		o.entry = s.tryPinEntry(o.key)
 	}
 	if o.kind != 0 {
 		o.encoded = o.encode(o.encoded)
@@ -151,7 +151,7 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
 	landed := &mutation.Fragment
 	o.mutation.Kind = protocol.MutationLand
-	o.mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, Landed: landed.Landed}
+	o.mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, HasCopy: landed.HasCopy && len(upload.Sources) == 0, Landed: landed.Landed}
 	switch {
 	case len(upload.Sources) != 0:
 		o.kind, o.blobID = recordComposition, s.newBlobID()

@@ -10,8 +10,21 @@ import (
 
 const formatFileName = "FORMAT"
 
+// unconvertedFormat is the only content that the previous release accepts. Its stores have no state log.
+const unconvertedFormat = "ecstore store format 1\n"
+
 func encodeFormatFile(version format.Version) string {
+	if version == format.Version1 {
+		return "ecstore store format 1 with a state log\n"
+	}
 	return fmt.Sprintf("ecstore store format %d\n", version)
+}
+
+func (d directory) writeFormat(version format.Version) error {
+	if err := d.writeFile(formatFileName, encodeFormatFile(version)); err != nil {
+		return fmt.Errorf("write store_format=%d: %w", version, err)
+	}
+	return nil
 }
 
 // readFormat returns the format of the store, or 0 if the directory holds none yet.
@@ -19,6 +32,9 @@ func (d directory) readFormat() (format.Version, error) {
 	content, exists, err := d.readFile(formatFileName)
 	if err != nil {
 		return 0, err
+	}
+	if content == unconvertedFormat {
+		return format.Version1, nil
 	}
 	for version := format.Version1; version <= format.Latest; version++ {
 		if content == encodeFormatFile(version) {
@@ -47,8 +63,8 @@ func (s *Store) RaiseFormat(version format.Version) error {
 	if version <= s.GetFormat() {
 		return nil
 	}
-	if err := s.root.writeFile(formatFileName, encodeFormatFile(version)); err != nil {
-		return fmt.Errorf("write store_format=%d: %w", version, err)
+	if err := s.root.writeFormat(version); err != nil {
+		return err
 	}
 	s.format.Store(uint32(version))
 	return nil

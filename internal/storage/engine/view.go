@@ -1,17 +1,20 @@
 package engine
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
 	"ecstore/internal/protocol"
 )
 
-// TryView calls visit with the state of key and returns true, if the key is cached. It does no I/O,
-// and allocates only to grow buffer. An absent key has the zero state. visit runs under a lock: it
+// TryView calls visit with the state of key and returns true, unless that would wait for the disk. It
+// allocates only to grow buffer. An absent key has the zero state. visit runs under a lock: it
 // must not block, modify the state, or call any method of the store but AppendFragments. It may
 // retain the marker and the strings of the state until buffer is used again, and nothing else.
 func (s *Store) TryView(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) bool {
-	shard, hash := s.cache.findShard(key)
+	shard, hash := s.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e := shard.table.find(hash, key); e != nil {
@@ -22,18 +25,14 @@ func (s *Store) TryView(key string, buffer *ViewBuffer, visit func(*protocol.Key
 		visit(&e.state)
 		return true
 	}
-	value := shard.encoded.get(hash, key)
-	if value == nil {
-		return false
-	}
-	_, err := buffer.decode(value, s.cache.boots)
-	if err == nil {
+	_, isRead := s.tryReadState(shard, hash, key, buffer)
+	if isRead {
 		visit(&buffer.state)
 	}
-	return err == nil
+	return isRead
 }
 
-// View is TryView that reads the index if the key is not cached.
+// View is TryView that waits for the disk.
 func (s *Store) View(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) error {
 	if s.TryView(key, buffer, visit) {
 		return nil
@@ -47,6 +46,30 @@ func (s *Store) GetState(key string) (state protocol.KeyState, err error) {
 	return state, err
 }
 
+// findShard also returns the hash of key.
+func (s *Store) findShard(key string) (*cacheShard, uint64) {
+	hash := s.states.hashKey(key)
+	return &s.cache.shards[hash%shardCount], hash
+}
+
+// tryPinEntry is pinEntry that returns nil instead of waiting for the disk, and instead of an error.
+func (s *Store) tryPinEntry(key string) *entry {
+	shard, hash := s.findShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	e := shard.table.find(hash, key)
+	if e == nil {
+		view := ViewBuffer{state: protocol.KeyState{Fragments: shard.fragments[:0]}}
+		stored, isRead := s.tryReadState(shard, hash, key, &view)
+		if !isRead {
+			return nil
+		}
+		e = s.cache.addEntry(shard, hash, key, &view.state, stored)
+	}
+	e.pinCount.Add(1)
+	return e
+}
+
 func (s *Store) pinEntry(key string) (pinned *entry, err error) {
 	err = s.loadEntry(key, true, func(e *entry) {
 		e.pinCount.Add(1)
@@ -57,39 +80,98 @@ func (s *Store) pinEntry(key string) (pinned *entry, err error) {
 
 // readItem returns the current state of key without caching it, so that scans evict nothing.
 func (s *Store) readItem(key string) (item Item, summary keySummary, err error) {
-	err = s.loadEntry(key, false, func(e *entry) { item, summary = e.copyItem(), e.summary })
+	err = s.loadEntry(key, false, func(e *entry) {
+		item, summary = Item{Key: strings.Clone(key), Partition: e.summary.partition, Sequence: e.summary.sequence}, e.summary
+		copyKeyState(&item.State, &e.state)
+	})
 	return item, summary, err
-}
-
-func (e *entry) copyItem() Item {
-	item := Item{Key: strings.Clone(e.key), Partition: e.summary.partition, Sequence: e.summary.sequence}
-	copyKeyState(&item.State, &e.state)
-	return item
 }
 
 // loadEntry calls visit, under the lock of the shard, with the current entry of key.
 //
-// The index is read without a lock. Its value is current if the key is still not cached afterwards
-// and no checkpoint has finished in between, because a changed entry stays cached until one has.
+// The state log is read without a lock. Its record is current if the key is still not cached afterwards
+// and the table is unchanged, because a changed entry stays cached until the table has its state.
 func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) error {
-	shard, hash := s.cache.findShard(key)
+	shard, hash := s.findShard(key)
 	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	e := s.cache.findEntry(shard, hash, key, shouldCache)
+	e := shard.table.find(hash, key)
 	for e == nil {
-		durable := s.getDurableGeneration()
+		var before, after [2]tableEntry
+		candidates := s.states.appendCandidates(before[:0], hash, key)
 		shard.mutex.Unlock()
-		s.counters.cacheMissCount.Add(1)
-		state, summary, err := s.index.getKeyState(key)
+		var view ViewBuffer
+		var memory []byte
+		stored, err := s.readState(key, candidates, &view, &memory, true)
+		s.counters.cacheMissCount.Add(int64(len(candidates)))
 		shard.mutex.Lock()
-		if err != nil {
-			return err
+		switch e = shard.table.find(hash, key); {
+		case e != nil || !slices.Equal(candidates, s.states.appendCandidates(after[:0], hash, key)):
+		case err != nil:
+			shard.mutex.Unlock()
+			return fmt.Errorf("read the state of key=%q: %w", key, s.handleStateError(err))
+		case shouldCache:
+			e = s.cache.addEntry(shard, hash, key, &view.state, stored)
+		default:
+			e = &entry{state: view.state, summary: stored.summary}
 		}
-		if e = s.cache.findEntry(shard, hash, key, shouldCache); e != nil || durable != s.getDurableGeneration() {
-			continue
-		}
-		e = s.cache.newEntry(shard, hash, key, &state, summary, shouldCache)
 	}
+	defer shard.mutex.Unlock()
 	visit(e)
 	return nil
+}
+
+// storedState describes the record of a key in the state log. It is zero for an absent key.
+type storedState struct {
+	summary   keySummary
+	liveBytes int32
+}
+
+// tryReadState requires shard.mutex, and that key is not cached: its table entry is then current.
+func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *ViewBuffer) (_ storedState, isRead bool) {
+	const maxRetainedBytes = 16 << 10
+	var storage [2]tableEntry
+	candidates := s.states.appendCandidates(storage[:0], hash, key)
+	stored, err := s.readState(key, candidates, view, &shard.readMemory, false)
+	if cap(shard.readMemory) > maxRetainedBytes {
+		shard.readMemory = nil
+	}
+	if err == nil {
+		shard.missCount += int64(len(candidates))
+	}
+	return stored, err == nil
+}
+
+// readState overwrites view.state with the record of key among candidates, or with the zero state.
+func (s *Store) readState(key string, candidates []tableEntry, view *ViewBuffer, memory *[]byte, mayBlock bool) (storedState, error) {
+	if s.states.isClosed.Load() {
+		return storedState{}, ErrClosed
+	}
+	for index := range candidates {
+		var r stateRecord
+		if err := s.states.log.readRecord(&r, &candidates[index], memory, mayBlock); err != nil {
+			return storedState{}, err
+		}
+		if r.key != key {
+			continue
+		}
+		summary, err := view.decode(r.value, s.states.log.boots)
+		if address := candidates[index].fragment; err == nil && address != getFragmentAddress(&view.state) {
+			location := &view.state.Fragments[0].Location
+			location.Segment, location.Offset = s.segments.findID(address.counter), address.offset
+		}
+		return storedState{summary, r.getLiveBytes()}, err
+	}
+	view.state = protocol.KeyState{Fragments: view.state.Fragments[:0]}
+	return storedState{}, nil
+}
+
+// handleStateError reports a corrupt or undecodable state record, and returns the error for the caller.
+func (s *Store) handleStateError(err error) error {
+	if s.states.isClosed.Load() {
+		return ErrClosed
+	}
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnknownFormat) {
+		s.handleIndexDamage(err)
+	}
+	return err
 }

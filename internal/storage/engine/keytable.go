@@ -1,0 +1,209 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"ecstore/internal/base/prefetch"
+	"ecstore/internal/protocol"
+)
+
+const (
+	tableEntryBytes = int(unsafe.Sizeof(tableEntry{}))
+	// A table is resized to resizedLoadPercent when its load leaves the range of the other two.
+	minLoadPercent, resizedLoadPercent, maxLoadPercent = 50, 84, 93
+	// overflowSlotCount vacant slots follow the last entry after a resize.
+	overflowSlotCount = 16
+	// minMappedBytes keeps small tables in the Go heap, because the kernel limits the number of mappings.
+	minMappedBytes = 64 << 10
+)
+
+// keyTable holds an entry for every checkpointed key of one partition. It uses linear probing, with
+// the entries in fingerprint order, so that a miss ends as early as a hit and a resize is sequential.
+type keyTable struct {
+	// mutex guards the next three fields.
+	mutex sync.RWMutex
+	// slots always ends with a vacant slot. Only the first homeCount can be the home of a fingerprint.
+	slots            []tableEntry
+	homeCount, count int
+	// address and prefetchHomeCount repeat the fields above for prefetchEntry, which tolerates any mixture.
+	address           atomic.Uintptr
+	prefetchHomeCount atomic.Int64
+
+	// partitions lists those that have had a key here. It is guarded by stateIndex.publishMutex.
+	partitions []protocol.PartitionID
+	// replayStart is the position in the state log up to which a snapshot has filled the table.
+	replayStart int64
+}
+
+func getHome(fingerprint uint32, homeCount int) int {
+	return int(uint64(fingerprint) * uint64(homeCount) >> 32)
+}
+
+func getSlotBytes(slots []tableEntry) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slots))), len(slots)*tableEntryBytes)
+}
+
+// allocateSlots keeps large tables outside the Go heap, where they would raise the garbage collector's
+// goal by a multiple of their size.
+func allocateSlots(count int) []tableEntry {
+	if count*tableEntryBytes < minMappedBytes {
+		return make([]tableEntry, count)
+	}
+	return unsafe.Slice((*tableEntry)(unsafe.Pointer(unsafe.SliceData(mapAnonymous(count*tableEntryBytes)))), count)
+}
+
+// setSlots frees the previous slots. It requires t.mutex, as do the functions below up to putEntry.
+func (t *keyTable) setSlots(slots []tableEntry, homeCount int) {
+	if memory := getSlotBytes(t.slots); len(memory) >= minMappedBytes {
+		unmapAnonymous(memory)
+	}
+	t.slots, t.homeCount = slots, homeCount
+	t.address.Store(uintptr(unsafe.Pointer(unsafe.SliceData(slots))))
+	t.prefetchHomeCount.Store(int64(homeCount))
+}
+
+func (t *keyTable) resize() {
+	homeCount, next := (t.count+overflowSlotCount)*100/resizedLoadPercent, 0
+	for index := range t.slots {
+		if fingerprint := t.slots[index].fingerprint; fingerprint != 0 {
+			next = max(next, getHome(fingerprint, homeCount)) + 1
+		}
+	}
+	slots := allocateSlots(max(next, homeCount) + overflowSlotCount)
+	next = 0
+	for index := range t.slots {
+		if e := &t.slots[index]; e.fingerprint != 0 {
+			next = max(next, getHome(e.fingerprint, homeCount)) + 1
+			slots[next-1] = *e
+		}
+	}
+	t.setSlots(slots, homeCount)
+}
+
+// findRange returns the slots that have fingerprint. A new entry belongs at end.
+func (t *keyTable) findRange(fingerprint uint32) (start, end int) {
+	if len(t.slots) == 0 {
+		return 0, 0
+	}
+	start = getHome(fingerprint, t.homeCount)
+	// The subtraction makes a vacant slot compare as the highest.
+	for t.slots[start].fingerprint-1 < fingerprint-1 {
+		start++
+	}
+	for end = start; t.slots[end].fingerprint == fingerprint; {
+		end++
+	}
+	return start, end
+}
+
+// findSequence returns the index of an entry, or -1.
+func (t *keyTable) findSequence(fingerprint uint32, sequence Sequence) int {
+	for index, end := t.findRange(fingerprint); index < end; index++ {
+		if t.slots[index].getSequence() == sequence {
+			return index
+		}
+	}
+	return -1
+}
+
+func (t *keyTable) insert(e *tableEntry) {
+	if t.count*100 >= t.homeCount*maxLoadPercent || t.slots[len(t.slots)-2].fingerprint != 0 {
+		t.resize()
+	}
+	_, index := t.findRange(e.fingerprint)
+	vacant := index
+	for t.slots[vacant].fingerprint != 0 {
+		vacant++
+	}
+	copy(t.slots[index+1:], t.slots[index:vacant])
+	t.slots[index] = *e
+	t.count++
+}
+
+// putEntry overwrites the entry with the sequence replaced, or adds e if there is none.
+func (t *keyTable) putEntry(e *tableEntry, replaced Sequence) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := t.findSequence(e.fingerprint, replaced); index >= 0 {
+		t.slots[index] = *e
+	} else {
+		t.insert(e)
+	}
+}
+
+// relocateEntry is putEntry for the copy of a state record. The fragment may have moved since the copy.
+func (t *keyTable) relocateEntry(e *tableEntry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot := &t.slots[t.findSequence(e.fingerprint, e.getSequence())]
+	slot.positionLow, slot.packed = e.positionLow, e.packed
+}
+
+func (t *keyTable) removeEntry(fingerprint uint32, sequence Sequence) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := t.findSequence(fingerprint, sequence)
+	if index < 0 {
+		return
+	}
+	for ; t.slots[index+1].fingerprint != 0 && getHome(t.slots[index+1].fingerprint, t.homeCount) <= index; index++ {
+		t.slots[index] = t.slots[index+1]
+	}
+	t.slots[index] = tableEntry{}
+	if t.count--; (t.count+overflowSlotCount)*100 < t.homeCount*minLoadPercent {
+		t.resize()
+	}
+}
+
+// moveFragment reports whether an entry had its fragment at source.
+func (t *keyTable) moveFragment(fingerprint uint32, source, destination fragmentAddress) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, end := t.findRange(fingerprint); index < end; index++ {
+		if t.slots[index].fragment == source {
+			t.slots[index].fragment = destination
+			return true
+		}
+	}
+	return false
+}
+
+// appendCandidates appends the entries that have fingerprint.
+func (t *keyTable) appendCandidates(candidates []tableEntry, fingerprint uint32) []tableEntry {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	start, end := t.findRange(fingerprint)
+	return append(candidates, t.slots[start:end]...)
+}
+
+// findOldest returns the limit entries with the lowest sequences above start that match filter.
+func (t *keyTable) findOldest(filter Filter, start Sequence, limit int) (oldest []tableEntry) {
+	truncate := func() {
+		slices.SortFunc(oldest, func(a, b tableEntry) int { return cmp.Compare(a.getSequence(), b.getSequence()) })
+		oldest = oldest[:min(limit, len(oldest))]
+	}
+	// One unsigned comparison tests both bounds, so the branch is nearly always predicted.
+	flags, width := filterFlags[filter], Sequence(1<<sequenceBits)
+	t.mutex.RLock()
+	for index := range t.slots {
+		if e := &t.slots[index]; e.packed&flags == flags && e.getSequence()-start-1 < width {
+			if oldest = append(oldest, *e); len(oldest) == 2*limit {
+				truncate()
+				width = oldest[limit-1].getSequence() - start
+			}
+		}
+	}
+	t.mutex.RUnlock()
+	truncate()
+	return oldest
+}
+
+func (t *keyTable) prefetchEntry(fingerprint uint32) {
+	const typicalProbeCount = 6
+	home := getHome(fingerprint, int(t.prefetchHomeCount.Load()))
+	prefetch.LoadRange(t.address.Load()+uintptr(home*tableEntryBytes), uintptr(typicalProbeCount*tableEntryBytes))
+}

@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"ecstore/internal/protocol"
+)
+
+// compactionGroupBytes of copies share one sync.
+const compactionGroupBytes = 2 << 20
+
+// noPredecessor is the groupHeader.previous of a compacted segment, which is not part of the log.
+var noPredecessor = logPosition{segment: math.MaxUint64}
+
+// compaction copies the live records of one segment to Store.compacted. Those segments hold nothing
+// short-lived, so a fragment is not copied again because of its neighbours. A move has no log record:
+// it is durable with the next checkpoint, and the original stays until then.
+type compaction struct {
+	store *Store
+	// group holds the copies that are not yet written, and moves their locations.
+	group []byte
+	moves []recordMove
+	// copiesRetired includes the records in their grace period, so that the segment need not outlast it.
+	copiesRetired bool
+}
+
+type recordMove struct{ source, destination protocol.Location }
+
+func (c *compaction) copyLiveRecords(g *segment) error {
+	// Only this goroutine frees segments, so g is still in the table.
+	if _, err := c.store.segments.pin(g.id); err != nil {
+		return err
+	}
+	defer g.unpin()
+	file, err := c.store.segments.getFile(g)
+	if err != nil {
+		return err
+	}
+	reader := groupReader{file: file, segment: g.id}
+	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
+		header, isFound, err := reader.findHeader(offset)
+		var group []byte
+		if isFound {
+			group, err = reader.read(header.start.offset, header.length)
+		}
+		if err != nil {
+			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		if !isFound {
+			break
+		}
+		for location, encoded := range splitRecords(&header, group) {
+			if err := c.copyIfLive(location, encoded); err != nil {
+				return err
+			}
+		}
+		offset = header.getEnd()
+	}
+	return nil
+}
+
+func (c *compaction) hasLiveRecords(g *segment) bool {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return g.liveBytes != 0
+}
+
+// copyIfLive verifies only the records that it copies, and marks the fragments of corrupt ones.
+func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
+	if len(encoded) <= recordHeaderBytes {
+		return nil
+	}
+	if kind := recordKind(encoded[recordHeaderBytes]); kind != recordFragment && kind != recordPiece && kind != recordComposition {
+		return nil
+	}
+	var r record
+	if r.decode(encoded) != nil {
+		return nil
+	}
+	s, w := c.store, &c.store.compacted
+	if isLive, err := c.isRecordLive(&r, location); !isLive {
+		return err
+	}
+	if cause := verifyChecksum(encoded, location); cause != nil {
+		state, err := s.GetState(r.key)
+		if index := findSameFragment(state.Fragments, &r.mutation.Fragment); index >= 0 {
+			err = s.MarkDamaged(r.key, &state.Fragments[index], cause)
+		}
+		return err
+	}
+	if len(c.moves) == 0 {
+		if err := s.ensureSegment(w); err != nil {
+			return err
+		}
+		c.group = w.beginGroup()
+	}
+	start := len(c.group)
+	move := recordMove{source: location}
+	c.group, move.destination = w.appendRecord(c.group, encoded)
+	bindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
+	if c.moves = append(c.moves, move); len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
+		return nil
+	}
+	return c.flush()
+}
+
+// flush writes the copies, and then makes them the live records.
+func (c *compaction) flush() error {
+	s, w, moves := c.store, &c.store.compacted, c.moves
+	if c.moves = moves[:0]; len(moves) == 0 {
+		return nil
+	}
+	if err := errors.Join(s.getFailure(), s.waitForCheckpoint()); err != nil {
+		return err
+	}
+	start, group := w.offset, w.finishGroup(c.group)
+	if err := s.writeToSegment(w, group); err != nil {
+		return err
+	}
+	var o operation
+	for _, move := range moves {
+		o.location = move.destination
+		err := o.decode(group[o.location.Offset-start:][:o.location.Length])
+		if o.movedFrom = move.source; err == nil && (o.kind != recordFragment || !s.moveTableFragment(&o)) {
+			if err = s.loadDependencies(&o); err == nil {
+				s.applyOperation(&o, s.getUptime())
+			}
+			s.unpinDependencies(&o)
+		}
+		if err != nil {
+			return err
+		}
+		s.counters.compactedBytes.Add(int64(o.location.Length))
+	}
+	if int64(w.offset) >= s.options.SegmentBytes {
+		s.sealSegment(w)
+	}
+	return nil
+}
+
+// moveTableFragment is moveFragment without the key state. It returns false if the table does not have
+// the fragment, or if a change of the key is on its way there.
+func (s *Store) moveTableFragment(o *operation) bool {
+	shard, hash := s.findShard(o.key)
+	r := stateRecord{kind: stateRecordMove, key: o.key, source: getAddress(o.movedFrom), fragment: getAddress(o.location)}
+	table := s.states.findTable(o.key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	e := shard.table.find(hash, o.key)
+	if e != nil && e.pinCount.Load() != 0 || !table.moveFragment(getFingerprint(hash), r.source, r.fragment) {
+		return false
+	}
+	if e != nil {
+		e.state.Fragments[0].Location = o.location
+	}
+	s.dirty.moveRecords = r.appendTo(s.dirty.moveRecords, s.states.log.salt)
+	s.dirty.memoryBytes += heapFactor * int64(r.getLiveBytes())
+	s.addLiveRecord(o.location)
+	s.removeLiveRecord(o.movedFrom)
+	s.scheduleCheckpoint()
+	return true
+}
+
+func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
+	s := c.store
+	if r.kind == recordFragment {
+		isLive, err = c.isFragmentLive(r.key, location)
+		return isLive || c.copiesRetired && s.retired.getExpiry(r.key, r.mutation.Fragment.Version, location) > s.getUptime(), err
+	}
+	b, err := s.pinBlob(r.blobID)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer s.unpinBlob(b)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := b.findRecord(r)
+	return current != nil && *current == location, nil
+}
+
+// isFragmentLive reads a state only if its key has several fragments.
+func (c *compaction) isFragmentLive(key string, location protocol.Location) (isLive bool, err error) {
+	s, needsState := c.store, false
+	shard, hash := s.findShard(key)
+	shard.mutex.Lock()
+	if e := shard.table.find(hash, key); e != nil {
+		isLive = findFragmentAt(&e.state, location) >= 0
+	} else {
+		var storage [2]tableEntry
+		for _, candidate := range s.states.appendCandidates(storage[:0], hash, key) {
+			isLive, needsState = isLive || candidate.fragment == getAddress(location), needsState || candidate.fragment == severalFragments
+		}
+	}
+	shard.mutex.Unlock()
+	if needsState {
+		err = s.loadEntry(key, false, func(e *entry) { isLive = findFragmentAt(&e.state, location) >= 0 })
+	}
+	return isLive, err
+}

@@ -1,0 +1,197 @@
+package engine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ecstore/internal/protocol"
+)
+
+// A snapshot is a copy of the tables that shortens the replay of the state log. It is disposable, so it
+// has the byte order of the machine, and any other content makes Open replay the whole log.
+const (
+	snapshotFileName          = "TABLES"
+	temporarySnapshotFileName = snapshotFileName + ".tmp"
+	snapshotMagic             = 0x31425445 // "ETB1"
+)
+
+type snapshotHeader struct {
+	Magic, TableCount int64
+	Seed              [2]uint64
+	DigestKey         protocol.DigestKey
+	// Position is the end of the state log when the snapshot began.
+	Position int64
+}
+
+// tableHeader precedes the partitions and the slots of one table. The last one has the Index -1.
+type tableHeader struct {
+	// Position is the end of the state log when the table was copied.
+	Index, Position                                  int64
+	PartitionCount, HomeCount, SlotCount, EntryCount uint32
+}
+
+// runSnapshotWriter bounds the part of the state log that a restart replays.
+func (s *Store) runSnapshotWriter() {
+	x := s.states
+	for s.waitForNextCheckpoint() {
+		committed := x.getCommitted()
+		tailBytes := committed.end - max(committed.start, x.snapshotPosition)
+		if tailBytes < s.options.snapshotLogBytes {
+			continue
+		}
+		if _, tableBytes := x.measureTables(); tailBytes < tableBytes/2 || tableBytes > s.spareBytes.Load() {
+			continue
+		}
+		if err := s.writeSnapshot(committed.end); err != nil && s.getFailure() == nil {
+			if _ = s.fs.Remove(x.log.getPath(temporarySnapshotFileName)); !s.isClosed.Load() {
+				s.logFailure("cannot write a snapshot of the tables", err)
+			}
+		}
+	}
+}
+
+// waitForNextCheckpoint returns false when the store is closing.
+func (s *Store) waitForNextCheckpoint() bool {
+	select {
+	case <-s.checkpointFinished:
+		return true
+	case <-s.closing:
+		return false
+	}
+}
+
+func (s *Store) writeSnapshot(position int64) error {
+	x := s.states
+	file, err := s.fs.Create(x.log.getPath(temporarySnapshotFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	byteCount, err := s.writeTables(file, position)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	// The copy may have fragment moves that only the next checkpoint commits.
+	s.mutex.Lock()
+	required := s.dirty.generation
+	s.scheduleCheckpoint()
+	s.mutex.Unlock()
+	for s.getDurableGeneration() < required {
+		if !s.waitForNextCheckpoint() {
+			return ErrClosed
+		}
+	}
+	if err := s.fs.Rename(x.log.getPath(temporarySnapshotFileName), x.log.getPath(snapshotFileName)); err != nil {
+		return err
+	}
+	x.snapshotPosition = position
+	x.snapshotBytes.Store(byteCount)
+	return syncDirectory(s.fs, x.log.path)
+}
+
+// writeTables syncs after every few tables, so that no commit waits for the writeback of all of them.
+func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ error) {
+	x, checksum := s.states, uint32(0)
+	data := appendNative(nil, snapshotHeader{snapshotMagic, int64(len(x.tables)), x.seed, x.digestKey, position})
+	for index, t := range x.listTables() {
+		x.publishMutex.RLock()
+		t.mutex.RLock()
+		header := tableHeader{int64(index), x.committed.end, uint32(len(t.partitions)), uint32(t.homeCount), uint32(len(t.slots)), uint32(t.count)}
+		data = append(appendNative(appendNative(data, header), t.partitions), getSlotBytes(t.slots)...)
+		t.mutex.RUnlock()
+		x.publishMutex.RUnlock()
+		if s.isClosed.Load() {
+			return 0, ErrClosed
+		}
+		if len(data) >= targetGroupBytes {
+			if err := writeAndSync(file, data, byteCount); err != nil {
+				return 0, err
+			}
+			checksum, byteCount, data = crc32.Update(checksum, castagnoli, data), byteCount+int64(len(data)), data[:0]
+		}
+	}
+	data = appendNative(data, tableHeader{Index: -1})
+	data = appendNative(data, crc32.Update(checksum, castagnoli, data))
+	return byteCount + int64(len(data)), writeAndSync(file, data, byteCount)
+}
+
+func appendNative(data []byte, value any) []byte {
+	data, _ = binary.Append(data, binary.NativeEndian, value) // Every value has a fixed size.
+	return data
+}
+
+// readSnapshot fills the empty tables. After an error the caller must clear them.
+func (x *stateIndex) readSnapshot() error {
+	file, err := x.log.fs.Open(x.log.getPath(snapshotFileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	checksum := crc32.New(castagnoli)
+	reader := io.TeeReader(bufio.NewReader(file), checksum)
+	var header snapshotHeader
+	if err := binary.Read(reader, binary.NativeEndian, &header); err != nil {
+		return err
+	}
+	if header.Magic != snapshotMagic || header.TableCount != int64(len(x.tables)) || header.Position < x.committed.start || header.Position > x.committed.end {
+		return fmt.Errorf("%w: the snapshot has table_count=%d position=%d", ErrCorrupt, header.TableCount, header.Position)
+	}
+	for hasMore := true; hasMore; {
+		if hasMore, err = x.readTable(reader, info.Size()); err != nil {
+			return err
+		}
+	}
+	var stored uint32
+	if expected := checksum.Sum32(); binary.Read(reader, binary.NativeEndian, &stored) != nil || stored != expected {
+		return fmt.Errorf("%w: checksum mismatch in the snapshot", ErrCorrupt)
+	}
+	x.seed, x.digestKey, x.snapshotPosition = header.Seed, header.DigestKey, header.Position
+	x.snapshotBytes.Store(info.Size())
+	return nil
+}
+
+func (x *stateIndex) readTable(reader io.Reader, fileBytes int64) (hasMore bool, _ error) {
+	var header tableHeader
+	if err := binary.Read(reader, binary.NativeEndian, &header); err != nil || header.Index < 0 {
+		return false, err
+	}
+	if header.Index >= int64(len(x.tables)) || header.Position > x.committed.end || int64(header.PartitionCount)+int64(header.SlotCount)*int64(tableEntryBytes) > fileBytes {
+		return false, fmt.Errorf("%w: the snapshot has table=%+v", ErrCorrupt, header)
+	}
+	t, partitions := x.getTable(int(header.Index)), make([]protocol.PartitionID, header.PartitionCount)
+	if err := binary.Read(reader, binary.NativeEndian, partitions); err != nil {
+		return false, err
+	}
+	for _, partition := range partitions {
+		x.addPartition(t, partition)
+	}
+	t.setSlots(allocateSlots(int(header.SlotCount)), int(header.HomeCount))
+	t.count, t.replayStart = int(header.EntryCount), header.Position
+	_, err := io.ReadFull(reader, getSlotBytes(t.slots))
+	return true, err
+}
+
+// removeUnusedFiles precedes the first append of a boot, which could make a snapshot or a file from
+// beyond the committed end look valid.
+func (x *stateIndex) removeUnusedFiles() error {
+	names := []string{temporarySnapshotFileName}
+	if x.snapshotBytes.Load() == 0 {
+		names = append(names, snapshotFileName)
+	}
+	for _, name := range names {
+		if err := x.log.fs.Remove(x.log.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(x.log.removeUncommittedFiles(x.committed.end), syncDirectory(x.log.fs, x.log.path))
+}

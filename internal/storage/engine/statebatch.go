@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"ecstore/internal/protocol"
+)
+
+const (
+	// The state log is compacted while its garbage exceeds half its live bytes plus stateSlackBytes,
+	// which exceeds the padding of a checkpoint.
+	stateGarbageDivisor = 2
+	stateSlackBytes     = 4 * blockBytes
+	// A checkpoint compacts at most minCompactionBytes plus compactionFactor times the new records of the
+	// previous one. That outruns the writes even if every record that it reads is live.
+	minCompactionBytes = 8 << 20
+	compactionFactor   = 2 * (stateGarbageDivisor + 1)
+)
+
+// stateBatch is what one checkpoint appends to the state log, and then changes in the tables.
+type stateBatch struct {
+	index *stateIndex
+	// next is the range that the checkpoint commits. Its end is set by write.
+	next      stateLogRange
+	isWritten bool
+
+	data    []byte
+	updates []tableUpdate
+	// The first copiedBytes of data and the first copyCount updates are those of compaction.
+	copiedBytes, copyCount int
+	value, readMemory      []byte
+}
+
+type tableUpdate struct {
+	table *keyTable
+	// entry has only a fingerprint in a removal.
+	entry     tableEntry
+	replaced  Sequence
+	partition protocol.PartitionID
+}
+
+// reset begins the next batch, in the memory of the previous one unless that was mostly unused.
+func (b *stateBatch) reset(index *stateIndex) {
+	if 8*len(b.data) < cap(b.data) {
+		*b = stateBatch{}
+	}
+	*b = stateBatch{index: index, next: index.committed, data: b.data[:0], updates: b.updates[:0], readMemory: b.readMemory}
+}
+
+// putState adds the current state of e, which replaces e.indexed, and updates e.indexedBytes.
+func (b *stateBatch) putState(e *entry) {
+	r := stateRecord{kind: stateRecordRemoval, key: e.key}
+	if e.indexed.exists() {
+		r.replaced = e.indexed.sequence
+	} else if !e.summary.exists() {
+		return
+	}
+	update := tableUpdate{b.index.findTable(e.key), tableEntry{fingerprint: getFingerprint(e.hash)}, r.replaced, e.summary.partition}
+	b.next.liveBytes -= int64(e.indexedBytes)
+	if e.indexedBytes = 0; e.summary.exists() {
+		b.value = appendKeyState(b.value[:0], b.index.log.boots, &e.state, &e.summary)
+		update.entry = b.index.newTableEntry(e.hash, e.key, &e.state, &e.summary)
+		r.kind, r.fragment, r.value = stateRecordPut, update.entry.fragment, b.value
+		e.indexedBytes = r.getLiveBytes()
+		b.next.liveBytes += int64(e.indexedBytes)
+	}
+	b.addRecord(&r, &update)
+}
+
+func (b *stateBatch) addRecord(r *stateRecord, update *tableUpdate) {
+	offset := len(b.data)
+	if b.data = r.appendTo(b.data, b.index.log.salt); r.kind == stateRecordPut {
+		update.entry.setRecord(b.next.end+int64(offset), len(b.data)-offset)
+	}
+	b.updates = append(b.updates, *update)
+}
+
+func (r stateLogRange) needsCompaction(pendingBytes int) bool {
+	return r.end+int64(pendingBytes)-r.start > r.liveBytes+r.liveBytes/stateGarbageDivisor+stateSlackBytes
+}
+
+// copyOldestRecords resets b, and fills it with the live ones among the oldest records. It must
+// precede the start of the checkpoint, because a copy includes the fragment moves made so far.
+// After an error the batch is valid, with the copies up to there.
+func (b *stateBatch) copyOldestRecords(x *stateIndex) error {
+	limit := min(x.committed.end, x.committed.start+minCompactionBytes+compactionFactor*int64(len(b.data)-b.copiedBytes))
+	b.reset(x)
+	reader := stateReader{log: &x.log, position: b.next.start, memory: b.readMemory}
+	var r stateRecord
+	var candidates []tableEntry
+	for b.next.start < limit && b.next.needsCompaction(len(b.data)) {
+		if err := reader.readRecord(&r); err != nil {
+			return err
+		}
+		if r.kind == stateRecordPut {
+			t := x.findTable(r.key)
+			candidates = t.appendCandidates(candidates[:0], getFingerprint(x.hashKey(r.key)))
+			for _, e := range candidates {
+				if e.getPosition(b.next.start) == b.next.start {
+					r.replaced, r.fragment = e.getSequence(), e.fragment
+					b.addRecord(&r, &tableUpdate{table: t, entry: e})
+				}
+			}
+		}
+		b.next.start, b.copiedBytes, b.copyCount, b.readMemory = reader.position, len(b.data), len(b.updates), reader.memory
+	}
+	return nil
+}
+
+// write makes the records durable. They count once a checkpoint record has b.next.
+func (b *stateBatch) write() error {
+	if b.isWritten || len(b.data) == 0 {
+		return nil
+	}
+	// Padding keeps the next write out of the blocks that hold committed records.
+	if length := uint32(len(b.data)); length%blockBytes != 0 {
+		const emptyPaddingBytes = recordHeaderBytes + 2
+		padding := stateRecord{kind: stateRecordPadding, value: make([]byte, alignToBlock(length+emptyPaddingBytes)-length-emptyPaddingBytes)}
+		b.data = padding.appendTo(b.data, b.index.log.salt)
+	}
+	if err := b.index.log.appendRecords(b.data, b.index.committed); err != nil {
+		return err
+	}
+	b.next.end, b.isWritten = b.next.end+int64(len(b.data)), true
+	return nil
+}
+
+// publish applies a committed batch to the tables. An error concerns only the removal of old files.
+func (b *stateBatch) publish() error {
+	const lookahead = 8
+	x := b.index
+	x.publishMutex.Lock()
+	for index := range b.updates {
+		if index+lookahead < len(b.updates) {
+			ahead := &b.updates[index+lookahead]
+			ahead.table.prefetchEntry(ahead.entry.fingerprint)
+		}
+		switch u := &b.updates[index]; {
+		case index < b.copyCount:
+			u.table.relocateEntry(&u.entry)
+		case u.entry.getSequence() == 0:
+			u.table.removeEntry(u.entry.fingerprint, u.replaced)
+		default:
+			u.table.putEntry(&u.entry, u.replaced)
+			x.addPartition(u.table, u.partition)
+		}
+	}
+	x.committed = b.next
+	x.publishMutex.Unlock()
+	return x.log.removeCompactedFiles(b.next.start)
+}

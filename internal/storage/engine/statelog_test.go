@@ -1,0 +1,228 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/faultfs"
+)
+
+const storedKeyCount, storedFragmentBytes = 1000, 100
+
+func formatStoredKey(number uint64) string { return fmt.Sprint("stored", number) }
+
+// writeStoredKeys writes storedKeyCount complete keys in a few groups.
+func writeStoredKeys(t *testing.T, s *Store) {
+	for number := uint64(1); number <= storedKeyCount; number++ {
+		upload := &protocol.Upload{Data: generateBytes(newVersionID(number), 0, storedFragmentBytes)}
+		for _, mutation := range []*protocol.Mutation{newLand(number, 0), newCommit(number), newConfirm(number)} {
+			require.NoError(t, s.Submit(formatStoredKey(number), testPartition, mutation, upload, nil))
+		}
+	}
+	waitForBarrier(t, s)
+}
+
+func requireStoredKeys(t *testing.T, s *Store) {
+	t.Helper()
+	for number := uint64(1); number <= storedKeyCount; number++ {
+		require.Equal(t, newCommit(number).State, getState(t, s, formatStoredKey(number)).State)
+		requireVersion(t, s, formatStoredKey(number), number, storedFragmentBytes)
+	}
+}
+
+func writeKeysAndSnapshot(t *testing.T, s *Store) {
+	writeStoredKeys(t, s)
+	requestCheckpoint(t, s)
+	waitUntil(t, "a snapshot", func() bool {
+		s.checkpointDue.notify()
+		return s.states.snapshotBytes.Load() != 0
+	})
+}
+
+// compactAllSegments opens a closed store, moves every live record and deletes the other segments, which
+// have the commit records.
+func compactAllSegments(t *testing.T, options Options, beforeCompaction func()) {
+	s, err := openStopped(options)
+	require.NoError(t, err)
+	s.checkFreeSpace()
+	beforeCompaction()
+	for _, g := range s.segments.cloneIndex() {
+		require.NoError(t, s.compactSegment(g))
+	}
+	require.Equal(t, s.GetStats().LiveBytes, s.GetStats().CompactedBytes)
+	require.NoError(t, s.writeCheckpoint())
+	s.freeEmptySegments(0)
+	s.deleteFreeFiles(0)
+	require.NoError(t, syncDirectory(s.fs, s.segments.directory))
+	require.NoError(t, s.Close())
+}
+
+func TestCompactionOfFragmentsReadsNoState(t *testing.T) {
+	fileSystem := faultfs.New()
+	options := newManualOptions(fileSystem)
+	s := openStore(t, options)
+	writeStoredKeys(t, s)
+	require.NoError(t, s.Close())
+	compactAllSegments(t, options, func() { fileSystem.SetReadError(stateFileSuffix, syscall.EIO) })
+	fileSystem.SetReadError("", nil)
+	requireStoredKeys(t, openStore(t, options))
+}
+
+func TestDigestsAndAbsentKeysNeedNoRead(t *testing.T) {
+	fileSystem := faultfs.New()
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, s.Apply("key", testPartition, newLand(1, 13), &protocol.Upload{}))
+	commitAndConfirm(t, s, "key", newCommit(1))
+	require.NoError(t, errors.Join(landInPieces(s, "unconfirmed", 2, 1, 1), s.Apply("unconfirmed", testPartition, newCommit(2), nil)))
+	for _, isCached := range []bool{true, false} {
+		fileSystem.SetReadError(testDirectory, syscall.EIO)
+		digest, index, isFound := s.TryGetDigest("key")
+		require.True(t, isFound && index == 13)
+		require.Equal(t, digest.Key.ComputeDigest("key", new(newStateID(1))), digest.Sum)
+		_, _, isFound = s.TryGetDigest("unconfirmed")
+		require.False(t, isFound)
+		require.Nil(t, getState(t, s, "absent").State.Marker)
+		_, err := s.GetState("key")
+		require.Equal(t, !isCached, errors.Is(err, syscall.EIO))
+
+		fileSystem.SetReadError("", nil)
+		require.NoError(t, s.Close())
+		s = openStore(t, newManualOptions(fileSystem))
+		require.NoError(t, s.GetRecovery().Damage, "a read error is not damage")
+	}
+	require.NoError(t, s.Apply("key", testPartition, newCommit(3), nil))
+	_, _, isFound := s.TryGetDigest("key")
+	require.False(t, isFound, "the table is older than the cache")
+}
+
+func TestUnusableSnapshotLosesNothing(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(original))
+	writeKeysAndSnapshot(t, s)
+	require.NoError(t, s.Close())
+	compactAllSegments(t, newManualOptions(original), func() {})
+	path, size := s.states.log.getPath(snapshotFileName), s.states.snapshotBytes.Load()
+	requireReplay := func(change func(*Options)) {
+		options := newManualOptions(cloneSynced(original))
+		change(&options)
+		s := openStore(t, options)
+		require.NoError(t, s.GetRecovery().Damage)
+		requireStoredKeys(t, s)
+	}
+	requireReplay(func(*Options) {})
+	requireReplay(func(options *Options) { options.PartitionCount++ })
+	requireReplay(func(options *Options) { require.NoError(t, options.FS.Remove(path)) })
+	for offset := int64(0); offset < size; offset += 3 + offset/100*size/5 {
+		requireReplay(func(options *Options) { flipBit(t, options.FS, path, offset, 6) })
+	}
+}
+
+func TestRebuildRecoversMarkersFromTheStateLog(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	options := newManualOptions(fileSystem)
+	s := openStore(t, options)
+	writeStoredKeys(t, s)
+	commitAndConfirm(t, s, "forgotten", newDelete(1))
+	requestCheckpoint(t, s)
+	require.NoError(t, s.Apply("forgotten", testPartition, &protocol.Mutation{Kind: protocol.MutationForget, State: newDelete(1).State}, nil))
+	require.NoError(t, s.Close())
+	compactAllSegments(t, options, func() {})
+	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
+
+	s = openStore(t, newTestOptions(fileSystem))
+	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
+	requireStoredKeys(t, s)
+	require.EqualValues(t, storedKeyCount, s.GetStats().KeyCount)
+	requireNoLeak(t, s)
+}
+
+func TestDamagedStateLogLosesNoFragment(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(original))
+	writeKeysAndSnapshot(t, s)
+	require.NoError(t, s.Close())
+	compactAllSegments(t, newManualOptions(original), func() {})
+	const damagedNumber = 500
+	firstFile := s.states.log.getFilePath(0)
+	for name, test := range map[string]struct {
+		damage      func(vfs.FS)
+		markerCount int
+	}{
+		"corrupt record": {func(fileSystem vfs.FS) {
+			content := readFiles(t, fileSystem, stateDirectoryName)[firstFile]
+			flipBit(t, fileSystem, firstFile, int64(strings.Index(string(content), formatStoredKey(damagedNumber))), 0)
+		}, storedKeyCount - 1},
+		"missing file":      {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.Remove(firstFile)) }, 0},
+		"missing directory": {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.RemoveAll(s.states.log.path)) }, 0},
+	} {
+		options, failures := newManualOptions(cloneSynced(original)), make(chan error, 1)
+		options.OnFailure = func(cause error) { failures <- cause }
+		test.damage(options.FS)
+		s := openStore(t, options)
+		if s.GetRecovery().Damage == nil {
+			_, err := s.GetState(formatStoredKey(damagedNumber))
+			require.ErrorIs(t, err, ErrCorrupt, name)
+			require.ErrorIs(t, s.Apply(formatStoredKey(damagedNumber), testPartition, newDelete(9999), nil), ErrCorrupt)
+			require.ErrorIs(t, <-failures, ErrIndexDamaged)
+			require.NoError(t, s.Close())
+			s = openStore(t, options)
+		}
+		require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt, name)
+		markerCount := 0
+		for number := uint64(1); number <= storedKeyCount; number++ {
+			if requireVersion(t, s, formatStoredKey(number), number, storedFragmentBytes); getState(t, s, formatStoredKey(number)).State.Marker != nil {
+				markerCount++
+			}
+		}
+		require.Equal(t, test.markerCount, markerCount, name)
+	}
+}
+
+func TestStateLogGarbageIsBounded(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeStoredKeys(t, s)
+	for round := range uint64(40) {
+		for index := range 200 {
+			require.NoError(t, s.Submit(fmt.Sprint("hot", index), testPartition, newCommit(round+1), nil, nil))
+		}
+		waitForBarrier(t, s)
+		requestCheckpoint(t, s)
+	}
+	require.NoError(t, s.Close())
+	fileBytes := 0
+	for path, content := range readFiles(t, fileSystem, stateDirectoryName) {
+		if strings.HasSuffix(path, stateFileSuffix) {
+			fileBytes += len(content)
+		}
+	}
+	require.Greater(t, s.states.committed.end, 5*s.states.committed.liveBytes)
+	require.Less(t, int64(fileBytes), 3*s.states.committed.liveBytes)
+	requireStoredKeys(t, openStore(t, newManualOptions(fileSystem)))
+}
+
+func TestCopyFlagAndCopyBytesSurviveRecovery(t *testing.T) {
+	fileSystem, land := vfs.NewCrashableMem(), newLand(1, 0)
+	land.Fragment.HasCopy = true
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, s.Apply("key", testPartition, land, &protocol.Upload{Data: make([]byte, 700)}))
+	commitAndConfirm(t, s, "key", newCommit(1))
+	replayed := cloneSynced(fileSystem)
+	require.NoError(t, s.Close())
+	rebuilt := cloneSynced(fileSystem)
+	require.NoError(t, rebuilt.RemoveAll(s.index.directory))
+	for _, disk := range []vfs.FS{replayed, fileSystem, rebuilt} {
+		s := openStore(t, newManualOptions(disk))
+		require.True(t, getState(t, s, "key").Fragments[0].HasCopy)
+		require.EqualValues(t, 700, s.GetStats().CopyBytes)
+		writeVersion(t, s, "key", 2, 100)
+		require.Zero(t, s.GetStats().CopyBytes)
+	}
+}
