@@ -70,9 +70,14 @@ func (c *Cluster) observeLatency(class trafficClass, latency, now time.Duration)
 	}
 	var pacedLatency time.Duration
 	if len(c.view.Load().nodes) > maxBatchedNodes || int64(now) < c.overloadEnd.Load() {
-		pacedLatency = time.Duration(c.latencies[class].median.Load())
+		pacedLatency = c.GetReadLatency()
 	}
 	c.config.Client.SetReplyLatency(pacedLatency)
+}
+
+// GetReadLatency returns the median time that a server takes to answer an interactive read.
+func (c *Cluster) GetReadLatency() time.Duration {
+	return time.Duration(c.latencies[classRead].median.Load())
 }
 
 // ReportOverload makes requests wait for larger batches during the next duration, since throughput then

@@ -1,122 +1,191 @@
 package proxy
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/object"
 )
 
+// Costs and capacities are in units of one read.
 const (
-	// maxActive bounds the memory of operations in progress.
-	maxActive = 8192
-	// sustainedActivePerProcessor is about 15 ms of work.
-	sustainedActivePerProcessor = 128
-	// burstDuration is how long the sustained limit may be exceeded, so that a pause of a disk or of
-	// this process causes no refusal.
-	burstDuration = time.Second
-	// Even during a backlog, the sustained limit is admitted once per period. A backlog that
-	// persists at so low a rate waits for lagging servers, and new operations may not need those.
-	// A write costs about four reads.
-	readRatePeriod, writeRatePeriod = 100 * time.Millisecond, 400 * time.Millisecond
-	// Shedding lowers the limit to 1/sheddingDivisor, because a refusal waits in the same run queue as
-	// the admitted operations. It ends sheddingDuration after its last refusal.
-	sheddingDivisor  = 3
-	sheddingDuration = 100 * time.Millisecond
-	// burstCooldown is how long after shedding no burst is absorbed. Otherwise reads and writes would take
-	// turns at building a backlog, since the clients of one send less while they wait for the other.
-	burstCooldown = 5 * time.Second
+	writeCost   = 4
+	listingCost = 32
+	// An upload costs one unit per bytesPerCost, up to maxUploadCost.
+	bytesPerCost, maxUploadCost = 64 << 10, 64
+
+	// maxCapacity bounds the memory of operations in progress. minCapacity still fills the batches.
+	minCapacity, maxCapacity = 128, 16384
+	// congestionThreshold is the least cost in progress to which slow replies are attributed.
+	congestionThreshold = 512
 )
 
-// admission refuses operations at once while a backlog persists, which keeps the latency of the
-// admitted ones low. Reads and writes have one each, so that writes that wait for slow disks cannot
-// shut out reads. Writes are shed with reads, since they would otherwise take most of the processors.
-type admission struct {
-	sustainedLimit int64
-	minRate        *rate.Limiter
-	// getUptime returns a positive monotonic time.
-	getUptime      func() time.Duration
-	reportOverload func(time.Duration)
-	// superior, if not nil, makes this admission shed whenever it does.
-	superior *admission
+const (
+	adjustmentInterval = 50 * time.Millisecond
+	// The cluster is congested once the reply latency has exceeded twice its base by targetQueueingDelay
+	// throughout congestionDuration.
+	targetQueueingDelay = 3 * time.Millisecond
+	congestionDuration  = 500 * time.Millisecond
 
-	active atomic.Int64
-	// backlogStart is when active exceeded sustainedLimit, or 0 once it has fallen to a quarter.
-	backlogStart atomic.Int64
-	sheddingEnd  atomic.Int64
+	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
+	// are therefore paced, beyond refusalsPerAdmission times the admitted rate plus minRefusalRate.
+	refusalsPerAdmission = 2
+	minRefusalRate       = 5000
+	maxRefusalDelay      = time.Second
+)
+
+// operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
+var operationConfig = admission.Config{
+	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 500 * time.Millisecond, MinLength: 768},
+	Capacity: maxCapacity, Timeout: 5 * time.Second,
+	Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
 }
 
-func newAdmission(minRatePeriod time.Duration, reportOverload func(time.Duration)) *admission {
-	started := time.Now()
-	sustainedLimit := min(max(runtime.GOMAXPROCS(0), 8)*sustainedActivePerProcessor, maxActive)
-	return newAdmissionWithLimit(sustainedLimit, minRatePeriod, func() time.Duration { return time.Since(started) + 1 }, reportOverload)
+// operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
+// That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
+type operationLimiter struct {
+	*admission.Semaphore
+	getReplyLatency func() time.Duration
+	reportOverload  func(time.Duration)
+	refusalRate     *rate.Limiter
+
+	// isAdjusting is set while runAdjustments runs, which resets the two fields below.
+	isAdjusting, hasRefused atomic.Bool
+	completionCount         atomic.Int64
 }
 
-func newAdmissionWithLimit(sustainedLimit int, minRatePeriod time.Duration, getUptime func() time.Duration, reportOverload func(time.Duration)) *admission {
-	minRate := rate.NewLimiter(rate.Every(minRatePeriod/time.Duration(sustainedLimit)), sustainedLimit/4)
-	return &admission{sustainedLimit: int64(sustainedLimit), minRate: minRate, getUptime: getUptime, reportOverload: reportOverload}
+func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
+	return &operationLimiter{
+		Semaphore: admission.NewSemaphore(operationConfig), getReplyLatency: getReplyLatency, reportOverload: reportOverload,
+		refusalRate: rate.NewLimiter(minRefusalRate, minCapacity),
+	}
 }
 
 // acquire must be followed by release if it succeeds.
-func (a *admission) acquire() error {
-	active := a.active.Add(1)
-	if a.isLightlyLoaded(active) {
-		return nil
+func (l *operationLimiter) acquire(request admission.Request) error {
+	if l.Acquire(request) != nil {
+		return l.refuseOperation()
 	}
-	now := a.getUptime()
-	if active > a.sustainedLimit {
-		a.backlogStart.CompareAndSwap(0, int64(now))
+	if l.GetUsed() > congestionThreshold && !l.isAdjusting.Load() && !l.isAdjusting.Swap(true) {
+		go l.runAdjustments()
 	}
-	if a.shouldShed(active, now) && !a.minRate.AllowN(time.Unix(0, int64(now)), 1) {
-		a.extendShedding(now)
-	} else if active <= maxActive {
-		return nil
+	return nil
+}
+
+func (l *operationLimiter) release(request admission.Request) {
+	if l.Release(request); l.isAdjusting.Load() {
+		l.completionCount.Add(1)
 	}
-	a.release()
+}
+
+// waitForTurn admits work that has its own limit, and that may wait for its client.
+func (l *operationLimiter) waitForTurn(key string, cost int64) error {
+	request := admission.Request{Tenant: object.GetTenant(key), Priority: admission.PriorityBulk, Cost: cost}
+	err := l.acquire(request)
+	if err == nil {
+		l.release(request)
+	}
+	return err
+}
+
+func (l *operationLimiter) refuseOperation() error {
+	if !l.hasRefused.Load() {
+		l.hasRefused.Store(true)
+	}
+	reservation := l.refusalRate.Reserve()
+	delay := reservation.Delay()
+	if delay > maxRefusalDelay {
+		reservation.Cancel()
+	}
+	time.Sleep(min(delay, maxRefusalDelay))
 	return object.ErrOverloaded
 }
 
-// shedEarly refuses an operation that acquire would shed, before any work was spent on it.
-func (a *admission) shedEarly() bool {
-	active := a.active.Load() + 1
-	if a.isLightlyLoaded(active) {
-		return false
-	}
-	now := a.getUptime()
-	isShed := a.shouldShed(active, now) && a.minRate.TokensAt(time.Unix(0, int64(now))) < 1
-	if isShed {
-		a.extendShedding(now)
-	}
-	return isShed
-}
-
-func (a *admission) isLightlyLoaded(active int64) bool {
-	return active <= a.sustainedLimit/sheddingDivisor && (a.superior == nil || a.superior.isLightlyLoaded(a.superior.active.Load()+1))
-}
-
-// extendShedding writes at most once per millisecond, because every request reads the same cache line.
-func (a *admission) extendShedding(now time.Duration) {
-	if end := now + sheddingDuration; end-time.Duration(a.sheddingEnd.Load()) >= time.Millisecond {
-		a.sheddingEnd.Store(int64(end))
-		a.reportOverload(sheddingDuration)
+// runAdjustments returns once the load is light.
+func (l *operationLimiter) runAdjustments() {
+	defer l.isAdjusting.Store(false)
+	controller := capacityController{capacity: maxCapacity}
+	for controller.capacity < maxCapacity || l.GetUsed() > congestionThreshold/2 {
+		start := time.Now()
+		time.Sleep(adjustmentInterval)
+		sample := loadSample{
+			replyLatency: l.getReplyLatency(), used: l.GetUsed(),
+			throughput: float64(l.completionCount.Swap(0)) / time.Since(start).Seconds(),
+		}
+		if l.hasRefused.Swap(false) {
+			l.reportOverload(2 * adjustmentInterval)
+		}
+		l.refusalRate.SetLimit(rate.Limit(minRefusalRate + refusalsPerAdmission*sample.throughput))
+		l.SetCapacity(controller.adjustCapacity(sample))
 	}
 }
 
-func (a *admission) shouldShed(active int64, now time.Duration) bool {
-	if a.superior != nil && a.superior.shouldShed(a.superior.active.Load()+1, now) {
-		return true
-	}
-	start, sheddingEnd := time.Duration(a.backlogStart.Load()), time.Duration(a.sheddingEnd.Load())
-	isLasting := start != 0 && now-start > burstDuration
-	isCoolingDown := sheddingEnd != 0 && now-sheddingEnd < burstCooldown
-	return now < sheddingEnd && active > a.sustainedLimit/sheddingDivisor || active > a.sustainedLimit && (isLasting || isCoolingDown)
+// loadSample describes one adjustmentInterval.
+type loadSample struct {
+	replyLatency time.Duration
+	used         int64
+	throughput   float64
 }
 
-func (a *admission) release() {
-	if a.active.Add(-1) <= a.sustainedLimit/4 && a.backlogStart.Load() != 0 {
-		a.backlogStart.Store(0)
+// capacityController seeks the capacity at which the cluster is busy and its queues are short.
+type capacityController struct {
+	capacity int64
+	// baseLatency is the part of the reply latency that a lower capacity has failed to remove.
+	baseLatency time.Duration
+	// delayedDuration and meanThroughput cover the consecutive slow samples that precede a reduction from maxCapacity.
+	delayedDuration time.Duration
+	meanThroughput  float64
+	// recentThroughput is smoothed over a few samples.
+	recentThroughput float64
+}
+
+func (c *capacityController) adjustCapacity(sample loadSample) int64 {
+	c.baseLatency = min(c.baseLatency, sample.replyLatency)
+	c.recentThroughput += (sample.throughput - c.recentThroughput) / 4
+	isDelayed := sample.replyLatency > 2*c.baseLatency+targetQueueingDelay
+	switch {
+	case !isDelayed:
+		c.capacity, c.delayedDuration = min(c.capacity+c.capacity/8, maxCapacity), 0
+	case c.capacity == maxCapacity && c.delayedDuration < congestionDuration:
+		c.delayedDuration += adjustmentInterval
+		c.meanThroughput += (sample.throughput - c.meanThroughput) / float64(c.delayedDuration/adjustmentInterval)
+	case c.recentThroughput < max(c.meanThroughput/2, 1):
+		// Throughput fell with the capacity, so the latency is that of disks, distance or lag, not of a queue.
+		c.baseLatency, c.capacity, c.delayedDuration = sample.replyLatency, maxCapacity, 0
+	default:
+		c.capacity = max(min(c.capacity, 2*sample.used)*3/4, minCapacity)
 	}
+	return c.capacity
+}
+
+// ShedEarly returns object.ErrOverloaded if a read, or a write, in the named bucket would now be shed.
+func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
+	if p.operations.GetWaiterCount() == 0 {
+		return nil
+	}
+	request := admission.Request{Tenant: object.GetTenant(bucketName)}
+	if isWrite {
+		request.Priority = admission.PriorityWrite
+	}
+	if p.operations.ShouldShed(request) {
+		return p.operations.refuseOperation()
+	}
+	return nil
+}
+
+// admitWrite must be followed by a release of its result, if it succeeds.
+func (p *Proxy) admitWrite(key string) (admission.Request, error) {
+	request := admission.Request{Tenant: object.GetTenant(key), Priority: p.chooseWritePriority(key), Cost: writeCost}
+	return request, p.operations.acquire(request)
+}
+
+// chooseWritePriority gives the writes that will wait for lagging servers a share of their own.
+func (p *Proxy) chooseWritePriority(key string) admission.Priority {
+	if p.cluster.IsLagging(key) {
+		return admission.PriorityBackground
+	}
+	return admission.PriorityWrite
 }

@@ -1,85 +1,110 @@
 package proxy
 
 import (
+	"bytes"
+	"io"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/admission"
 )
 
-func TestAdmissionAbsorbsABurstAndShedsALastingBacklog(t *testing.T) {
-	now := time.Second
-	a := newAdmissionWithLimit(100, readRatePeriod, func() time.Duration { return now }, func(time.Duration) {})
-	fill := func() int64 {
-		for a.acquire() == nil {
-		}
-		return a.active.Load()
-	}
-	drainTo := func(count int64) {
-		for a.active.Load() > count {
-			a.release()
-		}
-	}
-	require.EqualValues(t, maxActive, fill())
-	now += 2 * burstDuration
-	drainTo(50)
-	require.EqualValues(t, 100+a.minRate.Burst(), fill())
-	drainTo(0)
-	require.EqualValues(t, 100/sheddingDivisor, fill())
-	drainTo(0)
-	now += sheddingDuration
-	require.EqualValues(t, 100+a.minRate.Burst(), fill())
-	drainTo(0)
-	now += sheddingDuration + burstCooldown
-	require.EqualValues(t, maxActive, fill())
+// modelCluster serves one operation per serviceTime, in order of arrival, and adds latency to each.
+type modelCluster struct {
+	serviceTime, latency time.Duration
+	limiter              *operationLimiter
+
+	mutex                     sync.Mutex
+	busyEnd                   time.Time
+	replyLatency              atomic.Int64
+	answerCount, refusalCount atomic.Int64
 }
 
-func TestOperationsThatAwaitLaggingServersDoNotShutOutALightLoad(t *testing.T) {
-	now := time.Second
-	a := newAdmissionWithLimit(100, readRatePeriod, func() time.Duration { return now }, func(time.Duration) {})
-	for range 500 {
-		require.NoError(t, a.acquire())
+func (c *modelCluster) executeRead(tenant admission.Tenant) error {
+	request := admission.Request{Tenant: tenant}
+	if err := c.limiter.acquire(request); err != nil {
+		c.refusalCount.Add(1)
+		return err
 	}
-	for ; now < 5*time.Second; now += 2 * time.Millisecond {
-		require.NoError(t, a.acquire())
-		a.release()
-	}
+	defer c.limiter.release(request)
+	c.mutex.Lock()
+	delay := max(time.Until(c.busyEnd), 0) + c.serviceTime
+	c.busyEnd = time.Now().Add(delay)
+	c.mutex.Unlock()
+	time.Sleep(delay + c.latency)
+	c.replyLatency.Store(int64(delay + c.latency))
+	c.answerCount.Add(1)
+	return nil
 }
 
-func TestWritesAreShedWithReadsButNotReadsWithWrites(t *testing.T) {
-	for _, hasReadBacklog := range []bool{true, false} {
-		now := time.Second
-		newSmallAdmission := func(period time.Duration) *admission {
-			return newAdmissionWithLimit(100, period, func() time.Duration { return now }, func(time.Duration) {})
+// runClosedLoop runs action while clientCount clients of tenant 0 send requests without a pause.
+func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		c.limiter = newOperationLimiter(func() time.Duration { return time.Duration(c.replyLatency.Load()) }, func(time.Duration) {})
+		var clients sync.WaitGroup
+		var isStopped atomic.Bool
+		for range clientCount {
+			clients.Go(func() {
+				for !isStopped.Load() {
+					_ = c.executeRead(0)
+				}
+			})
 		}
-		reads, writes := newSmallAdmission(readRatePeriod), newSmallAdmission(writeRatePeriod)
-		writes.superior = reads
-		backlogged, other := writes, reads
-		if hasReadBacklog {
-			backlogged, other = reads, writes
+		action(t)
+		isStopped.Store(true)
+		clients.Wait()
+		time.Sleep(3 * time.Second)
+		assert.EqualValues(t, maxCapacity, c.limiter.GetCapacity())
+	})
+}
+
+func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
+	c := &modelCluster{serviceTime: 100 * time.Microsecond}
+	runClosedLoop(t, c, 3000, func(t *testing.T) {
+		for start := time.Now(); time.Since(start) < 3*time.Second; {
+			assert.NoError(t, c.executeRead(1))
 		}
-		for range 500 {
-			require.False(t, backlogged.shedEarly() || other.shedEarly())
-			require.NoError(t, backlogged.acquire())
+		c.answerCount.Store(0)
+		c.refusalCount.Store(0)
+		for end := time.Now().Add(time.Second); time.Now().Before(end); {
+			start := time.Now()
+			assert.NoError(t, c.executeRead(1))
+			assert.Less(t, time.Since(start), 2*minCapacity*c.serviceTime)
 		}
-		now += 2 * burstDuration
-		admittedCount := 0
-		for range 1000 {
-			isShed := other.shedEarly()
-			require.Equal(t, isShed, other.acquire() != nil)
-			if !isShed {
-				admittedCount++
-				other.release()
-			}
-		}
-		if hasReadBacklog {
-			require.Equal(t, other.minRate.Burst(), admittedCount)
-		} else {
-			require.Equal(t, 1000, admittedCount)
-		}
-		for range 500 {
-			backlogged.release()
-		}
-		require.False(t, backlogged.shedEarly() || other.shedEarly())
-	}
+		assert.InEpsilon(t, 10_000, c.answerCount.Load(), 0.05)
+		assert.InEpsilon(t, minRefusalRate+refusalsPerAdmission*10_000, c.refusalCount.Load(), 0.1)
+	})
+}
+
+func TestShortQueueIsNeverShed(t *testing.T) {
+	c := &modelCluster{serviceTime: time.Millisecond}
+	runClosedLoop(t, c, 800, func(*testing.T) { time.Sleep(10 * time.Second) })
+	require.Zero(t, c.refusalCount.Load())
+}
+
+func TestLatencyWithoutQueueingIsNotShed(t *testing.T) {
+	c := &modelCluster{latency: 200 * time.Millisecond, serviceTime: 50 * time.Microsecond}
+	runClosedLoop(t, c, 2000, func(*testing.T) { time.Sleep(5 * time.Second) })
+	require.Zero(t, c.refusalCount.Load())
+	require.Greater(t, c.answerCount.Load(), int64(45_000))
+}
+
+func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
+	p, _ := newSmallProxy(t, t.TempDir())
+	runWhileStalled(func(index int, stall func()) {
+		assert.ErrorIs(t, putBody(p, "b/"+strconv.Itoa(index), ioFunc(func([]byte) (int, error) {
+			stall()
+			return 0, io.EOF
+		}), 100<<(index%2*14)), io.ErrUnexpectedEOF)
+	}, func() {
+		require.NoError(t, putBody(p, "b/tile", bytes.NewReader(generateBody(100)), 100))
+		require.Zero(t, p.operations.GetUsed())
+	})
 }

@@ -31,10 +31,9 @@ func (s sourceList) Attach(request *protocol.Request) {
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
-	if err := p.writeAdmission.acquire(); err != nil {
+	if err := p.operations.waitForTurn(request.Key, maxUploadCost); err != nil {
 		return err
 	}
-	defer p.writeAdmission.release()
 	joiner, err := p.newPartJoiner(&request)
 	if err != nil {
 		return err
@@ -49,10 +48,11 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 
 // CancelCompose implements object.Store.
 func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
-	if err := p.writeAdmission.acquire(); err != nil {
+	permit, err := p.admitWrite(recordKey)
+	if err != nil {
 		return err
 	}
-	defer p.writeAdmission.release()
+	defer p.operations.release(permit)
 	if !p.decidesOutcomes() {
 		return nil
 	}

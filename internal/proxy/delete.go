@@ -9,13 +9,14 @@ import (
 
 // Delete implements object.Store.
 func (p *Proxy) Delete(key string, client object.Client) error {
-	if err := p.writeAdmission.acquire(); err != nil {
+	permit, err := p.admitWrite(key)
+	if err != nil {
 		return err
 	}
-	defer p.writeAdmission.release()
+	defer p.operations.release(permit)
 	run, operation := &coordinator.Run{}, &protocol.Delete{}
 	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getOrigin(client))
-	err := run.Execute(operation)
+	err = run.Execute(operation)
 	p.cache.remove(key)
 	return classifyError(err)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -25,7 +26,7 @@ type readCall struct {
 	needsBody     func(object.Info) bool
 }
 
-// budgetedRead is a Read that gives up its memory estimate once it has to wait for lagging servers.
+// budgetedRead is a Read that makes room for another once it has to wait for lagging servers.
 type budgetedRead struct {
 	protocol.Read
 	cluster *coordinator.Cluster
@@ -35,7 +36,7 @@ type budgetedRead struct {
 // HandleTimer implements protocol.Operation.
 func (r *budgetedRead) HandleTimer(timer protocol.Timer) {
 	if r.cluster.IsLagging(r.Key) {
-		r.sink.ReleaseEstimate()
+		r.sink.MarkOverdue()
 	}
 	r.Read.HandleTimer(timer)
 }
@@ -60,10 +61,11 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 
 // Get implements object.Store.
 func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error) {
-	if err := p.readAdmission.acquire(); err != nil {
+	permit := admission.Request{Tenant: object.GetTenant(request.Key)}
+	if err := p.operations.acquire(permit); err != nil {
 		return object.Object{}, err
 	}
-	defer p.readAdmission.release()
+	defer p.operations.release(permit)
 	read := func(streak *overwriteStreak) (result object.Object, err error) {
 		_, err = p.readObject(&request, streak, &result)
 		return result, err
@@ -75,7 +77,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 	}
 	p.spareVotes.observeRequests(result.BackendRequests)
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
-		err = p.inlineBudget.AdmitResponse(&result)
+		err = p.inlineBudget.GetAccount(request.Key, admission.PriorityInteractive).AdmitResponse(&result)
 	}
 	return result, err
 }
@@ -138,15 +140,14 @@ func (p *Proxy) waitForMemory(call *readCall, key string) error {
 	}
 	if !p.cluster.IsLagging(key) {
 		// The reads ahead of this one may show that the servers lag.
-		if err := call.WaitForMemory(false); err != nil || !p.cluster.IsLagging(key) {
+		if err := call.WaitForMemory(key, false); err != nil || !p.cluster.IsLagging(key) {
 			return err
 		}
-		call.ReleaseEstimate()
 	}
-	if err := call.WaitForMemory(true); err == nil || p.cluster.IsLagging(key) {
+	if err := call.WaitForMemory(key, true); err == nil || p.cluster.IsLagging(key) {
 		return err
 	}
-	return call.WaitForMemory(false)
+	return call.WaitForMemory(key, false)
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.
@@ -189,11 +190,9 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		if call.cachedVersion != state.ID.Version {
 			p.cache.insert(key, state, nil)
 		}
-		download, err := call.OpenDownload(p.cluster, p.streamBudget, call.getStreams(), state)
-		if err == nil {
-			result.Body, download.Fetcher.OnCorruptChunk = download, p.metrics.corruptFragments.Inc
-		}
-		return err
+		download := call.OpenDownload(p.cluster, p.streamBudget.GetAccount(key, admission.PriorityInteractive), call.getStreams(), state)
+		result.Body, download.Fetcher.OnCorruptChunk = download, p.metrics.corruptFragments.Inc
+		return nil
 	}
 	data, err := call.DecodeObject(state)
 	if errors.Is(err, object.ErrOverloaded) {

@@ -4,6 +4,9 @@ import "ecstore/internal/object"
 
 // List implements object.Store.
 func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
+	if err := p.operations.waitForTurn(request.Prefix, listingCost); err != nil {
+		return object.ListPage{}, err
+	}
 	page, err := p.lister.List(request)
 	return page, classifyError(err)
 }

@@ -34,3 +34,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 	}
 }
+
+func registerLimiterMetrics(registerer prometheus.Registerer, limiter *operationLimiter) {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("ecstore_proxy_operation_limit", "The limit on operations in progress, in reads. It falls while the cluster is congested.", limiter.GetCapacity)
+	addGauge("ecstore_proxy_waiting_operations", "Operations that wait for admission.", limiter.GetWaiterCount)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -30,12 +31,12 @@ func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 	var sinks [2]transfer.Sink
 	for index := range sinks {
 		sinks[index].Reset(p.assemblyBudget)
-		require.NoError(t, sinks[index].WaitForMemory(true))
+		require.NoError(t, sinks[index].WaitForMemory(key, true))
 	}
 	// An upload whose body has been read holds more than half of the other budget.
 	p.inlineBudget = transfer.NewBudget(2<<20, "")
 	var encoder transfer.Encoder
-	encoder.Open(p.inlineBudget, erasure.NewLayout(&protocol.Marker{Size: 500 << 10}), bytes.NewReader(generateBody(500<<10)))
+	encoder.Open(p.inlineBudget.GetAccount(key, admission.PriorityWrite), erasure.NewLayout(&protocol.Marker{Size: 500 << 10}), bytes.NewReader(generateBody(500<<10)))
 	require.NoError(t, encoder.EncodePiece())
 	for index := range protocol.MaxUnavailableSlots {
 		stopServer(index)

@@ -56,7 +56,7 @@ type Proxy struct {
 
 	streamBudget, inlineBudget       *transfer.Budget
 	assemblyBudget                   *transfer.AssemblyBudget
-	readAdmission, writeAdmission    *admission
+	operations                       *operationLimiter
 	readSharer, putSharer, tagSharer sharer
 	spareVotes                       spareVotePolicy
 	copies                           copyPolicy
@@ -73,22 +73,12 @@ func New(config Config) *Proxy {
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
 	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory)
-	p.readAdmission = newAdmission(readRatePeriod, p.cluster.ReportOverload)
-	p.writeAdmission = newAdmission(writeRatePeriod, p.cluster.ReportOverload)
-	p.writeAdmission.superior = p.readAdmission
+	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
+	registerLimiterMetrics(config.Registerer, p.operations)
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
 	p.putSharer.isForChanges, p.tagSharer.isForChanges = true, true
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
-}
-
-// ShouldShed reports whether a read, or a write, would now be refused with object.ErrOverloaded. If so, the
-// caller must refuse it.
-func (p *Proxy) ShouldShed(isWrite bool) bool {
-	if isWrite {
-		return p.writeAdmission.shedEarly()
-	}
-	return p.readAdmission.shedEarly()
 }
 
 // AdjustCache lets the cache yield its memory to connections and transfers. It is the observer for heap.WatchHeadroom.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
@@ -27,10 +28,6 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
-	if err := p.writeAdmission.acquire(); err != nil {
-		return object.Info{}, err
-	}
-	defer p.writeAdmission.release()
 	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
 	if part := request.Part; part.Number > 0 {
 		marker.Seed = part.UploadSeed
@@ -47,6 +44,8 @@ func (p *Proxy) writeVersion(
 	budget := p.streamBudget
 	if transfer.IsInline(marker) {
 		budget = p.inlineBudget
+	} else if err := p.operations.waitForTurn(request.Key, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
+		return object.Info{}, err
 	}
 	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
@@ -59,10 +58,17 @@ func (p *Proxy) writeVersion(
 			call.Recycle()
 		}
 	}()
-	call.encoder.Open(budget, erasure.NewLayout(marker), request.Body)
+	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), request.Body)
 	options := protocol.WriteOptions{Version: version, Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)
+	// An upload takes its share of the operations only now, because its client may have been slow.
+	if err == nil && transfer.IsInline(marker) {
+		var permit admission.Request
+		if permit, err = p.admitWrite(request.Key); err == nil {
+			defer p.operations.release(permit)
+		}
+	}
 	if err == nil && choosePosition != nil {
 		options.Position, err = choosePosition()
 	}

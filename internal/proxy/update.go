@@ -23,10 +23,11 @@ func (c *updateCall) Recycle() { updateCalls.Put(c) }
 
 // UpdateTags implements object.Store.
 func (p *Proxy) UpdateTags(key, tags string, client object.Client) error {
-	if err := p.writeAdmission.acquire(); err != nil {
+	permit, err := p.admitWrite(key)
+	if err != nil {
 		return err
 	}
-	defer p.writeAdmission.release()
+	defer p.operations.release(permit)
 	return p.tagSharer.shareChange(key, func() error { return p.executeTagUpdate(key, tags, client) })
 }
 
@@ -48,10 +49,11 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 
 // UpdateMetadata implements object.Store.
 func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, error) {
-	if err := p.writeAdmission.acquire(); err != nil {
+	permit, err := p.admitWrite(request.Key)
+	if err != nil {
 		return object.Info{}, err
 	}
-	defer p.writeAdmission.release()
+	defer p.operations.release(permit)
 	selfCopy := protocol.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, Tags: request.Tags,
 		ComputeHeaders: func(current *protocol.State) (string, error) { return request.ComputeHeaders(buildInfo(current)) },

@@ -19,6 +19,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
@@ -221,7 +222,7 @@ func (h *harness) waitUntilComplete(keys ...string) {
 // landUnfinished does what a proxy does that dies after the first phase reached the given slots.
 func (h *harness) landUnfinished(key string, body []byte, slots ...int) {
 	var encoder transfer.Encoder
-	encoder.Open(transfer.NewBudget(1<<30, ""), erasure.NewPartLayout(rand.Uint64(), 0, int64(len(body))), bytes.NewReader(body))
+	encoder.Open(transfer.NewBudget(1<<30, "").GetAccount("", admission.PriorityWrite), erasure.NewPartLayout(rand.Uint64(), 0, int64(len(body))), bytes.NewReader(body))
 	defer encoder.Close()
 	require.NoError(h.t, encoder.EncodePiece())
 	options := protocol.WriteOptions{Version: protocol.VersionID(generateBody(byte(rand.Int()), rand.N(1<<10)+16)), LandOnly: true, Placements: new(protocol.Placements)}

@@ -24,9 +24,12 @@ type Queue[T any] struct {
 }
 
 type flowID struct {
-	tenant   Tenant
-	priority Priority
+	tenant     Tenant
+	priority   Priority
+	hasStarted bool
 }
+
+func (r *Request) getFlowID() flowID { return flowID{r.Tenant, r.Priority, r.HasStarted} }
 
 // class holds the flows of one priority that have waiting items.
 type class[T any] struct {
@@ -62,7 +65,7 @@ func (q *Queue[T]) Push(request Request, item T, now time.Time) error {
 	if request.isExpired(now) {
 		return ErrExpired
 	}
-	f := q.getOrCreateFlow(flowID{request.Tenant, request.Priority}, now)
+	f := q.getOrCreateFlow(request.getFlowID(), now)
 	if q.shedArrival(f, now) {
 		return ErrShed
 	}
@@ -84,7 +87,7 @@ func (q *Queue[T]) Push(request Request, item T, now time.Time) error {
 
 // ShouldShed reports whether Push would return ErrShed. If so, the caller must refuse request.
 func (q *Queue[T]) ShouldShed(request Request, now time.Time) bool {
-	f := q.flows[flowID{request.Tenant, request.Priority}]
+	f := q.flows[request.getFlowID()]
 	return f != nil && q.shedArrival(f, now)
 }
 
@@ -149,7 +152,7 @@ func (q *Queue[T]) shedArrival(f *flow[T], now time.Time) bool {
 // shedIfDelayed reports whether f, which is not empty, has a standing queue and a delay above limit.
 func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time) bool {
 	delay := now.Sub(f.entries[0].arrival)
-	if delay <= q.policy.Target {
+	if delay <= q.policy.Target || f.entries[0].request.HasStarted {
 		f.delayedSince = time.Time{}
 		return false
 	}
@@ -157,7 +160,8 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 	if f.delayedSince.IsZero() {
 		f.delayedSince = now
 	}
-	if delay <= limit || now.Sub(f.delayedSince) < q.policy.Interval && !now.Before(f.sheddingEnd) {
+	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval && q.length >= q.policy.MinLength
+	if delay <= limit || !isStanding && !now.Before(f.sheddingEnd) {
 		return false
 	}
 	f.sheddingEnd = now.Add(q.policy.Interval)

@@ -23,7 +23,7 @@ type server struct {
 
 func newServer(policy Policy) *server {
 	s := &server{now: testStart}
-	s.queue = NewQueue(policy, func(e entry[struct{}], _ error) { s.refused[flowID{e.request.Tenant, e.request.Priority}]++ })
+	s.queue = NewQueue(policy, func(e entry[struct{}], _ error) { s.refused[e.request.getFlowID()]++ })
 	return s
 }
 
@@ -41,7 +41,7 @@ func (s *server) offerLoad(duration time.Duration, rates map[flowID]int) {
 		}
 		for range 10 {
 			if e, found := s.queue.Pop(s.now); found {
-				id := flowID{e.request.Tenant, e.request.Priority}
+				id := e.request.getFlowID()
 				s.served[id]++
 				s.maxDelay[id] = max(s.maxDelay[id], s.now.Sub(e.arrival))
 			}
@@ -80,11 +80,11 @@ func TestFloodDoesNotDelayOrRefuseAnotherTenant(t *testing.T) {
 func TestPrioritiesShareByWeightWhateverTheirTenantCount(t *testing.T) {
 	s, rates := newServer(Policy{Target: time.Hour}), map[flowID]int{{}: 20}
 	for tenant := range Tenant(10) {
-		rates[flowID{tenant, PriorityBulk}] = 2
+		rates[flowID{tenant: tenant, priority: PriorityBulk}] = 2
 	}
 	s.offerLoad(900*time.Millisecond, rates)
 	require.InDelta(t, 8000, s.served[flowID{}], 2)
-	require.InDelta(t, 100, s.served[flowID{3, PriorityBulk}], 2)
+	require.InDelta(t, 100, s.served[flowID{tenant: 3, priority: PriorityBulk}], 2)
 }
 
 func TestEveryItemLeavesOnceAndNoneStartsAfterItsDeadline(t *testing.T) {
@@ -125,4 +125,16 @@ func TestEveryItemLeavesOnceAndNoneStartsAfterItsDeadline(t *testing.T) {
 		require.LessOrEqual(t, len(pending), 30)
 	}
 	require.Len(t, reasons, 4)
+}
+
+func TestStartedWorkAndShortQueuesAreNotShed(t *testing.T) {
+	for minLength, request := range map[int]Request{0: {HasStarted: true}, 100: {}} {
+		policy := testPolicy
+		policy.MinLength = minLength
+		queue := NewQueue(policy, func(int, error) {})
+		for index := range 100 {
+			require.NoError(t, queue.Push(request, index, testStart.Add(time.Duration(index)*time.Second)))
+		}
+		require.Equal(t, 100, queue.GetLength())
+	}
 }

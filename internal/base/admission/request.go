@@ -50,6 +50,8 @@ type Request struct {
 	// Cost is in the unit of the resource, such as operations or bytes. Less than 1 counts as 1.
 	Cost     int64
 	Priority Priority
+	// HasStarted marks the continuation of admitted work. It waits in a flow of its own, which is never shed.
+	HasStarted bool
 }
 
 func (r *Request) getCost() int64 { return max(r.Cost, 1) }
@@ -71,6 +73,8 @@ type Policy struct {
 	// From then on, new requests are refused while the oldest is older than Target, and a request is dropped after
 	// four times Target. That ends after an Interval without either.
 	Target, Interval time.Duration
+	// MinLength is the number of waiting requests, in all flows, below which no flow begins to be shed.
+	MinLength int
 	// MaxLength, if not 0, bounds the waiting requests. The longest flow loses its oldest to a shorter flow.
 	MaxLength int
 }

@@ -8,7 +8,8 @@ import (
 
 const (
 	// A tenant gets more only while it holds at most tenantFactor times what is free. One tenant can thus hold
-	// 7/8 of the capacity, two 14/15, and a tenant that holds little finds room even if the others never release.
+	// 7/8 of the capacity or of a priority's share, and two 14/15. One that holds little finds room even if the
+	// others never release.
 	tenantFactor = 7
 	// Tenants are counted in a hash table without chaining. Those that collide have one share.
 	tenantCounterCount = 1024
@@ -31,13 +32,27 @@ type Config struct {
 type Semaphore struct {
 	config                Config
 	capacity, waiterCount atomic.Int64
-	used                  atomic.Int64
-	usedByPriority        [PriorityCount]atomic.Int64
-	usedByTenant          [tenantCounterCount]atomic.Int64
+	total                 usage
+	// byPriority counts only the priorities that have a share.
+	byPriority [PriorityCount]usage
 
 	mutex            sync.Mutex
 	waiters          *Queue[chan error]
 	isSweepScheduled bool
+}
+
+// usage is the cost that the holders have of one capacity or share.
+type usage struct {
+	used     atomic.Int64
+	byTenant [tenantCounterCount]atomic.Int64
+}
+
+func (u *usage) getCounter(tenant Tenant) *atomic.Int64 {
+	return &u.byTenant[tenant%tenantCounterCount]
+}
+
+func (u *usage) hasRoom(tenant Tenant, limit int64) bool {
+	return u.getCounter(tenant).Load() < tenantFactor*(limit-u.used.Load())
 }
 
 // NewSemaphore returns a Semaphore of which nothing is held.
@@ -77,7 +92,7 @@ func (s *Semaphore) TryAcquire(request Request) bool {
 // Release returns the cost of request, to the tenant and the priority that acquired it.
 func (s *Semaphore) Release(request Request) {
 	s.addToShares(&request, -request.getCost())
-	s.used.Add(-request.getCost())
+	s.total.used.Add(-request.getCost())
 	s.dispatchIfWaiting()
 }
 
@@ -101,7 +116,7 @@ func (s *Semaphore) SetCapacity(capacity int64) {
 func (s *Semaphore) GetCapacity() int64 { return s.capacity.Load() }
 
 // GetUsed returns the total cost of the holders.
-func (s *Semaphore) GetUsed() int64 { return s.used.Load() }
+func (s *Semaphore) GetUsed() int64 { return s.total.used.Load() }
 
 // GetWaiterCount returns the number of waiting requests.
 func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
@@ -109,19 +124,19 @@ func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
 	capacity := s.capacity.Load()
-	if share := s.config.Shares[request.Priority]; share > 0 && float64(s.usedByPriority[request.Priority].Load()) >= share*float64(capacity) {
+	if share := s.config.Shares[request.Priority]; share > 0 && !s.byPriority[request.Priority].hasRoom(request.Tenant, int64(share*float64(capacity))) {
 		return false
 	}
-	return s.usedByTenant[request.Tenant%tenantCounterCount].Load() <= tenantFactor*(capacity-s.used.Load())
+	return s.total.hasRoom(request.Tenant, capacity)
 }
 
 func (s *Semaphore) takeCapacity(request *Request) bool {
 	for cost := request.getCost(); ; {
-		used := s.used.Load()
+		used := s.total.used.Load()
 		if used > 0 && used+cost > s.capacity.Load() {
 			return false
 		}
-		if s.used.CompareAndSwap(used, used+cost) {
+		if s.total.used.CompareAndSwap(used, used+cost) {
 			s.addToShares(request, cost)
 			return true
 		}
@@ -129,9 +144,10 @@ func (s *Semaphore) takeCapacity(request *Request) bool {
 }
 
 func (s *Semaphore) addToShares(request *Request, cost int64) {
-	s.usedByTenant[request.Tenant%tenantCounterCount].Add(cost)
+	s.total.getCounter(request.Tenant).Add(cost)
 	if s.config.Shares[request.Priority] > 0 {
-		s.usedByPriority[request.Priority].Add(cost)
+		s.byPriority[request.Priority].used.Add(cost)
+		s.byPriority[request.Priority].getCounter(request.Tenant).Add(cost)
 	}
 }
 

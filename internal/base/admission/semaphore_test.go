@@ -21,8 +21,8 @@ func countAcquisitions(s *Semaphore, request Request) (count int) {
 func TestHoldersThatNeverReleaseLeaveRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewSemaphore(Config{Capacity: 800, Policy: Policy{Target: time.Hour}, Timeout: time.Second, Shares: [PriorityCount]float64{PriorityBulk: 0.25}})
-		require.Equal(t, 200, countAcquisitions(s, Request{Tenant: 1, Priority: PriorityBulk}))
-		require.Equal(t, 501, countAcquisitions(s, Request{Tenant: 1}))
+		require.Equal(t, 175, countAcquisitions(s, Request{Tenant: 1, Priority: PriorityBulk}))
+		require.Equal(t, 525, countAcquisitions(s, Request{Tenant: 1}))
 		start := time.Now()
 		var waiter sync.WaitGroup
 		waiter.Go(func() { assert.ErrorIs(t, s.Acquire(Request{Tenant: 1}), ErrExpired) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/minio/crc64nvme"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/transfer"
@@ -26,10 +27,14 @@ const (
 	listEntrySize = 2 << 10
 )
 
+func (r *request) getAccount() transfer.Account {
+	return r.budget.GetAccount(r.bucketName, admission.PriorityBulk)
+}
+
 // reserveMemory replaces the request's working memory, which sendXML or the end of the request releases.
 func (r *request) reserveMemory(size int) (err error) {
 	r.memory.Release()
-	r.memory, err = r.budget.NewReservation(size)
+	r.memory, err = r.getAccount().NewReservation(size)
 	return err
 }
 
@@ -61,7 +66,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 
 // receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.
 func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
-	received, relay := r.budget.NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
+	received, relay := r.getAccount().NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
 	defer received.Close()
 	defer buffer.Put(relay)
 	size, err := io.CopyBuffer(received, io.LimitReader(p, maxSize+1), relay)
@@ -89,7 +94,7 @@ func (r *request) sendDocument(rootName string, document any) error {
 // sendXML releases the request's working memory before it waits for the client.
 func (r *request) sendXML(status int, root xml.Name, document any) error {
 	r.stopHeartbeat()
-	body := r.budget.NewDocument()
+	body := r.getAccount().NewDocument()
 	defer body.Close()
 	if !r.IsSendingChunks() {
 		io.WriteString(body, xml.Header) // A write within MaxUnbudgetedDocument cannot fail.

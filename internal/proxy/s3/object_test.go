@@ -133,7 +133,12 @@ func TestRefusalsAreRetryable(t *testing.T) {
 func TestShedWritesHaveNoEffectAndLeaveReadsAlone(t *testing.T) {
 	var shedsWrites atomic.Bool
 	f := newFixture(t, func(config *s3.Config) {
-		config.ShouldShed = func(isWrite bool) bool { return isWrite && shedsWrites.Load() }
+		config.ShedEarly = func(_ string, isWrite bool) error {
+			if isWrite && shedsWrites.Load() {
+				return object.ErrOverloaded
+			}
+			return nil
+		}
 	})
 	f.putObject("a", []byte("old"))
 	shedsWrites.Store(true)

@@ -31,8 +31,8 @@ const DefaultRegion = "us-east-1"
 type Config struct {
 	Store   object.Store
 	Catalog catalog.Catalog
-	// ShouldShed, if not nil, lets the frequent operations be refused before their signature is checked.
-	ShouldShed func(isWrite bool) bool
+	// ShedEarly, if not nil, lets the frequent operations be refused before their signature is checked.
+	ShedEarly func(bucketName string, isWrite bool) error
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
@@ -132,8 +132,10 @@ func (s *Server) dispatch(r *request) error {
 		return r.operation.handle(s, r)
 	}
 	s.addCORSHeaders(r)
-	if r.operation.isFrequent && s.config.ShouldShed != nil && s.config.ShouldShed(r.isWrite()) {
-		return object.ErrOverloaded
+	if r.operation.isFrequent && s.config.ShedEarly != nil {
+		if err := s.config.ShedEarly(r.bucketName, r.isWrite()); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(s.authenticate(r), routeError, bucketError); err != nil {
 		return err

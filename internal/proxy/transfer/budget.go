@@ -3,95 +3,128 @@
 package transfer
 
 import (
-	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"ecstore/internal/base/admission"
 	"ecstore/internal/object"
 )
 
 const (
-	// A transfer waits startTimeout for its first memory, and resumeTimeout once it has made progress.
-	startTimeout  = 2 * time.Second
-	resumeTimeout = 20 * time.Second
+	// A transfer waits at most startTimeout for its first memory, laggingTimeout if it will then wait for
+	// lagging servers, and resumeTimeout once it has made progress.
+	startTimeout   = 10 * time.Second
+	laggingTimeout = 2 * time.Second
+	resumeTimeout  = 20 * time.Second
 	// relayLength is the memory that a transfer holds while it waits for its client without a pin.
 	relayLength = 16 << 10
-	// maxRelayCount bounds the open downloads and the spools of one Budget.
-	maxRelayCount = 4096
+	// maxRelayCount bounds the running downloads and the spools of one Budget. One bucket gets 4,096 long ones.
+	maxRelayCount = 5202
+	// Transfers above maxShortLength, which seldom fit in a socket's buffer, get longShare of the pins and relays.
+	maxShortLength = 512 << 10
+	longShare      = 0.9
 )
+
+var memoryPolicy = admission.Policy{Target: time.Second, Interval: time.Second, MinLength: 128}
+
+// memoryShares leaves memory for downloads, and for the uploads to partitions that do not lag.
+var memoryShares = [...]float64{admission.PriorityWrite: 0.9, admission.PriorityBackground: 0.5}
 
 // Budget bounds the buffer memory of the transfers that share it. A transfer may hold memory while it
 // waits for its client only if it has pinned it. A third of the memory cannot be pinned, so no number
 // of slow clients stops the other transfers. journal/slow-clients.md has the measurements.
 type Budget struct {
-	limit                    int64
-	spoolDirectory           string
-	used, pinned, relayCount atomic.Int64
-	semaphore                *semaphore.Weighted
+	spoolDirectory       string
+	memory, pins, relays *admission.Semaphore
 }
 
 // NewBudget returns a Budget of limit bytes. Transfers that cannot pin memory use temporary files in
 // spoolDirectory, or in the system's default directory if that is empty.
 func NewBudget(limit int64, spoolDirectory string) *Budget {
-	return &Budget{limit: limit, spoolDirectory: spoolDirectory, semaphore: semaphore.NewWeighted(limit)}
+	shares := [admission.PriorityCount]float64{admission.PriorityBulk: longShare}
+	return &Budget{
+		spoolDirectory: spoolDirectory,
+		memory:         admission.NewSemaphore(admission.Config{Policy: memoryPolicy, Capacity: limit, Shares: memoryShares}),
+		pins:           admission.NewSemaphore(admission.Config{Capacity: 2 * limit / 3, Shares: shares}),
+		relays:         admission.NewSemaphore(admission.Config{Capacity: maxRelayCount, Shares: shares}),
+	}
+}
+
+// IsScarce reports whether more than half of the memory that is not pinned is in use, or a transfer waits for some.
+func (b *Budget) IsScarce() bool {
+	return 2*b.memory.GetUsed() > b.memory.GetCapacity()+b.pins.GetUsed() || b.memory.GetWaiterCount() > 0
+}
+
+// Account is the use of a Budget by one bucket at one priority.
+type Account struct {
+	budget   *Budget
+	tenant   admission.Tenant
+	priority admission.Priority
+}
+
+// GetAccount returns the Account of the bucket of key.
+func (b *Budget) GetAccount(key string, priority admission.Priority) Account {
+	return Account{b, object.GetTenant(key), priority}
+}
+
+func (a Account) buildRequest(size int) admission.Request {
+	return admission.Request{Tenant: a.tenant, Priority: a.priority, Cost: int64(size)}
 }
 
 // reserve takes the memory without which a transfer cannot continue.
-func (b *Budget) reserve(size int, hasProgress bool) error {
-	if !b.semaphore.TryAcquire(int64(size)) {
-		timeout := startTimeout
-		if hasProgress {
-			timeout = resumeTimeout
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		if b.semaphore.Acquire(ctx, int64(size)) != nil {
-			return fmt.Errorf("%w: transfers use all %d bytes of buffer memory", object.ErrOverloaded, b.limit)
-		}
+func (a Account) reserve(size int, hasProgress bool) error {
+	request := a.buildRequest(size)
+	request.HasStarted = hasProgress
+	return waitForMemory(a.budget.memory, request)
+}
+
+func waitForMemory(memory *admission.Semaphore, request admission.Request) error {
+	if memory.TryAcquire(request) {
+		return nil
 	}
-	b.used.Add(int64(size))
+	timeout := startTimeout
+	if request.HasStarted {
+		timeout = resumeTimeout
+	} else if request.Priority == admission.PriorityBackground {
+		timeout = laggingTimeout
+	}
+	request.Deadline = time.Now().Add(timeout)
+	if err := memory.Acquire(request); err != nil {
+		return fmt.Errorf("%w: waiting for %d of %d bytes of buffer memory: %w", object.ErrOverloaded, request.Cost, memory.GetCapacity(), err)
+	}
 	return nil
 }
 
-// IsScarce reports whether more than half of the memory that is not pinned is in use.
-func (b *Budget) IsScarce() bool { return 2*b.used.Load() > b.limit+b.pinned.Load() }
-
 // reserveSpare takes memory that only makes a transfer quicker.
-func (b *Budget) reserveSpare(size int) bool {
-	if b.IsScarce() || !b.semaphore.TryAcquire(int64(size)) {
-		return false
-	}
-	b.used.Add(int64(size))
-	return true
+func (a Account) reserveSpare(size int) bool {
+	return !a.budget.IsScarce() && a.budget.memory.TryAcquire(a.buildRequest(size))
 }
 
-func (b *Budget) release(size int) {
-	b.used.Add(-int64(size))
-	b.semaphore.Release(int64(size))
+func (a Account) release(size int) { a.budget.memory.Release(a.buildRequest(size)) }
+
+// buildHoldRequest describes what a transfer of length bytes holds while it waits for its client.
+func (a Account) buildHoldRequest(length, cost int64) admission.Request {
+	request := admission.Request{Tenant: a.tenant, Cost: cost}
+	if length > maxShortLength {
+		request.Priority = admission.PriorityBulk
+	}
+	return request
 }
 
 // pin reports whether the caller may wait for its client while it holds size bytes, until Unpin.
-func (b *Budget) pin(size int) bool {
-	if 3*b.pinned.Add(int64(size)) > 2*b.limit {
-		b.Unpin(size)
-		return false
-	}
-	return true
+func (a Account) pin(size int) bool {
+	return a.budget.pins.TryAcquire(a.buildHoldRequest(int64(size), int64(size)))
 }
 
 // Unpin implements object.Pinner.
-func (b *Budget) Unpin(size int) { b.pinned.Add(-int64(size)) }
+func (a Account) Unpin(size int) { a.budget.pins.Release(a.buildHoldRequest(int64(size), int64(size))) }
 
-// reserveRelay permits a buffer of relayLength bytes, until releaseRelay.
-func (b *Budget) reserveRelay() error {
-	if b.relayCount.Add(1) > maxRelayCount {
-		b.releaseRelay()
-		return fmt.Errorf("%w: %d transfers are in progress", object.ErrOverloaded, maxRelayCount)
+// reserveRelay permits a transfer of length bytes a buffer of relayLength bytes, until releaseRelay.
+func (a Account) reserveRelay(length int64) error {
+	if !a.budget.relays.TryAcquire(a.buildHoldRequest(length, 1)) {
+		return fmt.Errorf("%w: %d transfers are in progress", object.ErrOverloaded, a.budget.relays.GetUsed())
 	}
 	return nil
 }
 
-func (b *Budget) releaseRelay() { b.relayCount.Add(-1) }
+func (a Account) releaseRelay(length int64) { a.budget.relays.Release(a.buildHoldRequest(length, 1)) }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"io"
+	"math"
 
 	"github.com/minio/crc64nvme"
 
@@ -14,7 +15,7 @@ const MaxUnbudgetedDocument = relayLength
 // Document holds a request or response body of unknown length while a client sends or reads it: in
 // pinned memory, or else in a spool.
 type Document struct {
-	budget *Budget
+	account Account
 	// The content is in data, of which pinnedSize bytes are pinned, unless spool is not nil.
 	data       []byte
 	pinnedSize int
@@ -22,7 +23,7 @@ type Document struct {
 }
 
 // NewDocument returns an empty Document, which the caller must close.
-func (b *Budget) NewDocument() *Document { return &Document{budget: b} }
+func (a Account) NewDocument() *Document { return &Document{account: a} }
 
 // Write appends data.
 func (d *Document) Write(data []byte) (_ int, err error) {
@@ -31,7 +32,7 @@ func (d *Document) Write(data []byte) (_ int, err error) {
 		return len(data), nil
 	}
 	if d.spool == nil {
-		if d.spool, err = openSpool(d.budget); err == nil {
+		if d.spool, err = openSpool(d.account, math.MaxInt64); err == nil {
 			err = d.spool.appendContent(d.data)
 		}
 		d.releaseMemory()
@@ -51,7 +52,7 @@ func (d *Document) ensureCapacity(length int) bool {
 	}
 	capacity, pinnedSize := max(length, 2*cap(d.data)), 0
 	if capacity > MaxUnbudgetedDocument {
-		if pinnedSize = capacity; !d.budget.pin(pinnedSize) {
+		if pinnedSize = capacity; !d.account.pin(pinnedSize) {
 			return false
 		}
 	}
@@ -63,7 +64,9 @@ func (d *Document) ensureCapacity(length int) bool {
 
 func (d *Document) releaseMemory() {
 	buffer.Put(d.data)
-	d.budget.Unpin(d.pinnedSize)
+	if d.pinnedSize > 0 {
+		d.account.Unpin(d.pinnedSize)
+	}
 	d.data, d.pinnedSize = nil, 0
 }
 
@@ -110,22 +113,22 @@ func (s *spool) appendContent(data []byte) error {
 // Reservation is the working memory of a request, which must be released before the request waits for
 // its client. The zero Reservation holds nothing.
 type Reservation struct {
-	budget *Budget
-	size   int
+	account Account
+	size    int
 }
 
-// NewReservation waits for size bytes, and fails with object.ErrOverloaded after startTimeout.
-func (b *Budget) NewReservation(size int) (Reservation, error) {
-	if err := b.reserve(size, false); err != nil {
+// NewReservation waits for size bytes, and fails with object.ErrOverloaded if they stay in use.
+func (a Account) NewReservation(size int) (Reservation, error) {
+	if err := a.reserve(size, false); err != nil {
 		return Reservation{}, err
 	}
-	return Reservation{b, size}, nil
+	return Reservation{a, size}, nil
 }
 
 // Release may be called more than once.
 func (r *Reservation) Release() {
 	if r.size > 0 {
-		r.budget.release(r.size)
+		r.account.release(r.size)
 		r.size = 0
 	}
 }

@@ -19,19 +19,16 @@ import (
 type Download struct {
 	// Fetcher may be configured further before the first WriteRange.
 	Fetcher *fetch.Fetcher
-	budget  *Budget
+	account Account
 	marker  *protocol.Marker
 	layout  erasure.Layout
 	streams Streams
 }
 
 // OpenDownload takes over the streams of a finished read that returned the streamed version state.
-func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, streams *Streams, state *protocol.State) (*Download, error) {
-	if err := budget.reserveRelay(); err != nil {
-		return nil, err
-	}
+func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, streams *Streams, state *protocol.State) *Download {
 	a, route := s.getAssembly(state), &streams.Route
-	d := &Download{budget: budget, marker: state.Marker, layout: erasure.NewLayout(state.Marker), streams: *streams}
+	d := &Download{account: account, marker: state.Marker, layout: erasure.NewLayout(state.Marker), streams: *streams}
 	d.streams.Route.Sender = nil
 	config := fetch.Config{
 		Transport: &d.streams, Latency: cluster, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
@@ -46,15 +43,11 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, budget *Budget, stream
 		}
 	}
 	d.Fetcher = fetch.NewFetcher(&config)
-	return d, nil
+	return d
 }
 
 // Close implements object.Body.
-func (d *Download) Close() {
-	if d.Fetcher.Close() {
-		d.budget.releaseRelay()
-	}
-}
+func (d *Download) Close() { d.Fetcher.Close() }
 
 // rangeFetch is the fetch of the bytes from start to end of one stripe.
 type rangeFetch struct {
@@ -88,6 +81,10 @@ func (d *Download) WriteRange(destination io.Writer, offset, length int64) error
 	if offset < 0 || length < 0 || offset+length > d.marker.Size {
 		return fmt.Errorf("range offset=%d length=%d is outside an object of %d bytes", offset, length, d.marker.Size)
 	}
+	if err := d.account.reserveRelay(length); err != nil {
+		return err
+	}
+	defer d.account.releaseRelay(length)
 	isWhole := length == d.marker.Size
 	var checksum uint64
 	consume := func(data []byte, isLast bool) error {

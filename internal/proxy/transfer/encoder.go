@@ -17,9 +17,9 @@ const stripesPerPiece = 4
 // Encoder turns a body into consecutive pieces of its 14 fragments. It is the coordinator.Attacher
 // of the Runs that land them.
 type Encoder struct {
-	budget *Budget
-	body   io.Reader
-	layout erasure.Layout
+	account Account
+	body    io.Reader
+	layout  erasure.Layout
 	// next is the first stripe of the next piece, if more.
 	next erasure.Stripe
 	more bool
@@ -35,8 +35,8 @@ type Encoder struct {
 }
 
 // Open prepares e for a body with the given layout. Close must follow.
-func (e *Encoder) Open(budget *Budget, layout erasure.Layout, body io.Reader) {
-	*e = Encoder{budget: budget, body: body, layout: layout, next: layout.GetFirstStripe(), more: true}
+func (e *Encoder) Open(account Account, layout erasure.Layout, body io.Reader) {
+	*e = Encoder{account: account, body: body, layout: layout, next: layout.GetFirstStripe(), more: true}
 }
 
 // Close frees the buffers.
@@ -51,7 +51,7 @@ func (e *Encoder) Close() {
 func (e *Encoder) reserveMemory(hasProgress bool) error {
 	pieceLength := int(min(e.layout.GetFragmentSize(), stripesPerPiece*int64(e.next.GetStoredLength())))
 	size := e.next.Length + protocol.SlotCount*pieceLength
-	if err := e.budget.reserve(size, hasProgress); err != nil {
+	if err := e.account.reserve(size, hasProgress); err != nil {
 		return err
 	}
 	e.memory = buffer.Get(size)
@@ -62,7 +62,7 @@ func (e *Encoder) reserveMemory(hasProgress bool) error {
 
 func (e *Encoder) releaseMemory() {
 	if e.memory != nil {
-		e.budget.release(len(e.memory))
+		e.account.release(len(e.memory))
 		buffer.Put(e.memory)
 		e.memory, e.data, e.fragments = nil, nil, erasure.Chunks{}
 	}
@@ -82,17 +82,17 @@ func (e *Encoder) EncodePiece() error {
 			return err
 		}
 	}
-	if !e.budget.pin(len(e.memory)) {
+	if !e.account.pin(len(e.memory)) {
 		return e.encodeThroughSpool()
 	}
-	defer e.budget.Unpin(len(e.memory))
+	defer e.account.Unpin(len(e.memory))
 	return e.encodeFrom(e.body)
 }
 
 // encodeThroughSpool holds no reserved memory while it waits for the body.
 func (e *Encoder) encodeThroughSpool() (err error) {
 	if e.releaseMemory(); e.spool == nil {
-		if e.spool, err = openSpool(e.budget); err != nil {
+		if e.spool, err = openSpool(e.account, protocol.DataFragmentCount*e.layout.GetFragmentSize()); err != nil {
 			return err
 		}
 	}

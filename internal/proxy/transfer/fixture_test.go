@@ -231,15 +231,14 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 		}
 		require.GreaterOrEqual(t, sink.getAssembly(state).present.Count(), protocol.DataFragmentCount)
 		budget := NewBudget(64<<20, "")
-		download, err := sink.OpenDownload(&coordinator.Cluster{}, budget, &streams, state)
-		require.NoError(t, err)
+		download := sink.OpenDownload(&coordinator.Cluster{}, Account{budget: budget}, &streams, state)
 		download.Fetcher.Transport = s
 		client := delayedWriter{delay: s.clientDelay}
 		result = download.WriteRange(&client, offset, state.Marker.Size-offset)
 		download.Close()
 		require.True(t, bytes.HasPrefix(expected[offset:], client.data), "seed=%d", s.seed)
 		require.Equal(t, result == nil, len(client.data) == len(expected[offset:]), "seed=%d", s.seed)
-		require.Zero(t, budget.used.Load())
+		require.Zero(t, budget.memory.GetUsed())
 		time.Sleep(permanentOutage) // The outstanding calls end.
 	})
 	return result

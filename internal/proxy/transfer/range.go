@@ -66,10 +66,10 @@ func (w *rangeWriter) fillQueue() error {
 	d := w.download
 	for w.next < min(w.end, w.offset+w.readAhead) && len(w.queue) < maxPrefetchStripes {
 		if len(w.queue) == 0 {
-			if err := d.budget.reserve(stripeMemory, w.offset > w.start); err != nil {
+			if err := d.account.reserve(stripeMemory, w.offset > w.start); err != nil {
 				return err
 			}
-		} else if !d.budget.reserveSpare(stripeMemory) {
+		} else if !d.account.reserveSpare(stripeMemory) {
 			break
 		}
 		stripe, _ := d.layout.FindStripe(w.next)
@@ -83,8 +83,8 @@ func (w *rangeWriter) fillQueue() error {
 
 // writeFetch consumes data, the bytes of the first fetch, up to a stall. It then drops that fetch.
 func (w *rangeWriter) writeFetch(data []byte) (err error) {
-	budget := w.download.budget
-	isPinned := w.readAhead >= erasure.MaxStripeLength && budget.pin(stripeMemory)
+	account := w.download.account
+	isPinned := w.readAhead >= erasure.MaxStripeLength && account.pin(stripeMemory)
 	w.mutex.Lock()
 	w.writeStart, w.isPinned, w.hasStalled = time.Now(), isPinned, false
 	w.stallTimer.Reset(minStallDuration)
@@ -100,7 +100,7 @@ func (w *rangeWriter) writeFetch(data []byte) (err error) {
 		err = w.consume(piece, w.offset == w.end)
 	}
 	if isPinned {
-		budget.Unpin(stripeMemory)
+		account.Unpin(stripeMemory)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -133,7 +133,7 @@ func (w *rangeWriter) checkStall() {
 	defer w.mutex.Unlock()
 	switch duration := time.Since(w.writeStart); {
 	case w.writeStart.IsZero():
-	case duration < minStallDuration || duration < maxStallDuration && !w.download.budget.IsScarce():
+	case duration < minStallDuration || duration < maxStallDuration && !w.download.account.budget.IsScarce():
 		w.stallTimer.Reset(minStallDuration)
 	case w.isPinned:
 		w.hasStalled = true
@@ -154,5 +154,5 @@ func (w *rangeWriter) dropFetches(keptCount int) {
 
 func (w *rangeWriter) dropFetch(fetch rangeFetch) {
 	fetch.Release()
-	w.download.budget.release(stripeMemory)
+	w.download.account.release(stripeMemory)
 }

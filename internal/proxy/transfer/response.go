@@ -11,15 +11,15 @@ const MaxUnbudgetedResponse = 64 << 10
 
 // AdmitResponse pins result.Bytes until result.Close, or else replaces them by a Body in a spool. After
 // an error, result needs no Close.
-func (b *Budget) AdmitResponse(result *object.Object) error {
+func (a Account) AdmitResponse(result *object.Object) error {
 	data := result.Bytes.GetBytes()
-	if b.pin(len(data)) {
-		result.Pinner = b
+	if a.pin(len(data)) {
+		result.Pinner = a
 		return nil
 	}
 	defer result.Bytes.Release()
 	result.Bytes = nil
-	s, err := openSpool(b)
+	s, err := openSpool(a, int64(len(data)))
 	if err != nil {
 		return err
 	}

@@ -50,24 +50,26 @@ func (s *Sink) Reset(budget *AssemblyBudget) {
 		s.budget.releaseMemory(len(s.assemblies[i].Memory))
 		buffer.Put(s.assemblies[i].Memory)
 	}
-	if s.estimate.size > 0 {
-		s.budget.releaseEstimate(s.estimate, s.neededSize)
+	if s.estimate.memory != nil {
+		s.budget.observeSize(s.neededSize)
+		s.estimate.releaseMemory()
 	}
 	clear(s.assemblies)
 	*s = Sink{budget: budget, stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
 }
 
-// WaitForMemory precedes a read that will probably fetch fragments.
-func (s *Sink) WaitForMemory(isLagging bool) (err error) {
-	s.estimate, err = s.budget.reserveEstimate(isLagging)
+// WaitForMemory precedes a read of key that will probably fetch fragments. It replaces an earlier reservation.
+func (s *Sink) WaitForMemory(key string, isLagging bool) (err error) {
+	s.estimate.releaseMemory()
+	s.estimate, err = s.budget.reserveEstimate(key, isLagging)
 	return err
 }
 
-// ReleaseEstimate undoes WaitForMemory(false) for a read that has proved to lag. It keeps the memory that it has.
-func (s *Sink) ReleaseEstimate() {
-	if s.estimate.budget == s.budget.estimates {
-		s.estimate.budget.release(s.estimate.size)
-		s.estimate = estimate{}
+// MarkOverdue lets another read start beside one that has proved to lag, if the budget has room for both.
+func (s *Sink) MarkOverdue() {
+	if s.estimate.memory == s.budget.estimates && s.budget.overdueEstimates.TryAcquire(s.estimate.request) {
+		s.estimate.releaseMemory()
+		s.estimate.memory = s.budget.overdueEstimates
 	}
 }
 

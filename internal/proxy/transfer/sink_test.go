@@ -50,7 +50,7 @@ func TestMoreReadsRunAtOnceWhenObjectsProveSmall(t *testing.T) {
 			for ; ; readCount++ {
 				var sink Sink
 				sink.Reset(budget)
-				if err := sink.WaitForMemory(false); err != nil {
+				if err := sink.WaitForMemory("b/tile", false); err != nil {
 					require.ErrorIs(t, err, object.ErrOverloaded)
 					return readCount
 				}

@@ -14,24 +14,26 @@ import (
 // spool is an unlinked file that holds the bytes of a transfer that cannot pin memory: one piece of
 // an upload, or an inline object that is being read. It implements object.Body.
 type spool struct {
-	budget *Budget
-	file   *os.File
-	relay  []byte
+	account Account
+	file    *os.File
+	relay   []byte
 	// checksums has one element for each relayLength bytes of the content.
 	checksums          []uint64
 	length, readOffset int64
+	// transferLength is the argument of reserveRelay.
+	transferLength int64
 }
 
-func openSpool(budget *Budget) (*spool, error) {
-	if err := budget.reserveRelay(); err != nil {
+func openSpool(account Account, transferLength int64) (*spool, error) {
+	if err := account.reserveRelay(transferLength); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(budget.spoolDirectory, "spool-")
+	file, err := os.CreateTemp(account.budget.spoolDirectory, "spool-")
 	if err != nil {
-		budget.releaseRelay()
+		account.releaseRelay(transferLength)
 		return nil, wrapSpoolError(err)
 	}
-	s := &spool{budget: budget, file: file, relay: buffer.Get(relayLength)}
+	s := &spool{account: account, transferLength: transferLength, file: file, relay: buffer.Get(relayLength)}
 	if err := os.Remove(file.Name()); err != nil {
 		s.Close()
 		return nil, wrapSpoolError(err)
@@ -43,7 +45,7 @@ func openSpool(budget *Budget) (*spool, error) {
 func (s *spool) Close() {
 	_ = s.file.Close() // The content is no longer needed.
 	buffer.Put(s.relay)
-	s.budget.releaseRelay()
+	s.account.releaseRelay(s.transferLength)
 }
 
 // replaceContent stores the length bytes of body that begin at objectOffset.
