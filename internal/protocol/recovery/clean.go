@@ -92,8 +92,9 @@ func (r *Recovery) removeResolvedRecords(p *protocol.Partition) (hasUnresolved b
 		case err != nil:
 			return false, err
 		case !current.NeedsRepair():
-		case record.Abstention != protocol.ReplicaVoter:
-			// The server did not know the current version yet.
+		case record.Abstention != protocol.ReplicaVoter,
+			current.Confirmed.Version.Compare(record.State.ID.Version) < 0 && !mutation.IsDisabled("a holder with an unconfirmed marker is not clean"):
+			// The server did not know the current version yet, and may lack its fragment.
 			record.KeyState, c.notedAt = current, r.host.Now().Uptime
 			unresolved = append(unresolved, record)
 		case current.IsDefective(p.Slot) && current.State.ID.Version == record.State.ID.Version:

@@ -203,6 +203,21 @@ func TestFormerHolderStaysUntilNewHolderHasFragment(t *testing.T) {
 	})
 }
 
+//mutation:requires a holder with an unconfirmed marker is not clean
+func TestFailedDeleteOnNewHolderDoesNotUnlistFormerHolder(t *testing.T) {
+	runMembershipScript(t, func(s *script) {
+		former := s.moveSlots(only(0))
+		s.requireData(s.v1)
+		deletion := s.interrupt(requestDelete, 0, only(0))
+		require.Equal(s.t, only(0), s.findMarkers(deletion))
+		writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+		s.waitForJoins()
+		s.requireListed(former...)
+		writeBacks.discard()
+		s.requireConvergence()
+	})
+}
+
 //mutation:requires a join needs the predecessors of the slots that it counts
 func TestIsolatedPredecessorGivesNoQuorumToOldProxy(t *testing.T) {
 	for name, test := range map[string]struct{ earlierMoves, laterMoves int }{"only": {0, 1}, "first": {0, 2}, "second": {1, 1}} {
