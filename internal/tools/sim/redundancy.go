@@ -19,7 +19,9 @@ func (c *cluster) raiseTolerance(put *clientRequest) {
 			if f.Version != put.version.ID {
 				continue
 			}
-			isHome := c.getHolder(f.Index) == s && s.disk.partition.Assignment.Epoch >= c.slotEpochs[f.Index]
+			// The drop of a fragment that an earlier attempt has abandoned may already be decided.
+			isAbandoned := f.Location.Offset < put.firstPayload && f.Timestamp.IsZero()
+			isHome := !isAbandoned && c.getHolder(f.Index) == s && s.disk.partition.Assignment.Epoch >= c.slotEpochs[f.Index]
 			for stripe := range homeCounts {
 				if isDamaged := getDamage(c.payloads[f.Location.Offset]).contains(stripe); isHome && !isDamaged {
 					homeCounts[stripe]++

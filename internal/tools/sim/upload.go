@@ -139,6 +139,7 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func()
 func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientRequest) error {
 	attempt, write, value := j.executor.request, j.write, strconv.Itoa(j.write.id)
 	// Fragments of earlier attempts may be collected, and links have the damage of their part.
+	write.firstPayload = uint32(len(j.cluster.payloads))
 	for stripe, count := range write.toleratedLosses {
 		if write.toleratedLosses[stripe] = min(count, landingTolerance); linked != nil {
 			write.toleratedLosses[stripe] = min(count, landingTolerance, linked.toleratedLosses[stripe])
