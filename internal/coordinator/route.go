@@ -3,11 +3,12 @@ package coordinator
 import (
 	"slices"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )
 
-// Purpose says which kind of slowness an operation avoids.
+// Purpose says which kind of slowness an operation avoids and, with its lane, which priority it has.
 type Purpose uint8
 
 const (
@@ -15,7 +16,16 @@ const (
 	PurposeRead Purpose = iota
 	// PurposeWrite is for operations that hand fragments off.
 	PurposeWrite
+	// PurposeUpdate is for changes that begin as a read.
+	PurposeUpdate
 )
+
+func choosePriority(lane rpc.Lane, purpose Purpose) admission.Priority {
+	if lane == rpc.LaneInteractive && purpose != PurposeRead {
+		return admission.PriorityWrite
+	}
+	return lane.GetDefaultPriority()
+}
 
 // Prepare binds an unused or recycled Run to the partition of key, and returns the Route for the
 // Operation that it will execute.
@@ -25,6 +35,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	assignment := cluster.findAssignment(v.clusterMap, partition)
 	route := protocol.Route{Key: key, Partition: partition, Assignment: *assignment, Sender: r, NonVoters: assignment.Joining}
 	r.cluster, r.lane, r.partition, r.joining = cluster, lane, partition, assignment.Joining
+	r.priority = choosePriority(lane, purpose)
 
 	clear(r.Nodes[protocol.SlotCount:])
 	slowness := conditionSlowReads

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -47,6 +48,7 @@ type Run struct {
 
 	cluster   *Cluster
 	lane      rpc.Lane
+	priority  admission.Priority
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
 	result    chan struct{}
@@ -62,14 +64,18 @@ type Run struct {
 // event is the working memory of one call into an Operation. It is pooled, because the one that a
 // processor used last is still in its cache, and the Run is not.
 type event struct {
-	request *protocol.Request
-	reply   protocol.Reply
+	cluster    *Cluster
+	scheduling wire.Scheduling
+	request    *protocol.Request
+	reply      protocol.Reply
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
 
 // AppendTo implements rpc.Encoder.
-func (e *event) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, e.request) }
+func (e *event) AppendTo(buffer []byte) []byte {
+	return wire.AppendRequest(e.cluster.AppendScheduling(buffer, e.scheduling), e.request)
+}
 
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.

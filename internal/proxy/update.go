@@ -36,7 +36,7 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	call := updateCalls.Get().(*updateCall)
 	defer call.run.Release()
 	call.run.Recycler = call
-	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead), protocol.UpdateOptions{
+	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), protocol.UpdateOptions{
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
 		UsesFormat2: p.usesFormat2(),
 	})

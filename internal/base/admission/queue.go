@@ -93,7 +93,12 @@ func (q *Queue[T]) ShouldShed(request Request, now time.Time) bool {
 
 // Pop removes the item that is next, if there is any.
 func (q *Queue[T]) Pop(now time.Time) (item T, found bool) {
-	f := q.selectFlow(now, func(*Request) bool { return true })
+	return q.PopEligible(now, func(*Request) bool { return true })
+}
+
+// PopEligible is Pop among the flows whose oldest request is eligible.
+func (q *Queue[T]) PopEligible(now time.Time, isEligible func(*Request) bool) (item T, found bool) {
+	f := q.selectFlow(now, isEligible)
 	if f == nil {
 		return item, false
 	}

@@ -23,8 +23,10 @@ const (
 	PriorityInteractive Priority = iota
 	// PriorityWrite is for changes of small objects and of metadata.
 	PriorityWrite
-	// PriorityBulk is for large transfers and listings.
+	// PriorityBulk is for large transfers.
 	PriorityBulk
+	// PriorityListing is for listings.
+	PriorityListing
 	// PriorityBackground is for maintenance, and for requests that are known to wait for lagging servers.
 	PriorityBackground
 	// PriorityCount is the number of priorities.
@@ -32,7 +34,7 @@ const (
 )
 
 // priorityWeights is the ratio in which priorities with waiting requests are served, by cost.
-var priorityWeights = [PriorityCount]float64{16, 8, 2, 1}
+var priorityWeights = [PriorityCount]float64{16, 8, 2, 1.5, 1}
 
 // Tenant identifies who is charged for a request, normally a bucket.
 type Tenant uint64

@@ -7,7 +7,7 @@ package wire
 
 import "ecstore/internal/base/codec"
 
-// MessageType is the first byte of every message.
+// MessageType is the first byte of every message, after its Scheduling header.
 type MessageType uint8
 
 // The values are part of the format.
@@ -21,6 +21,8 @@ const (
 	MessageStreamClose
 	MessageList
 	MessageListReply
+	// messageScheduling begins a Scheduling header.
+	messageScheduling MessageType = 63
 	// FirstRepairMessage and all higher values belong to package repair.
 	FirstRepairMessage MessageType = 64
 )
@@ -42,7 +44,7 @@ var ErrMalformed = codec.ErrMalformed
 
 // GetMessageType returns the type of payload, or 0 if payload is empty.
 func GetMessageType(payload []byte) MessageType {
-	if len(payload) == 0 {
+	if payload = skipScheduling(payload); len(payload) == 0 {
 		return 0
 	}
 	return MessageType(payload[0])

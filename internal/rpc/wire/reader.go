@@ -10,7 +10,7 @@ func NewReader(data []byte) Reader { return Reader{codec.NewReader(data)} }
 
 // NewMessageReader returns a Reader behind the type byte of payload, which must be expected.
 func NewMessageReader(payload []byte, expected MessageType) Reader {
-	r := NewReader(payload)
+	r := NewReader(skipScheduling(payload))
 	if actual := MessageType(r.ReadUint8()); actual != expected {
 		r.Fail("message_type=%d, expected %d", actual, expected)
 	}

@@ -106,7 +106,7 @@ func PeekRequest(payload []byte) (key []byte, kind protocol.RequestKind, needsMa
 	if GetMessageType(payload) != MessageRequest {
 		return nil, 0, false
 	}
-	r := NewReader(payload[1:])
+	r := NewReader(skipScheduling(payload)[1:])
 	kind = protocol.RequestKind(r.ReadUint8())
 	r.ReadUvarint()
 	r.ReadUvarint()
