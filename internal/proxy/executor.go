@@ -14,11 +14,10 @@ import (
 // GetClusterVersion implements object.Store.
 func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().ClusterVersion }
 
-// usesFormat2 is false until the servers store whole copies and digests.
-func (p *Proxy) usesFormat2() bool { return false }
+func (p *Proxy) usesFormat2() bool { return p.GetClusterVersion() >= format.Version2 }
 
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
-	if p.GetClusterVersion() >= format.Version2 {
+	if p.usesFormat2() {
 		return protocol.Origin{UsesServerClocks: true, Client: client}
 	}
 	return protocol.Origin{WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}

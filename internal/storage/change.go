@@ -48,6 +48,9 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
 		c.key, c.needsWallClock, completion = request.Key, request.NeedsWallClock, c
 	}
+	if request.Fragment.HasCopy && !s.acceptsCopies() {
+		request.Fragment.DiscardCopy()
+	}
 	mutation := request.GetMutation(view, now)
 	err := s.store.Submit(request.Key, request.Partition, &mutation, &request.Fragment, completion)
 	return s.classifyError(request.Key, err), err == nil && completion != nil

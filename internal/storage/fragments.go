@@ -28,7 +28,7 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 		fragment := &e.unread[last]
 		switch data, err := e.readFragment(fragment, mayBlock); {
 		case err == nil:
-			e.reply.Fragments = append(e.reply.Fragments, protocol.FragmentData{Index: fragment.Index, Data: data})
+			e.reply.AddFragment(&e.request.Fetch, fragment, data)
 		case errors.Is(err, engine.ErrWouldBlock):
 			return protocol.StatusOK, false
 		case errors.Is(err, errTooManyStreams):
@@ -47,7 +47,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 	if !mayBlock && e.call.GetFaults().IsDiskSlow() {
 		return nil, engine.ErrWouldBlock
 	}
-	if fragment.Size > wire.MaxInlineFragment {
+	if fragment.Size > wire.MaxInlineFragment && !fragment.HasCopy {
 		if !mayBlock {
 			return nil, engine.ErrWouldBlock
 		}

@@ -93,6 +93,7 @@ func (s *Server) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "keys", stats.KeyCount, "Key records, tombstones included.")
 	emit(gauge, "incomplete_keys", stats.NeedsRepairCount, "Keys not known to be complete on all slots, writes in flight included.")
 	emit(gauge, "live_bytes", stats.LiveBytes, "Bytes of referenced fragments.")
+	emit(gauge, "whole_copy_bytes", stats.CopyBytes, "The part of live_bytes in whole copies of small objects.")
 	emit(gauge, "disk_bytes", stats.DiskBytes, "Bytes of segments and index.")
 	emit(gauge, "cache_bytes", stats.CacheBytes, "Bytes of cached key records.")
 	emit(gauge, "queued_bytes", stats.QueuedBytes, "Bytes that wait for a group commit.")

@@ -124,6 +124,9 @@ func (e *exchange) buildReport(mayBlock bool) (_ protocol.Status, isDone bool) {
 		if status := e.view.Admit(&reportRequest, protocol.Instant{}); status != protocol.StatusOK {
 			return status, true
 		}
+		if e.reportDigest() {
+			continue
+		}
 		if !mayBlock {
 			if !s.store.TryView(e.request.Key, &e.viewBuffer, e.visitState) {
 				return protocol.StatusOK, false
@@ -142,18 +145,43 @@ var reportRequest = protocol.Request{Kind: protocol.RequestRead}
 // stands only if e.view is still the published view: see protocol.Partition.BeginReply.
 func (e *exchange) reportState(state *protocol.KeyState) {
 	s := e.server
-	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
+	e.beginReport()
 	state.Report(&e.request, &e.reply)
-	if e.request.NeedsWallClock {
-		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
-	}
-	e.unread, e.unverified = e.unread[:0], state.SelectUnverified(e.unverified[:0], &e.request, &e.reply)
+	e.unverified = state.SelectUnverified(e.unverified, &e.request, &e.reply)
 	if version, isSelected := state.SelectVersion(&e.request.Fetch); isSelected {
 		e.reply.FragmentVersion = version
 		e.unread = s.store.AppendFragments(e.unread, e.request.Key, state, version)
+		e.reply.LacksCopy = e.request.Fetch.AcceptsCopy && state.LacksCopy(e.view.Slot, version) && s.acceptsCopies() && s.copies.restoreLimiter.Allow()
 	}
-	e.hasReport = s.GetPartition(e.request.Partition) == e.view
+	e.endReport()
 }
+
+// reportDigest is reportState from the store's table alone. It returns false if the reply needs the key's state.
+func (e *exchange) reportDigest() bool {
+	if !e.request.MayUseDigest() {
+		return false
+	}
+	digest, index, isFound := e.server.store.TryGetDigest(e.request.Key)
+	if !isFound {
+		return false
+	}
+	if e.beginReport(); !digest.Report(&e.request, index, &e.reply) {
+		return false
+	}
+	e.endReport()
+	return true
+}
+
+func (e *exchange) beginReport() {
+	s := e.server
+	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
+	if e.request.NeedsWallClock {
+		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
+	}
+	e.unread, e.unverified = e.unread[:0], e.unverified[:0]
+}
+
+func (e *exchange) endReport() { e.hasReport = e.server.GetPartition(e.request.Partition) == e.view }
 
 func (e *exchange) refuse(status protocol.Status) {
 	e.server.GetPartition(e.request.Partition).BeginReply(&e.reply, e.request.Epoch, status, e.server.Now())

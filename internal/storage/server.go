@@ -57,6 +57,7 @@ type Server struct {
 	scanWorkers *workerPool
 	streams     *streamTable
 	handlers    [256]atomic.Pointer[rpc.Handler]
+	copies      copyKeeper
 	metrics     metrics
 	logLimiter  rate.Sometimes
 }
@@ -88,6 +89,7 @@ func Open(config Config) (*Server, error) {
 	s.scanWorkers = newWorkerPool(max(runtime.GOMAXPROCS(0)/2, 1), 256)
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.metrics.initialize(config.Store.Directory)
+	s.startCopyKeeper()
 	return s, nil
 }
 
@@ -103,6 +105,7 @@ func getInjectedError(faults *fault.Injector, operation engine.FileOperation) er
 
 // Close waits for running work and closes the store. The rpc.Server must have been closed.
 func (s *Server) Close() error {
+	s.copies.stop()
 	s.joins.releases.Wait()
 	for _, pool := range append(s.workers[:], s.scanWorkers) {
 		pool.close()

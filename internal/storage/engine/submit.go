@@ -144,7 +144,7 @@ func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol
 }
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
-	if s.disk.Load().isFull {
+	if s.disk.Load().isFull && !upload.ReplacesCopy {
 		return s.newNoSpaceError()
 	}
 	o := newOperation(len(key) + len(upload.Data))

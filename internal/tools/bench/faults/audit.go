@@ -35,7 +35,7 @@ type Audit struct {
 	AbsentKeyCount     int               `json:"absent_key_count"`
 	IncompleteKeyCount int               `json:"incomplete_key_count"`
 	IncompleteSamples  []*inspect.Report `json:"incomplete_samples,omitempty"`
-	// CodedBytes is the size of the complete objects times 14/10.
+	// CodedBytes is the size of the complete objects times 14/10, or 23/10 for those that can have a whole copy.
 	CodedBytes int64 `json:"coded_bytes"`
 	// DiskBytes is the space allocated to the storage servers' directories.
 	DiskBytes int64   `json:"disk_bytes"`
@@ -127,7 +127,11 @@ func (a *Audit) countConvergedKey(report *inspect.Report) bool {
 	switch {
 	case report.IsComplete():
 		a.CompleteKeyCount++
-		a.CodedBytes += report.Slots[0].Marker.Size * protocol.SlotCount / protocol.DataFragmentCount
+		size, fragmentCount := report.Slots[0].Marker.Size, int64(protocol.SlotCount)
+		if size <= protocol.MaxCopySize {
+			fragmentCount += protocol.DataFragmentCount - 1
+		}
+		a.CodedBytes += size * fragmentCount / protocol.DataFragmentCount
 	case report.IsAbsent():
 		a.AbsentKeyCount++
 	default:

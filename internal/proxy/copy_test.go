@@ -1,0 +1,136 @@
+package proxy
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/faultfs"
+)
+
+// copyFixture is a proxy without a cache, on one partition.
+type copyFixture struct {
+	*Proxy
+	t       *testing.T
+	servers *storagetest.Cluster
+}
+
+func newCopyFixture(t *testing.T) *copyFixture {
+	t.Parallel()
+	servers := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	return &copyFixture{New(Config{Cluster: servers.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()}), t, servers}
+}
+
+func (f *copyFixture) putObject(key string, size int) []byte {
+	body := generateBody(size)
+	require.NoError(f.t, putBody(f.Proxy, key, bytes.NewReader(body), size))
+	return body
+}
+
+func (f *copyFixture) getCopyHolder(key string) *storagetest.Node {
+	return f.servers.GetHolder(key, protocol.GetCopySlot(key))
+}
+
+func (f *copyFixture) waitForCopy(key string, isExpected bool) {
+	require.Eventually(f.t, func() bool {
+		state, err := f.getCopyHolder(key).GetStore().GetState(key)
+		return err == nil && state.IsSettled() && state.Fragments[0].HasCopy == isExpected
+	}, time.Minute, time.Millisecond, "key=%s has_copy=%t", key, isExpected)
+}
+
+// waitForRequestCount repeats a read, because one that a busy machine delays sends hedges.
+func (f *copyFixture) waitForRequestCount(key string, expected int) {
+	require.Eventually(f.t, func() bool {
+		result, _ := f.Get(object.GetRequest{Key: key})
+		result.Close()
+		return result.BackendRequests == expected
+	}, time.Minute, time.Millisecond, "key=%s request_count=%d", key, expected)
+}
+
+func TestUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
+	f := newCopyFixture(t)
+	f.waitForRequestCount("b/missing", protocol.VoteQuorum)
+	for _, size := range []int{0, 1, 9, 2049, protocol.MaxCopySize, protocol.MaxCopySize + 1} {
+		key := fmt.Sprint("b/", size)
+		body := f.putObject(key, size)
+		if f.waitForCopy(key, size <= protocol.MaxCopySize); size <= protocol.MaxCopySize {
+			f.waitForRequestCount(key, protocol.VoteQuorum)
+		}
+		checkContent(t, f.Proxy, key, body, func(int) {})
+	}
+}
+
+func TestReadRestoresCopyOfFormat1Object(t *testing.T) {
+	const key = "b/tile"
+	f := newCopyFixture(t)
+	upgraded, previous := f.servers.GetMap(), f.servers.GetMap().Clone()
+	previous.ClusterVersion = format.Version1
+	f.servers.SetMap(previous)
+	body := f.putObject(key, 5000)
+	f.waitForCopy(key, false)
+
+	f.servers.SetMap(upgraded)
+	f.waitForRequestCount(key, protocol.VoteQuorum)
+	checkContent(t, f.Proxy, key, body, func(int) {})
+
+	// A read that accepts no copy gets the home fragment out of it, after a restart too.
+	f.getCopyHolder(key).Stop()
+	f.servers.SetMap(previous)
+	f.getCopyHolder(key).Start(protocol.ReplicaVoter)
+	for slot := protocol.Slot(protocol.DataFragmentCount); slot < protocol.SlotCount; slot++ {
+		f.servers.GetHolder(key, slot).Stop()
+	}
+	checkContent(t, f.Proxy, key, body, func(int) {})
+}
+
+func TestCorruptCopyIsNotReturned(t *testing.T) {
+	const key, chunkLength = "b/tile", 500
+	f := newCopyFixture(t)
+	body := f.putObject(key, protocol.DataFragmentCount*chunkLength)
+	f.waitForRequestCount(key, protocol.VoteQuorum)
+	// The chunk of another slot is corrupted in the copy and in its own fragment.
+	index := int(protocol.GetCopySlot(key)+1) % protocol.DataFragmentCount
+	require.Eventually(t, func() bool { return countDurableFragments(t, f.servers, key) >= protocol.SlotCount }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, flipStoredBit(t, f.servers, key, body[index*chunkLength:][:chunkLength]), 2)
+	checkContent(t, f.Proxy, key, body, func(int) {})
+}
+
+func TestCopiesYieldTheirSpace(t *testing.T) {
+	const key, freeBytes = "b/tile", 1 << 30
+	f := newCopyFixture(t)
+	holder := f.getCopyHolder(key)
+	fileSystem := faultfs.Wrap(holder.FS)
+	fileSystem.CapacityBytes.Store(freeBytes)
+	holder.Stop()
+	holder.FS = fileSystem
+	holder.Start(protocol.ReplicaVoter)
+	body := f.putObject(key, 5000)
+	f.waitForCopy(key, true)
+
+	// What remains free is less than the store's reserve.
+	stats := holder.GetStore().GetStats()
+	fileSystem.CapacityBytes.Store(stats.DiskBytes + 16<<20)
+	f.waitForCopy(key, false)
+	require.Zero(t, holder.GetStore().GetStats().CopyBytes)
+	checkContent(t, f.Proxy, key, body, func(int) {})
+
+	fileSystem.CapacityBytes.Store(freeBytes)
+	f.waitForRequestCount(key, protocol.VoteQuorum)
+	checkContent(t, f.Proxy, key, body, func(int) {})
+}
+
+func TestReadsBeginWithTenSlotsWhileMostObjectsLackCopies(t *testing.T) {
+	f := newCopyFixture(t)
+	f.putObject("b/layer", protocol.MaxCopySize+1)
+	f.waitForRequestCount("b/layer", protocol.DataFragmentCount)
+	f.putObject("b/tile", 100)
+	f.waitForRequestCount("b/tile", protocol.VoteQuorum)
+}
