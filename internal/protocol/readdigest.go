@@ -29,10 +29,15 @@ func (t *digestTable) getReply(slot Slot) *digestReply {
 	return &t.replies[(t.allowed & (1<<slot - 1)).Count()]
 }
 
+// maySpeculate reports whether first requests may leave out the state or the bytes, at the risk of being repeated.
+// Former holders need the same part of the budget.
+func (r *Read) maySpeculate() bool {
+	return r.options.UsesFormat2 && len(r.Assignment.GetFormerHolders()) == 0
+}
+
 // chooseDigestSlots returns the slots of the first batch that get AllowsDigest. One slot always describes its state.
 func (r *Read) chooseDigestSlots(batch *requestBatch) SlotSet {
-	// Former holders need the same part of the budget.
-	if !r.options.UsesFormat2 || len(r.Assignment.GetFormerHolders()) > 0 || batch.sources.Count() >= DataFragmentCount {
+	if !r.maySpeculate() || batch.sources.Count() >= DataFragmentCount {
 		return 0
 	}
 	return r.chooseSlots(batch.sources&^batch.fetching, min(maxDigestCount, batch.sources.Count()-1))

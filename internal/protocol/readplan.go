@@ -151,9 +151,9 @@ func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
 }
 
 // planListedFetches saves a round trip while first requests are out for the remaining fragments of a committed
-// target. It fetches those that earlier replies have only listed.
+// target, the only version so far. It fetches those that earlier replies have only listed.
 func (r *Read) planListedFetches(targets []target) requestBatch {
-	if len(targets) == 0 || !targets[0].isCommitted {
+	if len(targets) == 0 || !targets[0].isCommitted || len(r.candidates) > 1 || !r.maySpeculate() {
 		return requestBatch{}
 	}
 	t, listing := &targets[0], SlotSet(0)

@@ -409,6 +409,9 @@ func readOnlyFragment(t require.TestingT, s *testServer, key string) []byte {
 	defer reader.Close()
 	data, err := io.ReadAll(io.NewSectionReader(reader, 0, reader.Size()))
 	require.NoError(t, err)
+	if f := &state.Fragments[0]; f.HasCopy {
+		return protocol.ExtractFragment(data, f.Index)
+	}
 	return data
 }
 
