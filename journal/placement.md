@@ -26,7 +26,7 @@ more peers could not speed up the rebuild. Growth can move slightly less than th
 
 Groups do have a cost when the spread leaves no freedom. With exactly 14 racks every rack holds one slot of every
 partition, and a group has 8 or 9 servers of a rack: the fullest server is 7.8% above even at 600 nodes and 11.6% at
-1,000, against 2.5% and 1.1% without groups. Groups also never split, since that would move about half of their data.
+1,000, against 2.5% and 1.1% without groups.
 
 ## Details that needed a decision
 

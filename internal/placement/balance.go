@@ -16,16 +16,19 @@ type heldSlot struct {
 
 // planBalanceMoves evens out each group. Every move lowers the total overlap, or keeps it and
 // lowers the imbalance, so the process terminates.
-func (p *planner) planBalanceMoves() {
+func (p *planner) planBalanceMoves(skipped map[*group]bool) {
 	heldSlots := make([][]heldSlot, len(p.members))
 	for _, partition := range p.listMovablePartitions() {
 		assignment := &p.Partitions[partition]
-		for slot := range protocol.AllSlots.All() {
+		for slot := range (protocol.AllSlots &^ p.findForeignSlots(assignment, p.homes[partition])).All() {
 			id := assignment.Nodes[slot]
 			heldSlots[id] = append(heldSlots[id], heldSlot{partition, slot, p.getOverlap(assignment, slot, p.members[id])})
 		}
 	}
 	for _, g := range p.groups {
+		if skipped[g] {
+			continue
+		}
 		mean := g.getLoad(0)
 		// Moving only from above the mean to below it never moves a slot twice.
 		p.balanceGroup(g, heldSlots, func(source, destination *member) bool {

@@ -21,9 +21,6 @@ const (
 	MaxPartitionCount = 65536
 	// DefaultWeight is the weight of a node that specifies none.
 	DefaultWeight = 100
-	// maxInitialGroupSize bounds the peers of a node in a new cluster, and is also the number of
-	// nodes that rebuild a dead one. See journal/placement.md.
-	maxInitialGroupSize = 136
 )
 
 // BuildMap returns version 1 of a map, without a ClusterID. It numbers the nodes from 1 in the
@@ -39,7 +36,7 @@ func BuildMap(nodes []Node, partitionCount int) (*Map, error) {
 	if err := m.appendNodes(nodes); err != nil {
 		return nil, err
 	}
-	groups := divideIntoGroups(newMembers(m.Nodes)[1:])
+	groups := newGroups(divideNewNodes(newMembers(m.Nodes)[1:]), 0)
 	random := rand.New(rand.NewPCG(1, 1))
 	for partition := range m.Partitions {
 		selected := slices.MinFunc(groups, func(a, b *group) int {
@@ -51,16 +48,14 @@ func BuildMap(nodes []Node, partitionCount int) (*Map, error) {
 	return m, nil
 }
 
-// AddNodes appends active nodes without slots, each to the group with the most slots per weight.
+// AddNodes appends active nodes without slots.
 func (m *Map) AddNodes(nodes []Node) error {
-	groups := newPlanner(m, nil).groups
+	p := newPlanner(m, nil)
 	firstIndex := len(m.Nodes)
 	if err := m.appendNodes(nodes); err != nil {
 		return err
 	}
-	for _, added := range sortByFailureDomain(newMembers(m.Nodes)[firstIndex+1:]) {
-		slices.MaxFunc(groups, func(a, b *group) int { return cmp.Compare(a.getLoad(0), b.getLoad(0)) }).add(added)
-	}
+	p.assignGroups(newMembers(m.Nodes)[firstIndex+1:])
 	return nil
 }
 
@@ -88,44 +83,6 @@ func validateSpelling(value string) error {
 		return fmt.Errorf("value %+q is not in Unicode normalization form C, expected %+q", value, norm.NFC.String(value))
 	}
 	return nil
-}
-
-// group is the active nodes with one value of Node.Group.
-type group struct {
-	id        uint32
-	members   []*member
-	weight    float64
-	slotCount int
-}
-
-func (g *group) add(m *member) {
-	m.Group = g.id
-	g.members = append(g.members, m)
-	g.weight += float64(m.Weight)
-}
-
-func (g *group) getLoad(extraSlots float64) float64 {
-	return (float64(g.slotCount) + extraSlots) / g.weight
-}
-
-func sortByFailureDomain(members []*member) []*member {
-	slices.SortStableFunc(members, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.Host, b.Host))
-	})
-	return members
-}
-
-// divideIntoGroups distributes the members round-robin, so that every group has an equal part of
-// every failure domain.
-func divideIntoGroups(members []*member) []*group {
-	groups := make([]*group, (len(members)+maxInitialGroupSize-1)/maxInitialGroupSize)
-	for index := range groups {
-		groups[index] = &group{id: uint32(index)}
-	}
-	for index, m := range sortByFailureDomain(members) {
-		groups[index%len(groups)].add(m)
-	}
-	return groups
 }
 
 // selectHolders picks SlotCount candidates, by least overlap and then by least load.

@@ -23,7 +23,7 @@ func TestBuildMapSpreadsAndBalances(t *testing.T) {
 			lowestShare, highestShare := getParityShareRange(m)
 			t.Logf("peers %d to %d, parity share %.3f to %.3f, %d bytes", fewestPeers, mostPeers, lowestShare, highestShare, len(m.Encode()))
 			require.GreaterOrEqual(t, fewestPeers, test.minPeerCount)
-			require.Less(t, mostPeers, maxInitialGroupSize)
+			require.Less(t, mostPeers, targetGroupSize)
 			require.InDelta(t, 4.0/14, lowestShare, 0.03)
 			require.InDelta(t, 4.0/14, highestShare, 0.03)
 			require.Zero(t, converge(t, m, nil), "a new map needs no move")

@@ -1,6 +1,10 @@
 package placement
 
-import "ecstore/internal/protocol"
+import (
+	"slices"
+
+	"ecstore/internal/protocol"
+)
 
 // member is the working state of one node while a map is built or changed.
 type member struct {
@@ -24,6 +28,9 @@ func (m *member) getParitySurplus() float64 {
 	const parityShare = float64(protocol.SlotCount-protocol.DataFragmentCount) / protocol.SlotCount
 	return float64(m.parityCount) - parityShare*float64(m.slotCount)
 }
+
+// isLasting includes a dead node, so that an outage changes no goal of the planner.
+func (m *member) isLasting() bool { return m.State == StateActive || m.State == StateDead }
 
 func (m *member) countSlot(slot protocol.Slot, increment int) {
 	m.slotCount += increment
@@ -50,7 +57,7 @@ func newMembers(nodes []Node) []*member {
 			getDomainIndex([3]string{node.Zone, node.Rack, node.GetHost()}),
 		}}
 	}
-	level := selectProtectedLevel(members[1:], len(domains))
+	level := selectProtectedLevel(members[1:])
 	for _, m := range members[1:] {
 		m.protectedLevel = level
 	}
@@ -60,12 +67,15 @@ func newMembers(nodes []Node) []*member {
 // selectProtectedLevel returns the widest level whose domains can each be kept to MaxUnavailableSlots of
 // a partition, without filling one beyond maxProtectionOverload of its share. It returns levelCount if
 // there is none.
-func selectProtectedLevel(members []*member, domainCount int) domainLevel {
+func selectProtectedLevel(members []*member) domainLevel {
+	domainCount := 0
+	for _, m := range members {
+		domainCount = max(domainCount, slices.Max(m.domains[:])+1)
+	}
 	for level := range levelCount {
 		counts, weights, totalWeight := make([]float64, domainCount), make([]float64, domainCount), 0.0
 		for _, m := range members {
-			// A dead node counts, so that an outage does not change the goal.
-			if m.State == StateActive || m.State == StateDead {
+			if m.isLasting() {
 				counts[m.domains[level]]++
 				weights[m.domains[level]] += float64(m.Weight)
 				totalWeight += float64(m.Weight)

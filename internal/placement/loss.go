@@ -21,7 +21,7 @@ func (m *Map) AbandonRemovedHolders(partitions []protocol.PartitionID, down map[
 				continue
 			}
 			assignment.FinishJoins(protocol.AllSlots)
-			if !p.replaceHolder(assignment, slot) {
+			if !p.replaceHolder(partition, slot) {
 				return fmt.Errorf("no active server can take the slot of %s in partition %d: add a node", holder.Name, partition)
 			}
 			assignment.FinishJoins(protocol.AllSlots)

@@ -50,9 +50,12 @@ func (m *Map) Advance(down map[protocol.NodeID]bool) {
 	}
 	p := newPlanner(m, down)
 	p.resolveMoves()
+	for p.resizeGroup() {
+		p.countSlots()
+	}
 	p.replaceLostSlots()
 	p.planDrainMoves()
-	p.planBalanceMoves()
+	p.planBalanceMoves(p.planGroupMoves())
 	p.removeDrainedNodes()
 }
 
@@ -83,15 +86,15 @@ func (p *planner) replaceLostSlots() {
 		assignment := &p.Partitions[partition]
 		for slot := range protocol.AllSlots.All() {
 			if p.isLost(assignment.Nodes[slot]) && p.canReplace(assignment, slot) {
-				p.replaceHolder(assignment, slot)
+				p.replaceHolder(protocol.PartitionID(partition), slot)
 			}
 		}
 	}
 }
 
 // replaceHolder reports whether it has found a node for slot.
-func (p *planner) replaceHolder(assignment *protocol.Assignment, slot protocol.Slot) bool {
-	destination := p.selectReplacement(assignment, slot)
+func (p *planner) replaceHolder(partition protocol.PartitionID, slot protocol.Slot) bool {
+	assignment, destination := &p.Partitions[partition], p.selectReplacement(partition, slot)
 	if destination != nil {
 		p.members[assignment.Nodes[slot]].countSlot(slot, -1)
 		destination.countSlot(slot, 1)

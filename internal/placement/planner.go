@@ -14,6 +14,8 @@ const (
 	// maxSpreadOverload bounds the load, relative to its group, that a node accepts in order to
 	// improve the spread. Without it the first node of a new rack would receive every partition.
 	maxSpreadOverload = 1.03
+	// maxGroupOverload is the load, relative to the cluster, above which whole partitions leave a group.
+	maxGroupOverload = 1.02
 	// maxProtectionOverload is the load that a domain accepts so that the cluster survives the loss of any one.
 	maxProtectionOverload = 1.5
 )
@@ -26,6 +28,8 @@ type planner struct {
 	groups  []*group
 	// groupsByID has an entry, possibly without members, for the group of every node.
 	groupsByID map[uint32]*group
+	// homes is indexed by protocol.PartitionID; see selectHomes.
+	homes []*group
 	// incomingCounts is indexed by protocol.NodeID.
 	incomingCounts []int
 	moving         map[protocol.PartitionID]bool
@@ -63,6 +67,7 @@ func (p *planner) countSlots() {
 		}
 	}
 	p.groups = slices.SortedFunc(maps.Values(p.groupsByID), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	p.homes = p.selectHomes()
 }
 
 func (p *planner) countMove(move Move) {
@@ -104,29 +109,29 @@ func (p *planner) getOverlap(assignment *protocol.Assignment, slot protocol.Slot
 	return shared.getOverlap(candidate.protectedLevel)
 }
 
-// selectReplacement returns the least loaded node that keeps the spread of the partition or, if
-// there is none, harms it least. It leaves the group of the holder only if that has no candidate.
-func (p *planner) selectReplacement(assignment *protocol.Assignment, slot protocol.Slot) *member {
-	holder := p.members[assignment.Nodes[slot]]
-	currentOverlap := p.getOverlap(assignment, slot, holder)
-	for _, candidates := range [][]*member{p.groupsByID[holder.Group].members, p.members[1:]} {
-		var best *member
-		bestOverlap := nodeOverlap
-		for _, candidate := range candidates {
-			if candidate.State != StateActive || p.down[candidate.ID] || !assignment.CanChangeHolder(slot, candidate.ID) {
-				continue
-			}
-			candidateOverlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap)
-			if candidateOverlap < bestOverlap ||
-				best != nil && candidateOverlap == bestOverlap && p.getReplacementCost(candidate) < p.getReplacementCost(best) {
-				best, bestOverlap = candidate, candidateOverlap
-			}
+// selectReplacement leaves the home of partition only if that has no candidate.
+func (p *planner) selectReplacement(partition protocol.PartitionID, slot protocol.Slot) *member {
+	if best := p.selectCandidate(&p.Partitions[partition], slot, p.homes[partition].members); best != nil {
+		return best
+	}
+	return p.selectCandidate(&p.Partitions[partition], slot, p.members[1:])
+}
+
+// selectCandidate returns the least loaded candidate that keeps the spread of the partition or, if
+// there is none, harms it least.
+func (p *planner) selectCandidate(assignment *protocol.Assignment, slot protocol.Slot, candidates []*member) (best *member) {
+	currentOverlap, bestOverlap := p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]), nodeOverlap
+	for _, candidate := range candidates {
+		isCheaper := best != nil && p.getReplacementCost(candidate) < p.getReplacementCost(best)
+		if bestOverlap == currentOverlap && !isCheaper ||
+			candidate.State != StateActive || p.down[candidate.ID] || !assignment.CanChangeHolder(slot, candidate.ID) {
+			continue
 		}
-		if best != nil {
-			return best
+		if overlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap); overlap < bestOverlap || overlap == bestOverlap && isCheaper {
+			best, bestOverlap = candidate, overlap
 		}
 	}
-	return nil
+	return best
 }
 
 // getReplacementCost orders nodes by load. Among equals it prefers one that is not rebuilding a
@@ -142,7 +147,7 @@ func (p *planner) planDrainMoves() {
 		if index < 0 {
 			continue
 		}
-		destination := p.selectReplacement(assignment, protocol.Slot(index))
+		destination := p.selectReplacement(partition, protocol.Slot(index))
 		if destination != nil && p.incomingCounts[destination.ID] < maxIncomingSlots {
 			p.addMove(Move{Partition: partition, Slot: protocol.Slot(index), Destination: destination.ID})
 		}
