@@ -76,6 +76,10 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 		config.Bursts = append(config.Bursts, burst)
 		return err
 	})
+	flags.Func("second-bucket", "add competing `clients` of another bucket, such as kind=missing-keys,connections=3000", func(text string) (err error) {
+		config.SecondBucket, err = bench.ParseSecondBucket(text)
+		return err
+	})
 	flags.IntVar(&config.RetryCount, "retries", 0, "repeat a refused request up to this many times, with exponential backoff")
 	flags.IntVar(&config.RequestsPerConnection, "requests-per-connection", 0, "close each connection after this many requests (default: never)")
 	flags.IntVar(&config.ClientCount, "clients", 0, "run a closed loop with this many clients")

@@ -39,6 +39,8 @@ type Config struct {
 	RetryCount int
 	// RequestsPerConnection, if positive, closes each connection of the load after that many requests.
 	RequestsPerConnection int
+	// SecondBucket may be nil.
+	SecondBucket *SecondBucket
 	// ClientCount, if positive, selects a closed loop with that many clients.
 	ClientCount int
 	// MaxConnections bounds the open loop's requests in flight.

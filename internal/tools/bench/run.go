@@ -72,12 +72,17 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	r.avoidImpairedEndpoints()
-	switch {
-	case config.SearchCapacity:
-		result.Capacity, result.Load = r.searchCapacity(ctx)
-	case config.Duration > 0:
-		r.warmUp(ctx, config.Rate)
-		result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
+	result.SecondBucket, err = config.SecondBucket.runBeside(ctx, &r.config, func() {
+		switch {
+		case config.SearchCapacity:
+			result.Capacity, result.Load = r.searchCapacity(ctx)
+		case config.Duration > 0:
+			r.warmUp(ctx, config.Rate)
+			result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("second bucket: %w", err)
 	}
 	r.verifyPutETags()
 	if err := r.waitForGroup("final read"); err != nil {

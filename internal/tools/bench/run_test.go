@@ -201,3 +201,18 @@ func TestFindCapacity(t *testing.T) {
 	alwaysFail := func(float64) bool { return false }
 	require.Zero(t, findCapacity(context.Background(), 1000, alwaysFail, alwaysFail))
 }
+
+func TestSecondBucketRunsBesideTheLoad(t *testing.T) {
+	for _, behavior := range behaviors {
+		config := newTestConfig(t, mockstore.New(""))
+		var err error
+		config.SecondBucket, err = ParseSecondBucket("connections=2,size=1KiB,kind=" + behavior)
+		require.NoError(t, err)
+		config.Rate, config.RequestsPerConnection = 400, 2
+		result := runToCompletion(t, config)
+		require.Empty(t, result.Failures, behavior)
+		require.Equal(t, 50+100+50, result.Check.OperationCount)
+		require.Equal(t, behavior == behaviorMissingKeys || behavior == behaviorUploads, result.SecondBucket.AnswersPerSecond > 0)
+		require.Zero(t, result.SecondBucket.FailuresPerSecond)
+	}
+}

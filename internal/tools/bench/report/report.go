@@ -24,6 +24,7 @@ type Report struct {
 	Preload      *Scan             `json:"preload,omitempty"`
 	Capacity     *Capacity         `json:"capacity,omitempty"`
 	Load         *Load             `json:"load,omitempty"`
+	SecondBucket *SecondBucket     `json:"second_bucket,omitempty"`
 	FinalRead    *Scan             `json:"final_read"`
 	Audit        *faults.Audit     `json:"audit,omitempty"`
 	Check        history.Result    `json:"check"`
@@ -44,6 +45,14 @@ type Scan struct {
 	UnansweredKeyCount int64   `json:"unanswered_key_count"`
 	RequestCount       int     `json:"request_count"`
 	Seconds            float64 `json:"seconds"`
+}
+
+// SecondBucket describes the clients that competed with the load.
+type SecondBucket struct {
+	Kind              string  `json:"kind"`
+	ConnectionCount   int     `json:"connection_count"`
+	AnswersPerSecond  float64 `json:"answers_per_second"`
+	FailuresPerSecond float64 `json:"failures_per_second"`
 }
 
 // Capacity is the result of a capacity search. Rate is 0 if no rate was confirmed.

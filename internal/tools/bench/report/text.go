@@ -29,6 +29,9 @@ func (r *Report) WriteText(output io.Writer, includeTimeline bool) error {
 	if r.Capacity != nil {
 		fmt.Fprintf(table, "Capacity: %.0f operations/s, after %d trials\n", r.Capacity.Rate, len(r.Capacity.Trials))
 	}
+	if b := r.SecondBucket; b != nil {
+		fmt.Fprintf(table, "Second bucket: %s on %d connections, %.0f answers/s, %.0f failures/s\n", b.Kind, b.ConnectionCount, b.AnswersPerSecond, b.FailuresPerSecond)
+	}
 	if r.Load != nil {
 		r.Load.writeLatencies(table)
 		r.Load.writeCosts(table)
