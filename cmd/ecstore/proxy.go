@@ -84,7 +84,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
-	p.setAdminHandlers(func() error { return cmp.Or(ctx.Err(), cluster.CheckReady(ctx)) }, func() any { return struct{}{} })
+	p.setAdminHandlers(func() error { return cmp.Or(ctx.Err(), server.CheckReady(), cluster.CheckReady(ctx)) }, func() any { return struct{}{} })
 	select {
 	case err := <-served:
 		return err

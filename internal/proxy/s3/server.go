@@ -97,6 +97,9 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
+// CheckReady fails while the server refuses new connections.
+func (s *Server) CheckReady() error { return s.http.CheckReady() }
+
 // Shutdown waits for the requests in progress, and closes their connections when ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
@@ -132,6 +135,9 @@ func (s *Server) dispatch(r *request) error {
 		return r.operation.handle(s, r)
 	}
 	s.addCORSHeaders(r)
+	if r.ExceedsConnectionLimit {
+		return object.ErrOverloaded
+	}
 	if r.operation.isFrequent && s.config.ShedEarly != nil {
 		if err := s.config.ShedEarly(r.bucketName, r.isWrite()); err != nil {
 			return err

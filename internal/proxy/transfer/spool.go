@@ -8,6 +8,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/descriptor"
 	"ecstore/internal/object"
 )
 
@@ -28,7 +29,7 @@ func openSpool(account Account, transferLength int64) (*spool, error) {
 	if err := account.reserveRelay(transferLength); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(account.budget.spoolDirectory, "spool-")
+	file, err := createSpoolFile(account.budget.spoolDirectory)
 	if err != nil {
 		account.releaseRelay(transferLength)
 		return nil, wrapSpoolError(err)
@@ -41,9 +42,21 @@ func openSpool(account Account, transferLength int64) (*spool, error) {
 	return s, nil
 }
 
+func createSpoolFile(directory string) (*os.File, error) {
+	if !descriptor.ClientQuota.TryAcquire() {
+		return nil, fmt.Errorf("%w: clients use all their %d file descriptors", object.ErrOverloaded, descriptor.ClientQuota.Limit)
+	}
+	file, err := os.CreateTemp(directory, "spool-")
+	if err != nil {
+		descriptor.ClientQuota.Release()
+	}
+	return file, err
+}
+
 // Close implements object.Body.
 func (s *spool) Close() {
 	_ = s.file.Close() // The content is no longer needed.
+	descriptor.ClientQuota.Release()
 	buffer.Put(s.relay)
 	s.account.releaseRelay(s.transferLength)
 }

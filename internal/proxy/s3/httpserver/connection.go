@@ -24,9 +24,11 @@ type connection struct {
 	remoteAddress string
 	// stream is socket, or the TLS connection on top of it.
 	stream net.Conn
-	// isIdle is true between requests. Whoever resets it, the connection's goroutine or a
-	// shutdown, decides whether another request is served.
+	// isIdle is true between requests. Whoever resets it, the connection's goroutine, an eviction
+	// or a shutdown, decides whether another request is served.
 	isIdle atomic.Bool
+	// isRefused marks a connection above the limit, whose first request is refused.
+	isRefused bool
 
 	exchange  Exchange
 	body      requestBody
@@ -60,32 +62,42 @@ func (c *connection) serveRequests() {
 			c.socket.Close()
 		}
 	})()
-	// The first wait includes the TLS handshake.
-	timeout := c.server.config.StallTimeout
-	for c.waitForRequest(timeout) && c.serveRequest() {
+	timeout := c.getHeadTimeout()
+	if !c.runHandshake(timeout) {
+		return
+	}
+	for c.waitWhileIdle(timeout, c.input.waitForData) && c.serveRequest() {
 		timeout = c.server.config.IdleTimeout
 	}
 }
 
-func (c *connection) waitForRequest(timeout time.Duration) bool {
+func (c *connection) getHeadTimeout() time.Duration {
+	if c.isRefused {
+		return lingerTimeout
+	}
+	return c.server.config.StallTimeout
+}
+
+func (c *connection) waitWhileIdle(timeout time.Duration, wait func() error) bool {
 	c.isIdle.Store(true)
 	if c.server.stopping.Err() != nil {
 		return false
 	}
 	c.socket.limitTotalRead(timeout)
-	err := c.input.waitForData()
+	err := wait()
 	return c.isIdle.Swap(false) && err == nil
 }
 
 // serveRequest reports whether the connection is at the start of the next request.
 func (c *connection) serveRequest() bool {
-	c.socket.limitTotalRead(c.server.config.StallTimeout)
+	c.socket.limitTotalRead(c.getHeadTimeout())
 	if err := c.readHead(); err != nil {
 		c.rejectHead(err)
 		c.lingerBeforeClose()
 		return false
 	}
 	c.socket.limitEachRead()
+	c.exchange.ExceedsConnectionLimit, c.keepAlive = c.isRefused, c.keepAlive && !c.isRefused
 	c.server.config.Handler(&c.exchange)
 	if c.exchange.Status == 0 || c.exchange.unsentLength != 0 {
 		return false

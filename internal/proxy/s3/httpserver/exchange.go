@@ -48,6 +48,8 @@ type Exchange struct {
 	// Body sends "100 Continue" on its first read, if the client waits for that.
 	Body          io.Reader
 	RemoteAddress string
+	// ExceedsConnectionLimit requires the handler to refuse the request.
+	ExceedsConnectionLimit bool
 
 	// Status is the status that was sent, or 0 before the response has started.
 	Status int

@@ -9,14 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/admission"
+	"ecstore/internal/base/descriptor"
 	"ecstore/internal/base/rawsocket"
 )
 
-const (
-	// maxConnections bounds memory: each connection holds a goroutine and about 3 KiB of buffers.
-	maxConnections   = 16384
-	acceptRetryDelay = 100 * time.Millisecond
-)
+const acceptRetryDelay = 100 * time.Millisecond
 
 // Config configures a Server. Only TLS is optional.
 type Config struct {
@@ -35,8 +33,8 @@ type Config struct {
 type Server struct {
 	config        Config
 	openTransport func(net.Conn) (transport, error)
-	// slots holds one element per connection.
-	slots chan struct{}
+	table         *connectionTable
+	handshakes    *admission.Semaphore
 	// stopping ends when Shutdown starts, and aborting when it stops waiting for requests.
 	stopping, aborting context.Context
 	stop, abort        context.CancelFunc
@@ -49,7 +47,7 @@ type Server struct {
 
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
-	s := &Server{config: config, slots: make(chan struct{}, maxConnections)}
+	s := &Server{config: config, table: newConnectionTable(descriptor.ClientQuota), handshakes: newHandshakeSemaphore(config.StallTimeout)}
 	s.openTransport = func(accepted net.Conn) (transport, error) { return rawsocket.NewStream(accepted) }
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborting, s.abort = context.WithCancel(context.Background())
@@ -65,16 +63,11 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer s.active.Done()
 	defer context.AfterFunc(s.stopping, func() { listener.Close() })()
 	for {
-		s.slots <- struct{}{}
 		socket, err := listener.Accept()
 		if err == nil {
-			s.active.Go(func() {
-				defer func() { <-s.slots }()
-				s.serveConnection(socket)
-			})
+			s.startConnection(socket)
 			continue
 		}
-		<-s.slots
 		if s.stopping.Err() != nil {
 			return nil
 		} else if errors.Is(err, net.ErrClosed) {
@@ -86,13 +79,21 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveConnection(accepted net.Conn) {
+func (s *Server) startConnection(accepted net.Conn) {
 	transport, err := s.openTransport(accepted)
 	if err != nil {
 		s.config.Logger.Warn("connection refused", "error", errors.Join(err, accepted.Close()))
 		return
 	}
-	newConnection(s, accepted, transport).serveRequests()
+	c := newConnection(s, accepted, transport)
+	if !s.table.addConnection(c) {
+		accepted.Close()
+		return
+	}
+	s.active.Go(func() {
+		defer s.table.removeConnection(c)
+		c.serveRequests()
+	})
 }
 
 func (s *Server) registerListener() bool {

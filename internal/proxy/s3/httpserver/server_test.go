@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ecstore/internal/base/descriptor"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,6 +27,10 @@ const (
 
 // handleTestRequest echoes the target and the body, except on the paths that it names.
 func handleTestRequest(e *Exchange) {
+	if e.ExceedsConnectionLimit {
+		e.Send(http.StatusServiceUnavailable, nil)
+		return
+	}
 	switch e.RawPath {
 	case "/refuse":
 		e.Send(http.StatusForbidden, []byte("refused"))
@@ -86,20 +92,28 @@ type client struct {
 }
 
 func runWithClient(t *testing.T, test func(*client)) {
+	runWithServer(t, descriptor.ClientQuota, func(connect func() *client) { test(connect()) })
+}
+
+func runWithServer(t *testing.T, descriptors *descriptor.Quota, test func(connect func() *client)) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(Config{Handler: handleTestRequest, Logger: slog.New(slog.DiscardHandler), IdleTimeout: idleTimeout, StallTimeout: stallTimeout})
+		server.table = newConnectionTable(descriptors)
 		server.openTransport = func(accepted net.Conn) (transport, error) { return pipeTransport{accepted}, nil }
 		listener := &pipeListener{accepted: make(chan net.Conn)}
 		served := make(chan error)
 		go func() { served <- server.Serve(listener) }()
-		clientSocket, serverSocket := net.Pipe()
-		listener.accepted <- serverSocket
-		defer func() {
-			clientSocket.Close()
+		t.Cleanup(func() {
 			require.NoError(t, server.Shutdown(context.Background()))
 			require.NoError(t, <-served)
-		}()
-		test(&client{t, server, clientSocket, bufio.NewReader(clientSocket)})
+		})
+		test(func() *client {
+			clientSocket, serverSocket := net.Pipe()
+			t.Cleanup(func() { clientSocket.Close() })
+			synctest.Wait()
+			listener.accepted <- serverSocket
+			return &client{t, server, clientSocket, bufio.NewReader(clientSocket)}
+		})
 	})
 }
 

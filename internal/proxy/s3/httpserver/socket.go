@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,11 +35,14 @@ type socket struct {
 	net.Conn
 	transport    transport
 	stallTimeout time.Duration
+	handshakeGate
+	// waitStart, if not 0, is the uptime since which the connection has been waiting for its client.
+	waitStart atomic.Int64
 
 	// pendingTimeout, if not 0, is applied by the next Read.
 	pendingTimeout time.Duration
 	renewsTimeout  bool
-	readDeadline   time.Time
+	readDeadline   time.Duration
 
 	// acknowledgedBytes is the part of writtenBytes that the client had received when a write last blocked.
 	writtenBytes, acknowledgedBytes int64
@@ -46,6 +50,18 @@ type socket struct {
 	vector [2][]byte
 	// batch, if not nil, receives the data of Write.
 	batch []byte
+}
+
+var processStart = time.Now()
+
+func getUptime() time.Duration { return time.Since(processStart) }
+
+// getWaitTime returns how long the connection has been waiting for its client. Any goroutine may call it.
+func (s *socket) getWaitTime(now time.Duration) time.Duration {
+	if start := s.waitStart.Load(); start != 0 {
+		return now - time.Duration(start)
+	}
+	return 0
 }
 
 // limitTotalRead gives all following reads together timeout, counted from the first of them.
@@ -57,13 +73,23 @@ func (s *socket) limitTotalRead(timeout time.Duration) {
 func (s *socket) limitEachRead() { s.pendingTimeout, s.renewsTimeout = s.stallTimeout, true }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if err := s.applyTimeout(); err != nil || len(buffer) == 0 {
+	now := getUptime()
+	if err := s.applyTimeout(now); err != nil || len(buffer) == 0 {
 		return 0, err
 	}
-	return s.transport.Read(buffer)
+	s.endHandshakeTurn()
+	s.waitStart.Store(int64(now))
+	count, err := s.transport.Read(buffer)
+	s.waitStart.Store(0)
+	if err == nil && s.turns != nil {
+		if err := s.beginHandshakeTurn(); err != nil {
+			return 0, err
+		}
+	}
+	return count, err
 }
 
-func (s *socket) applyTimeout() error {
+func (s *socket) applyTimeout(now time.Duration) error {
 	timeout := s.pendingTimeout
 	if !s.renewsTimeout {
 		s.pendingTimeout = 0
@@ -71,11 +97,11 @@ func (s *socket) applyTimeout() error {
 	if timeout == 0 {
 		return nil
 	}
-	if remaining := time.Until(s.readDeadline); timeout-timeout/deadlineTolerance <= remaining && remaining <= timeout {
+	if remaining := s.readDeadline - now; timeout-timeout/deadlineTolerance <= remaining && remaining <= timeout {
 		return nil
 	}
-	s.readDeadline = time.Now().Add(timeout)
-	return s.SetReadDeadline(s.readDeadline)
+	s.readDeadline = now + timeout
+	return s.SetReadDeadline(time.Now().Add(timeout))
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -90,6 +116,7 @@ func (s *socket) Write(data []byte) (int, error) {
 // writePair writes both buffers with one system call, if the socket has room, and copies neither.
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
+	s.endHandshakeTurn()
 	interval := s.stallTimeout / deadlineTolerance
 	for stall := time.Duration(0); len(first)+len(second) > 0; {
 		s.vector = [2][]byte{first, second}
@@ -100,8 +127,11 @@ func (s *socket) writePair(first, second []byte) error {
 		}
 		if stall += interval; err == nil || s.hasNewAcknowledgement() {
 			stall = 0
+			s.waitStart.Store(0)
 		} else if stall >= s.stallTimeout*time.Duration(1+min(s.acknowledgedBytes/bytesPerExtension, maxExtensionCount)) {
 			return err
+		} else {
+			s.waitStart.Store(int64(getUptime() - stall))
 		}
 		s.writtenBytes += int64(count)
 		firstCount := min(count, len(first))

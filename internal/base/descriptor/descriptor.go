@@ -1,0 +1,40 @@
+// Package descriptor keeps what clients cause a process to open, their connections and their spool files, from
+// taking the file descriptors that it needs to reach other processes.
+package descriptor
+
+import (
+	"math"
+	"sync/atomic"
+	"syscall"
+)
+
+// An eighth of the limit on open files is kept from clients. Of a low limit it is half, up to minReserve.
+const minReserve = 256
+
+// Quota counts open descriptors against a limit.
+type Quota struct {
+	Limit int64
+	used  atomic.Int64
+}
+
+// ClientQuota is the process's quota for its clients.
+var ClientQuota = &Quota{Limit: computeClientLimit()}
+
+func computeClientLimit() int64 {
+	var limits syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limits) // It fails only for an invalid argument.
+	limit := int64(min(limits.Cur, math.MaxInt32))
+	return limit - max(limit/8, min(limit/2, minReserve))
+}
+
+// TryAcquire reports whether the caller may hold one descriptor, until Release.
+func (q *Quota) TryAcquire() bool {
+	if q.used.Add(1) > q.Limit {
+		q.Release()
+		return false
+	}
+	return true
+}
+
+// Release undoes TryAcquire.
+func (q *Quota) Release() { q.used.Add(-1) }
