@@ -158,7 +158,7 @@ type Mutation struct {
 	// completion lands an abandoned version again.
 	KeepsLaterLanding bool
 	// IsLink says that the fragment of a MutationLand has the unverified bytes of parts. It only renews the
-	// landing of an undamaged one, which another attempt may have copied from verified bytes.
+	// landing of a stored one, damaged or not, which another attempt may have copied from verified bytes.
 	IsLink bool
 }
 
@@ -223,7 +223,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 func (k *KeyState) applyLand(m *Mutation, retired []Fragment) []Fragment {
 	landed, previous := m.Fragment, len(retired)
 	retired = k.retire(retired, m.Fragment.isSameFragment)
-	if m.IsLink && previous < len(retired) && !retired[previous].IsDamaged && !mutation.IsDisabled("link replaces no copied fragment") {
+	if m.IsLink && previous < len(retired) && !mutation.IsDisabled("link replaces no copied fragment") {
 		landed, retired[previous] = retired[previous], landed
 		landed.Landed = m.Fragment.Landed
 	}

@@ -118,14 +118,17 @@ func TestCompletionOfDamagedPartBesideStoppedServers(t *testing.T) {
 
 //mutation:requires link replaces no copied fragment
 func TestLinksOfDamagedPartArriveAfterTheCopy(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
-		s.isScrubDisabled = true
-		s.forEachHolder(span(0, 2), func(holder *server) { holder.corruptStripes(u.partKey, 1, matchAnyFragment) })
-		s.stop(only(13))
-		links := s.hold(func(m *message) bool { return landsTo(span(0, 2))(m) && m.call.driver.linked != nil })
-		s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
-		links.release()
-		s.stop(span(3, 4))
-		s.requireData(u.write)
-	})
+	for _, marked := range []protocol.SlotSet{0, span(0, 2)} {
+		runUploadScript(t, func(s *script, u *upload) {
+			s.isScrubDisabled = true
+			s.forEachHolder(span(0, 2), func(holder *server) { holder.corruptStripes(u.partKey, 1, matchAnyFragment) })
+			s.stop(only(13))
+			links := s.hold(func(m *message) bool { return landsTo(span(0, 2))(m) && m.call.driver.linked != nil })
+			s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+			s.forEachHolder(marked, func(holder *server) { holder.markDamaged(s.key, holder.records[0].Fragments[0]) })
+			links.release()
+			s.stop(span(3, 4))
+			s.requireData(u.write)
+		})
+	}
 }
