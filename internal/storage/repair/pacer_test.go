@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +52,14 @@ func TestPrioritySemaphoreAdmitsLeastRedundancyFirstWithoutStarvation(t *testing
 		}
 		require.Equal(t, []int{13, 10, 12}, []int{<-admitted, <-admitted, <-admitted})
 	})
+}
+
+func TestCancelledWaiterTakesNoCapacity(t *testing.T) {
+	g := newPrioritySemaphore(1)
+	require.NoError(t, g.acquire(t.Context(), 0))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, g.acquire(ctx, 0), context.Canceled)
+	g.release()
+	require.False(t, g.isExhausted())
 }

@@ -24,7 +24,7 @@ const fairTurnInterval = 16
 
 func newPrioritySemaphore(capacity int) *prioritySemaphore { return &prioritySemaphore{free: capacity} }
 
-// acquire fails only if ctx ends. The semaphore is not used again after that.
+// acquire fails only if ctx ends.
 func (s *prioritySemaphore) acquire(ctx context.Context, priority int) error {
 	s.mutex.Lock()
 	if s.free > 0 {
@@ -39,8 +39,15 @@ func (s *prioritySemaphore) acquire(ctx context.Context, priority int) error {
 	case <-admitted:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.Index(s.waiters[priority], admitted)
+	if index < 0 {
+		return nil
+	}
+	s.waiters[priority] = slices.Delete(s.waiters[priority], index, index+1)
+	return ctx.Err()
 }
 
 func (s *prioritySemaphore) isExhausted() bool {
