@@ -1,9 +1,16 @@
 package rpc
 
+// Below its channelID, a call id has a generation and a slot index of fieldBits each.
+const (
+	fieldBits = channelShift / 2
+	fieldMask = 1<<fieldBits - 1
+)
+
 // pendingCall is a call that awaits its outcome.
 type pendingCall struct {
 	// receiver is nil in a free slot.
 	receiver Receiver
+	channel  *clientChannel
 	// token of a free slot is the index of the next free one.
 	token uint32
 	// generation distinguishes the successive calls that use one slot. It is
@@ -23,37 +30,39 @@ type callTable struct {
 
 func (t *callTable) countCalls() int { return int(t.callCount) }
 
-// getSlot returns nil for an index beyond the table.
-func (t *callTable) getSlot(index uint32) *pendingCall {
-	if int(index) >= len(t.slots) {
-		return nil
-	}
-	return &t.slots[index]
-}
-
-func (t *callTable) addCall(receiver Receiver, token uint32, tick int) (callID uint64) {
+func (t *callTable) addCall(call pendingCall) (callID uint64) {
 	index := t.freeIndex
 	if int(index) == len(t.slots) {
 		t.slots = append(t.slots, pendingCall{token: index + 1})
 	}
 	slot := &t.slots[index]
 	t.freeIndex, t.callCount = slot.token, t.callCount+1
-	*slot = pendingCall{receiver, token, max(1, slot.generation+1), tick}
-	return uint64(slot.generation)<<32 | uint64(index)
+	call.generation = max(1, (slot.generation+1)&fieldMask)
+	*slot = call
+	return uint64(call.generation)<<fieldBits | uint64(index)
+}
+
+// findCall returns the pending call with callID, or nil.
+func (t *callTable) findCall(callID uint64) *pendingCall {
+	index := int(callID & fieldMask)
+	if index >= len(t.slots) || t.slots[index].receiver == nil || t.slots[index].generation != uint32(callID>>fieldBits)&fieldMask {
+		return nil
+	}
+	return &t.slots[index]
 }
 
 // takeCall removes and returns the call with callID. The result has no receiver unless it was pending.
 func (t *callTable) takeCall(callID uint64) pendingCall {
-	if slot := t.getSlot(uint32(callID)); slot == nil || slot.receiver == nil || slot.generation != uint32(callID>>32) {
+	if t.findCall(callID) == nil {
 		return pendingCall{}
 	}
-	return t.releaseSlot(uint32(callID))
+	return t.releaseSlot(uint32(callID & fieldMask))
 }
 
-// takeCallsBefore removes and returns the calls whose startTick is below tick.
-func (t *callTable) takeCallsBefore(tick int) (calls []pendingCall) {
-	for index, slot := range t.slots {
-		if slot.receiver != nil && slot.startTick < tick {
+// takeCalls removes and returns the calls that match.
+func (t *callTable) takeCalls(matches func(*pendingCall) bool) (calls []pendingCall) {
+	for index := range t.slots {
+		if slot := &t.slots[index]; slot.receiver != nil && matches(slot) {
 			calls = append(calls, t.releaseSlot(uint32(index)))
 		}
 	}
@@ -64,6 +73,7 @@ func (t *callTable) releaseSlot(index uint32) pendingCall {
 	call := t.slots[index]
 	t.slots[index].receiver, t.slots[index].token = nil, t.freeIndex
 	t.freeIndex, t.callCount = index, t.callCount-1
+	call.channel.endCallLocked()
 	return call
 }
 

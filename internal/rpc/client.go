@@ -3,7 +3,9 @@ package rpc
 import (
 	"cmp"
 	"maps"
+	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -30,7 +32,8 @@ type ClientConfig struct {
 	Credentials *security.Credentials
 	// Faults may be nil.
 	Faults *fault.Injector
-	// MaxQueuedBytes limits the unsent bytes per peer and lane. Default: 64 MiB.
+	// MaxQueuedBytes limits the unsent bytes per peer and lane. The peers of one Host pool
+	// their limits. Default: 64 MiB.
 	MaxQueuedBytes int
 	// MaxOutstandingCalls limits the unanswered calls per peer and lane. Default: 32,768.
 	MaxOutstandingCalls int
@@ -100,7 +103,10 @@ func (c *Client) GetPeer(id uint32, address string) *Peer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.peers[key] == nil {
-		c.peers[key] = &Peer{client: c, id: id, address: address, flusher: c.flushers.assignFlusher()}
+		// A malformed address matches no route, and fails in the dial.
+		hostName, portText, _ := net.SplitHostPort(address)
+		port, _ := strconv.ParseUint(portText, 10, 16)
+		c.peers[key] = &Peer{client: c, id: id, address: address, hostName: hostName, port: uint16(port)}
 	}
 	return c.peers[key]
 }
@@ -121,20 +127,29 @@ func (c *Client) Close() {
 	c.goroutines.Wait()
 }
 
-// replaceConnection starts a connection for lane, unless another goroutine has
+// replaceChannel opens a channel for lane, unless another goroutine has
 // already replaced previous, which is nil or closed.
-func (c *Client) replaceConnection(peer *Peer, lane Lane, previous *clientConnection) (*clientConnection, error) {
+func (c *Client) replaceChannel(peer *Peer, lane Lane, previous *clientChannel) (*clientChannel, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return nil, ErrClosed
 	}
-	if current := peer.connections[lane].Load(); current != previous {
+	if current := peer.channels[lane].Load(); current != previous {
 		return current, nil
 	}
-	connection := &clientConnection{peer: peer, config: &c.config}
-	connection.initializeLink(lane, peer.flusher, c.config.StallTimeout)
-	peer.connections[lane].Store(connection)
+	channel := c.shareConnectionLocked(peer, lane)
+	if channel == nil {
+		channel = c.startConnectionLocked(peer, lane)
+	}
+	peer.channels[lane].Store(channel)
+	return channel, nil
+}
+
+func (c *Client) startConnectionLocked(peer *Peer, lane Lane) *clientChannel {
+	connection := &clientConnection{config: &c.config}
+	connection.initializeLink(lane, c.config.StallTimeout)
+	connection.dialed = connection.addChannelLocked(peer)
 	c.connections[connection] = struct{}{}
 	c.goroutines.Go(func() {
 		connection.runConnection()
@@ -146,7 +161,7 @@ func (c *Client) replaceConnection(peer *Peer, lane Lane, previous *clientConnec
 		c.hasWatchdog = true
 		c.goroutines.Go(c.runWatchdog)
 	}
-	return connection, nil
+	return connection.dialed
 }
 
 // runWatchdog enforces the timeouts while any connection exists. They are

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"ecstore/internal/base/buffer"
 )
 
 const (
@@ -27,25 +24,30 @@ const (
 	acknowledgementTimeout = 3500 * time.Millisecond
 )
 
-var errIdle = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
+// A connection that is closed with errIdle or errMerged has no calls, so senders use the next one.
+var (
+	errIdle   = fmt.Errorf("%w: idle timeout", ErrConnectionLost)
+	errMerged = fmt.Errorf("%w: another connection reaches the same host", ErrConnectionLost)
+)
 
 // clientConnection is one connection of one lane, from dial to close. Whoever
 // removes a call from calls, under link.mutex, invokes its receiver.
 type clientConnection struct {
-	peer   *Peer
+	// dialed is the channel whose Peer has the address of the connection.
+	dialed *clientChannel
 	config *ClientConfig
-	// incarnation is the server's. Client.mutex protects it.
-	incarnation uint64
+	// hostID and routes are those of the server's latest hello. Client.mutex protects them.
+	hostID uint64
+	routes []route
 	// redialTime is the readClock value at which the dial back-off ends.
 	redialTime atomic.Int64
-	// blocker is inactive until the handshake supplies the server's name. link.mutex protects it.
-	blocker blocker
 
 	// The fields from link.mutex on are those that every message changes. They change under it.
 	link
-	calls callTable
+	calls    callTable
+	channels []*clientChannel
 	// silentSince is the readClock value of the last received byte or the
-	// first outstanding call, whichever is later; 0 without outstanding calls.
+	// first outstanding call, whichever is later.
 	silentSince atomic.Int64
 	// tick counts watchdog periods; the other two are values of it.
 	tick            int
@@ -53,41 +55,8 @@ type clientConnection struct {
 	lastUseTick     int
 }
 
-// enqueueMessage takes ownership of draft unless it returns an error.
-func (c *clientConnection) enqueueMessage(draft draftFrame, receiver Receiver, token uint32) error {
-	c.mutex.Lock()
-	if c.isClosed {
-		c.mutex.Unlock()
-		return context.Cause(c.lifetime)
-	}
-	if c.queuedSize.Load() >= int64(c.config.MaxQueuedBytes) || (receiver != nil && c.calls.countCalls() >= c.config.MaxOutstandingCalls) {
-		c.mutex.Unlock()
-		return ErrQueueFull
-	}
-	c.lastUseTick = c.tick
-	kind, callID := kindNotification, uint64(0)
-	if receiver != nil {
-		if c.calls.countCalls() == 0 {
-			c.restartSilenceLocked()
-		}
-		kind, callID = kindRequest, c.calls.addCall(receiver, token, c.tick)
-	}
-	if c.blocker.shouldDropOutbound() {
-		c.mutex.Unlock()
-		buffer.Put(draft.data)
-		return nil
-	}
-	c.enqueueLocked(draft.finishFrame(kind, callID))
-	if receiver == nil && c.queuedSize.Load() < maxSweepSize {
-		c.deferFlushAndUnlock()
-	} else {
-		c.scheduleFlushAndUnlock()
-	}
-	return nil
-}
-
-func (c *clientConnection) restartSilenceLocked() {
-	c.silentSince.Store(int64(readClock()))
+func (c *clientConnection) restartSilenceLocked(now time.Duration) {
+	c.silentSince.Store(int64(now))
 	c.silentSinceTick = c.tick
 }
 
@@ -95,18 +64,19 @@ func (c *clientConnection) restartSilenceLocked() {
 // fails the remaining calls.
 func (c *clientConnection) runConnection() {
 	dialStart := readClock()
-	if err := c.connectSocket(); err != nil {
+	if err := c.connectSocket(); err == errMerged {
+		return
+	} else if err != nil {
 		c.redialTime.Store(int64(dialStart + dialBackoff))
-		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.peer.id, c.peer.address, err))
+		c.closeLink(fmt.Errorf("%w: node_id=%d address=%s: %w", ErrUnreachable, c.dialed.peer.id, c.dialed.peer.address, err))
 	} else {
-		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.peer.id, c.peer.address, c.receiveReplies())))
+		c.closeLink(wrapConnectionError(fmt.Errorf("node_id=%d address=%s: %w", c.dialed.peer.id, c.dialed.peer.address, c.receiveReplies())))
 		// The Peer retains this connection until the next call on its lane.
 		c.socket.reader = frameReader{}
 	}
 	c.mutex.Lock()
-	calls := c.calls.takeCallsBefore(math.MaxInt)
+	calls := c.calls.takeCalls(func(*pendingCall) bool { return true })
 	c.calls = callTable{}
-	c.silentSince.Store(0)
 	c.mutex.Unlock()
 	failCalls(calls, context.Cause(c.lifetime))
 }
@@ -121,7 +91,7 @@ func setAcknowledgementTimeout(_, _ string, raw syscall.RawConn) (err error) {
 func (c *clientConnection) connectSocket() error {
 	// StallTimeout and IdleTimeout make TCP keep-alive redundant.
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: setAcknowledgementTimeout}
-	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.peer.address)
+	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.dialed.peer.address)
 	if err != nil {
 		return err
 	}
@@ -131,23 +101,13 @@ func (c *clientConnection) connectSocket() error {
 		return err
 	}
 	tcp.SetDeadline(time.Now().Add(c.config.StallTimeout))
-	identity := newHelloIdentity(c.config.ClusterID, c.peer.client.getIncarnation(c.peer.id))
-	server, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.peer.id, name: c.config.Name, helloIdentity: identity})
-	if err == nil {
-		err = c.peer.client.admitConnection(c, server.Incarnation)
-	}
+	identity := newHelloIdentity(c.config.ClusterID, c.dialed.peer.client.getIncarnation(c.dialed.peer.id))
+	server, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.dialed.peer.id, name: c.config.Name, helloIdentity: identity})
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	c.socket = socket
-	c.blocker.initializeBlocker(&c.link, c.config.Faults, server.name)
-	if c.blocker.shouldDropOutbound() {
-		c.discardFramesLocked()
-		c.queuedSize.Store(0)
-	}
-	c.flushAndUnlock()
-	return nil
+	socket.faults = c.config.Faults
+	return c.dialed.peer.client.admitConnection(c, socket, server)
 }
 
 // enforceTimeouts runs once per watchdog period.
@@ -157,17 +117,15 @@ func (c *clientConnection) enforceTimeouts(period time.Duration) {
 	hasCalls := c.calls.countCalls() > 0
 	switch {
 	case hasCalls && c.tick-c.silentSinceTick > ticksPerStallTimeout:
-		c.closeAndUnlock(fmt.Errorf("%w: no byte from node_id=%d address=%s within %v", ErrTimeout, c.peer.id, c.peer.address, c.config.StallTimeout))
+		c.closeAndUnlock(fmt.Errorf("%w: no byte from node_id=%d address=%s within %v", ErrTimeout, c.dialed.peer.id, c.dialed.peer.address, c.config.StallTimeout))
 	case !hasCalls && c.queuedSize.Load() == 0 && c.tick-c.lastUseTick > 1+int(c.config.IdleTimeout/period):
 		c.closeAndUnlock(errIdle)
 	default:
-		expired := c.calls.takeCallsBefore(c.tick - 1 - int(c.config.CallTimeout/period))
-		if c.calls.countCalls() == 0 {
-			c.silentSince.Store(0)
-		}
+		oldestTick := c.tick - 1 - int(c.config.CallTimeout/period)
+		expired := c.calls.takeCalls(func(call *pendingCall) bool { return call.startTick < oldestTick })
 		c.mutex.Unlock()
-		if len(expired) > 0 {
-			failCalls(expired, fmt.Errorf("%w: no reply from node_id=%d within %v", ErrTimeout, c.peer.id, c.config.CallTimeout))
+		for _, call := range expired {
+			call.receiver.Receive(call.token, nil, fmt.Errorf("%w: no reply from node_id=%d within %v", ErrTimeout, call.channel.peer.id, c.config.CallTimeout))
 		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
-	"ecstore/internal/base/format"
 )
 
 // shortStallTimeout lets tests reach a timeout, and still allows for a busy machine.
@@ -45,7 +44,7 @@ func TestEveryAcceptedCallCompletesOnceAcrossDisconnectsAndClose(t *testing.T) {
 		address := startServer(t, config, HandlerFunc(func(call Call, payload []byte) {
 			call.Reply(Bytes(payload))
 			if handledCount.Add(1)%500 == 0 {
-				call.connection.closeLink(ErrClosed)
+				call.channel.connection.closeLink(ErrClosed)
 			}
 		}))
 		peer := newTestPeer(t, ClientConfig{MaxOutstandingCalls: 64}, address)
@@ -133,7 +132,7 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	address, calls := startManualServer(t, ServerConfig{})
 	peer := newTestPeer(t, ClientConfig{StallTimeout: shortStallTimeout, IdleTimeout: time.Millisecond}, address)
 	require.NoError(t, peer.Notify(LaneInteractive, nil))
-	awaitValue(t, awaitValue(t, calls).connection.lifetime.Done())
+	awaitValue(t, awaitValue(t, calls).channel.connection.lifetime.Done())
 	waitUntil(t, func() bool {
 		peer.client.mutex.RLock()
 		defer peer.client.mutex.RUnlock()
@@ -180,7 +179,7 @@ func TestClientThatDoesNotReadIsPausedAndDisconnected(t *testing.T) {
 	})))
 	_, err := tcp.Write(bytes.Repeat(encodeTestFrame(t, kindRequest, 1, nil), requestCount))
 	require.NoError(t, err)
-	awaitValue(t, awaitValue(t, calls).connection.lifetime.Done())
+	awaitValue(t, awaitValue(t, calls).channel.connection.lifetime.Done())
 	require.Less(t, len(calls), requestCount/10)
 }
 
@@ -223,7 +222,7 @@ func TestCorruptFrameClosesTheConnection(t *testing.T) {
 		requireClosed(t, tcp)
 	}
 	address := startMockServer(t, func(tcp net.Conn) {
-		runServerHandshake(&socket{tcp: tcp}, &ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, format.Version1, false)
+		runServerHandshake(&socket{tcp: tcp}, NewServer(ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, nil), false)
 		io.ReadFull(tcp, make([]byte, headerSize))
 		tcp.Write(corrupt)
 	})

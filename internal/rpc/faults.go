@@ -13,7 +13,7 @@ import (
 var errBlockEnded = fmt.Errorf("%w: reset after an injected network block", ErrConnectionLost)
 
 // GetFaults returns the ServerConfig.Faults of the server that received the message.
-func (c Call) GetFaults() *fault.Injector { return c.connection.server.config.Faults }
+func (c Call) GetFaults() *fault.Injector { return c.channel.server.config.Faults }
 
 // blocker applies injected network blocks to one link. Once it has dropped a
 // frame it drops all later ones in that direction, because TCP never delivers
@@ -29,7 +29,6 @@ type blocker struct {
 
 func (b *blocker) initializeBlocker(link *link, faults *fault.Injector, peerName string) {
 	b.link, b.faults, b.peerName = link, faults, peerName
-	link.socket.faults = faults
 }
 
 func (b *blocker) shouldDropInbound() bool {

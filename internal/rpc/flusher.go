@@ -93,23 +93,33 @@ type flusherPool struct {
 	// replyLatency is the value of Client.SetReplyLatency.
 	replyLatency atomic.Int64
 
-	mutex           sync.Mutex
-	flushers        []*flusher
-	assignmentCount int
+	mutex    sync.Mutex
+	flushers []*flusher
 }
 
-// assignFlusher returns the flusher for a new peer or accepted connection.
-func (p *flusherPool) assignFlusher() *flusher {
+// assignFlusher returns the flusher with the fewest links, or a new one if all have linksPerFlusher.
+func (p *flusherPool) assignFlusher(lane Lane) *flusher {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := p.assignmentCount / linksPerFlusher % max(1, runtime.GOMAXPROCS(0)/2)
-	p.assignmentCount++
-	for index >= len(p.flushers) {
-		f := &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
+	var f *flusher
+	for _, candidate := range p.flushers {
+		if f == nil || candidate.pacer.peerCount.Load() < f.pacer.peerCount.Load() {
+			f = candidate
+		}
+	}
+	if f == nil || f.pacer.peerCount.Load() >= linksPerFlusher && len(p.flushers) < runtime.GOMAXPROCS(0)/2 {
+		f = &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
 		f.pacer.replyLatency = &p.replyLatency
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}
-	p.flushers[index].pacer.peerCount.Add(1)
-	return p.flushers[index]
+	f.countLink(lane, 1)
+	return f
+}
+
+// countLink counts the open links that the flusher sweeps.
+func (f *flusher) countLink(lane Lane, delta int64) {
+	if lane == LaneInteractive {
+		f.pacer.peerCount.Add(delta)
+	}
 }

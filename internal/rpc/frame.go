@@ -28,7 +28,22 @@ const (
 	// The following kinds have no payload and replace a reply that the server discarded.
 	kindReplyTooLarge
 	kindReplyQueueFull
+	// kindChannelClosed says that the Server of the frame's channel has stopped. Wire version 1 lacks it.
+	kindChannelClosed
 )
+
+// channelID selects one boot of one Server of a Host. From wire version 2 on, it is the top of a call id.
+type channelID uint16
+
+const (
+	// dialedChannel stands for the Server that accepted the connection.
+	dialedChannel channelID = 0
+	channelShift            = 48
+)
+
+func getChannelID(callID uint64) channelID { return channelID(callID >> channelShift) }
+
+func (id channelID) tagCallID(callID uint64) uint64 { return uint64(id)<<channelShift | callID }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -78,7 +93,7 @@ func decodeFrame(data []byte) (decoded frame, size int, err error) {
 	}
 	payloadSize := getPayloadSize(data)
 	kind := frameKind(data[kindOffset])
-	if payloadSize > MaxMessageSize || kind < kindRequest || kind > kindReplyQueueFull {
+	if payloadSize > MaxMessageSize || kind < kindRequest || kind > kindChannelClosed {
 		return frame{}, 0, fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, payloadSize)
 	}
 	size = headerSize + payloadSize

@@ -32,7 +32,7 @@ type greeting struct {
 }
 
 // helloHeader starts a hello. NameSize bytes of name follow it, then from version 2 on a
-// helloIdentity, and a MAC.
+// helloIdentity and its routes, and a MAC.
 type helloHeader struct {
 	Version  format.Version
 	Lane     Lane
@@ -46,10 +46,29 @@ type helloIdentity struct {
 	ClusterDigest [sha256.Size]byte
 	// Incarnation is the server's: the newest known one in the client's hello.
 	Incarnation uint64
+	// The other fields are 0 in the client's hello.
+	HostID     uint64
+	Channel    channelID
+	RouteCount uint8
+}
+
+// routeHeader starts a route. NameSize bytes of name follow it.
+type routeHeader struct {
+	Channel     channelID
+	Port        uint16
+	NodeID      uint32
+	Incarnation uint64
+	NameSize    uint8
+}
+
+// route describes a Server that the connection reaches.
+type route struct {
+	routeHeader
+	name string
 }
 
 func newHelloIdentity(clusterID string, incarnation uint64) helloIdentity {
-	return helloIdentity{sha256.Sum256([]byte(clusterID)), incarnation}
+	return helloIdentity{ClusterDigest: sha256.Sum256([]byte(clusterID)), Incarnation: incarnation}
 }
 
 // hello identifies one side. NodeID is the server's id: the expected one in
@@ -60,6 +79,7 @@ type hello struct {
 	nodeID  uint32
 	name    string
 	helloIdentity
+	routes []route
 }
 
 // compareHellos returns an error unless the client has reached the server that it expects.
@@ -112,7 +132,8 @@ func runClientHandshake(s *socket, credentials *security.Credentials, local hell
 }
 
 // runServerHandshake authenticates both sides and returns the client's hello.
-func runServerHandshake(s *socket, config *ServerConfig, minVersion format.Version, usesTLS bool) (hello, error) {
+func runServerHandshake(s *socket, server *Server, usesTLS bool) (hello, error) {
+	config, minVersion := &server.config, server.getMinVersion()
 	offer := greeting{Magic: wireMagic, MinVersion: minVersion, MaxVersion: format.Latest, UsesTLS: usesTLS}
 	rand.Read(offer.Nonce[:])
 	h := handshake{stream: s.tcp, credentials: config.Credentials, transcript: appendValue(nil, offer)}
@@ -132,7 +153,8 @@ func runServerHandshake(s *socket, config *ServerConfig, minVersion format.Versi
 	if err != nil {
 		return hello{}, err
 	}
-	local := hello{remote.version, remote.lane, config.NodeID, config.Name, newHelloIdentity(config.ClusterID, config.Incarnation)}
+	local := hello{remote.version, remote.lane, config.NodeID, config.Name, newHelloIdentity(config.ClusterID, config.Incarnation), server.host.listRoutes(remote.version)}
+	local.HostID, local.Channel = server.host.id, server.channelID
 	if err := h.writeHello(local, serverMACPurpose); err != nil {
 		return hello{}, err
 	}
@@ -158,14 +180,22 @@ func (g greeting) validateOffer(serverAddress net.Addr) error {
 	return nil
 }
 
+func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
+
 func (h *handshake) writeHello(local hello, purpose string) error {
-	name := local.name[:min(len(local.name), maxNameSize)]
+	name := truncateName(local.name)
 	header := helloHeader{Version: local.version, Lane: local.lane, NodeID: local.nodeID, NameSize: uint8(len(name))}
 	rand.Read(header.Nonce[:])
 	start := len(h.transcript)
 	h.transcript = append(appendValue(h.transcript, header), name...)
 	if local.version >= format.Version2 {
+		local.RouteCount = uint8(len(local.routes))
 		h.transcript = appendValue(h.transcript, local.helloIdentity)
+		for _, listed := range local.routes {
+			name := truncateName(listed.name)
+			listed.NameSize = uint8(len(name))
+			h.transcript = append(appendValue(h.transcript, listed.routeHeader), name...)
+		}
 	}
 	h.transcript = append(h.transcript, h.credentials.ComputeMAC(purpose, h.transcript)...)
 	_, err := h.stream.Write(h.transcript[start:])
@@ -185,6 +215,10 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 	if err == nil && header.Version >= format.Version2 {
 		err = h.readValue(&identity)
 	}
+	routes := make([]route, identity.RouteCount)
+	for index := 0; index < len(routes) && err == nil; index++ {
+		routes[index], err = h.readRoute()
+	}
 	if err == nil {
 		err = h.readValue(mac)
 	}
@@ -198,7 +232,17 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version from %d to %d and lane below %d",
 			ErrProtocol, header.Version, header.Lane, minVersion, format.Latest, laneCount)
 	}
-	return hello{header.Version, header.Lane, header.NodeID, string(name), identity}, nil
+	return hello{header.Version, header.Lane, header.NodeID, string(name), identity, routes}, nil
+}
+
+func (h *handshake) readRoute() (route, error) {
+	var header routeHeader
+	if err := h.readValue(&header); err != nil {
+		return route{}, err
+	}
+	name := make([]byte, header.NameSize)
+	err := h.readValue(name)
+	return route{header, string(name)}, err
 }
 
 // readValue reads a fixed-size value and adds its bytes to the transcript.
@@ -212,7 +256,7 @@ func (h *handshake) readValue(value any) error {
 	return err
 }
 
-func appendValue[T greeting | helloHeader | helloIdentity](destination []byte, value T) []byte {
+func appendValue[T greeting | helloHeader | helloIdentity | routeHeader](destination []byte, value T) []byte {
 	// Append fails only for types without a fixed size.
 	destination, _ = binary.Append(destination, binary.LittleEndian, value)
 	return destination

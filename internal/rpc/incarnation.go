@@ -5,7 +5,9 @@ package rpc
 // Incarnations order the boots of one server: a client refuses any but the newest that it has heard of,
 // and its hello tells an older one so.
 
-// ObserveIncarnation records a boot of server id, and closes the connections to its earlier boots.
+var errSupersededChannel = wrapConnectionError(ErrSuperseded)
+
+// ObserveIncarnation records a boot of server id, and closes the channels to its earlier boots.
 func (c *Client) ObserveIncarnation(id uint32, incarnation uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -18,29 +20,17 @@ func (c *Client) observeIncarnationLocked(id uint32, incarnation uint64) {
 	}
 	c.incarnations[id] = incarnation
 	for connection := range c.connections {
-		if connection.peer.id == id && isSuperseded(connection.incarnation, incarnation) {
-			connection.closeLink(wrapConnectionError(ErrSuperseded))
-		}
+		c.closeChannelsLocked(connection, errSupersededChannel, func(channel *clientChannel) bool {
+			return channel.peer.id == id && isSuperseded(channel.incarnation, incarnation)
+		})
 	}
 }
 
-// isSuperseded is false for incarnation 0, which a connection has before its handshake and at wire version 1.
+// isSuperseded is false for incarnation 0, which a channel has before its handshake and at wire version 1.
 func isSuperseded(incarnation, newest uint64) bool { return incarnation != 0 && incarnation < newest }
 
 func (c *Client) getIncarnation(id uint32) uint64 {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.incarnations[id]
-}
-
-// admitConnection records the incarnation of a server's hello.
-func (c *Client) admitConnection(connection *clientConnection, incarnation uint64) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isSuperseded(incarnation, c.incarnations[connection.peer.id]) {
-		return ErrSuperseded
-	}
-	connection.incarnation = incarnation
-	c.observeIncarnationLocked(connection.peer.id, incarnation)
-	return nil
 }

@@ -28,7 +28,6 @@ const (
 // queue and the shutdown state.
 type link struct {
 	lane         Lane
-	flusher      *flusher
 	writeTimeout time.Duration
 	// lifetime ends when the link is closed; its cause is the reason.
 	lifetime    context.Context
@@ -45,8 +44,9 @@ type link struct {
 	batchSize   int64
 	// drained signals a decrease of queuedSize, or isClosed.
 	drained sync.Cond
-	// socket is nil until the handshake completes, and constant afterwards.
-	socket *socket
+	// socket and flusher are nil until attachSocketLocked, and constant afterwards.
+	socket  *socket
+	flusher *flusher
 	// queue holds the full chunks, which precede tail.
 	queue [][]byte
 
@@ -66,11 +66,18 @@ type link struct {
 	needsFlush bool
 }
 
-func (l *link) initializeLink(lane Lane, flusher *flusher, writeTimeout time.Duration) {
-	l.lane, l.flusher, l.writeTimeout = lane, flusher, writeTimeout
+func (l *link) initializeLink(lane Lane, writeTimeout time.Duration) {
+	l.lane, l.writeTimeout = lane, writeTimeout
 	l.lifetime, l.endLifetime = context.WithCancelCause(context.Background())
 	l.drained.L = &l.mutex
 	l.draftCapacity.Store(minDraftCapacity)
+}
+
+// attachSocketLocked ends the handshake. The caller must flush what has been queued during it.
+func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
+	if l.socket = socket; !l.isClosed {
+		l.flusher = flushers.assignFlusher(l.lane)
+	}
 }
 
 // encodeDraft takes an expectedSize of 0 as unknown.
@@ -122,7 +129,7 @@ func (l *link) discardFramesLocked() { l.queue, l.tail, l.frameCount = nil, nil,
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
-	if l.lane != LaneInteractive {
+	if l.lane != LaneInteractive || l.flusher == nil {
 		l.startWriterAndUnlock()
 		return
 	}
@@ -137,7 +144,7 @@ func (l *link) scheduleFlushAndUnlock() {
 // deferFlushAndUnlock arranges for the queue to be written after the flusher's
 // deferDelay, unless other traffic flushes it earlier.
 func (l *link) deferFlushAndUnlock() {
-	isNeeded := !l.isDeferred && !l.isScheduled && l.hasFramesLocked()
+	isNeeded := !l.isDeferred && !l.isScheduled && l.hasFramesLocked() && l.flusher != nil
 	l.isDeferred = l.isDeferred || isNeeded
 	l.mutex.Unlock()
 	if isNeeded {
@@ -255,6 +262,9 @@ func (l *link) closeLink(cause error) {
 
 func (l *link) closeAndUnlock(cause error) {
 	socket := l.socket
+	if l.flusher != nil && !l.isClosed {
+		l.flusher.countLink(l.lane, -1)
+	}
 	l.isClosed = true
 	l.discardFramesLocked()
 	l.endLifetime(cause)

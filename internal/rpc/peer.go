@@ -10,11 +10,13 @@ import (
 
 // Peer is a Client's handle for one server. It is safe for concurrent use.
 type Peer struct {
-	client      *Client
-	id          uint32
-	address     string
-	flusher     *flusher
-	connections [laneCount]atomic.Pointer[clientConnection]
+	client  *Client
+	id      uint32
+	address string
+	// hostName and port are the parts of address.
+	hostName string
+	port     uint16
+	channels [laneCount]atomic.Pointer[clientChannel]
 }
 
 // ID returns the node id that the server must have.
@@ -40,16 +42,17 @@ func (p *Peer) Notify(lane Lane, encoder Encoder) error {
 }
 
 // GetOldestCallAge returns how long lane has had outstanding calls without
-// receiving any byte, or 0 if it has none. now must come from time.Now.
+// receiving any byte from the server's Host, or 0 if it has none. now must come from time.Now.
 func (p *Peer) GetOldestCallAge(lane Lane, now time.Time) time.Duration {
-	connection := p.connections[lane].Load()
-	if connection == nil {
+	channel := p.channels[lane].Load()
+	if channel == nil {
 		return 0
 	}
-	since := time.Duration(connection.silentSince.Load())
+	since := time.Duration(channel.busySince.Load())
 	if since == 0 {
 		return 0
 	}
+	since = max(since, time.Duration(channel.connection.silentSince.Load()))
 	return max(0, now.Sub(clockOrigin)-since)
 }
 
@@ -77,19 +80,19 @@ func (p *Peer) Exchange(ctx context.Context, lane Lane, encoder Encoder) ([]byte
 
 // Send is Call, or Notify if receiver is nil, for a payload of about expectedSize bytes. 0 means unknown.
 func (p *Peer) Send(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
-	connection, err := p.getConnection(lane)
+	channel, err := p.getChannel(lane)
 	if err != nil {
 		return err
 	}
-	draft, err := connection.encodeDraft(encoder, expectedSize)
+	draft, err := channel.connection.encodeDraft(encoder, expectedSize)
 	if err != nil {
 		return err
 	}
-	err = connection.enqueueMessage(draft, receiver, token)
-	if err == errIdle {
-		// The watchdog closed the connection after getConnection returned it.
-		if connection, err = p.getConnection(lane); err == nil {
-			err = connection.enqueueMessage(draft, receiver, token)
+	err = channel.enqueueMessage(draft, receiver, token)
+	for err == errIdle || err == errMerged {
+		// The connection was closed after getChannel returned.
+		if channel, err = p.getChannel(lane); err == nil {
+			err = channel.enqueueMessage(draft, receiver, token)
 		}
 	}
 	if err != nil {
@@ -98,15 +101,16 @@ func (p *Peer) Send(lane Lane, encoder Encoder, expectedSize int, receiver Recei
 	return err
 }
 
-func (p *Peer) getConnection(lane Lane) (*clientConnection, error) {
-	connection := p.connections[lane].Load()
-	if connection != nil {
-		if connection.lifetime.Err() == nil {
-			return connection, nil
+func (p *Peer) getChannel(lane Lane) (*clientChannel, error) {
+	channel := p.channels[lane].Load()
+	if channel != nil {
+		err := channel.getError()
+		if err == nil {
+			return channel, nil
 		}
-		if readClock() < time.Duration(connection.redialTime.Load()) {
-			return nil, context.Cause(connection.lifetime)
+		if readClock() < time.Duration(channel.connection.redialTime.Load()) {
+			return nil, err
 		}
 	}
-	return p.client.replaceConnection(p, lane, connection)
+	return p.client.replaceChannel(p, lane, channel)
 }

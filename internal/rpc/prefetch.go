@@ -5,22 +5,29 @@ import "encoding/binary"
 // maxPrefetchCount bounds the payloads of one Prefetch call.
 const maxPrefetchCount = 32
 
-// prefetchRequests passes the next buffered payloads to a Prefetcher, and returns their number.
+// prefetchRequests passes the next buffered payloads, as far as they have one channel, to its Prefetcher. It
+// returns their number.
 func (c *serverConnection) prefetchRequests() int {
-	prefetcher, isPrefetcher := c.server.handler.(Prefetcher)
-	if !isPrefetcher {
-		return maxPrefetchCount
-	}
+	var channel *serverChannel
 	payloads := c.nextPayloads[:0]
 	for data := c.socket.reader.data[c.socket.reader.offset:]; len(data) >= headerSize && len(payloads) < maxPrefetchCount; {
 		size := headerSize + getPayloadSize(data)
 		if size > len(data) {
 			break
 		}
+		next := c.findChannel(binary.LittleEndian.Uint64(data[callIDOffset:]))
+		if next == nil || channel != nil && next != channel {
+			break
+		}
+		channel = next
 		payloads, data = append(payloads, data[headerSize:size]), data[size:]
 	}
 	if len(payloads) > 1 {
-		prefetcher.Prefetch(payloads)
+		channel.mutex.Lock()
+		if prefetcher, isPrefetcher := channel.handler.(Prefetcher); isPrefetcher {
+			prefetcher.Prefetch(payloads)
+		}
+		channel.mutex.Unlock()
 	}
 	clear(payloads)
 	c.nextPayloads = payloads

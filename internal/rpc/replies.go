@@ -7,6 +7,7 @@ var replyErrors = [...]error{
 	kindReply:          nil,
 	kindReplyTooLarge:  fmt.Errorf("%w: the server discarded the reply", ErrMessageTooLarge),
 	kindReplyQueueFull: fmt.Errorf("%w: the server discarded the reply", ErrQueueFull),
+	kindChannelClosed:  errServerClosed,
 }
 
 // receivedReply is a frame with the call that it answers, if that is still pending.
@@ -28,14 +29,11 @@ func (c *clientConnection) receiveReplies() error {
 
 // deliverBufferedReplies takes the calls of many replies under one lock.
 func (c *clientConnection) deliverBufferedReplies() error {
-	isDropped := c.blocker.shouldDropInbound()
 	var storage [maxPrefetchCount]receivedReply
 	for {
 		replies, err := c.takeReplies(storage[:0])
-		if !isDropped {
-			c.takeCalls(replies)
-			deliverReplies(replies)
-		}
+		c.takeCalls(replies)
+		c.deliverReplies(replies)
 		if err != nil || len(replies) < len(storage) {
 			return err
 		}
@@ -61,20 +59,24 @@ func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply
 func (c *clientConnection) takeCalls(replies []receivedReply) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	hasReceived := len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
-		replies[index].call = c.calls.takeCall(replies[index].callID)
+		if call := c.calls.findCall(replies[index].callID); call == nil || !call.channel.blocker.shouldDropInbound() {
+			replies[index].call, hasReceived = c.calls.takeCall(replies[index].callID), true
+		}
 	}
-	if c.lastUseTick = c.tick; c.calls.countCalls() > 0 {
-		c.restartSilenceLocked()
-	} else {
-		c.silentSince.Store(0)
+	if hasReceived {
+		c.lastUseTick = c.tick
+		c.restartSilenceLocked(readClock())
 	}
 }
 
-func deliverReplies(replies []receivedReply) {
+func (c *clientConnection) deliverReplies(replies []receivedReply) {
 	for index := range replies {
 		if reply := &replies[index]; reply.call.receiver != nil {
 			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
+		} else if reply.kind == kindChannelClosed {
+			c.dialed.peer.client.dropRoute(c, getChannelID(reply.callID))
 		}
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 
 // ServerConfig configures a Server. Zero limits and timeouts select the defaults.
 type ServerConfig struct {
+	// Host is shared by the Servers of one process. If it is nil, the Server has its own.
+	Host *Host
 	// NodeID is the id that clients must expect.
 	NodeID uint32
 	// ClusterID must equal that of each client.
@@ -62,18 +66,20 @@ type ServerConfig struct {
 // Server accepts connections and passes their messages to a Handler.
 type Server struct {
 	config         ServerConfig
-	handler        Handler
-	flushers       flusherPool
+	host           *Host
+	channelID      channelID
 	lifetime       context.Context
 	endLifetime    context.CancelFunc
 	handshakeSlots chan struct{}
 	logLimiter     rate.Sometimes
 
-	// mutex orders additions to goroutines before the Wait in Close. It protects connections and
-	// config.MinVersion.
-	mutex       sync.Mutex
-	connections map[*serverConnection]struct{}
-	goroutines  sync.WaitGroup
+	// listeners counts the calls of Serve. Host.mutex orders additions before the Wait in Close.
+	listeners sync.WaitGroup
+
+	// Host.mutex protects the fields below, and config.MinVersion.
+	handler  Handler
+	port     uint16
+	channels map[*serverChannel]struct{}
 }
 
 // NewServer returns a Server without listeners.
@@ -86,26 +92,31 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 128<<20)
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	return &Server{
+	server := &Server{
 		config:         config,
 		handler:        handler,
-		connections:    map[*serverConnection]struct{}{},
-		flushers:       flusherPool{stop: lifetime.Done(), deferDelay: blockedHandlerFlushDelay},
+		host:           config.Host,
+		channels:       map[*serverChannel]struct{}{},
 		lifetime:       lifetime,
 		endLifetime:    endLifetime,
 		handshakeSlots: make(chan struct{}, maxConcurrentHandshakes),
 		logLimiter:     rate.Sometimes{Interval: 5 * time.Second},
 	}
+	if server.host == nil {
+		server.host = NewHost()
+	}
+	server.host.addServer(server)
+	return server
 }
 
 // Serve accepts connections from a TCP listener, which it closes on return.
 // It returns nil after Close, and an error if the listener is closed otherwise.
 func (s *Server) Serve(listener net.Listener) error {
-	if !s.registerGoroutine() {
+	if !s.registerListener(listener) {
 		listener.Close()
 		return nil
 	}
-	defer s.goroutines.Done()
+	defer s.listeners.Done()
 	defer listener.Close()
 	defer context.AfterFunc(s.lifetime, func() { listener.Close() })()
 	usesTLS := s.config.RequireTLS || !isLoopback(listener.Addr())
@@ -114,7 +125,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		switch {
 		case err == nil:
 			s.handshakeSlots <- struct{}{}
-			s.goroutines.Go(func() { s.serveConnection(tcp, usesTLS) })
+			go s.serveConnection(tcp, usesTLS)
 		case s.lifetime.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -127,22 +138,41 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-// Close closes all listeners and connections, discards unsent replies and
-// waits for running Handle calls to return. A Handler must not call it.
+// Close closes the listeners, fails the outstanding calls and waits for running
+// Handle calls to return. A Handler must not call it.
 func (s *Server) Close() {
-	s.mutex.Lock()
+	s.host.mutex.Lock()
 	s.endLifetime()
-	s.mutex.Unlock()
-	s.goroutines.Wait()
+	delete(s.host.servers, s.channelID)
+	channels, connections := slices.Collect(maps.Keys(s.channels)), slices.Collect(maps.Keys(s.host.connections))
+	// The connections that s has accepted retain it.
+	s.handler, s.channels = nil, nil
+	s.closeConnectionsLocked(format.Version2, ErrClosed)
+	s.host.mutex.Unlock()
+	if s.config.Host == nil {
+		s.host.Close()
+	}
+	for _, channel := range channels {
+		channel.detachHandler()
+	}
+	for _, connection := range connections {
+		if connection.version >= format.Version2 {
+			connection.announceClosedChannel(s.channelID)
+		}
+	}
+	s.listeners.Wait()
 }
 
-func (s *Server) registerGoroutine() (isOpen bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *Server) registerListener(listener net.Listener) (isOpen bool) {
+	s.host.mutex.Lock()
+	defer s.host.mutex.Unlock()
 	if s.lifetime.Err() != nil {
 		return false
 	}
-	s.goroutines.Add(1)
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP {
+		s.port = uint16(address.Port)
+	}
+	s.listeners.Add(1)
 	return true
 }
 
@@ -151,12 +181,9 @@ func (s *Server) serveConnection(tcp net.Conn, usesTLS bool) {
 	connection, err := s.acceptConnection(tcp, usesTLS)
 	<-s.handshakeSlots
 	if err == nil {
-		defer context.AfterFunc(s.lifetime, func() { connection.closeLink(ErrClosed) })()
 		err = connection.receiveRequests()
 		connection.closeLink(err)
-		s.mutex.Lock()
-		delete(s.connections, connection)
-		s.mutex.Unlock()
+		s.host.removeConnection(connection)
 	}
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrAuthentication) || errors.Is(err, ErrWrongNode) {
 		s.logWarning("RPC connection rejected", tcp.RemoteAddr(), err)
@@ -173,40 +200,43 @@ func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection
 		return nil, fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	tcp.SetDeadline(time.Now().Add(s.config.StallTimeout))
-	client, err := runServerHandshake(socket, &s.config, s.getMinVersion(), usesTLS)
+	client, err := runServerHandshake(socket, s, usesTLS)
 	if err != nil {
 		return nil, err
 	}
-	connection := &serverConnection{server: s, clientName: client.name, version: client.version}
-	connection.initializeLink(client.lane, s.flushers.assignFlusher(), s.config.StallTimeout)
-	connection.socket = socket
-	connection.blocker.initializeBlocker(&connection.link, s.config.Faults, client.name)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if client.version < s.config.MinVersion {
-		connection.closeLink(errVersionRaised)
-		return nil, errVersionRaised
+	connection := &serverConnection{dialed: s, clientName: client.name, version: client.version}
+	connection.initializeLink(client.lane, s.config.StallTimeout)
+	socket.faults = s.config.Faults
+	connection.attachSocketLocked(socket, &s.host.flushers)
+	if err := s.host.addConnection(connection); err != nil {
+		connection.closeLink(err)
+		return nil, err
 	}
-	s.connections[connection] = struct{}{}
 	return connection, nil
 }
 
 var errVersionRaised = fmt.Errorf("%w: the server no longer accepts the connection's wire version", ErrProtocol)
 
 func (s *Server) getMinVersion() format.Version {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.host.mutex.Lock()
+	defer s.host.mutex.Unlock()
 	return s.config.MinVersion
 }
 
 // RaiseMinVersion closes the connections with a wire version below version, and refuses new ones.
 func (s *Server) RaiseMinVersion(version format.Version) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.host.mutex.Lock()
+	defer s.host.mutex.Unlock()
 	s.config.MinVersion = max(s.config.MinVersion, version)
-	for connection := range s.connections {
-		if connection.version < version {
-			connection.closeLink(errVersionRaised)
+	s.closeConnectionsLocked(version, errVersionRaised)
+}
+
+// closeConnectionsLocked closes the connections to s whose wire version is below version.
+func (s *Server) closeConnectionsLocked(version format.Version, cause error) {
+	for connection := range s.host.connections {
+		// A connection of version 1 reaches only the Server that accepted it.
+		if connection.version < version && (connection.dialed == s || connection.version >= format.Version2) {
+			connection.closeLink(cause)
 		}
 	}
 }

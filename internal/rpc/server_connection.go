@@ -25,22 +25,22 @@ const (
 
 // Call identifies a received message. It may be copied and retained.
 type Call struct {
-	connection *serverConnection
+	channel *serverChannel
 	// id is 0 for a notification.
 	id uint64
 }
 
 // Lane returns the lane on which the message arrived.
-func (c Call) Lane() Lane { return c.connection.lane }
+func (c Call) Lane() Lane { return c.channel.connection.lane }
 
 // IsOneWay reports whether the message was sent with Notify.
 func (c Call) IsOneWay() bool { return c.id == 0 }
 
 // GetVersion returns the wire version of the connection, which the reply must not exceed.
-func (c Call) GetVersion() format.Version { return c.connection.version }
+func (c Call) GetVersion() format.Version { return c.channel.connection.version }
 
 // ClientName returns the sender's ClientConfig.Name.
-func (c Call) ClientName() string { return c.connection.clientName }
+func (c Call) ClientName() string { return c.channel.connection.clientName }
 
 // Reply queues the reply. It may be called from any goroutine, during or after
 // Handle, and never blocks. A reply made during its own Handle call may be held
@@ -51,26 +51,26 @@ func (c Call) Reply(encoder Encoder) {
 		return
 	}
 	if c.isFlushedByReader() {
-		c.connection.mutex.Unlock()
+		c.channel.connection.mutex.Unlock()
 	} else {
-		c.connection.scheduleFlushAndUnlock()
+		c.channel.connection.scheduleFlushAndUnlock()
 	}
 }
 
 // isFlushedByReader must follow the queueing of the reply. The reader clears handledCallID before it
 // reads queuedSize, and the caller has the opposite order, so at least one of them flushes.
-func (c Call) isFlushedByReader() bool { return c.connection.handledCallID.Load() == c.id }
+func (c Call) isFlushedByReader() bool { return c.channel.connection.handledCallID.Load() == c.id }
 
 // enqueueReplyAndLock reports whether it queued the reply. If so, it returns
 // with the connection's mutex held and the caller must arrange a flush.
 func (c Call) enqueueReplyAndLock(encoder Encoder) bool {
-	connection := c.connection
-	if c.IsOneWay() || connection.lifetime.Err() != nil || connection.blocker.shouldDropOutbound() {
+	connection := c.channel.connection
+	if c.IsOneWay() || connection.lifetime.Err() != nil || c.channel.blocker.shouldDropOutbound() {
 		return false
 	}
-	data := connection.encodeReply(c.id, encoder)
-	if delay := connection.server.config.Faults.GetReplyDelay(); delay > 0 {
-		connection.delayed.delayFrame(&connection.link, data, delay)
+	data := c.channel.encodeReply(c.id, encoder)
+	if delay := c.channel.server.config.Faults.GetReplyDelay(); delay > 0 {
+		c.channel.delayed.delayFrame(&connection.link, data, delay)
 		return false
 	}
 	connection.mutex.Lock()
@@ -90,9 +90,9 @@ func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 	if !call.enqueueReplyAndLock(encoder) {
 		return
 	}
-	call.connection.mutex.Unlock()
-	if !slices.Contains(b.connections, call.connection) && !call.isFlushedByReader() {
-		b.connections = append(b.connections, call.connection)
+	call.channel.connection.mutex.Unlock()
+	if !slices.Contains(b.connections, call.channel.connection) && !call.isFlushedByReader() {
+		b.connections = append(b.connections, call.channel.connection)
 	}
 }
 
@@ -109,11 +109,12 @@ func (b *ReplyBatch) Flush() {
 // serverConnection is an accepted, authenticated connection.
 type serverConnection struct {
 	link
-	server     *Server
+	// dialed is the Server that accepted the connection.
+	dialed     *Server
 	clientName string
 	version    format.Version
-	blocker    blocker
-	delayed    delayQueue
+	// channels belongs to the reader goroutine.
+	channels []*serverChannel
 	// handledCallID is the call inside Handle, or 0. The reader goroutine
 	// flushes the reply to that call.
 	handledCallID atomic.Uint64
@@ -140,7 +141,6 @@ func (c *serverConnection) receiveRequests() error {
 }
 
 func (c *serverConnection) handleBufferedRequests() error {
-	isDropped := c.blocker.shouldDropInbound()
 	for prefetchedCount := 0; ; prefetchedCount-- {
 		if prefetchedCount <= 0 {
 			prefetchedCount = c.prefetchRequests()
@@ -149,18 +149,19 @@ func (c *serverConnection) handleBufferedRequests() error {
 		if !ok {
 			return err
 		}
-		if request.kind > kindNotification || (request.kind == kindNotification) != (request.callID == 0) {
-			return fmt.Errorf("%w: client sent frame kind=%d call_id=%d", ErrProtocol, request.kind, request.callID)
+		callID := request.callID
+		if request.kind == kindNotification {
+			callID -= getChannelID(callID).tagCallID(0)
 		}
-		if isDropped {
-			continue
+		if request.kind > kindNotification || (request.kind == kindNotification) != (callID == 0) {
+			return fmt.Errorf("%w: client sent frame kind=%d call_id=%d", ErrProtocol, request.kind, request.callID)
 		}
 		if err := c.prepareForHandler(); err != nil {
 			return err
 		}
-		c.handledCallID.Store(request.callID)
-		c.server.handler.Handle(Call{c, request.callID}, request.payload)
-		c.handledCallID.Store(0)
+		if channel := c.findChannel(request.callID); channel == nil || !channel.handleRequest(callID, request.payload) {
+			c.announceClosedChannel(c.resolveChannelID(request.callID))
+		}
 	}
 }
 
@@ -188,10 +189,10 @@ func (c *serverConnection) prepareForHandler() error {
 }
 
 // encodeReply returns the reply frame, or a frame that fails the call.
-func (c *serverConnection) encodeReply(callID uint64, encoder Encoder) []byte {
+func (c *serverChannel) encodeReply(callID uint64, encoder Encoder) []byte {
 	failure := kindReplyQueueFull
-	if c.queuedSize.Load()+c.delayed.size.Load() < int64(c.server.config.MaxQueuedBytes) {
-		draft, err := c.encodeDraft(encoder, 0)
+	if c.connection.queuedSize.Load()+c.delayed.size.Load() < int64(c.server.config.MaxQueuedBytes) {
+		draft, err := c.connection.encodeDraft(encoder, 0)
 		if err == nil {
 			return draft.finishFrame(kindReply, callID)
 		}

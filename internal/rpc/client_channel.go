@@ -1,0 +1,206 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"ecstore/internal/base/buffer"
+)
+
+var errServerClosed = fmt.Errorf("%w: the server has stopped", ErrConnectionLost)
+
+// clientChannel is one lane of one Peer. The channels to the servers of one Host share a connection.
+// The fields from id on change under the mutex of the connection.
+type clientChannel struct {
+	peer       *Peer
+	connection *clientConnection
+
+	// id is dialedChannel, incarnation is 0 and blocker is inactive until bindRouteLocked.
+	id          channelID
+	incarnation uint64
+	blocker     blocker
+	callCount   int
+	// busySince is the readClock value since which callCount has been positive, or 0.
+	busySince atomic.Int64
+	// failure is set if the channel was closed without its connection.
+	failure atomic.Pointer[error]
+}
+
+// getError returns why the channel is closed, or nil.
+func (c *clientChannel) getError() error {
+	if failure := c.failure.Load(); failure != nil {
+		return *failure
+	}
+	if c.connection.lifetime.Err() == nil {
+		return nil
+	}
+	return context.Cause(c.connection.lifetime)
+}
+
+func (c *clientChannel) bindRouteLocked(target route) {
+	c.id, c.incarnation = target.Channel, target.Incarnation
+	c.blocker.initializeBlocker(&c.connection.link, c.connection.config.Faults, target.name)
+}
+
+// enqueueMessage takes ownership of draft unless it returns an error.
+func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, token uint32) error {
+	connection, config := c.connection, c.connection.config
+	connection.mutex.Lock()
+	err := c.getError()
+	if err == nil && (connection.queuedSize.Load() >= int64(config.MaxQueuedBytes*len(connection.channels)) ||
+		receiver != nil && c.callCount >= config.MaxOutstandingCalls) {
+		err = ErrQueueFull
+	}
+	if err != nil {
+		connection.mutex.Unlock()
+		return err
+	}
+	c.appendMessageLocked(draft, receiver, token)
+	if receiver == nil && connection.queuedSize.Load() < maxSweepSize {
+		connection.deferFlushAndUnlock()
+	} else {
+		connection.scheduleFlushAndUnlock()
+	}
+	return nil
+}
+
+func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver, token uint32) {
+	connection := c.connection
+	connection.lastUseTick = connection.tick
+	kind, callID := kindNotification, uint64(0)
+	if receiver != nil {
+		if c.callCount++; c.callCount == 1 {
+			now := readClock()
+			if c.busySince.Store(int64(now)); connection.calls.countCalls() == 0 {
+				connection.restartSilenceLocked(now)
+			}
+		}
+		kind, callID = kindRequest, connection.calls.addCall(pendingCall{receiver: receiver, channel: c, token: token, startTick: connection.tick})
+	}
+	if c.blocker.shouldDropOutbound() {
+		buffer.Put(draft.data)
+	} else {
+		connection.enqueueLocked(draft.finishFrame(kind, c.id.tagCallID(callID)))
+	}
+}
+
+func (c *clientChannel) endCallLocked() {
+	if c.callCount--; c.callCount == 0 {
+		c.busySince.Store(0)
+	}
+}
+
+// addChannelLocked returns a new channel to peer, which the caller binds and publishes.
+func (c *clientConnection) addChannelLocked(peer *Peer) *clientChannel {
+	channel := &clientChannel{peer: peer, connection: c}
+	c.channels = append(c.channels, channel)
+	return channel
+}
+
+// closeChannelsLocked closes the matching channels of connection and fails their calls. The caller holds
+// the mutex of the Client.
+func (c *Client) closeChannelsLocked(connection *clientConnection, cause error, matches func(*clientChannel) bool) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.channels = slices.DeleteFunc(connection.channels, func(channel *clientChannel) bool {
+		if !matches(channel) {
+			return false
+		}
+		err := fmt.Errorf("node_id=%d address=%s: %w", channel.peer.id, channel.peer.address, cause)
+		channel.failure.Store(&err)
+		calls := connection.calls.takeCalls(func(call *pendingCall) bool { return call.channel == channel })
+		c.goroutines.Go(func() { failCalls(calls, err) })
+		return true
+	})
+}
+
+// dropRoute handles a frame of kindChannelClosed.
+func (c *Client) dropRoute(connection *clientConnection, id channelID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	connection.routes = slices.DeleteFunc(connection.routes, func(known route) bool { return known.Channel == id })
+	c.closeChannelsLocked(connection, errServerClosed, func(channel *clientChannel) bool { return channel.id == id })
+}
+
+// shareConnectionLocked returns a channel to peer on an established connection, or nil. The route must
+// have the peer's host name and port, so that a copy of the server at another address stays unused.
+func (c *Client) shareConnectionLocked(peer *Peer, lane Lane) *clientChannel {
+	for connection := range c.connections {
+		if !connection.isShareable(peer, lane) {
+			continue
+		}
+		for _, known := range connection.routes {
+			if known.NodeID == peer.id && known.Port == peer.port && !isSuperseded(known.Incarnation, c.incarnations[peer.id]) {
+				c.observeIncarnationLocked(peer.id, known.Incarnation)
+				connection.mutex.Lock()
+				defer connection.mutex.Unlock()
+				channel := connection.addChannelLocked(peer)
+				channel.bindRouteLocked(known)
+				return channel
+			}
+		}
+	}
+	return nil
+}
+
+func (c *clientConnection) isShareable(peer *Peer, lane Lane) bool {
+	return c.hostID != 0 && c.lane == lane && c.dialed.peer.hostName == peer.hostName && c.lifetime.Err() == nil
+}
+
+// admitConnection starts to use connection, whose handshake has returned server. If the client already
+// has a connection to that Host, it moves the queued messages there instead and returns errMerged.
+func (c *Client) admitConnection(connection *clientConnection, socket *socket, server hello) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	peer := connection.dialed.peer
+	if isSuperseded(server.Incarnation, c.incarnations[peer.id]) {
+		return ErrSuperseded
+	}
+	c.observeIncarnationLocked(peer.id, server.Incarnation)
+	dialed := route{routeHeader{Channel: server.Channel, Incarnation: server.Incarnation}, server.name}
+	for established := range c.connections {
+		if established.hostID == server.HostID && established.isShareable(peer, connection.lane) && established.absorbConnection(connection, dialed) {
+			established.routes = server.routes
+			return errMerged
+		}
+	}
+	connection.hostID, connection.routes = server.HostID, server.routes
+	connection.mutex.Lock()
+	connection.attachSocketLocked(socket, &c.flushers)
+	if connection.dialed.bindRouteLocked(dialed); connection.dialed.blocker.shouldDropOutbound() {
+		connection.discardFramesLocked()
+		connection.queuedSize.Store(0)
+	}
+	connection.startWriterAndUnlock()
+	return nil
+}
+
+// absorbConnection takes over the channel and the messages of redundant, which has sent nothing, and
+// closes it. Both mutexes are held throughout, which keeps the messages in order.
+func (c *clientConnection) absorbConnection(redundant *clientConnection, dialed route) (isAbsorbed bool) {
+	redundant.mutex.Lock()
+	c.mutex.Lock()
+	if c.isClosed || redundant.isClosed {
+		c.mutex.Unlock()
+		redundant.mutex.Unlock()
+		return false
+	}
+	channel := c.addChannelLocked(redundant.dialed.peer)
+	channel.bindRouteLocked(dialed)
+	redundant.sealTailLocked()
+	for _, chunk := range redundant.queue {
+		reader := frameReader{data: chunk}
+		for message, ok, _ := reader.takeFrame(); ok; message, ok, _ = reader.takeFrame() {
+			// The payload has passed the size check before.
+			draft, _ := encodeDraft(Bytes(message.payload), headerSize+len(message.payload))
+			call := redundant.calls.takeCall(message.callID)
+			channel.appendMessageLocked(draft, call.receiver, call.token)
+		}
+	}
+	channel.peer.channels[c.lane].Store(channel)
+	c.scheduleFlushAndUnlock()
+	redundant.closeAndUnlock(errMerged)
+	return true
+}
