@@ -15,7 +15,10 @@ import (
 
 func TestUnitsAreValid(t *testing.T) {
 	analyzer, binary := findProgram(t, "systemd-analyze"), devclustertest.BuildBinary(t)
-	for role, name := range map[string]string{"control": "ecstore-control.service", "storage": "ecstore-storage@.service", "proxy": "ecstore-proxy.service"} {
+	for role, name := range map[string]string{
+		"control": "ecstore-control.service", "proxy": "ecstore-proxy.service",
+		"storage": "ecstore-storage@.service", "storage-host": "ecstore-storage-host.service",
+	} {
 		unit, path := readFile(t, filepath.Join("systemd", name)), filepath.Join(t.TempDir(), name)
 		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(unit, []byte("/usr/local/bin/ecstore"), []byte(binary)), 0o644))
 		output, err := exec.Command(analyzer, "verify", path).CombinedOutput()

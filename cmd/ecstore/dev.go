@@ -13,11 +13,20 @@ import (
 	"ecstore/internal/tools/devcluster"
 )
 
+// Above maxOneDiskNodes, a process for each disk would spend most of a machine on wake-ups.
+const (
+	maxOneDiskNodes     = 200
+	defaultDisksPerHost = 10
+)
+
 func newDevCommand() *cobra.Command {
 	config := devcluster.DefaultConfig
 	var proxyCacheSize byteSize
-	command := &cobra.Command{Use: "dev", Short: "Run a complete cluster on loopback, one process per node", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "dev", Short: "Run a complete cluster on loopback", Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !command.Flags().Changed("disks-per-host") && config.NodeCount > maxOneDiskNodes {
+			config.DisksPerHost = defaultDisksPerHost
+		}
 		if err := inheritDevLayout(command, &config); err != nil {
 			return err
 		}
@@ -31,6 +40,8 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "directory for data, logs and cluster.json")
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of storage servers")
+	flags.IntVar(&config.DisksPerHost, "disks-per-host", config.DisksPerHost,
+		fmt.Sprintf("number of storage servers in one process; %d if omitted with more than %d nodes", defaultDisksPerHost, maxOneDiskNodes))
 	flags.IntVar(&config.ProxyCount, "proxies", config.ProxyCount, "number of proxies")
 	flags.IntVar(&config.ControlCount, "controls", config.ControlCount, "number of control members: 1, 3 or 5")
 	flags.IntVar(&config.RackCount, "racks", config.RackCount, "number of racks, filled round-robin")
@@ -56,7 +67,7 @@ func inheritDevLayout(command *cobra.Command, config *devcluster.Config) error {
 		return err
 	}
 	for name, value := range map[string]int{
-		"nodes": stored.NodeCount, "proxies": stored.ProxyCount, "controls": stored.ControlCount,
+		"nodes": stored.NodeCount, "proxies": stored.ProxyCount, "controls": stored.ControlCount, "disks-per-host": stored.DisksPerHost,
 		"racks": stored.RackCount, "partitions": stored.PartitionCount, "base-port": stored.BasePort,
 	} {
 		if !command.Flags().Changed(name) {
@@ -67,6 +78,10 @@ func inheritDevLayout(command *cobra.Command, config *devcluster.Config) error {
 }
 
 func printDevInstructions(w io.Writer, directory string, cluster *clusterfile.Cluster) {
+	serverCount := 0
+	for _, process := range cluster.FilterByRole(clusterfile.RoleStorage) {
+		serverCount += len(process.ListServers())
+	}
 	fmt.Fprintf(w, `ecstore is ready: %d storage servers, S3 at %v, described in %s
 
   export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_DEFAULT_REGION=%s
@@ -75,7 +90,7 @@ func printDevInstructions(w io.Writer, directory string, cluster *clusterfile.Cl
   aws --endpoint-url %[7]s s3 cp s3://tiles/0/0/0.txt -
 
 Press Ctrl-C to stop. The same command brings the same data back.
-`, len(cluster.FilterByRole(clusterfile.RoleStorage)), cluster.Endpoints, clusterfile.ResolvePath(directory),
+`, serverCount, cluster.Endpoints, clusterfile.ResolvePath(directory),
 		cluster.AccessKey, cluster.SecretKey, cluster.Region, cluster.Endpoints[0])
 }
 

@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newObjectCommand())
 	root.AddCommand(newProxyCommand())
-	root.AddCommand(newStorageCommand())
+	root.AddCommand(newStorageCommand(), newStorageHostCommand())
 	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
 	root.AddCommand(newProfileTokenCommand())
 	root.AddCommand(newVersionCommand())

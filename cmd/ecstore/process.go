@@ -21,7 +21,8 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// process holds the flags and services that the control, storage and proxy roles share.
+// process holds the flags and services that the control, storage and proxy roles share. Each disk of a
+// storage host has its own.
 type process struct {
 	name          string
 	directory     string
@@ -29,6 +30,7 @@ type process struct {
 	adminAddress  string
 	secretFile    string
 	logLevel      slog.Level
+	logger        *slog.Logger
 	credentials   *security.Credentials
 	metrics       *prometheus.Registry
 
@@ -53,10 +55,17 @@ type adminHandlers struct {
 type serveFunc func(ctx context.Context, p *process) error
 
 // newDataPathCommand returns the command of a storage server or proxy, to which the caller adds its
-// own flags. serve starts once the process has a cluster map, and with withCatalog also a catalog.
+// own flags.
 func newDataPathCommand(use, short string, withCatalog bool, serve serveFunc) *cobra.Command {
 	p := new(process)
-	command := p.newCommand(use, short, func(ctx context.Context, p *process) (err error) {
+	command := p.newCommand(use, short, withDataPath(withCatalog, serve))
+	p.addDataPathFlags(command)
+	return command
+}
+
+// withDataPath starts serve once the process has a cluster map, and with withCatalog also a catalog.
+func withDataPath(withCatalog bool, serve serveFunc) serveFunc {
+	return func(ctx context.Context, p *process) (err error) {
 		if p.faultFile != "" && !isLoopback(p.listenAddress) {
 			return fmt.Errorf("--fault-file requires a loopback IP address in --listen, which is %q", p.listenAddress)
 		}
@@ -81,30 +90,23 @@ func newDataPathCommand(use, short string, withCatalog bool, serve serveFunc) *c
 			return mismatch
 		}
 		return err
-	})
+	}
+}
+
+func (p *process) addDataPathFlags(command *cobra.Command) {
 	command.Flags().StringSliceVar(&p.controlEndpoints, "control", nil, "HOST:PORT of each control member, comma-separated")
 	command.Flags().StringVar(&p.faultFile, "fault-file", "", "file of faults to inject, reloaded on SIGUSR1 (tests on loopback only)")
 	markFlagsRequired(command, "control")
-	return command
 }
 
 // newCommand returns a command that sets up logging, the directory, credentials and metrics.
 func (p *process) newCommand(use, short string, serve serveFunc) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		handler := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.logLevel})
-		slog.SetDefault(slog.New(handler).With("process", p.name))
-		if p.credentials, err = security.LoadCredentials(p.secretFile); err != nil {
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := p.prepareProcess("process", p.name); err != nil {
 			return err
 		}
-		lock, err := fsutil.LockDirectory(p.directory)
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-		p.metrics = prometheus.NewRegistry()
-		p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		if err := serve(command.Context(), p); !errors.Is(err, context.Canceled) || command.Context().Err() == nil {
+		if err := p.serveDirectory(command.Context(), serve); !errors.Is(err, context.Canceled) || command.Context().Err() == nil {
 			return err
 		}
 		return nil
@@ -114,10 +116,35 @@ func (p *process) newCommand(use, short string, serve serveFunc) *cobra.Command 
 	flags.StringVar(&p.directory, "dir", "", "data directory")
 	flags.StringVar(&p.listenAddress, "listen", "", "HOST:PORT on which to serve requests")
 	flags.StringVar(&p.adminAddress, "admin-address", "", "HOST:PORT for health checks and metrics (not authenticated), and profiles")
-	flags.StringVar(&p.secretFile, "secret-file", "", "file that holds the cluster secret")
-	flags.TextVar(&p.logLevel, "log-level", slog.LevelInfo, "`level` of logging: debug, info, warn or error")
-	markFlagsRequired(command, "name", "dir", "listen", "admin-address", "secret-file")
+	markFlagsRequired(command, "name", "dir", "listen", "admin-address")
+	p.addCommonFlags(command)
 	return command
+}
+
+func (p *process) addCommonFlags(command *cobra.Command) {
+	command.Flags().StringVar(&p.secretFile, "secret-file", "", "file that holds the cluster secret")
+	command.Flags().TextVar(&p.logLevel, "log-level", slog.LevelInfo, "`level` of logging: debug, info, warn or error")
+	markFlagsRequired(command, "secret-file")
+}
+
+// prepareProcess sets up the default logger and loads the credentials.
+func (p *process) prepareProcess(logAttributes ...any) (err error) {
+	p.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.logLevel})).With(logAttributes...)
+	slog.SetDefault(p.logger)
+	p.credentials, err = security.LoadCredentials(p.secretFile)
+	return err
+}
+
+// serveDirectory runs serve with the directory locked and the metrics set up.
+func (p *process) serveDirectory(ctx context.Context, serve serveFunc) error {
+	lock, err := fsutil.LockDirectory(p.directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	p.metrics = prometheus.NewRegistry()
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return serve(ctx, p)
 }
 
 // serveWithAdmin runs the admin server for as long as serve runs.
@@ -139,7 +166,7 @@ func (p *process) serveWithAdmin(ctx context.Context, getMapVersion func() uint6
 		GetStatus:     func() any { return p.handlers.Load().getStatus() },
 	})
 	defer server.Close()
-	slog.Info("starting", "listen", p.listenAddress, "admin_address", p.adminAddress)
+	p.logger.Info("starting", "listen", p.listenAddress, "admin_address", p.adminAddress)
 	return serve(ctx, p)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/heap"
+	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
 )
 
@@ -18,19 +19,44 @@ const storageOverhead = 192 << 20
 // dev cluster, whose resident memory matters more than their speed.
 const minTunedCache = 64 << 20
 
+// storageFlags apply to each disk.
+type storageFlags struct {
+	cacheSize, segmentSize byteSize
+	commitInterval         time.Duration
+}
+
 func newStorageCommand() *cobra.Command {
-	cacheSize, segmentSize := byteSize(256<<20), byteSize(32<<20)
-	var commitInterval time.Duration
+	var flags storageFlags
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
-		if cacheSize >= minTunedCache {
-			heap.Configure(int64(cacheSize) + storageOverhead)
-		}
-		options := engine.Options{Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(cacheSize), SegmentBytes: int64(segmentSize)}
-		options.MinCommitInterval = commitInterval
-		return (&storageServer{process: p, options: options}).serveBoots(ctx)
+		flags.configureHeap(1)
+		return flags.serveStorage(ctx, p, nil)
 	})
-	command.Flags().Var(&cacheSize, "cache-size", "memory for cached key records and index blocks")
-	command.Flags().Var(&segmentSize, "segment-size", "size of a log segment file")
-	command.Flags().DurationVar(&commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
+	flags.addFlags(command)
 	return command
+}
+
+func (f *storageFlags) addFlags(command *cobra.Command) {
+	f.cacheSize, f.segmentSize = 256<<20, 32<<20
+	command.Flags().Var(&f.cacheSize, "cache-size", "memory for cached key records and index blocks")
+	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
+	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
+}
+
+func (f *storageFlags) getHeapLimit(diskCount int) int64 {
+	return int64(diskCount) * (int64(f.cacheSize) + storageOverhead)
+}
+
+func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
+	if isLimited = f.cacheSize >= minTunedCache; isLimited {
+		heap.Configure(f.getHeapLimit(diskCount))
+	}
+	return isLimited
+}
+
+func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.Host) error {
+	options := engine.Options{
+		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
+		MinCommitInterval: f.commitInterval, Logger: p.logger,
+	}
+	return (&storageServer{process: p, options: options, host: host}).serveBoots(ctx)
 }

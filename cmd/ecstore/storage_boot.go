@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,11 +15,13 @@ import (
 	"ecstore/internal/storage/repair"
 )
 
-// storageServer is what the boots of one storage process share.
+// storageServer is what the boots of one storage server share.
 type storageServer struct {
 	*process
 	identity storage.Identity
 	options  engine.Options
+	// host is nil in a process with one disk.
+	host *rpc.Host
 	// newestIncarnation is the highest one of this server that the process has used or been told of.
 	newestIncarnation atomic.Uint64
 }
@@ -35,9 +36,9 @@ func (s *storageServer) serveBoots(ctx context.Context) error {
 		s.setAdminHandlers(func() error { return cmp.Or(err, ctx.Err()) }, func() any { return nil })
 		switch {
 		case errors.Is(err, engine.ErrIndexDamaged):
-			slog.Error("reopening the store to rebuild its index")
+			s.logger.Error("reopening the store to rebuild its index")
 		case errors.Is(err, rpc.ErrSuperseded):
-			slog.Error("a newer boot of this server has run elsewhere; waiting for a connection before catching up")
+			s.logger.Error("a newer boot of this server has run elsewhere; waiting for a connection before catching up")
 			if err := s.waitForConnection(ctx); err != nil {
 				return err
 			}
@@ -56,7 +57,7 @@ func (s *storageServer) waitForIdentity(ctx context.Context) error {
 		if s.identity, err = stored.Resolve(s.control.GetMap(), s.name); !errors.Is(err, storage.ErrNotAdded) {
 			return err
 		}
-		slog.Warn("waiting for `ecstore node add`", "error", err)
+		s.logger.Warn("waiting for `ecstore node add`", "error", err)
 	}
 	return ctx.Err()
 }
@@ -98,11 +99,11 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	defer func() {
 		if closeErr := server.Close(); closeErr != nil {
-			slog.Error("closing the store failed; the next start replays its log", "error", closeErr)
+			s.logger.Error("closing the store failed; the next start replays its log", "error", closeErr)
 		}
 	}()
 	if err := storage.WriteIdentity(options.Directory, s.identity); err != nil {
-		slog.Warn("only the index has the identity of the directory", "error", err)
+		s.logger.Warn("only the index has the identity of the directory", "error", err)
 	}
 	s.metrics.MustRegister(server)
 	defer s.metrics.Unregister(server)
@@ -123,7 +124,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	store := server.GetStore()
 	transport := rpc.NewServer(rpc.ServerConfig{
-		ClusterID: s.identity.ClusterID, NodeID: uint32(node), Name: s.name, Incarnation: incarnation, OnSuperseded: observeIncarnation,
+		Host: s.host, ClusterID: s.identity.ClusterID, NodeID: uint32(node), Name: s.name, Incarnation: incarnation, OnSuperseded: observeIncarnation,
 		MinVersion: max(store.GetFormat(), s.control.GetRequiredVersion()), Credentials: s.credentials, Faults: s.faults,
 	}, server)
 	var tasks sync.WaitGroup
@@ -155,7 +156,7 @@ func (s *storageServer) followRequiredVersion(ctx context.Context, transport *rp
 		version := s.control.GetRequiredVersion()
 		transport.RaiseMinVersion(version)
 		for err := store.RaiseFormat(version); err != nil && ctx.Err() == nil; err = store.RaiseFormat(version) {
-			slog.Error("cannot upgrade the store", "error", err)
+			s.logger.Error("cannot upgrade the store", "error", err)
 			time.Sleep(time.Second)
 		}
 	}

@@ -215,7 +215,10 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 	if err == nil && header.Version >= format.Version2 {
 		err = h.readValue(&identity)
 	}
-	routes := make([]route, identity.RouteCount)
+	var routes []route
+	if purpose == serverMACPurpose {
+		routes = make([]route, identity.RouteCount)
+	}
 	for index := 0; index < len(routes) && err == nil; index++ {
 		routes[index], err = h.readRoute()
 	}

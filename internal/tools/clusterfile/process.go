@@ -1,12 +1,18 @@
 package clusterfile
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"ecstore/internal/base/admin"
+	"ecstore/internal/base/fsutil"
 )
 
 // Process describes one process of a cluster. It leads its own process group.
@@ -18,6 +24,60 @@ type Process struct {
 	DataDirectory string            `json:"data_directory"`
 	Argv          []string          `json:"argv"`
 	Env           map[string]string `json:"env"`
+	// Disks lists the servers of a storage host. Their directories are below DataDirectory.
+	Disks []Disk `json:"disks,omitempty"`
+}
+
+// Disk is one storage server of a host. It is also an element of the file of `ecstore storage-host --disks-file`.
+type Disk struct {
+	Name         string `json:"name"`
+	Directory    string `json:"directory"`
+	Address      string `json:"address"`
+	AdminAddress string `json:"admin_address"`
+	// FaultFile replaces the host's --fault-file.
+	FaultFile string `json:"fault_file,omitempty"`
+}
+
+// ListServers returns Disks, or else the process itself in that form.
+func (p *Process) ListServers() []Disk {
+	if len(p.Disks) > 0 {
+		return p.Disks
+	}
+	adminAddress, _ := p.LookupFlag("--admin-address")
+	return []Disk{{Name: p.ID, Directory: p.DataDirectory, Address: p.Address, AdminAddress: adminAddress}}
+}
+
+// CheckReady returns nil if every server of the process is ready.
+func (p *Process) CheckReady(ctx context.Context) error {
+	for _, server := range p.ListServers() {
+		if err := admin.CheckReady(ctx, server.AdminAddress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindLockHolder returns the ID of the process that has locked one of the directories, or 0.
+func (p *Process) FindLockHolder() int {
+	for _, server := range p.ListServers() {
+		if pid := fsutil.FindLockHolder(server.Directory); pid != 0 {
+			return pid
+		}
+	}
+	return 0
+}
+
+// PrepareDisks creates the directories of Disks, and writes the disks file that Argv names, if any.
+func (p *Process) PrepareDisks() error {
+	path, found := p.LookupFlag("--disks-file")
+	if !found {
+		return nil
+	}
+	content, err := json.MarshalIndent(p.Disks, "", "  ")
+	for _, disk := range p.Disks {
+		err = errors.Join(err, fsutil.CreateDirectory(disk.Directory))
+	}
+	return errors.Join(err, fsutil.WriteFile(path, content, 0o600))
 }
 
 // GetLogPath returns logs/ID.log beside DataDirectory, the file to which Start appends the standard
@@ -35,6 +95,9 @@ func (p *Process) GetLogPath() string {
 func (p *Process) Start() (*exec.Cmd, error) {
 	if len(p.Argv) == 0 {
 		return nil, fmt.Errorf("start process %s: argv is empty", p.ID)
+	}
+	if err := p.PrepareDisks(); err != nil {
+		return nil, fmt.Errorf("start process %s: %w", p.ID, err)
 	}
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

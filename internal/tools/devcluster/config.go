@@ -1,4 +1,4 @@
-// Package devcluster runs a complete cluster on loopback, with every node in its own process.
+// Package devcluster runs a complete cluster on loopback.
 package devcluster
 
 import (
@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 )
 
 const configFileName = "dev.json"
@@ -29,6 +30,8 @@ type Layout struct {
 	// PartitionCount 0 selects a count that suits NodeCount.
 	PartitionCount int `json:"partitions"`
 	BasePort       int `json:"base_port"`
+	// DisksPerHost is how many of the first map's nodes share one process.
+	DisksPerHost int `json:"disks_per_host"`
 }
 
 // Config describes a dev cluster. Run stores it in the cluster's directory.
@@ -47,7 +50,7 @@ type Config struct {
 
 // DefaultConfig is the smallest cluster with redundant proxies. It lacks a Directory.
 var DefaultConfig = Config{
-	Layout:     Layout{NodeCount: protocol.SlotCount, ControlCount: 1, RackCount: 40, BasePort: 9000},
+	Layout:     Layout{NodeCount: protocol.SlotCount, ControlCount: 1, RackCount: 40, BasePort: 9000, DisksPerHost: 1},
 	ProxyCount: 2,
 }
 
@@ -62,7 +65,7 @@ func ReadConfig(directory string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not the directory of a dev cluster: %w", directory, err)
 	}
-	config := &Config{Directory: directory}
+	config := &Config{Directory: directory, Layout: Layout{DisksPerHost: 1}}
 	if err := json.Unmarshal(data, config); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
@@ -83,6 +86,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--proxies is %d: expected 1 to %d", c.ProxyCount, maxProxyCount)
 	case c.ControlCount != 1 && c.ControlCount != 3 && c.ControlCount != 5:
 		return fmt.Errorf("--controls is %d: expected 1, 3 or 5", c.ControlCount)
+	case c.DisksPerHost < 1 || c.DisksPerHost > rpc.MaxServersPerHost:
+		return fmt.Errorf("--disks-per-host is %d: expected 1 to %d", c.DisksPerHost, rpc.MaxServersPerHost)
 	case c.RackCount < 1:
 		return fmt.Errorf("--racks is %d: expected at least 1", c.RackCount)
 	case c.PartitionCount < 0 || c.PartitionCount > placement.MaxPartitionCount:
@@ -119,9 +124,9 @@ func (c *Config) loadAccessKey() error {
 	case err != nil:
 		return err
 	case stored.Layout != c.Layout:
-		return fmt.Errorf("%s was created with --nodes %d --controls %d --racks %d --partitions %d --base-port %d, which cannot change: "+
+		return fmt.Errorf("%s was created with --nodes %d --disks-per-host %d --controls %d --racks %d --partitions %d --base-port %d, which cannot change: "+
 			"omit these flags, use `ecstore dev add-node`, or choose another --dir",
-			c.Directory, stored.NodeCount, stored.ControlCount, stored.RackCount, stored.PartitionCount, stored.BasePort)
+			c.Directory, stored.NodeCount, stored.DisksPerHost, stored.ControlCount, stored.RackCount, stored.PartitionCount, stored.BasePort)
 	default:
 		c.AccessKey = stored.AccessKey
 	}

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/fsutil"
 	"ecstore/internal/tools/clusterfile"
 )
 
@@ -68,7 +67,7 @@ func checkSystemLimits(nodeCount int) error {
 func checkStopped(processes []clusterfile.Process) error {
 	var pids []string
 	for _, process := range processes {
-		if pid := fsutil.FindLockHolder(process.DataDirectory); pid != 0 {
+		if pid := process.FindLockHolder(); pid != 0 {
 			pids = append(pids, strconv.Itoa(pid))
 		}
 	}
@@ -81,11 +80,14 @@ func checkStopped(processes []clusterfile.Process) error {
 // checkPorts fails if one of the addresses of processes cannot be bound.
 func checkPorts(processes []clusterfile.Process) error {
 	for _, process := range processes {
-		for _, flag := range []string{"--listen", "--admin-address", "--peer-address"} {
-			address, found := process.LookupFlag(flag)
-			if !found {
-				continue
-			}
+		var addresses []string
+		if address, found := process.LookupFlag("--peer-address"); found {
+			addresses = append(addresses, address)
+		}
+		for _, server := range process.ListServers() {
+			addresses = append(addresses, server.Address, server.AdminAddress)
+		}
+		for _, address := range addresses {
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return fmt.Errorf("%s cannot use %s; free the port, or choose another --base-port for a new cluster: %w", process.ID, address, err)

@@ -57,12 +57,16 @@ func (c *Config) GetControlEndpoints() []string {
 func (c *Config) describeNodes(firstIndex, count int) []placement.Node {
 	var nodes []placement.Node
 	for index := firstIndex; index < firstIndex+count; index++ {
-		nodes = append(nodes, placement.Node{
+		node := placement.Node{
 			Name:         fmt.Sprintf(storageNameFormat, index),
 			Address:      c.formatAddress(storageOffset + 2*index),
 			AdminAddress: c.formatAddress(storageOffset + 2*index + 1),
 			Rack:         fmt.Sprintf("rack-%d", index%c.RackCount),
-		})
+		}
+		if hostIndex := index / c.DisksPerHost; c.DisksPerHost > 1 && index < c.NodeCount {
+			node.Host, node.Rack = fmt.Sprintf("host-%d", hostIndex), fmt.Sprintf("rack-%d", hostIndex%c.RackCount)
+		}
+		nodes = append(nodes, node)
 	}
 	return nodes
 }
@@ -80,7 +84,7 @@ func ReadRacks(cluster *clusterfile.Cluster) (map[string][]string, error) {
 	racks := make(map[string][]string)
 	for _, server := range servers {
 		var index int
-		if _, err := fmt.Sscanf(server.ID, storageNameFormat, &index); err != nil {
+		if _, err := fmt.Sscanf(server.ListServers()[0].Name, storageNameFormat, &index); err != nil {
 			return nil, fmt.Errorf("process %q is not a storage server of a dev cluster: %w", server.ID, err)
 		}
 		rack := config.describeNodes(index, 1)[0].Rack
@@ -93,17 +97,18 @@ func (c *Config) describeProcess(role, name, address, adminAddress string, threa
 	directory := filepath.Join(c.Directory, name)
 	process := clusterfile.Process{
 		Role: role, ID: name, Address: address, DataDirectory: directory,
-		Argv: []string{
-			c.getExecutablePath(), role, "--name", name, "--dir", directory, "--listen", address,
-			"--admin-address", adminAddress, "--secret-file", c.GetSecretFile(),
-		},
-		Env: map[string]string{"GOMAXPROCS": strconv.Itoa(max(threadCount, 2))},
 	}
-	if role != clusterfile.RoleControl {
-		process.Argv = append(process.Argv, "--control", strings.Join(c.GetControlEndpoints(), ","),
-			"--fault-file", filepath.Join(c.Directory, faultDirectoryName, name+".json"))
-	}
+	c.setCommand(&process, threadCount, role, "--name", name, "--dir", directory, "--listen", address, "--admin-address", adminAddress)
 	return process
+}
+
+func (c *Config) setCommand(process *clusterfile.Process, threadCount int, arguments ...string) {
+	process.Argv = slices.Concat([]string{c.getExecutablePath()}, arguments, []string{"--secret-file", c.GetSecretFile()})
+	process.Env = map[string]string{"GOMAXPROCS": strconv.Itoa(max(threadCount, 2))}
+	if process.Role != clusterfile.RoleControl {
+		process.Argv = append(process.Argv, "--control", strings.Join(c.GetControlEndpoints(), ","),
+			"--fault-file", filepath.Join(c.Directory, faultDirectoryName, process.ID+".json"))
+	}
 }
 
 func (c *Config) describeControls() []clusterfile.Process {
@@ -137,21 +142,39 @@ func (c *Config) describeProxies() []clusterfile.Process {
 // not been removed.
 func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Process {
 	var processes []clusterfile.Process
+	processCount := (c.NodeCount + c.DisksPerHost - 1) / c.DisksPerHost
+	threadCount := runtime.GOMAXPROCS(0) / processCount
 	for _, node := range nodes {
 		if node.State == placement.StateRemoved || node.ID != 0 && node.Address != c.describeNodes(int(node.ID)-1, 1)[0].Address {
 			continue
 		}
-		process := c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, runtime.GOMAXPROCS(0)/c.NodeCount)
+		if c.DisksPerHost == 1 || node.Host == "" {
+			processes = append(processes, c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, threadCount))
+			continue
+		}
+		if len(processes) == 0 || processes[len(processes)-1].ID != node.Host {
+			host := clusterfile.Process{Role: clusterfile.RoleStorage, ID: node.Host, Address: node.Address, DataDirectory: filepath.Join(c.Directory, node.Host)}
+			c.setCommand(&host, threadCount, "storage-host", "--disks-file", host.DataDirectory+".json")
+			processes = append(processes, host)
+		}
+		host := &processes[len(processes)-1]
+		host.Disks = append(host.Disks, clusterfile.Disk{
+			Name: node.Name, Directory: filepath.Join(host.DataDirectory, node.Name), Address: node.Address, AdminAddress: node.AdminAddress,
+		})
+	}
+	for index := range processes {
+		process := &processes[index]
 		if c.NodeCount > largeNodeCount {
 			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
 			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,
 				"--commit-interval", (time.Duration(c.NodeCount) * time.Second / syncBudget).String())
+		}
+		if processCount > largeNodeCount {
 			// With a second processor, the Go runtime polls throughout every sync (journal/scale.md).
 			process.Env["GOMAXPROCS"] = "1"
 		}
 		process.Argv = slices.Concat(process.Argv, c.StorageFlags)
 		maps.Copy(process.Env, c.StorageEnvironment)
-		processes = append(processes, process)
 	}
 	return processes
 }

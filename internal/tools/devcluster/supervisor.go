@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"ecstore/internal/base/admin"
-	"ecstore/internal/base/fsutil"
 	"ecstore/internal/tools/clusterfile"
 )
 
@@ -70,8 +68,7 @@ func (s *supervisor) waitUntilReady(ctx context.Context, children []*child) erro
 	progressTime := time.Now()
 	for readyCount := 0; readyCount < len(children); {
 		next := children[readyCount].description
-		adminAddress, _ := next.LookupFlag("--admin-address")
-		err := admin.CheckReady(ctx, adminAddress)
+		err := next.CheckReady(ctx)
 		if err == nil {
 			readyCount++
 			continue
@@ -115,7 +112,7 @@ func (s *supervisor) stopProcesses(listed []clusterfile.Process) {
 				}
 			}
 			for _, process := range listed {
-				if pid := fsutil.FindLockHolder(process.DataDirectory); pid > 1 && (process.Role == clusterfile.RoleControl) == isControl {
+				if pid := process.FindLockHolder(); pid > 1 && (process.Role == clusterfile.RoleControl) == isControl {
 					syscall.Kill(pid, signal)
 					runningCount++
 				}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -67,8 +68,14 @@ func resolveStoreKeys(ctx context.Context, server *clusterfile.Process, dataset 
 	return func(key uint32) string { return bucket.FormatKey(string(dataset.AppendKeyName(nil, key))) }, err
 }
 
-// readPlacement returns a function that lists the servers of a key in the current cluster map.
-func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) []string, error) {
+// readPlacement returns a function that lists the processes of a key in the current cluster map.
+func readPlacement(ctx context.Context, processes []*target, dataset *workload.Dataset) (func(key uint32) []string, error) {
+	server, processIDs := processes[0].getProcess(), map[string]string{}
+	for _, process := range processes {
+		for _, disk := range process.ListServers() {
+			processIDs[disk.Name] = process.ID
+		}
+	}
 	formatStoreKey, err := resolveStoreKeys(ctx, server, dataset)
 	if err != nil {
 		return nil, err
@@ -79,7 +86,8 @@ func readPlacement(ctx context.Context, server *clusterfile.Process, dataset *wo
 	}
 	return func(key uint32) (names []string) {
 		for _, id := range clusterMap.Partitions[clusterMap.GetPartition(formatStoreKey(key))].Nodes {
-			names = append(names, clusterMap.GetNode(id).Name)
+			name := clusterMap.GetNode(id).Name
+			names = append(names, cmp.Or(processIDs[name], name))
 		}
 		return names
 	}, nil

@@ -106,7 +106,7 @@ func (i *Injector) prepareScript() (err error) {
 	if i.options.Script, err = resolveTargets(i.options.Script, i.cluster, i.random); err != nil {
 		return err
 	}
-	for _, scripted := range i.options.Script {
+	for index, scripted := range i.options.Script {
 		for _, id := range scripted.IDs {
 			if err := i.checkTarget(scripted.Kind, id); err != nil {
 				return err
@@ -115,6 +115,9 @@ func (i *Injector) prepareScript() (err error) {
 		for _, id := range scripted.Peers {
 			if i.targets[id] == nil {
 				return fmt.Errorf("peers=%s is not a running process of the cluster file", id)
+			}
+			for _, disk := range i.targets[id].Disks {
+				i.options.Script[index].Peers = append(i.options.Script[index].Peers, disk.Name)
 			}
 		}
 	}
@@ -190,7 +193,7 @@ func (i *Injector) addEvent(event *Event) {
 func (i *Injector) Start(ctx context.Context, progress io.Writer) (finish func()) {
 	// The placement depends on the ID of the bucket, which may not exist yet in NewInjector.
 	if servers := i.backlogs.servers; len(servers) > serversPerKey {
-		i.classifier.listKeyServers, i.placementError = readPlacement(ctx, servers[0].getProcess(), i.dataset)
+		i.classifier.listKeyServers, i.placementError = readPlacement(ctx, servers, i.dataset)
 	}
 	i.classifier.origin, i.progress = i.log.Now(), progress
 	loadCtx, endLoad := context.WithCancel(ctx)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -29,7 +28,7 @@ var errExited = errors.New("the process has exited")
 // target is a process of the cluster.
 type target struct {
 	clusterPath  string
-	adminAddress string // empty for another system's process
+	adminAddress string // of the first server; empty for another system's process
 	faultFile    string
 	// faultMutex is held from a fault's start until the process is available again.
 	faultMutex sync.Mutex
@@ -42,7 +41,7 @@ type target struct {
 
 func newTarget(process clusterfile.Process, clusterPath string) *target {
 	result := &target{Process: process, clusterPath: clusterPath}
-	result.adminAddress, _ = process.LookupFlag("--admin-address")
+	result.adminAddress = process.ListServers()[0].AdminAddress
 	result.faultFile, _ = process.LookupFlag("--fault-file")
 	return result
 }
@@ -148,7 +147,7 @@ func (t *target) start() error {
 
 func (t *target) isServing(ctx context.Context) bool {
 	if t.adminAddress != "" {
-		return admin.CheckReady(ctx, t.adminAddress) == nil
+		return t.CheckReady(ctx) == nil
 	}
 	if t.Address == "" {
 		return true

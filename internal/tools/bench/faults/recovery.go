@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -59,7 +60,7 @@ func (r *recovery) checkProgress(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	status, err := admin.GetStorageStatus(ctx, r.server.adminAddress)
+	status, err := r.server.getStorageStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -72,6 +73,22 @@ func (r *recovery) checkProgress(ctx context.Context) (err error) {
 	}
 	r.caughtUpTime = cmp.Or(r.caughtUpTime, max(r.readClock(), r.event.Available+backlogDelay))
 	return r.backlogs.checkDrainedSince(ctx, r.caughtUpTime)
+}
+
+// getStorageStatus combines the progress of the recovery of all servers in the process.
+func (t *target) getStorageStatus(ctx context.Context) (admin.StorageStatus, error) {
+	total := admin.StorageStatus{ScrubGeneration: math.MaxUint64}
+	for _, server := range t.ListServers() {
+		status, err := admin.GetStorageStatus(ctx, server.AdminAddress)
+		if err != nil {
+			return total, err
+		}
+		total.Partitions += status.Partitions
+		total.VoterPartitions += status.VoterPartitions
+		total.UnsettledKeys += status.UnsettledKeys
+		total.ScrubGeneration = min(total.ScrubGeneration, status.ScrubGeneration)
+	}
+	return total, nil
 }
 
 // prepareScrub requests the scrub that finds the corruption, and replaces the
@@ -114,7 +131,7 @@ func (b *backlogTracker) checkDrainedSince(ctx context.Context, since Instant) e
 			continue
 		}
 		requestTime := b.readClock()
-		status, err := admin.GetStorageStatus(ctx, server.adminAddress)
+		status, err := server.getStorageStatus(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", server.ID, err)
 		}

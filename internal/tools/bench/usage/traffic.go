@@ -14,8 +14,10 @@ import (
 func readSentBytes(processes []clusterfile.Process) map[[2]uint32]uint64 {
 	isStorageAddress := map[netip.AddrPort]bool{}
 	for _, process := range processes {
-		if address, err := netip.ParseAddrPort(process.Address); err == nil && process.Role == clusterfile.RoleStorage {
-			isStorageAddress[address] = true
+		for _, server := range process.ListServers() {
+			if address, err := netip.ParseAddrPort(server.Address); err == nil && process.Role == clusterfile.RoleStorage {
+				isStorageAddress[address] = true
+			}
 		}
 	}
 	sentBytes := map[[2]uint32]uint64{}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// readArrayFile reads a JSON array of objects, each decoded over defaults. noun names an element in errors.
+func readArrayFile[T any](path, noun string, defaults T, validate func(*T) error) ([]T, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	var elements []json.RawMessage
+	if err := json.Unmarshal(content, &elements); err != nil {
+		if syntaxError, found := errors.AsType[*json.SyntaxError](err); found {
+			return nil, fmt.Errorf("%ss file %s: line %d is not valid JSON: %w", noun, path, 1+bytes.Count(content[:syntaxError.Offset], []byte("\n")), err)
+		}
+		return nil, fmt.Errorf("%[1]ss file %s: expected a JSON array of %[1]ss: %[3]w", noun, path, err)
+	}
+	values := make([]T, len(elements))
+	for index, element := range elements {
+		decoder := json.NewDecoder(bytes.NewReader(element))
+		decoder.DisallowUnknownFields()
+		values[index] = defaults
+		if err = decoder.Decode(&values[index]); err == nil {
+			err = validate(&values[index])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%ss file %s: %s %d of %d: %w", noun, path, noun, index+1, len(values), err)
+		}
+	}
+	return values, nil
+}

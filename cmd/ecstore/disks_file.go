@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"ecstore/internal/rpc"
+	"ecstore/internal/tools/clusterfile"
+)
+
+func readDisksFile(path string) ([]clusterfile.Disk, error) {
+	isUsed := map[string]bool{}
+	disks, err := readArrayFile(path, "disk", clusterfile.Disk{}, func(disk *clusterfile.Disk) error {
+		if disk.Directory != "" && !filepath.IsAbs(disk.Directory) {
+			disk.Directory = filepath.Join(filepath.Dir(path), disk.Directory)
+		}
+		for _, field := range []struct{ name, kind, value string }{
+			{"name", "name", disk.Name}, {"directory", "directory", disk.Directory},
+			{"address", "address", disk.Address}, {"admin_address", "address", disk.AdminAddress},
+		} {
+			if field.value == "" {
+				return fmt.Errorf("%s is missing", field.name)
+			}
+			if isUsed[field.kind+field.value] {
+				return fmt.Errorf("%s %q is used twice", field.name, field.value)
+			}
+			isUsed[field.kind+field.value] = true
+		}
+		return nil
+	})
+	if err == nil && (len(disks) == 0 || len(disks) > rpc.MaxServersPerHost) {
+		return nil, fmt.Errorf("disks file %s has %d disks: expected 1 to %d", path, len(disks), rpc.MaxServersPerHost)
+	}
+	return disks, err
+}
