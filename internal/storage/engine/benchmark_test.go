@@ -4,9 +4,13 @@ package engine
 
 import (
 	"errors"
+	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
+	"runtime/pprof" //TMP
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,6 +19,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/heap"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -23,18 +28,19 @@ import (
 const (
 	overwritesPerTick = 12
 	tagUpdatesPerTick = 20
-	viewsPerTick      = 45
-	peakKeyCount      = 20_000
-	peakFragmentBytes = 2300
 
 	loadPartitionCount = 256
 )
+
+var atlasKeyCount = flag.Int("atlas-keys", 3_000_000, "number of keys of BenchmarkPeakLoad/atlas")
 
 // loadDriver offers the load open-loop. Completions submit the next step of a write themselves.
 type loadDriver struct {
 	target   *Store
 	keyCount int
-	keys     []string
+	// versions has the number of the latest version of each key.
+	versions []uint32
+	view     ViewBuffer
 	data     []byte
 	holders  [protocol.SlotCount]protocol.Holder
 	clock    uint64
@@ -55,24 +61,19 @@ type loadWrite struct {
 
 func newLoadDriver(target *Store, keyCount, fragmentBytes int) *loadDriver {
 	d := &loadDriver{
-		target: target, keyCount: keyCount, latency: hdrhistogram.New(1, 60e6, 2),
+		target: target, keyCount: keyCount, versions: make([]uint32, keyCount), latency: hdrhistogram.New(1, 60e6, 2),
 		data: generateBytes(protocol.VersionID{}, 0, int64(fragmentBytes)),
 	}
 	for slot := range d.holders {
 		d.holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: protocol.BootID(rand.Uint64())}
 	}
-	for index := range min(keyCount, peakKeyCount) {
-		d.keys = append(d.keys, d.getKey(index))
-	}
 	return d
 }
 
-// getKey keeps only the first keys in memory, so that the heap of a large fill is that of the store.
+// getKey keeps no key in memory, so that the heap is that of the store.
 func (d *loadDriver) getKey(index int) string {
-	if index < len(d.keys) {
-		return d.keys[index]
-	}
-	return fmt.Sprintf("tiles/satellite/17/%05d/%03d.jpg", index/1000, index%1000)
+	key := strconv.AppendInt(append(make([]byte, 0, 32), "tiles/satellite/17/"...), 100_000_000+int64(index), 10)
+	return string(append(key, ".jpg"...))
 }
 
 func (d *loadDriver) submit(keyIndex int, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) {
@@ -103,6 +104,7 @@ func (d *loadDriver) startOverwrite(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, started: time.Now(), state: d.newState(d.clock)}
+	d.versions[keyIndex] = uint32(d.clock)
 	d.submit(keyIndex, newLand(d.clock, 0), &protocol.Upload{Data: d.data}, write)
 }
 
@@ -110,7 +112,7 @@ func (d *loadDriver) startTagUpdate(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, isLanded: true}
-	d.noteError(d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { write.state = state.State }))
+	write.state.ID, write.state.Values[protocol.RegisterTags] = newStateID(uint64(d.versions[keyIndex])), "layer=terrain"
 	write.state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 	d.submit(keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: write.state}, nil, write)
 }
@@ -131,9 +133,13 @@ func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
 // read looks a key up, and with shouldFetch also reads and checks its fragment.
 func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
 	var fragment protocol.Fragment
-	err := d.target.View(d.getKey(keyIndex), new(ViewBuffer), func(state *protocol.KeyState) { fragment = state.Fragments[0] })
+	key := d.getKey(keyIndex)
+	err := d.target.View(key, &d.view, func(state *protocol.KeyState) { fragment = state.Fragments[0] })
 	if err == nil && shouldFetch {
-		if d.buffer, err = d.target.ReadFragment(d.buffer[:0], d.getKey(keyIndex), &fragment); err == nil && string(d.buffer) != string(d.data) {
+		if d.buffer, err = d.target.TryReadFragment(d.buffer[:0], key, &fragment); err != nil {
+			d.buffer, err = d.target.ReadFragment(d.buffer, key, &fragment)
+		}
+		if err == nil && string(d.buffer) != string(d.data) {
 			err = errors.New("the fragment has the wrong bytes")
 		}
 	}
@@ -164,25 +170,51 @@ func getResourceUsage(b *testing.B) (cpu time.Duration, writtenBytes int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
 }
 
-// runPeakLoad offers one millisecond of load per iteration, to keys with a Zipf distribution.
-func runPeakLoad(b *testing.B, target *Store) {
-	d := newLoadDriver(target, peakKeyCount, peakFragmentBytes)
+// loadShape is the load of one server among 14 at 112,000 client operations per second.
+type loadShape struct {
+	keyCount, fragmentBytes int
+	// The skews are Zipf exponents below 1.
+	readSkew, writeSkew, tagSkew float64
+	// The counts are per millisecond.
+	fragmentReadCount, stateReadCount, digestCount int
+}
+
+// runPeakLoad offers one millisecond of load per iteration.
+func runPeakLoad(b *testing.B, shape loadShape) {
+	const clientOperationsPerTick = 112
+	heap.Configure(448 << 20)
+	target := openStore(b, Options{Directory: b.TempDir(), PartitionCount: loadPartitionCount})
+	d := newLoadDriver(target, shape.keyCount, shape.fragmentBytes)
+	fillCPU, _ := getResourceUsage(b)
 	d.fill(b)
-	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, peakKeyCount-1)
+	random := rand.New(rand.NewPCG(1, 1))
+	drawKey := func(skew float64) int {
+		return int(math.Pow(random.Float64()*(math.Pow(float64(shape.keyCount), 1-skew)-1)+1, 1/(1-skew))) - 1
+	}
+	// runRequests prefetches for a batch, as the reader of a connection does.
+	runRequests := func(count int, skew float64, isChange bool, run func(keyIndex int)) {
+		var indexes [64]int
+		var hints [len(indexes)]PrefetchHint
+		for index := range count {
+			indexes[index] = drawKey(skew)
+			hints[index] = PrefetchHint{Key: d.getKey(indexes[index]), IsChange: isChange}
+		}
+		target.Prefetch(hints[:count])
+		for _, keyIndex := range indexes[:count] {
+			run(keyIndex)
+		}
+	}
+	if p := os.Getenv("PROF"); p != "" { f, _ := os.Create(p); pprof.StartCPUProfile(f); defer pprof.StopCPUProfile() } //TMP
 	startCPU, startWritten := getResourceUsage(b)
 	start, startStats, peakDiskBytes := time.Now(), target.GetStats(), int64(0)
 	for tick := 0; b.Loop(); tick++ {
 		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
 		d.waitForInFlight(b, 10_000)
-		for range overwritesPerTick {
-			d.startOverwrite(int(zipf.Uint64()))
-		}
-		for range tagUpdatesPerTick {
-			d.startTagUpdate(int(zipf.Uint64()))
-		}
-		for index := range viewsPerTick - tagUpdatesPerTick {
-			d.read(int(zipf.Uint64()), index%2 == 0)
-		}
+		runRequests(overwritesPerTick, shape.writeSkew, true, d.startOverwrite)
+		runRequests(tagUpdatesPerTick, shape.tagSkew, true, d.startTagUpdate)
+		runRequests(shape.fragmentReadCount, shape.readSkew, false, func(index int) { d.read(index, true) })
+		runRequests(shape.stateReadCount, shape.readSkew, false, func(index int) { d.read(index, false) })
+		runRequests(shape.digestCount, shape.readSkew, false, func(index int) { target.TryGetDigest(d.getKey(index)) })
 		if tick%1000 == 999 {
 			peakDiskBytes = max(peakDiskBytes, target.GetStats().DiskBytes)
 		}
@@ -191,6 +223,9 @@ func runPeakLoad(b *testing.B, target *Store) {
 	endCPU, endWritten := getResourceUsage(b)
 	seconds := time.Since(start).Seconds()
 	b.ReportMetric((endCPU-startCPU).Seconds()/seconds, "cores")
+	b.ReportMetric(float64((endCPU-startCPU).Microseconds())*protocol.SlotCount/clientOperationsPerTick/float64(b.N), "cluster-CPU-us/operation")
+	b.ReportMetric(float64((startCPU-fillCPU).Microseconds())*protocol.SlotCount/float64(shape.keyCount), "cluster-CPU-us/loaded-key")
+	b.ReportMetric(float64(target.GetStats().CompactedBytes-startStats.CompactedBytes)/1e6/seconds, "compacted-MB/s")
 	b.ReportMetric(float64(target.GetStats().CommitCount-startStats.CommitCount)/seconds, "syncs/s")
 	b.ReportMetric(float64(endWritten-startWritten)/1e6/seconds, "written-MB/s")
 	b.ReportMetric(float64(target.GetStats().CommitBytes-startStats.CommitBytes)/1e6/seconds, "log-MB/s")
@@ -201,7 +236,13 @@ func runPeakLoad(b *testing.B, target *Store) {
 
 // BenchmarkPeakLoad needs a fixed duration, such as -benchtime 30000x for 30 seconds.
 func BenchmarkPeakLoad(b *testing.B) {
-	runPeakLoad(b, openStore(b, Options{Directory: b.TempDir()}))
+	for name, shape := range map[string]loadShape{
+		"tiles":         {20_000, 2300, 0.99, 0, 0.6, 12, 33, 0},
+		"atlas":         {*atlasKeyCount, 300, 0.9, 0.5, 0.6, 20, 29, 0},
+		"atlas-digests": {*atlasKeyCount, 480, 0.9, 0.5, 0.6, 2, 2, 32},
+	} {
+		b.Run(name, func(b *testing.B) { runPeakLoad(b, shape) })
+	}
 }
 
 // BenchmarkLargePieces lands pieces of 1 MiB, 16 at a time. Compare it with BenchmarkRawDisk.

@@ -66,7 +66,8 @@ type entry struct {
 	// changeList is the partition that has the entry at changes[changeIndex], or nil.
 	changeList  *partitionState
 	changeIndex int
-	isUnindexed bool
+	// unindexedGeneration is the latest one whose dirtySet.unindexed has the key.
+	unindexedGeneration generation
 
 	// These arrays back key and state.Fragments if they fit, which saves two dependent cache misses.
 	inlineKey       [inlineKeyBytes]byte

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/codec"
+	"ecstore/internal/base/prefetch"
 )
 
 const (
@@ -36,6 +37,7 @@ type dirtySet struct {
 	blobs      []*blob
 	releases   map[blobID]struct{}
 	named      map[string]struct{}
+	unindexed *unindexedKeys
 	// moveRecords holds the state records of the fragments that compaction has moved in the tables.
 	moveRecords []byte
 
@@ -48,7 +50,7 @@ type dirtySet struct {
 
 func (s *Store) newDirtySet(g generation) dirtySet {
 	return dirtySet{
-		generation: g, releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
+		generation: g, unindexed: new(unindexedKeys), releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
 		dueMemoryBytes: s.checkpointMemoryBytes*3/4 + rand.Int64N(s.checkpointMemoryBytes/2),
 		dueLogBytes:    checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
 	}
@@ -279,6 +281,9 @@ func (s *Store) measureIndex() {
 
 func (s *Store) captureEntries() {
 	visitInChunks(s.unfinished.entries, func(chunk []*entry) {
+		for _, e := range chunk {
+			e.addresses.prefetchState(true)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, e := range chunk {
@@ -294,18 +299,21 @@ func (s *Store) releaseEntries(entries []*entry, durable generation) {
 	for _, e := range entries {
 		if e.generation == durable {
 			e.unlinkChange()
-			if e.isUnindexed {
-				e.isUnindexed = false
-				s.unindexed.Delete(e.key)
-			}
 		}
 		e.unpin()
 	}
 }
 
 func visitInChunks(entries []*entry, visit func(chunk []*entry)) {
-	for chunk := range slices.Chunk(entries, entriesPerLock) {
-		visit(chunk)
-		runtime.Gosched() // Requests would otherwise wait out a whole time slice.
+	// Requests would otherwise wait out a whole time slice. Each yield may wake another thread.
+	const entriesPerYield = 16 * entriesPerLock
+	for slice := range slices.Chunk(entries, entriesPerYield) {
+		for chunk := range slices.Chunk(slice, entriesPerLock) {
+			for _, e := range chunk {
+				prefetch.OwnValue(e)
+			}
+			visit(chunk)
+		}
+		runtime.Gosched()
 	}
 }

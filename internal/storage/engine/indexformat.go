@@ -13,13 +13,14 @@ import (
 const (
 	tableBlob       = 'b'
 	tableCheckpoint = 'c'
-	// A key is in one of two tables, without a value, so that a listing does not step over tombstones.
-	tableListable  = 'l'
-	tableUnlisted  = 'm'
 	tableNamed     = 'n'
 	tablePartition = 'p'
 	tableRelease   = 'r'
 	tableSegment   = 's'
+	// A key is in one of two tables, without a value, so that a listing does not step over tombstones.
+	// They come last, so that a checkpoint without new keys overlaps none of their files.
+	tableListable = 'x'
+	tableUnlisted = 'y'
 )
 
 // maxBootCount bounds the earlier boots whose positions can be resolved.

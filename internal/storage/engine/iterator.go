@@ -2,9 +2,35 @@ package engine
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/google/btree"
 )
+
+// unindexedKeys holds the keys of one generation that the index lacks, or has in the other table. They
+// are sorted only when an iterator needs them.
+type unindexedKeys struct {
+	// keys is only appended to, under Store.mutex.
+	keys []string
+
+	// mutex guards sorted, which holds a prefix of keys.
+	mutex  sync.Mutex
+	sorted *btree.BTreeG[string]
+}
+
+// sortKeys takes a value of u.keys, and returns a tree with at least those keys.
+func (u *unindexedKeys) sortKeys(keys []string) *btree.BTreeG[string] {
+	const degree = 16
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.sorted == nil {
+		u.sorted = btree.NewOrderedG[string](degree)
+	}
+	for _, key := range keys[min(u.sorted.Len(), len(keys)):] {
+		u.sorted.ReplaceOrInsert(key)
+	}
+	return u.sorted.Clone()
+}
 
 // KeyIterator visits keys in byte order. It sees every change applied before it was created, and
 // possibly later ones. It is for one goroutine, and must be closed before the store is.
@@ -14,7 +40,7 @@ type KeyIterator struct {
 	// tables has one iterator per state table, all of the same snapshot.
 	tables []*indexIterator
 	// unindexed holds the keys that the snapshot may lack or have in another table.
-	unindexed *btree.BTreeG[string]
+	unindexed []*btree.BTreeG[string]
 	// lowerBound is the least key that Next may return.
 	lowerBound string
 	err        error
@@ -34,7 +60,10 @@ func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
 	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1}
 	s.mutex.Lock()
-	i.unindexed = s.unindexed.Clone()
+	unindexed := map[*unindexedKeys][]string{s.dirty.unindexed: s.dirty.unindexed.keys}
+	if c := s.unfinished; c != nil {
+		unindexed[c.unindexed] = c.unindexed.keys
+	}
 	for _, table := range tables {
 		var iterator *indexIterator
 		if iterator, i.err = s.index.newIterator([]byte{table}, []byte{table + 1}); i.err != nil {
@@ -46,6 +75,11 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 	s.mutex.Unlock()
 	if i.err != nil {
 		return nil, i.Close()
+	}
+	for set, keys := range unindexed {
+		if len(keys) != 0 {
+			i.unindexed = append(i.unindexed, set.sortKeys(keys))
+		}
 	}
 	i.Seek(start)
 	return i, nil
@@ -88,10 +122,14 @@ func (i *KeyIterator) Next() (Item, bool) {
 }
 
 func (i *KeyIterator) findLeastKey() (key string, isFound bool) {
-	i.unindexed.AscendGreaterOrEqual(i.lowerBound, func(first string) bool {
-		key, isFound = first, true
-		return false
-	})
+	for _, tree := range i.unindexed {
+		tree.AscendGreaterOrEqual(i.lowerBound, func(first string) bool {
+			if !isFound || first < key {
+				key, isFound = first, true
+			}
+			return false
+		})
+	}
 	for _, iterator := range i.tables {
 		if !iterator.Valid() {
 			i.err = errors.Join(i.err, iterator.getError())

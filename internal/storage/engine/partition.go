@@ -50,9 +50,8 @@ func (s *Store) recordChange(e *entry, before keySummary) {
 	s.countKey(p, &e.summary, 1)
 	change := &p.changes[e.changeIndex]
 	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
-	if !e.isUnindexed && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
-		e.isUnindexed = true
-		s.unindexed.ReplaceOrInsert(e.key)
+	if d := &s.dirty; e.unindexedGeneration != d.generation && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
+		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, e.key)
 	}
 }
 

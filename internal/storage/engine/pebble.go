@@ -27,8 +27,8 @@ const (
 	// A busy store compacts a random number of checkpoints in this range together. Each compaction
 	// rewrites the whole base level, and should not coincide with those of other servers (journal/cold-keys.md).
 	minBusySublevelCount, maxBusySublevelCount = 8, 22
-	// baseLevelBytes keeps the index of two million keys in one level.
-	baseLevelBytes = 256 << 20
+	// baseLevelBytes holds about 400,000 keys, which bounds what a compaction of checkpoints rewrites.
+	baseLevelBytes = 4 << 20
 	// backgroundRetryDelay slows Pebble, which retries a failed flush or compaction at once.
 	backgroundRetryDelay = 20 * time.Millisecond
 )

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/btree"
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/protocol"
@@ -69,8 +68,6 @@ type Store struct {
 	keyCounts  [filterCount]int64
 	// copyBytes is Stats.CopyBytes.
 	copyBytes int64
-	// unindexed holds the dirty keys that the index lacks, or has in the other state table.
-	unindexed *btree.BTreeG[string]
 	named     map[string][]byte
 	blobs     map[blobID]*blob
 	releases  map[blobID]release
@@ -105,7 +102,6 @@ type Store struct {
 }
 
 func newStore(options Options, root directory) *Store {
-	const btreeDegree = 16
 	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
@@ -122,7 +118,6 @@ func newStore(options Options, root directory) *Store {
 
 		applied:    appliedPosition{isSealed: true},
 		partitions: make(map[protocol.PartitionID]*partitionState),
-		unindexed:  btree.NewOrderedG[string](btreeDegree),
 		named:      make(map[string][]byte),
 		blobs:      make(map[blobID]*blob),
 		releases:   make(map[blobID]release),
