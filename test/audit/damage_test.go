@@ -136,3 +136,16 @@ func TestScrubRunsAfterARestoreOfTheControlPlane(t *testing.T) {
 		c.readDataFragments(put.Key)
 	})
 }
+
+func TestReplayKeepsFragmentsDamagedInDifferentStripes(t *testing.T) {
+	runScript(t, 14, func(c *cluster) {
+		put, damaged := c.putStripes(5), c.listHolders(0)[:5]
+		c.writeColdObjects()
+		c.Kill(damaged...)
+		for slot := range damaged {
+			c.flipBit(put.Content, slot, slot)
+		}
+		c.Restart(damaged...)
+		c.RunCommand("scrub", "--wait")
+	})
+}

@@ -13,6 +13,7 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
+	case o.isCorrupt && !s.admitCorruptRecord(o):
 	case o.kind == recordMutation:
 		s.applyMutation(o.entry, o.partition, &o.mutation, now)
 	case o.kind == recordFragment:

@@ -204,7 +204,11 @@ func runPeakLoad(b *testing.B, shape loadShape) {
 			run(keyIndex)
 		}
 	}
-	if p := os.Getenv("PROF"); p != "" { f, _ := os.Create(p); pprof.StartCPUProfile(f); defer pprof.StopCPUProfile() } //TMP
+	if p := os.Getenv("PROF"); p != "" {
+		f, _ := os.Create(p)
+		pprof.StartCPUProfile(f)
+		defer pprof.StopCPUProfile()
+	} //TMP
 	startCPU, startWritten := getResourceUsage(b)
 	start, startStats, peakDiskBytes := time.Now(), target.GetStats(), int64(0)
 	for tick := 0; b.Loop(); tick++ {

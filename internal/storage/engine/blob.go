@@ -40,8 +40,10 @@ type blob struct {
 	// composition is the live record of a composed blob, from format 2 on.
 	composition protocol.Location
 
-	pinCount   int
-	generation generation
+	// hasCorruptPiece is set only during a replay.
+	hasCorruptPiece bool
+	pinCount        int
+	generation      generation
 }
 
 func (b *blob) getSize() int64 { return b.getStart(len(b.extents)) }
@@ -165,6 +167,7 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 		b.extents = append(b.extents, extent{o.pieceOffset + int64(len(o.data)), o.location})
 		s.addLiveRecord(o.location)
 	}
+	b.hasCorruptPiece = b.hasCorruptPiece || o.isCorrupt
 	s.markBlobDirty(b)
 	switch {
 	case o.hasMore && s.isReplaying:
@@ -175,7 +178,7 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 		if o.pieceOffset != 0 || s.releases[b.id].count != 0 {
 			s.setRelease(b.id, release{})
 		}
-		b.isFinished, o.mutation.Fragment.IsDamaged = true, b.hasGap()
+		b.isFinished, o.mutation.Fragment.IsDamaged = true, b.hasCorruptPiece || b.hasGap()
 		s.uploads.finish(&o.record)
 		s.landFragment(o, b.id.getLocation(), b.getSize(), now)
 	}

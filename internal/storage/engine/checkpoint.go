@@ -37,7 +37,7 @@ type dirtySet struct {
 	blobs      []*blob
 	releases   map[blobID]struct{}
 	named      map[string]struct{}
-	unindexed *unindexedKeys
+	unindexed  *unindexedKeys
 	// moveRecords holds the state records of the fragments that compaction has moved in the tables.
 	moveRecords []byte
 

@@ -18,8 +18,9 @@ const intervalsPerListing = 12
 // missingLocation stands for a record that no segment holds. No segment has the ID 0.
 var missingLocation = protocol.Location{Length: 1}
 
-// MarkDamaged applies protocol.MutationMarkDamaged, and may read the index. The mark has no log
-// record, so it also works on a disk that fails writes, and is durable with the next checkpoint.
+// MarkDamaged applies protocol.MutationMarkDamaged, and may read the disk. It does not wait for its log
+// record, so it also works on a disk that fails writes. The record precedes every later change, such as
+// the progress of a scrub.
 func (s *Store) MarkDamaged(key string, fragment *protocol.Fragment, cause error) error {
 	if err := s.getFailure(); err != nil {
 		return err
@@ -33,9 +34,13 @@ func (s *Store) MarkDamaged(key string, fragment *protocol.Fragment, cause error
 	}
 	defer e.unpin()
 	s.mutex.Lock()
-	isChanged := s.applyMutation(e, e.summary.partition, &protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: *fragment}, s.getUptime())
+	mark := record{kind: recordMutation, key: key, partition: e.summary.partition, mutation: protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: *fragment}}
+	isChanged := s.applyMutation(e, mark.partition, &mark.mutation, s.getUptime())
 	s.mutex.Unlock()
 	if isChanged {
+		o := newOperation(len(key))
+		o.record, o.isLazy = mark, true
+		_ = s.enqueue(o, controlQueueBytes) // Without the record, the next checkpoint has the mark.
 		s.counters.damagedFragmentCount.Add(1)
 		s.logFailure("marked a fragment as damaged", fmt.Errorf("key=%q index=%d: %w", key, fragment.Index, cause))
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +34,7 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second record
 		if err := first.decode(encoded); err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
+			require.ErrorIs(t, err, ErrUnknownFormat)
 			return
 		}
 		canonical := first.encode(nil)
@@ -150,7 +151,9 @@ func FuzzGroup(f *testing.F) {
 		require.NoError(t, err)
 		length := uint32(groupHeaderBytes)
 		for _, o := range operations {
-			length += o.location.Length
+			if !o.isCorrupt {
+				length += o.location.Length
+			}
 		}
 		require.Equal(t, cause == nil, length == header.length)
 	})
@@ -171,5 +174,5 @@ func TestStaleGroupOfRecycledSegmentIsInvalid(t *testing.T) {
 	operations, cause, err := decodeGroup(recycled, &header)
 	require.NoError(t, err)
 	require.ErrorIs(t, cause, ErrCorrupt)
-	require.Empty(t, operations)
+	require.Empty(t, slices.DeleteFunc(operations, func(o *operation) bool { return o.isCorrupt }))
 }

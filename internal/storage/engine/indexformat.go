@@ -13,10 +13,10 @@ import (
 const (
 	tableBlob       = 'b'
 	tableCheckpoint = 'c'
-	tableNamed     = 'n'
-	tablePartition = 'p'
-	tableRelease   = 'r'
-	tableSegment   = 's'
+	tableNamed      = 'n'
+	tablePartition  = 'p'
+	tableRelease    = 'r'
+	tableSegment    = 's'
 	// A key is in one of two tables, without a value, so that a listing does not step over tombstones.
 	// They come last, so that a checkpoint without new keys overlaps none of their files.
 	tableListable = 'x'

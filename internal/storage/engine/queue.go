@@ -25,7 +25,9 @@ type operation struct {
 	// isLazy operations do not start a group of their own before lazyCommitDelay.
 	isLazy     bool
 	shouldSeal bool
-	sources    []protocol.Source
+	// isCorrupt is set in a replayed fragment or piece that fails its checksum.
+	isCorrupt bool
+	sources   []protocol.Source
 	// queuedBytes is what the queue has charged.
 	queuedBytes int64
 

@@ -175,6 +175,8 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 		if buffer = appendFragmentID(buffer, &m.Fragment); m.KeepsLaterLanding {
 			return diskformat.AppendInstant(buffer, m.Fragment.Landed)
 		}
+	case protocol.MutationMarkDamaged:
+		return diskformat.AppendInstant(appendFragmentID(buffer, &m.Fragment), m.Fragment.Landed)
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
@@ -198,6 +200,9 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 		if readFragmentID(reader, &m.Fragment); reader.Len() != 0 {
 			m.KeepsLaterLanding, m.Fragment.Landed = true, reader.ReadInstant()
 		}
+	case protocol.MutationMarkDamaged:
+		readFragmentID(reader, &m.Fragment)
+		m.Fragment.Landed = reader.ReadInstant()
 	case protocol.MutationAbstain:
 		m.Abstention = reader.ReadReplicaState()
 	case protocol.MutationForget:

@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 // unknownEnd is the end of a segment that has no successor to tell it.
@@ -169,6 +173,9 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 	// A composition begins a group, so its children exist before the group is prepared.
 	s.prepareOperations(operations)
 	for _, o := range operations {
+		if o.isCorrupt {
+			o.partition = protocol.PartitionID(object.GetPartitionIndex(o.key, s.options.PartitionCount))
+		}
 		if o.err == nil {
 			s.applyOperation(o, 0)
 		} else if !errors.Is(o.err, ErrNotFound) {
@@ -185,25 +192,38 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 	return nil
 }
 
-// decodeGroup returns the valid records of a group, and in cause what is wrong with the others.
+// decodeGroup returns the valid records of a group, and in cause what is wrong with the others. It also
+// returns the corrupt fragments and pieces that it can decode. Their chunks have checksums that name
+// the object, so the intact ones remain sources for repair, and a wrong key or version is harmless.
 func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operation, cause, err error) {
 	group, err := reader.read(header.start.offset, header.length)
 	if err != nil {
 		return nil, nil, err
 	}
 	for location, encoded := range splitRecords(header, group) {
-		invalid := verifyChecksum(encoded, location)
-		if invalid == nil {
-			o := newOperation(len(encoded))
-			o.encoded, o.location = append(o.encoded, encoded...), location
+		invalid, o := verifyChecksum(encoded, location), newOperation(len(encoded))
+		o.encoded, o.location, o.isCorrupt, cause = append(o.encoded, encoded...), location, invalid != nil, cmp.Or(cause, invalid)
+		switch err := o.decode(o.encoded); {
+		case err != nil && !o.isCorrupt:
+			return operations, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
+		case err == nil && (!o.isCorrupt || o.hasFragmentBytes()):
 			operations = append(operations, o)
-			if err := o.decode(o.encoded); err != nil {
-				return operations, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
-			}
-		}
-		if cause == nil {
-			cause = invalid
 		}
 	}
 	return operations, cause, nil
+}
+
+// admitCorruptRecord reports whether to apply o, which must displace nothing. It requires s.mutex.
+func (s *Store) admitCorruptRecord(o *operation) bool {
+	if o.kind == recordPiece && s.isRebuilding {
+		return true
+	}
+	if b := cmp.Or(s.blobs[o.blobID], new(blob)); o.isMove() && !s.isRebuilding || b.getSize() != o.pieceOffset {
+		return false
+	}
+	if o.entry == nil {
+		return true
+	}
+	o.mutation.Fragment.IsDamaged, o.movedFrom = true, protocol.Location{}
+	return findSameFragment(o.entry.state.Fragments, &o.mutation.Fragment) < 0
 }

@@ -246,7 +246,8 @@ func TestRecoveryKeepsThePiecesAroundACorruptOne(t *testing.T) {
 		writeSmallAndLarge(t, openStore(t, newManualOptions(original)))
 		fileSystem, expected := cloneSynced(original), generateBytes(newVersionID(2), 0, 10_000)
 		for path, content := range readFiles(t, fileSystem, segmentDirectoryName) {
-			flipBit(t, fileSystem, path, int64(strings.Index(string(content), string(expected[4000:4100]))), 0)
+			// The byte before the data has the flags, so the record cannot be decoded.
+			flipBit(t, fileSystem, path, int64(strings.Index(string(content), string(expected[3000:3100])))-1, 7)
 		}
 		if isIndexLost {
 			require.NoError(t, fileSystem.RemoveAll(testDirectory+"/index"))
@@ -262,4 +263,38 @@ func TestRecoveryKeepsThePiecesAroundACorruptOne(t *testing.T) {
 		_, err := reader.ReadAt(piece, 3000)
 		require.Error(t, err)
 	}
+}
+
+func TestRecoveryKeepsTheIntactBytesOfACorruptRecord(t *testing.T) {
+	for _, test := range []struct {
+		key          string
+		number       uint64
+		size, offset int64
+	}{{"small", 1, 1000, 500}, {"large", 2, 10_000, 10}, {"large", 2, 10_000, 4000}, {"large", 2, 10_000, 9500}} {
+		for _, isIndexLost := range []bool{false, true} {
+			original := vfs.NewCrashableMem()
+			writeSmallAndLarge(t, openStore(t, newManualOptions(original)))
+			fileSystem, expected := cloneSynced(original), generateBytes(newVersionID(test.number), 0, test.size)
+			for path, content := range readFiles(t, fileSystem, segmentDirectoryName) {
+				flipBit(t, fileSystem, path, int64(strings.Index(string(content), string(expected[test.offset:][:100]))), 0)
+			}
+			if expected[test.offset] ^= 1; isIndexLost {
+				require.NoError(t, fileSystem.RemoveAll(testDirectory+"/index"))
+			}
+			s := openStore(t, newManualOptions(fileSystem))
+			require.Equal(t, []string{test.key}, listDamagedKeys(t, s))
+			requireRanges(t, openVersion(t, s, test.key, test.number), expected)
+		}
+	}
+}
+
+func TestDamageMarkIsDurableBeforeALaterRecord(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeSmallAndLarge(t, s)
+	requestCheckpoint(t, s)
+	damageRecord(t, fileSystem, s, findFragments(t, s, "small", 1)[0].Location)
+	require.Equal(t, []string{"small"}, scrubAll(t, s))
+	require.NoError(t, putRecord(s, "scrub", "completed"))
+	require.Equal(t, []string{"small"}, listDamagedKeys(t, openStore(t, newManualOptions(cloneSynced(fileSystem)))))
 }

@@ -92,7 +92,7 @@ func (s *Store) salvageCompactedSegments() error {
 // salvagedBlob collects the records of one blob while the index is rebuilt. Compaction leaves them
 // in any order, so blobs are assembled after the replay.
 type salvagedBlob struct {
-	// land is the latest record, without its bytes, and location where it is.
+	// land is the latest valid record, without its bytes, and location where it is.
 	land     record
 	location protocol.Location
 	pieces   []salvagedPiece
@@ -108,6 +108,7 @@ type salvagedBlob struct {
 type salvagedPiece struct {
 	start int64
 	extent
+	isCorrupt bool
 }
 
 // salvageRecord takes a piece or a composition.
@@ -117,13 +118,15 @@ func (s *Store) salvageRecord(o *operation) {
 		b = new(salvagedBlob)
 		s.salvaged[o.blobID] = b
 	}
-	b.land, b.location = o.record, o.location
-	b.land.key, b.land.data = strings.Clone(o.key), nil
+	if b.land.kind == 0 || !o.isCorrupt {
+		b.land, b.location = o.record, o.location
+		b.land.key, b.land.data = strings.Clone(o.key), nil
+	}
 	end := o.pieceOffset + int64(len(o.data))
 	if len(o.data) != 0 {
-		b.pieces = append(b.pieces, salvagedPiece{o.pieceOffset, extent{end, o.location}})
+		b.pieces = append(b.pieces, salvagedPiece{o.pieceOffset, extent{end, o.location}, o.isCorrupt})
 	}
-	if !o.hasMore {
+	if !o.hasMore && !o.isCorrupt {
 		b.size, b.hasEnd = end, true
 	}
 }
@@ -143,10 +146,16 @@ func (s *Store) assembleBlob(b *salvagedBlob) {
 			b.hasBytes, b.isComplete = b.hasBytes || child.hasBytes, b.isComplete && child.isComplete
 		}
 	}
-	slices.SortFunc(b.pieces, func(x, y salvagedPiece) int { return cmp.Compare(x.start, y.start) })
-	for _, piece := range b.pieces {
+	slices.SortFunc(b.pieces, func(x, y salvagedPiece) int {
+		return cmp.Or(cmp.Compare(x.start, y.start), cmp.Compare(packFlag(x.isCorrupt, 1), packFlag(y.isCorrupt, 1)))
+	})
+	for index, piece := range b.pieces {
+		// The offset or the length of a corrupt piece may be wrong, and must not displace the next one.
+		if next := b.pieces[min(index+1, len(b.pieces)-1)]; piece.isCorrupt && piece.start < next.start && next.start < piece.end {
+			continue
+		}
 		if b.blob.appendGap(piece.start); b.blob.getSize() == piece.start {
-			b.blob.extents = append(b.blob.extents, piece.extent)
+			b.blob.extents, b.isComplete = append(b.blob.extents, piece.extent), b.isComplete && !piece.isCorrupt
 		}
 	}
 	b.blob.appendGap(b.size)
