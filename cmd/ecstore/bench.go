@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,11 +20,12 @@ import (
 )
 
 type benchOptions struct {
-	config        bench.Config
-	endpointList  clusterfile.Cluster
-	workloadName  string
-	jsonPath      string
-	printTimeline bool
+	config            bench.Config
+	endpointList      clusterfile.Cluster
+	workloadName      string
+	jsonPath          string
+	printTimeline     bool
+	usesGroupAffinity bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -60,6 +62,8 @@ func newBenchCommand() *cobra.Command {
 func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.ClusterPath, "cluster", "", "cluster.json, or the directory that contains it")
 	flags.StringSliceVar(&o.endpointList.Endpoints, "endpoint", nil, "endpoint URLs, instead of --cluster")
+	flags.BoolVar(&o.usesGroupAffinity, "group-affinity", false,
+		"act as a load balancer that routes by placement group; with --endpoint it needs $ECSTORE_CONTROL and $ECSTORE_SECRET_FILE")
 	flags.StringVar(&o.endpointList.AccessKey, "access-key", "", "access key for --endpoint (default $AWS_ACCESS_KEY_ID)")
 	flags.StringVar(&o.endpointList.SecretKey, "secret-key", "", "secret key for --endpoint (default $AWS_SECRET_ACCESS_KEY)")
 	flags.StringVar(&o.endpointList.Region, "region", "us-east-1", "region for --endpoint")
@@ -173,6 +177,20 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) (err error) {
 	}
 	if o.config.Cluster, err = o.loadCluster(); err != nil {
 		return err
+	}
+	if o.usesGroupAffinity {
+		var directory string
+		if o.config.ClusterPath != "" {
+			directory = filepath.Dir(clusterfile.ResolvePath(o.config.ClusterPath))
+		} else if os.Getenv("ECSTORE_CONTROL") == "" || os.Getenv("ECSTORE_SECRET_FILE") == "" {
+			return errors.New("--group-affinity with --endpoint needs $ECSTORE_CONTROL and $ECSTORE_SECRET_FILE")
+		}
+		session, err := connectOperator(directory, os.Getenv("ECSTORE_CONTROL"), os.Getenv("ECSTORE_SECRET_FILE"))
+		if err != nil {
+			return fmt.Errorf("--group-affinity: %w", err)
+		}
+		defer session.Close()
+		o.config.GroupAffinity = session
 	}
 	o.config.Progress = command.ErrOrStderr()
 	result, err := bench.Run(command.Context(), o.config)

@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newStorageCommand(), newStorageHostCommand())
 	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
-	root.AddCommand(newProfileTokenCommand())
+	root.AddCommand(newProfileTokenCommand(), newRoutesCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -53,8 +53,17 @@ func newOperatorCommand(use, short string, validateArguments cobra.PositionalArg
 
 func openOperatorSession(command *cobra.Command) (*operatorSession, error) {
 	getFlag := func(name string) string { return command.Flag(name).Value.String() }
-	endpoints, secretFile := strings.Split(getFlag("control"), ","), getFlag("secret-file")
-	if directory := getFlag("dir"); directory != "" {
+	session, err := connectOperator(getFlag("dir"), getFlag("control"), getFlag("secret-file"))
+	if err == nil {
+		session.output, session.errorOutput, session.useJSON = command.OutOrStdout(), command.ErrOrStderr(), getFlag("json") == "true"
+	}
+	return session, err
+}
+
+// connectOperator returns a session without output. The directory of a dev cluster replaces the other arguments.
+func connectOperator(directory, controlList, secretFile string) (*operatorSession, error) {
+	endpoints := strings.Split(controlList, ",")
+	if directory != "" {
 		config, err := devcluster.ReadConfig(directory)
 		if err != nil {
 			return nil, err
@@ -71,7 +80,7 @@ func openOperatorSession(command *cobra.Command) (*operatorSession, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &operatorSession{operator, credentials, command.OutOrStdout(), command.ErrOrStderr(), getFlag("json") == "true"}, nil
+	return &operatorSession{Operator: operator, credentials: credentials}, nil
 }
 
 // printResult prints value with --json, and otherwise what writeText writes, with tabs aligned.

@@ -27,6 +27,8 @@ const (
 // Config describes one run.
 type Config struct {
 	Cluster *clusterfile.Cluster
+	// GroupAffinity, if not nil, divides the keys among the endpoints by placement group.
+	GroupAffinity PlacementSource
 	// ClusterPath is the file that Cluster was read from, or empty for an endpoint list.
 	ClusterPath string
 	Workload    workload.Workload

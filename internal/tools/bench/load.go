@@ -53,7 +53,7 @@ func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestC
 	r.runSessions(r.config.ClientCount, func(task *eventloop.Task, session *client.Session) {
 		for r.log.Now() < end && ctx.Err() == nil {
 			sequence := r.sequenceBase + nextIndex.Add(1) - 1
-			if outcome := r.executeWithBackoff(task, session, r.sampler.DrawRequest(sequence), sequence, 0); outcome == history.Unreachable {
+			if outcome := r.executeWithBackoff(task, session, r.drawRequest(sequence), sequence, 0); outcome == history.Unreachable {
 				task.Sleep(firstRetryDelay) // a failed dial may not have let the other tasks run
 			}
 		}
@@ -163,7 +163,7 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 
 func (l *openLoop) performRequest(task *eventloop.Task, session *client.Session, index uint64) {
 	sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
-	if request := l.sampler.DrawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
+	if request := l.drawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
 		l.drop(request, scheduledTime)
 	} else {
 		l.executeWithBackoff(task, session, request, sequence, scheduledTime)

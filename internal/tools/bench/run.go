@@ -29,6 +29,7 @@ type runner struct {
 	sampler  *workload.Sampler
 	// injector is nil in a run without faults.
 	injector *faults.Injector
+	affinity *affinity
 	errors   report.ErrorSampler
 	// sequenceBase is the sequence number of the next phase's first request.
 	sequenceBase uint64
@@ -67,6 +68,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		}
 	} else {
 		result.ResumedViolationCount = history.Check(r.log).ViolationCount
+	}
+	if err := r.loadAffinity(ctx); err != nil {
+		return nil, err
 	}
 	if err := r.waitForGroup("load"); err != nil {
 		return nil, err
@@ -155,7 +159,7 @@ func (r *runner) avoidImpairedEndpoints() {
 // execute performs one request and records it. A zero scheduledTime means now.
 func (r *runner) execute(session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) (history.Outcome, error) {
 	var operation history.Operation
-	bodySize, err := session.Execute(request, sequence, &operation)
+	bodySize, err := session.Execute(request, r.affinity.chooseEndpoint(request.Key, sequence), &operation)
 	r.bodyBytes.Add(bodySize)
 	r.record(&operation, scheduledTime, err)
 	return operation.Outcome, err
