@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -12,34 +13,30 @@ import (
 
 // Costs and capacities are in units of one read.
 const (
-	writeCost   = 4
+	writeCost   = 2
 	listingCost = 32
 	// An upload costs one unit per bytesPerCost, up to maxUploadCost.
 	bytesPerCost, maxUploadCost = 64 << 10, 64
 
-	// maxCapacity bounds the memory of operations in progress. minCapacity still fills the batches.
-	minCapacity, maxCapacity = 128, 16384
-	// congestionThreshold is the least cost in progress to which slow replies are attributed.
-	congestionThreshold = 512
+	// congestionThreshold is the cost in progress from which the capacity is adjusted.
+	congestionThreshold = saturatedCapacity / 2
 )
 
 const (
-	adjustmentInterval = 50 * time.Millisecond
-	// The cluster is congested once the reply latency has exceeded twice its base by targetQueueingDelay
-	// throughout congestionDuration.
-	targetQueueingDelay = 3 * time.Millisecond
-	congestionDuration  = 500 * time.Millisecond
-
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
-	// are therefore paced, beyond refusalsPerAdmission times the admitted rate plus minRefusalRate.
+	// are therefore paced, beyond minRefusalRate and, unless that delays another bucket, refusalsPerAdmission
+	// times the admitted rate.
 	refusalsPerAdmission = 2
 	minRefusalRate       = 5000
 	maxRefusalDelay      = time.Second
+	refusalBurst         = 512
+
+	uploadBurst = 4 << 20
 )
 
 // operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
 var operationConfig = admission.Config{
-	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 500 * time.Millisecond, MinLength: 768},
+	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 500 * time.Millisecond, MinLength: 640},
 	Capacity: maxCapacity, Timeout: 5 * time.Second,
 	Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
 }
@@ -48,29 +45,30 @@ var operationConfig = admission.Config{
 // That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
 type operationLimiter struct {
 	*admission.Semaphore
-	getReplyLatency func() time.Duration
-	reportOverload  func(time.Duration)
-	refusalRate     *rate.Limiter
+	getReplyLatency         func() time.Duration
+	reportOverload          func(time.Duration)
+	refusalRate, uploadRate *rate.Limiter
 
-	// isAdjusting is set while runAdjustments runs, which resets the two fields below.
-	isAdjusting, hasRefused atomic.Bool
-	completionCount         atomic.Int64
+	refusedTenant atomic.Uint64
+	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
+	isAdjusting, hasRefused                                             atomic.Bool
+	completionCount, otherCompletionCount, tileReadCount, uploadedBytes atomic.Int64
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
 	return &operationLimiter{
 		Semaphore: admission.NewSemaphore(operationConfig), getReplyLatency: getReplyLatency, reportOverload: reportOverload,
-		refusalRate: rate.NewLimiter(minRefusalRate, minCapacity),
+		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst), uploadRate: rate.NewLimiter(rate.Inf, uploadBurst),
 	}
 }
 
 // acquire must be followed by release if it succeeds.
 func (l *operationLimiter) acquire(request admission.Request) error {
 	if l.Acquire(request) != nil {
-		return l.refuseOperation()
+		return l.refuseOperation(request.Tenant)
 	}
-	if l.GetUsed() > congestionThreshold && !l.isAdjusting.Load() && !l.isAdjusting.Swap(true) {
-		go l.runAdjustments()
+	if l.GetUsed() > congestionThreshold {
+		l.startAdjustments()
 	}
 	return nil
 }
@@ -78,6 +76,9 @@ func (l *operationLimiter) acquire(request admission.Request) error {
 func (l *operationLimiter) release(request admission.Request) {
 	if l.Release(request); l.isAdjusting.Load() {
 		l.completionCount.Add(1)
+		if uint64(request.Tenant) != l.refusedTenant.Load() {
+			l.otherCompletionCount.Add(1)
+		}
 	}
 }
 
@@ -91,8 +92,11 @@ func (l *operationLimiter) waitForTurn(key string, cost int64) error {
 	return err
 }
 
-func (l *operationLimiter) refuseOperation() error {
+func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 	if !l.hasRefused.Load() {
+		if l.refusedTenant.Swap(uint64(tenant)) != uint64(tenant) {
+			l.otherCompletionCount.Store(0)
+		}
 		l.hasRefused.Store(true)
 	}
 	reservation := l.refusalRate.Reserve()
@@ -104,61 +108,66 @@ func (l *operationLimiter) refuseOperation() error {
 	return object.ErrOverloaded
 }
 
-// runAdjustments returns once the load is light.
+func (l *operationLimiter) countTileRead() {
+	if l.isAdjusting.Load() {
+		l.tileReadCount.Add(1)
+	}
+}
+
+// pacedBody reads the body of a bulk upload at the rate that the limiter permits.
+type pacedBody struct {
+	io.Reader
+	limiter *operationLimiter
+}
+
+func (b pacedBody) Read(data []byte) (int, error) {
+	count, err := b.Reader.Read(data[:min(len(data), uploadBurst)])
+	b.limiter.uploadedBytes.Add(int64(count))
+	b.limiter.startAdjustments()
+	time.Sleep(b.limiter.uploadRate.ReserveN(time.Now(), count).Delay())
+	return count, err
+}
+
+func (l *operationLimiter) startAdjustments() {
+	if !l.isAdjusting.Load() && !l.isAdjusting.Swap(true) {
+		go l.runAdjustments()
+	}
+}
+
+// runAdjustments returns once the load has been light for idleDuration.
 func (l *operationLimiter) runAdjustments() {
+	const idleDuration = time.Second
 	defer l.isAdjusting.Store(false)
-	controller := capacityController{capacity: maxCapacity}
-	for controller.capacity < maxCapacity || l.GetUsed() > congestionThreshold/2 {
-		start := time.Now()
-		time.Sleep(adjustmentInterval)
-		sample := loadSample{
-			replyLatency: l.getReplyLatency(), used: l.GetUsed(),
-			throughput: float64(l.completionCount.Swap(0)) / time.Since(start).Seconds(),
+	operations, uploads := capacityController{capacity: maxCapacity}, uploadController{float64(rate.Inf), l.getReplyLatency()}
+	for lastBusy := time.Now(); ; {
+		sample := l.measureLoad()
+		refusalRate := float64(minRefusalRate)
+		if operations.remainingIsolation == 0 {
+			if refusalRate += refusalsPerAdmission * sample.throughput; sample.hasRefused {
+				l.reportOverload(2 * adjustmentInterval)
+			}
 		}
-		if l.hasRefused.Swap(false) {
-			l.reportOverload(2 * adjustmentInterval)
+		l.refusalRate.SetLimit(rate.Limit(refusalRate))
+		l.uploadRate.SetLimit(rate.Limit(uploads.adjustRate(&sample)))
+		l.SetCapacity(operations.adjustCapacity(&sample))
+		if operations.capacity < maxCapacity || sample.used > congestionThreshold || uploads.rate < float64(rate.Inf) || sample.uploadRate > 0 {
+			lastBusy = time.Now()
+		} else if time.Since(lastBusy) >= idleDuration {
+			return
 		}
-		l.refusalRate.SetLimit(rate.Limit(minRefusalRate + refusalsPerAdmission*sample.throughput))
-		l.SetCapacity(controller.adjustCapacity(sample))
 	}
 }
 
-// loadSample describes one adjustmentInterval.
-type loadSample struct {
-	replyLatency time.Duration
-	used         int64
-	throughput   float64
-}
-
-// capacityController seeks the capacity at which the cluster is busy and its queues are short.
-type capacityController struct {
-	capacity int64
-	// baseLatency is the part of the reply latency that a lower capacity has failed to remove.
-	baseLatency time.Duration
-	// delayedDuration and meanThroughput cover the consecutive slow samples that precede a reduction from maxCapacity.
-	delayedDuration time.Duration
-	meanThroughput  float64
-	// recentThroughput is smoothed over a few samples.
-	recentThroughput float64
-}
-
-func (c *capacityController) adjustCapacity(sample loadSample) int64 {
-	c.baseLatency = min(c.baseLatency, sample.replyLatency)
-	c.recentThroughput += (sample.throughput - c.recentThroughput) / 4
-	isDelayed := sample.replyLatency > 2*c.baseLatency+targetQueueingDelay
-	switch {
-	case !isDelayed:
-		c.capacity, c.delayedDuration = min(c.capacity+c.capacity/8, maxCapacity), 0
-	case c.capacity == maxCapacity && c.delayedDuration < congestionDuration:
-		c.delayedDuration += adjustmentInterval
-		c.meanThroughput += (sample.throughput - c.meanThroughput) / float64(c.delayedDuration/adjustmentInterval)
-	case c.recentThroughput < max(c.meanThroughput/2, 1):
-		// Throughput fell with the capacity, so the latency is that of disks, distance or lag, not of a queue.
-		c.baseLatency, c.capacity, c.delayedDuration = sample.replyLatency, maxCapacity, 0
-	default:
-		c.capacity = max(min(c.capacity, 2*sample.used)*3/4, minCapacity)
+func (l *operationLimiter) measureLoad() loadSample {
+	start := time.Now()
+	time.Sleep(adjustmentInterval)
+	seconds, used := time.Since(start).Seconds(), l.GetUsed()
+	takeRate := func(count *atomic.Int64) float64 { return float64(count.Swap(0)) / seconds }
+	return loadSample{
+		replyLatency: l.getReplyLatency(), used: used, throughput: takeRate(&l.completionCount),
+		hasRefused: l.hasRefused.Swap(false), usedByOthers: used - l.GetUsedBy(admission.Tenant(l.refusedTenant.Load())),
+		otherThroughput: takeRate(&l.otherCompletionCount), tileReadRate: takeRate(&l.tileReadCount), uploadRate: takeRate(&l.uploadedBytes),
 	}
-	return c.capacity
 }
 
 // ShedEarly returns object.ErrOverloaded if a read, or a write, in the named bucket would now be shed.
@@ -171,7 +180,7 @@ func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
 		request.Priority = admission.PriorityWrite
 	}
 	if p.operations.ShouldShed(request) {
-		return p.operations.refuseOperation()
+		return p.operations.refuseOperation(request.Tenant)
 	}
 	return nil
 }

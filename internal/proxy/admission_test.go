@@ -60,7 +60,7 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 		action(t)
 		isStopped.Store(true)
 		clients.Wait()
-		time.Sleep(3 * time.Second)
+		time.Sleep(5 * time.Second)
 		assert.EqualValues(t, maxCapacity, c.limiter.GetCapacity())
 	})
 }
@@ -68,24 +68,27 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
 	c := &modelCluster{serviceTime: 100 * time.Microsecond}
 	runClosedLoop(t, c, 3000, func(t *testing.T) {
-		for start := time.Now(); time.Since(start) < 3*time.Second; {
-			assert.NoError(t, c.executeRead(1))
+		readOtherBucket := func(duration, maxLatency time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				go func() {
+					start := time.Now()
+					assert.NoError(t, c.executeRead(1))
+					assert.Less(t, time.Since(start), maxLatency)
+				}()
+			}
 		}
+		readOtherBucket(3*time.Second, time.Second)
 		c.answerCount.Store(0)
 		c.refusalCount.Store(0)
-		for end := time.Now().Add(time.Second); time.Now().Before(end); {
-			start := time.Now()
-			assert.NoError(t, c.executeRead(1))
-			assert.Less(t, time.Since(start), 2*minCapacity*c.serviceTime)
-		}
+		readOtherBucket(time.Second, 4*isolatedCapacity*c.serviceTime)
 		assert.InEpsilon(t, 10_000, c.answerCount.Load(), 0.05)
-		assert.InEpsilon(t, minRefusalRate+refusalsPerAdmission*10_000, c.refusalCount.Load(), 0.1)
+		assert.InEpsilon(t, minRefusalRate, c.refusalCount.Load(), 0.1)
 	})
 }
 
 func TestShortQueueIsNeverShed(t *testing.T) {
 	c := &modelCluster{serviceTime: time.Millisecond}
-	runClosedLoop(t, c, 800, func(*testing.T) { time.Sleep(10 * time.Second) })
+	runClosedLoop(t, c, 1024, func(*testing.T) { time.Sleep(10 * time.Second) })
 	require.Zero(t, c.refusalCount.Load())
 }
 

@@ -76,6 +76,9 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 		result, err = p.readSharer.shareRound(request.Key, read)
 	}
 	p.spareVotes.observeRequests(result.BackendRequests)
+	if result.Body == nil {
+		p.operations.countTileRead()
+	}
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
 		err = p.inlineBudget.GetAccount(request.Key, admission.PriorityInteractive).AdmitResponse(&result)
 	}

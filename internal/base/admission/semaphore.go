@@ -118,6 +118,9 @@ func (s *Semaphore) GetCapacity() int64 { return s.capacity.Load() }
 // GetUsed returns the total cost of the holders.
 func (s *Semaphore) GetUsed() int64 { return s.total.used.Load() }
 
+// GetUsedBy returns the cost that tenant holds.
+func (s *Semaphore) GetUsedBy(tenant Tenant) int64 { return s.total.getCounter(tenant).Load() }
+
 // GetWaiterCount returns the number of waiting requests.
 func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 

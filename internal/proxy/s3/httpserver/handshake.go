@@ -17,7 +17,8 @@ var handshakePolicy = admission.Policy{Target: 100 * time.Millisecond, Interval:
 
 // newHandshakeSemaphore leaves a quarter of the processors to established connections.
 func newHandshakeSemaphore(timeout time.Duration) *admission.Semaphore {
-	return admission.NewSemaphore(admission.Config{Policy: handshakePolicy, Capacity: int64(max(runtime.GOMAXPROCS(0)*3/4, 1)), Timeout: timeout})
+	processorCount := int64(runtime.GOMAXPROCS(0))
+	return admission.NewSemaphore(admission.Config{Policy: handshakePolicy, Capacity: processorCount - processorCount/4, Timeout: timeout})
 }
 
 // handshakeGate makes a TLS handshake take a turn for the computation that follows each read, such as a
