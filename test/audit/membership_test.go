@@ -53,6 +53,9 @@ func TestServersThatTimedOutKeepTheLastFragments(t *testing.T) {
 func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 	runScript(t, 14, func(c *cluster) {
 		holders, keys := c.listHolders(0), c.generateKeys(40)
+		// The copy must not end before the other servers are down.
+		c.putObjects(keys)
+		c.RunCommand("repair", "throttle", "1KiB")
 		c.RunCommand("dev", "add-node")
 		c.RunCommand("node", "drain", holders[0])
 		c.Reload()
@@ -68,6 +71,7 @@ func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 		c.waitUntil("the move is planned", hasMove)
 		others := slices.Delete(slices.Clone(holders), int(move.Slot), int(move.Slot)+1)
 		c.Kill(others[:4]...)
+		c.RunCommand("repair", "throttle", "off")
 		c.waitUntil("the slot is copied", func() bool { return hasMove() && move.Copied })
 		c.putObjects(keys)
 		// The worst losses are the servers that share the most handoffs with the one that loses its slot.
