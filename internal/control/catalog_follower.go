@@ -14,8 +14,8 @@ const (
 	logPollInterval = time.Second
 	// logTimeout bounds a wait for another goroutine's use of the log, whose every call can last a deadline.
 	logTimeout = 10 * time.Second
-	// ProxyReplayDelay is the time in which a running proxy notices a restore and completes it from its own copy.
-	ProxyReplayDelay = 3 * maxRetryDelay
+	// ProxyReplayDelay is the time in which a running proxy notices a restore and uploads its copy of the catalog.
+	ProxyReplayDelay = 2*maxRetryDelay + 2*logTimeout
 )
 
 // FollowCatalogLog must precede any change of a bucket. Until Close, the client then reads log once per

@@ -235,3 +235,18 @@ func TestProxyCompletesARestoreWhoseLogEntriesAreLost(t *testing.T) {
 	waitUntil(t, "replay", func() bool { return c.ReplayCatalogLog(ctx, c.log, false) == nil })
 	require.Equal(t, expected, c.readContents())
 }
+
+func TestForcedReplayKeepsWhatAProxyKnows(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	proxy, backup := c.connect(t.TempDir(), true), c.takeBackup()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "newer"}))
+	expected := c.readContents()
+	c.isUnavailable.Store(true)
+	c.restoreBackup(backup)
+	waitUntil(t, "the upload of the proxy's copy", func() bool { return c.readContents().LogSequence == expected.LogSequence })
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	expected.LogSequence = mirror.GetNextSeriesStart(expected.LogSequence)
+	require.Equal(t, expected, c.readContents())
+}

@@ -20,18 +20,27 @@ func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force b
 
 // replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes.
 func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, force bool) error {
-	if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
-		return err
+	for {
+		if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
+			return err
+		}
+		restored, err := d.readCatalog(ctx)
+		if err != nil || !restored.isReplayPending {
+			return err
+		}
+		if replica.LogSequence > restored.catalog.LogSequence {
+			err = d.replaceContents(ctx, restored, replica.Clone(), clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
+		} else {
+			err = d.completeRestore(ctx, log, restored, force)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	restored, err := d.readCatalog(ctx)
-	if err != nil || !restored.isReplayPending {
-		return err
-	}
-	contents := restored.catalog.Clone()
-	if replica.LogSequence > contents.LogSequence {
-		contents = replica.Clone()
-	}
-	completion := []clientv3.Op{clientv3.OpDelete(restoredSequenceKey), touchCatalog()}
+}
+
+func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, force bool) error {
+	contents, completion := restored.catalog.Clone(), []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
 	if err := recoverContents(log, &contents); err != nil && !force {
 		return err
 	} else if err != nil {
@@ -42,13 +51,21 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 	if contents.LogSequence > 0 {
 		completion = append(completion, createLogSequence(contents.LogSequence))
 	}
+	return d.replaceContents(ctx, restored, contents, completion...)
+}
+
+// replaceContents stores contents in batches, and then commits completion. It stops without an error as
+// soon as another process has changed the catalog since restored was read.
+func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, completion ...clientv3.Op) error {
 	keepDifferences(contents.Buckets, restored.catalog.Buckets)
 	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
-	// The replay has the same result on a catalog that has some of these batches.
+	revision := restored.catalogRevision
 	for _, batch := range append(slices.Collect(slices.Chunk(putEntries(contents), catalogBatchSize)), completion) {
-		if _, err := d.commit(ctx, []clientv3.Cmp{hasKey(restoredSequenceKey)}, batch...); err != nil {
+		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, revision)}, append(batch, touchCatalog())...)
+		if err != nil || !response.Succeeded {
 			return err
 		}
+		revision = response.Header.Revision
 	}
 	return nil
 }
