@@ -37,7 +37,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	if e.request = request; request.Kind == protocol.RequestConfirm {
 		return node.Peer.Send(r.lane, e, size, nil, 0) == nil
 	}
-	class := classifyRequest(r.lane, request.Kind)
+	class := classifyRequest(r.lane, request)
 	if err := node.Peer.Send(r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		r.recordError(node, err)
 		return false
@@ -46,6 +46,12 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	r.sentAt[slot] = r.now
 	r.contacted.Add(slot)
 	r.outstanding[class].Add(slot)
+	if r.schedule.isCharged {
+		r.cluster.hedges.debt.Add(getRequestCost(class))
+	}
+	if class == classFetch && r.outstanding[classRead] != 0 {
+		class = classRead // findFetchHedge extends the delay if the votes arrive in time.
+	}
 	r.postponeHedge(r.cluster.getHedgeDelay(class))
 	return true
 }
@@ -66,16 +72,16 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error) {
 	if r.references--; token.getReroutes() != r.reroutes[slot] {
 		return
 	}
-	r.outstanding[token.getClass()].Remove(slot)
+	class, reply := token.getClass(), &r.event.reply
+	r.outstanding[class].Remove(slot)
+	if err == nil && (r.operation != nil || class == classFetch) {
+		err = wire.DecodeSimilarReply(payload, reply, &r.described)
+	}
 	if err == nil {
-		r.recordLatency(slot, token.getClass())
+		r.recordLatency(slot, class, reply)
 	}
 	if r.operation == nil {
 		return
-	}
-	reply := &r.event.reply
-	if err == nil {
-		err = wire.DecodeSimilarReply(payload, reply, &r.described)
 	}
 	switch {
 	case r.now >= r.schedule.deadline:
@@ -83,6 +89,9 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error) {
 	case err != nil:
 		r.recordError(r.Nodes[slot], err)
 		r.operation.HandleError(slot, token.getTag())
+	case class == classFetch && reply.Status == protocol.StatusOverloaded && !r.claimRetry():
+		r.schedule.isShed = true
+		r.operation.HandleTimer(protocol.TimerDeadline)
 	default:
 		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
 			r.described = reply.State

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -36,6 +37,10 @@ type Cluster struct {
 	lastExpiredDeadline atomic.Int64
 
 	latencies [trafficClassCount]latencyEstimate
+	// readLatency covers classRead and classFetch together.
+	readLatency latencyEstimate
+	hedges      hedgeBudget
+	_           [prefetch.LineBytes]byte
 	// overloadEnd is the uptime at which the last ReportOverload expires.
 	overloadEnd atomic.Int64
 	// lagEnd is the latest Node.lagEnd, or 0 once that has passed.
@@ -150,7 +155,7 @@ func (c *Cluster) IsLagging(key string) bool {
 		return false
 	}
 	return c.needsAnyNode(key, func(node *Node) bool {
-		return now < node.lagEnd.Load() || condition(node.conditions.Load())&conditionDown != 0
+		return now < node.lagEnd.Load() || node.hasCondition(conditionDown)
 	})
 }
 

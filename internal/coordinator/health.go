@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 
 // A Run records in its Nodes and its Cluster what the outcomes of its calls show about the servers.
 
-// latencySampling is the share of replies that update the shared latency estimates.
-const latencySampling = 8
+// shedLatency is what a shed fetch counts as, so that a quick refusal is not taken for a quick disk.
+const shedLatency = 2 * maxHedgeDelay
 
 func (r *Run) recordError(node *Node, err error) {
 	if !errors.Is(err, rpc.ErrQueueFull) {
@@ -23,17 +22,23 @@ func (r *Run) recordError(node *Node, err error) {
 	}
 }
 
-func (r *Run) recordLatency(slot protocol.Slot, class trafficClass) {
-	r.answered[class].Add(slot)
+// recordLatency needs reply only for classFetch.
+func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *protocol.Reply) {
 	latency := r.now - r.sentAt[slot]
-	if rand.Uint32()%latencySampling == 0 {
-		r.cluster.observeLatency(class, latency, r.now)
+	switch {
+	case class != classFetch:
+	case reply.Status == protocol.StatusOverloaded:
+		latency = max(latency, shedLatency)
+	case len(reply.Fragments) == 0 || len(reply.Fragments[0].Data) == 0:
+		class = classRead
 	}
+	r.answered[class].Add(slot)
+	r.Nodes[slot].observeLatency(class, latency, r.now)
 	// Late replies count too: an operation with spare slots ends before its hedge can fire.
 	switch isLate := latency > r.cluster.getHedgeDelay(class); {
 	case class == classWrite:
 		r.Nodes[slot].setConditions(conditionSlowWrites, isLate)
-	case class == classRead && isLate && r.answered[class].Count() > protocol.VoteQuorum:
+	case class == classRead && isLate && r.answered.getReads().Count() > protocol.VoteQuorum:
 		r.Nodes[slot].setConditions(conditionSlowReads, true)
 	}
 }
@@ -56,8 +61,8 @@ func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply) {
 
 // markStragglers marks the servers that owe a reply as slow only if others have answered, since otherwise
 // this process may be the slow one.
-func (r *Run) markStragglers(class trafficClass, slowness condition) {
-	if r.answered[class] == 0 {
+func (r *Run) markStragglers(class trafficClass, answered protocol.SlotSet, slowness condition) {
+	if answered == 0 {
 		return
 	}
 	for slot := range r.outstanding[class].All() {
@@ -73,8 +78,8 @@ const minLag = 100 * time.Millisecond
 // markLagging marks the servers that have owed a read its reply for minLag, although others have answered. A mark
 // outlasts the next hedge timer, which doubles the age, and so ends soon after a short pause.
 func (r *Run) markLagging() {
-	for slot := range r.outstanding[classRead].All() {
-		if age := r.now - r.sentAt[slot]; age >= minLag && r.answered[classRead] != 0 {
+	for slot := range r.outstanding.getReads().All() {
+		if age := r.now - r.sentAt[slot]; age >= minLag && r.answered.getReads() != 0 {
 			// Concurrent marks may overwrite each other.
 			for _, lagEnd := range [...]*atomic.Int64{&r.Nodes[slot].lagEnd, &r.cluster.lagEnd} {
 				lagEnd.Store(max(lagEnd.Load(), int64(r.now+2*age)))

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,34 +13,61 @@ import (
 type trafficClass uint8
 
 const (
+	// classRead is normally answered from memory.
 	classRead trafficClass = iota
+	// classFetch is a read that needs the bytes of a fragment.
+	classFetch
 	// classWrite waits for an fsync.
 	classWrite
-	// classBulk is everything outside the interactive lane.
+	// classBulk is any request of a Run outside the interactive lane.
 	classBulk
+	classWindow
 	trafficClassCount
 )
 
-func classifyRequest(lane rpc.Lane, kind protocol.RequestKind) trafficClass {
-	switch {
+func (c trafficClass) readsDisk() bool { return c == classFetch || c == classWindow }
+
+// slotsByClass holds the slots that owe, or have sent, a reply of each class.
+type slotsByClass [trafficClassCount]protocol.SlotSet
+
+func (s *slotsByClass) getReads() protocol.SlotSet { return s[classRead] | s[classFetch] }
+
+func classifyRequest(lane rpc.Lane, request *protocol.Request) trafficClass {
+	switch fetch := &request.Fetch; {
 	case lane != rpc.LaneInteractive:
 		return classBulk
-	case kind == protocol.RequestRead:
-		return classRead
+	case request.Kind != protocol.RequestRead:
+		return classWrite
+	// A read that has the bytes of a version normally gets none.
+	case fetch.Mode == protocol.FetchTarget || fetch.Mode == protocol.FetchDurable && fetch.Version == protocol.VersionID{}:
+		return classFetch
 	}
-	return classWrite
+	return classRead
 }
 
 // A hedge fires after hedgeMultiple median latencies plus the class's margin.
 const (
 	hedgeMultiple = 4
 	maxHedgeDelay = 500 * time.Millisecond
+	// A window has no deadline to meet, and can wait for seconds on a slow link.
+	maxWindowHedgeDelay = 5 * time.Second
+)
+
+const (
+	// latencySampling is the share of replies that update the shared latency estimates.
+	latencySampling = 8
+	// maxHealthyDiskLatency exceeds a seek of an idle hard disk.
+	maxHealthyDiskLatency = 20 * time.Millisecond
+	congestionInterval    = 100 * time.Millisecond
+	baseTimeConstant      = 30 * time.Second
 )
 
 var hedgeMargins = [trafficClassCount]time.Duration{
-	classRead:  1500 * time.Microsecond,
-	classWrite: 15 * time.Millisecond,
-	classBulk:  50 * time.Millisecond,
+	classRead:   1500 * time.Microsecond,
+	classFetch:  1500 * time.Microsecond,
+	classWrite:  15 * time.Millisecond,
+	classBulk:   50 * time.Millisecond,
+	classWindow: 50 * time.Millisecond,
 }
 
 // maxBatchedNodes is the largest cluster whose connections are busy enough to batch by rate alone.
@@ -50,11 +78,17 @@ const maxBatchedNodes = 32
 // percentile, the median does not move when 4 servers of 14 lag.
 type latencyEstimate struct {
 	median atomic.Int64
-	_      [56]byte // Keeps the estimates on separate cache lines.
+	// base is the median without queues, as of the uptime baseTime. It falls at once, and rises slowly.
+	base, baseTime atomic.Int64
+	// congestionEnd is the uptime until which the median counts as far above base.
+	congestionEnd atomic.Int64
+	_             [32]byte // Keeps the estimates on separate cache lines.
 }
 
-// observe moves the estimate one step toward latency. Concurrent steps may overwrite each other.
-func (e *latencyEstimate) observe(latency time.Duration) {
+func (e *latencyEstimate) getMedian() time.Duration { return time.Duration(e.median.Load()) }
+
+// moveMedian moves the estimate one step toward latency. Concurrent steps may overwrite each other.
+func (e *latencyEstimate) moveMedian(latency time.Duration) {
 	median := e.median.Load()
 	step := median/32 + int64(time.Microsecond)
 	if int64(latency) < median {
@@ -63,11 +97,42 @@ func (e *latencyEstimate) observe(latency time.Duration) {
 	e.median.Store(median + step)
 }
 
-func (c *Cluster) observeLatency(class trafficClass, latency, now time.Duration) {
-	c.latencies[class].observe(latency)
-	if class != classRead {
+func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
+	median, base := e.getMedian(), time.Duration(e.base.Load())
+	if median > 2*base+margin {
+		e.congestionEnd.Store(int64(now + congestionInterval))
+	}
+	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > congestionInterval {
+		base += time.Duration(float64(median-base) * min(elapsed.Seconds()/baseTimeConstant.Seconds(), 1))
+		e.base.Store(int64(min(base, median, maxHealthyDiskLatency)))
+		e.baseTime.Store(int64(now))
+	}
+}
+
+// observeLatency records one reply of the server.
+func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
+	if class.readsDisk() {
+		n.recordDiskRead(n.cluster.isSlowDiskRead(class, latency))
+	}
+	if rand.Uint32()%latencySampling == 0 {
+		n.latencies[class].observeLatency(latency, now)
+		n.cluster.observeSample(class, latency, now)
+	}
+}
+
+func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) {
+	if c.latencies[class].moveMedian(latency); class.readsDisk() {
+		c.latencies[class].detectCongestion(hedgeMargins[class], now)
+	}
+	divisor := int64(repaymentDivisor)
+	if c.isCongested(now) {
+		divisor = congestedRepaymentDivisor
+	}
+	c.hedges.repayDebt(latencySampling * getRequestCost(class) / divisor)
+	if class != classRead && class != classFetch {
 		return
 	}
+	c.readLatency.moveMedian(latency)
 	var pacedLatency time.Duration
 	if len(c.view.Load().nodes) > maxBatchedNodes || int64(now) < c.overloadEnd.Load() {
 		pacedLatency = c.GetReadLatency()
@@ -76,9 +141,7 @@ func (c *Cluster) observeLatency(class trafficClass, latency, now time.Duration)
 }
 
 // GetReadLatency returns the median time that a server takes to answer an interactive read.
-func (c *Cluster) GetReadLatency() time.Duration {
-	return time.Duration(c.latencies[classRead].median.Load())
-}
+func (c *Cluster) GetReadLatency() time.Duration { return c.readLatency.getMedian() }
 
 // ReportOverload makes requests wait for larger batches during the next duration, since throughput then
 // matters more than latency.
@@ -87,11 +150,32 @@ func (c *Cluster) ReportOverload(duration time.Duration) {
 }
 
 func (c *Cluster) getHedgeDelay(class trafficClass) time.Duration {
-	return min(hedgeMultiple*time.Duration(c.latencies[class].median.Load())+hedgeMargins[class], maxHedgeDelay)
+	median, limit := c.latencies[class].getMedian(), maxHedgeDelay
+	switch class {
+	case classFetch:
+		median = max(median, c.GetReadLatency())
+	case classWindow:
+		limit = maxWindowHedgeDelay
+	}
+	return min(hedgeMultiple*median+hedgeMargins[class], limit)
 }
 
-// GetBulkHedgeDelay returns how long a healthy server may take for a window or a piece.
+func (c *Cluster) isSlowDiskRead(class trafficClass, latency time.Duration) bool {
+	return latency > maxHealthyDiskLatency && latency > c.getHedgeDelay(class)
+}
+
+// isCongested reports whether most fetches or windows wait in a queue, of a disk or of a link.
+func (c *Cluster) isCongested(now time.Duration) bool {
+	return int64(now) < max(c.latencies[classFetch].congestionEnd.Load(), c.latencies[classWindow].congestionEnd.Load())
+}
+
+// GetBulkHedgeDelay returns how long a healthy server may take for a request outside the interactive lane.
 func (c *Cluster) GetBulkHedgeDelay() time.Duration { return c.getHedgeDelay(classBulk) }
 
-// ObserveBulkLatency records how long a window took.
-func (c *Cluster) ObserveBulkLatency(latency time.Duration) { c.latencies[classBulk].observe(latency) }
+// GetWindowHedgeDelay returns how long a healthy server may take for a window.
+func (c *Cluster) GetWindowHedgeDelay() time.Duration { return c.getHedgeDelay(classWindow) }
+
+// ObserveWindowLatency records how long the server took for a window.
+func (n *Node) ObserveWindowLatency(latency time.Duration) {
+	n.observeLatency(classWindow, latency, getUptime())
+}

@@ -6,7 +6,6 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/rpc/wire"
 )
 
 // condition is a set of hints about a server. Hints affect only which servers are asked first.
@@ -17,6 +16,8 @@ const (
 	conditionSlowReads condition = 1 << iota
 	// conditionSlowWrites is cleared by a prompt write, since writes go to every slot.
 	conditionSlowWrites
+	// conditionSlowDisk is cleared by prompt reads of the disk, since a ping does not reach that.
+	conditionSlowDisk
 	conditionDown
 	conditionNonVoter
 
@@ -24,10 +25,9 @@ const (
 )
 
 const (
-	// A suspect server is probed after minProbeInterval. The interval doubles while probes find it
-	// suspect, or it falls behind again at once, as a server with a slow disk and a quick network does.
-	minProbeInterval = 4 * time.Millisecond
-	maxProbeInterval = 128 * time.Millisecond
+	// A late disk read adds lateReadScore to Node.diskScore, and a prompt one subtracts 1. conditionSlowDisk is set at
+	// slowDiskScore and cleared at 0, so it lasts while over a fifth of the reads are late, despite the page cache.
+	lateReadScore, slowDiskScore = 4, 12
 	// clockSampleInterval keeps the allowance for drift near a millisecond.
 	clockSampleInterval = 100 * time.Millisecond
 )
@@ -39,14 +39,12 @@ type Node struct {
 
 	conditions atomic.Uint32
 	// lagEnd is the uptime until which the server counts as lagging.
-	lagEnd atomic.Int64
-	clock  atomic.Pointer[clockSample]
+	lagEnd    atomic.Int64
+	clock     atomic.Pointer[clockSample]
+	diskScore atomic.Int32
 
-	// probing admits one probe at a time, and guards probeSent and probeInterval.
-	probing       atomic.Bool
-	nextProbe     atomic.Int64
-	probeSent     time.Duration
-	probeInterval time.Duration
+	pings, diskProbes probeSchedule
+	latencies         [trafficClassCount]serverLatency
 }
 
 // clockSample is an immutable PeerClock, with its last reading.
@@ -54,8 +52,6 @@ type clockSample struct {
 	protocol.PeerClock
 	reading protocol.ClockReading
 }
-
-var pingMessage = rpc.Bytes(wire.AppendPing(nil))
 
 func newNode(cluster *Cluster, peer *rpc.Peer) *Node {
 	node := &Node{Peer: peer, cluster: cluster}
@@ -88,16 +84,30 @@ func (n *Node) MarkDown() { n.setConditions(conditionDown, true) }
 // an idle process sends none.
 func (n *Node) checkConditions(now time.Duration) condition {
 	conditions := condition(n.conditions.Load())
-	if conditions&conditionsToProbe != 0 && int64(now) >= n.nextProbe.Load() && n.probing.CompareAndSwap(false, true) {
-		if now-n.probeSent > 2*n.probeInterval+minProbeInterval {
-			n.probeInterval = 0
-		}
-		n.probeSent = now
-		if err := n.Peer.Call(rpc.LaneInteractive, &pingMessage, (*probeReceiver)(n), 0); err != nil {
-			(*probeReceiver)(n).Receive(0, nil, err)
+	if conditions&conditionsToProbe != 0 && n.pings.claimProbe(now) {
+		if err := n.Peer.Call(rpc.LaneInteractive, &pingMessage, (*pingReceiver)(n), 0); err != nil {
+			(*pingReceiver)(n).Receive(0, nil, err)
 		}
 	}
 	return conditions
+}
+
+func (n *Node) hasCondition(conditions condition) bool {
+	return condition(n.conditions.Load())&conditions != 0
+}
+
+// recordDiskRead updates conditionSlowDisk. Concurrent calls may overwrite each other.
+func (n *Node) recordDiskRead(isLate bool) {
+	switch score := n.diskScore.Load(); {
+	case isLate:
+		if n.diskScore.Store(min(score+lateReadScore, slowDiskScore)); score+lateReadScore >= slowDiskScore {
+			n.setConditions(conditionSlowDisk, true)
+		}
+	case score > 0:
+		n.diskScore.Store(score - 1)
+	default:
+		n.setConditions(conditionSlowDisk, false)
+	}
 }
 
 // setConditions writes only on a change, so that the cache line stays shared.
@@ -131,26 +141,4 @@ func (n *Node) translateDeadline(deadline time.Duration) (_ protocol.Instant, is
 	// The order of the loads is the reverse of the stores in observeClock.
 	translated := n.clock.Load().Translate(deadline)
 	return translated, int64(deadline) > n.cluster.lastExpiredDeadline.Load()
-}
-
-// probeReceiver is a Node as the receiver of its pings.
-type probeReceiver Node
-
-// Receive implements rpc.Receiver.
-func (p *probeReceiver) Receive(_ uint32, payload []byte, err error) {
-	n, now := (*Node)(p), getUptime()
-	var reply wire.PingReply
-	if err == nil {
-		reply, err = wire.DecodePingReply(payload)
-	}
-	n.setConditions(conditionDown, err != nil)
-	if err == nil {
-		n.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: n.probeSent, Latest: now}, now, false)
-		n.setConditions(conditionNonVoter, !reply.IsVoter)
-		n.setConditions(conditionSlowReads, now-n.probeSent > n.cluster.getHedgeDelay(classRead))
-	}
-	n.probeInterval = min(max(2*n.probeInterval, minProbeInterval), maxProbeInterval)
-	n.probeSent = now
-	n.nextProbe.Store(int64(now + n.probeInterval))
-	n.probing.Store(false)
 }

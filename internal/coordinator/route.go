@@ -38,11 +38,11 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	r.priority = choosePriority(lane, purpose)
 
 	clear(r.Nodes[protocol.SlotCount:])
-	slowness := conditionSlowReads
+	slowness := conditionSlowReads | conditionSlowDisk
 	if purpose == PurposeWrite {
 		slowness = conditionSlowWrites
 	}
-	var down, slow, slowWrites protocol.SlotSet
+	var down, slow, corroborated protocol.SlotSet
 	for slot := range protocol.AllSlots.All() {
 		r.Nodes[slot] = cluster.findNode(v, assignment.Nodes[slot])
 		conditions := conditionDown
@@ -52,14 +52,21 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 		if conditions == 0 {
 			continue
 		}
+		if conditions&slowness&conditionSlowDisk != 0 {
+			r.Nodes[slot].probeDiskIfDue(&route, now)
+			// Congested disks have no room for the ten reads that replace a whole copy.
+			if cluster.isCongested(now) && slot == protocol.GetCopySlot(key) {
+				conditions &^= conditionSlowDisk
+			}
+		}
 		if conditions&conditionDown != 0 {
 			down.Add(slot)
 		}
 		if conditions&slowness != 0 {
 			slow.Add(slot)
 		}
-		if conditions&conditionSlowWrites != 0 {
-			slowWrites.Add(slot)
+		if conditions&(conditionSlowWrites|conditionSlowDisk) != 0 {
+			corroborated.Add(slot)
 		}
 		if conditions&conditionNonVoter != 0 {
 			route.NonVoters.Add(slot)
@@ -67,7 +74,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	}
 	// No operation can avoid more slots than the code has parity. When more look slow, the load is
 	// high everywhere, and only the stronger hints are kept.
-	for _, route.Slow = range [...]protocol.SlotSet{down | slow, down | slow&slowWrites, down} {
+	for _, route.Slow = range [...]protocol.SlotSet{down | slow, down | slow&corroborated, down} {
 		if route.Slow.Count() <= protocol.MaxUnavailableSlots {
 			break
 		}

@@ -40,9 +40,9 @@ type Run struct {
 	contacted  protocol.SlotSet
 	// reroutes counts the changes of each slot's server, and so identifies the calls to a former one.
 	reroutes    [protocol.MaxSourceCount]uint8
-	outstanding [trafficClassCount]protocol.SlotSet
+	outstanding slotsByClass
 	// answered holds the slots that replied in each class.
-	answered [trafficClassCount]protocol.SlotSet
+	answered slotsByClass
 	// described is the last state of a reply with a marker or a value. Later replies share its memory.
 	described protocol.State
 
@@ -87,13 +87,15 @@ func (r *Run) Execute(operation protocol.Operation) error {
 	timing := r.cluster.config.Timing
 	r.beginEvent()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
-	r.outstanding, r.answered = [trafficClassCount]protocol.SlotSet{}, [trafficClassCount]protocol.SlotSet{}
+	r.outstanding, r.answered = slotsByClass{}, slotsByClass{}
 	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
 	r.endEvent()
 	r.mutex.Unlock()
-	<-r.result
+	if <-r.result; r.schedule.isShed {
+		return errShed
+	}
 	return operation.Err()
 }
 

@@ -130,7 +130,7 @@ func (f *fixture) startOperation(kind protocol.RequestKind, slotCount, doneAt, f
 }
 
 func (f *fixture) deliverOutcome(slot protocol.Slot, reply *protocol.Reply, err error) {
-	token := packCallToken(slot, 0, classifyRequest(rpc.LaneInteractive, f.operation.kind), 0)
+	token := packCallToken(slot, 0, classifyRequest(rpc.LaneInteractive, &protocol.Request{Kind: f.operation.kind}), 0)
 	f.run.Receive(token, wire.AppendReply(nil, reply), err)
 }
 

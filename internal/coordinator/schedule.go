@@ -11,10 +11,15 @@ type schedule struct {
 	hedge, replyTimeout, deadline time.Duration
 	// hedgeDelay doubles with every hedge that no request follows.
 	hedgeDelay time.Duration
+	// latestHedge ends the postponement of the first hedge. It is 0 until that is due.
+	latestHedge time.Duration
 	// armed is when the timer fires, or 0.
 	armed time.Duration
 	// hasTimedOut says that the first reply timeout has fired.
 	hasTimedOut bool
+	// hasHedged says that claimHedge has allowed a hedge, isCharged that further requests use up the hedge budget,
+	// and isShed that the budget has ended the Operation.
+	hasHedged, isCharged, isShed bool
 }
 
 func (s *schedule) getNextEvent() time.Duration { return min(s.hedge, s.replyTimeout, s.deadline) }
@@ -66,16 +71,41 @@ func (r *Run) handleTimer() {
 		s.replyTimeout, s.hasTimedOut = r.cluster.config.Timing.RepeatReplyTimeout(r.now, s.deadline), true
 		r.operation.HandleTimer(protocol.TimerReplyTimeout)
 	case r.now >= s.hedge:
-		r.markStragglers(classRead, conditionSlowReads)
-		r.markStragglers(classWrite, conditionSlowWrites)
-		r.markLagging()
-		r.postponeHedge(2 * s.hedgeDelay)
-		r.operation.HandleTimer(protocol.TimerHedge)
-		if !s.hasTimedOut && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
-			s.replyTimeout = r.now
-		}
+		r.handleHedgeTimer()
 	}
 	r.endEvent()
+}
+
+func (r *Run) handleHedgeTimer() {
+	s := &r.schedule
+	if due := r.findFetchHedge(); r.now < due {
+		s.hedge = due
+		return
+	}
+	r.markStragglers(classRead, r.answered.getReads(), conditionSlowReads)
+	r.markStragglers(classWrite, r.answered[classWrite], conditionSlowWrites)
+	r.markLagging()
+	r.postponeHedge(2 * s.hedgeDelay)
+	if !r.claimHedge() {
+		s.hedge = min(s.hedge, s.latestHedge)
+		return
+	}
+	// This mark comes after the budget, because each read that avoids a whole copy reads ten disks.
+	r.markStragglers(classFetch, r.answered.getReads(), conditionSlowReads)
+	r.operation.HandleTimer(protocol.TimerHedge)
+	if !s.hasTimedOut && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
+		s.replyTimeout = r.now
+	}
+}
+
+// findFetchHedge returns when the outstanding fetches are late, or 0 unless only fetches are outstanding.
+func (r *Run) findFetchHedge() (due time.Duration) {
+	if r.outstanding[classRead]|r.outstanding[classWrite] == 0 {
+		for slot := range r.outstanding[classFetch].All() {
+			due = max(due, r.sentAt[slot]+r.cluster.getHedgeDelay(classFetch))
+		}
+	}
+	return due
 }
 
 // awaitsOnlySilentServers reports whether earlier operations have already timed out on every server

@@ -32,10 +32,12 @@ type Transport interface {
 	CloseStream(stream protocol.StreamID, sources protocol.SlotSet)
 }
 
-// LatencyModel decides when a source is slow. *coordinator.Cluster implements it.
+// LatencyModel decides when a source is slow.
 type LatencyModel interface {
-	GetBulkHedgeDelay() time.Duration
-	ObserveBulkLatency(latency time.Duration)
+	GetHedgeDelay() time.Duration
+	// ClaimHedge reports whether a stripe that has waited for age may replace the late sources.
+	ClaimHedge(late protocol.SlotSet, age time.Duration) bool
+	ObserveLatency(source protocol.Slot, latency time.Duration)
 }
 
 // Source is what a Fetcher knows about one server.
@@ -60,6 +62,8 @@ type Config struct {
 	Key       string
 	Version   protocol.VersionID
 	Stream    protocol.StreamID
+	// Header begins every open and window. It is empty, or a wire.Scheduling header.
+	Header []byte
 	// Slots selects the elements of Sources that exist. A lower one is preferred.
 	Slots   protocol.SlotSet
 	Sources [protocol.MaxSourceCount]Source
@@ -107,6 +111,13 @@ func (f *Fetcher) Close() (wasOpen bool) {
 	return wasOpen
 }
 
+// SetHeader replaces Config.Header.
+func (f *Fetcher) SetHeader(header []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.Header = header
+}
+
 // TakeFetchedBytes returns the number of fragment bytes received since the previous call.
 func (f *Fetcher) TakeFetchedBytes() (byteCount int) {
 	f.mutex.Lock()
@@ -137,10 +148,15 @@ func unpackWindowCall(token uint32) windowCall {
 	return windowCall{protocol.Slot(token), protocol.Slot(token >> 8), uint8(token >> 16)}
 }
 
+func (f *Fetcher) beginMessage() []byte {
+	const windowMessageSize = 48
+	return append(make([]byte, 0, windowMessageSize), f.Header...)
+}
+
 func (f *Fetcher) callWindow(slot, index protocol.Slot, offset int64, length int, receiver rpc.Receiver) (isSent bool) {
 	window := wire.StreamWindow{Stream: f.Stream, Version: f.Version, Index: index, Offset: offset, Length: length}
 	token := uint32(slot) | uint32(index)<<8 | uint32(f.Sources[slot].generation)<<16
-	return f.Transport.CallWindow(slot, wire.AppendStreamWindow(nil, window), receiver, token)
+	return f.Transport.CallWindow(slot, wire.AppendStreamWindow(f.beginMessage(), window), receiver, token)
 }
 
 // decodeWindowReply turns an error into protocol.StatusFailed.
@@ -218,7 +234,7 @@ func (f *Fetcher) openSlot(slot protocol.Slot) {
 	if f.closed || f.opening.Contains(slot) || f.Sources[slot].RemainingOpens == 0 {
 		return
 	}
-	message := wire.AppendRequest(nil, &protocol.Request{
+	message := wire.AppendRequest(f.beginMessage(), &protocol.Request{
 		Kind: protocol.RequestRead, Partition: f.Partition, Epoch: f.Epoch, Key: f.Key,
 		Fetch: protocol.Fetch{Mode: protocol.FetchTarget, Version: f.Version, Stream: f.Stream},
 	})

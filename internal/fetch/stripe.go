@@ -35,7 +35,9 @@ type StripeFetch struct {
 	windows          [protocol.MaxSourceCount]slotWindows
 	// pendingSlots have an outstanding window, and verifiedSlots have delivered a chunk.
 	pendingSlots, verifiedSlots protocol.SlotSet
-	broadcastCount              int
+	// firstSlots owe the reply to a window that was sent at started.
+	firstSlots     protocol.SlotSet
+	broadcastCount int
 	// copying holds the indexes whose replies are writing to the buffer without the mutex. Once sealed, no
 	// further reply does, so a late one cannot touch a buffer that is being read or was reused.
 	copying protocol.SlotSet
@@ -51,6 +53,7 @@ func (f *Fetcher) StartStripe(stripe erasure.Stripe, needed protocol.SlotSet) *S
 		f.first = s
 	}
 	s.requestChunks()
+	s.firstSlots = s.pendingSlots
 	return s
 }
 
@@ -135,9 +138,10 @@ func (s *StripeFetch) Receive(token uint32, payload []byte, err error) {
 	defer f.mutex.Unlock()
 	reply := f.decodeWindowReply(payload, err)
 	f.fetchedBytes += len(reply.Data)
-	if s.broadcastCount == 0 {
-		f.Latency.ObserveBulkLatency(time.Since(s.started))
+	if s.firstSlots.Contains(call.slot) && len(reply.Data) > 0 {
+		f.Latency.ObserveLatency(call.slot, time.Since(s.started))
 	}
+	s.firstSlots.Remove(call.slot)
 	f.recordWindowStatus(call, reply.Status)
 	windows, isStored := &s.windows[call.slot], false
 	switch {
@@ -210,7 +214,7 @@ func (s *StripeFetch) AppendChunk(fragment []byte, index protocol.Slot) ([]byte,
 // broadcasts the windows before it fails.
 func (s *StripeFetch) Wait(ctx context.Context, shouldRetry bool) error {
 	f := s.fetcher
-	hedgeDelay := f.Latency.GetBulkHedgeDelay()
+	hedgeDelay := f.Latency.GetHedgeDelay()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
 	// The keep-alives of openSpareSlots get hedgeDelay to make a broadcast unnecessary.
@@ -242,8 +246,8 @@ func (s *StripeFetch) Wait(ctx context.Context, shouldRetry bool) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if isLate {
-			f.slow |= s.pendingSlots | f.opening
+		if late := (s.pendingSlots | f.opening) &^ f.slow; isLate && late != 0 && f.Latency.ClaimHedge(late, time.Since(s.started)) {
+			f.slow |= late
 		}
 	}
 	s.sealed = true

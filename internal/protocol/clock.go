@@ -35,6 +35,14 @@ const driftDivisor = 100
 // GetReplyTimeout returns how long an operation waits for first replies.
 func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
 
+// HedgePostponement is the factor by which an exhausted hedge budget prolongs the wait for a late server.
+const HedgePostponement = 7
+
+// GetLatestHedge returns the age of an operation up to which a driver may withhold a first TimerHedge that was due at age.
+func (t Timing) GetLatestHedge(age time.Duration) time.Duration {
+	return min(HedgePostponement*age, t.GetReplyTimeout()/2)
+}
+
 // RepeatReplyTimeout returns the time of the next reply timeout after one at now, or deadline if there is none.
 // The second timeout covers the follow-ups that were sent after the first, and leaves time to replace them.
 func (t Timing) RepeatReplyTimeout(now, deadline time.Duration) time.Duration {

@@ -75,6 +75,9 @@ func New(config Config) *Proxy {
 	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory)
 	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
 	registerLimiterMetrics(config.Registerer, p.operations)
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(p.cluster)
+	}
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
 	p.putSharer.isForChanges, p.tagSharer.isForChanges = true, true
 	p.lister = listing.NewLister(config.Cluster, p.Get)

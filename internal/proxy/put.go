@@ -14,6 +14,9 @@ import (
 	"ecstore/internal/rpc"
 )
 
+// maxInteractiveUpload bounds the uploads that share the connections, and so the batches, of reads.
+const maxInteractiveUpload = 128 << 10
+
 // writeCall is the pooled state of one write.
 type writeCall struct {
 	run     coordinator.Run
@@ -111,8 +114,8 @@ func (p *Proxy) receiveBody(encoder *transfer.Encoder, request *object.PutReques
 
 // executeWrite lands the last piece and commits.
 func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
-	lane, isInline := rpc.LaneBulk, transfer.IsInline(options.Marker)
-	if isInline {
+	lane := rpc.LaneBulk
+	if options.Marker.Size <= maxInteractiveUpload {
 		lane = rpc.LaneInteractive
 	}
 	call.run.Attacher, call.run.Recycler = &call.encoder, call
@@ -128,7 +131,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
-	if isInline && p.cache.find(key) != nil {
+	if transfer.IsInline(options.Marker) && p.cache.find(key) != nil {
 		p.cache.insert(key, call.write.Result(), buffer.NewShared(call.encoder.GetLastStripe()))
 	}
 	return buildInfo(call.write.Result()), nil

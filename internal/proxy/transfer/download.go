@@ -29,9 +29,9 @@ type Download struct {
 func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, streams *Streams, state *protocol.State) *Download {
 	a, route := s.getAssembly(state), &streams.Route
 	d := &Download{account: account, marker: state.Marker, layout: erasure.NewLayout(state.Marker), streams: *streams}
-	d.streams.Route.Sender = nil
+	d.streams.Route.Sender, d.streams.cluster = nil, cluster
 	config := fetch.Config{
-		Transport: &d.streams, Latency: cluster, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
+		Transport: &d.streams, Latency: &d.streams, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
 		Version: a.version, Stream: s.stream, Slots: protocol.AllSlots | streams.Contacted, Contacted: streams.Contacted,
 	}
 	for index := range a.present.All() {
@@ -85,6 +85,7 @@ func (d *Download) WriteRange(destination io.Writer, offset, length int64) error
 		return err
 	}
 	defer d.account.releaseRelay(length)
+	d.Fetcher.SetHeader(d.streams.buildHeader(length))
 	isWhole := length == d.marker.Size
 	var checksum uint64
 	consume := func(data []byte, isLast bool) error {

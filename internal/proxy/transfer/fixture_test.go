@@ -15,6 +15,7 @@ import (
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -231,7 +232,8 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 		}
 		require.GreaterOrEqual(t, sink.getAssembly(state).present.Count(), protocol.DataFragmentCount)
 		budget := NewBudget(64<<20, "")
-		download := sink.OpenDownload(&coordinator.Cluster{}, Account{budget: budget}, &streams, state)
+		cluster := coordinator.NewCluster(coordinator.Config{GetMap: func() *placement.Map { return &placement.Map{} }})
+		download := sink.OpenDownload(cluster, Account{budget: budget}, &streams, state)
 		download.Fetcher.Transport = s
 		client := delayedWriter{delay: s.clientDelay}
 		result = download.WriteRange(&client, offset, state.Marker.Size-offset)

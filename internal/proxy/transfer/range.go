@@ -64,12 +64,15 @@ func (w *rangeWriter) writeRange() error {
 
 func (w *rangeWriter) fillQueue() error {
 	d := w.download
+	reservedCount := len(w.queue)
+	if reservedCount == 0 {
+		reservedCount = w.countRequiredStripes()
+		if err := d.account.reserve(reservedCount*stripeMemory, w.offset > w.start); err != nil {
+			return err
+		}
+	}
 	for w.next < min(w.end, w.offset+w.readAhead) && len(w.queue) < maxPrefetchStripes {
-		if len(w.queue) == 0 {
-			if err := d.account.reserve(stripeMemory, w.offset > w.start); err != nil {
-				return err
-			}
-		} else if !d.account.reserveSpare(stripeMemory) {
+		if len(w.queue) >= reservedCount && !d.account.reserveSpare(stripeMemory) {
 			break
 		}
 		stripe, _ := d.layout.FindStripe(w.next)
@@ -79,6 +82,19 @@ func (w *rangeWriter) fillQueue() error {
 		w.queue, w.next = append(w.queue, d.startFetch(stripe, start, int(end))), stripe.ObjectOffset+end
 	}
 	return nil
+}
+
+// countRequiredStripes returns how many stripes an empty queue waits for. A short range is admitted as a whole:
+// stripe by stripe, an overloaded proxy would start more ranges than it finishes.
+func (w *rangeWriter) countRequiredStripes() (count int) {
+	for offset := w.start; offset < w.end; count++ {
+		if w.offset > w.start || count == maxPrefetchStripes {
+			return 1
+		}
+		stripe, _ := w.download.layout.FindStripe(offset)
+		offset = stripe.ObjectOffset + int64(stripe.Length)
+	}
+	return count
 }
 
 // writeFetch consumes data, the bytes of the first fetch, up to a stall. It then drops that fetch.

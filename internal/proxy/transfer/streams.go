@@ -1,7 +1,11 @@
 package transfer
 
 import (
+	"time"
+
+	"ecstore/internal/base/admission"
 	"ecstore/internal/coordinator"
+	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -15,6 +19,7 @@ type Streams struct {
 	ControlLane, DataLane rpc.Lane
 	// Contacted holds the slots that the read asked, and Spare those that may be asked once more.
 	Contacted, Spare protocol.SlotSet
+	cluster          *coordinator.Cluster
 }
 
 // HasStreams reports whether a server opened a stream for the read.
@@ -43,5 +48,29 @@ func (s *Streams) CloseStream(stream protocol.StreamID, sources protocol.SlotSet
 	for slot := range sources.All() {
 		// A server that misses the message closes the stream after its idle timeout.
 		_ = s.Nodes[slot].Peer.Notify(s.ControlLane, &message)
+	}
+}
+
+// buildHeader gives a range of up to one stripe, such as a tile in a GeoTIFF file, the priority of a tile.
+func (s *Streams) buildHeader(rangeLength int64) []byte {
+	scheduling := wire.Scheduling{Timeout: s.cluster.GetTiming().Deadline}
+	if rangeLength > erasure.MaxStripeLength {
+		scheduling.Priority = admission.PriorityBulk
+	}
+	return s.cluster.AppendScheduling(nil, scheduling)
+}
+
+// GetHedgeDelay implements fetch.LatencyModel.
+func (s *Streams) GetHedgeDelay() time.Duration { return s.cluster.GetWindowHedgeDelay() }
+
+// ClaimHedge implements fetch.LatencyModel.
+func (s *Streams) ClaimHedge(late protocol.SlotSet, age time.Duration) bool {
+	return s.cluster.ClaimWindowHedge(&s.Nodes, late, age)
+}
+
+// ObserveLatency implements fetch.LatencyModel.
+func (s *Streams) ObserveLatency(source protocol.Slot, latency time.Duration) {
+	if node := s.Nodes[source]; node != nil {
+		node.ObserveWindowLatency(latency)
 	}
 }

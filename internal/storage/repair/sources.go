@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
@@ -48,6 +49,7 @@ func (r *rebuilder) openSources(layout *erasure.Layout) *rebuildSources {
 	config := fetch.Config{
 		Transport: s, Latency: s, Partition: r.worker.id, Epoch: r.assignment.Epoch, Key: r.Key,
 		Version: r.State.ID.Version.ID, Stream: protocol.StreamID(rand.Uint64() | 1),
+		Header: s.service.cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityBackground, Timeout: s.service.Timing.Deadline}),
 	}
 	for slot := range protocol.Slot(min(len(s.sources), protocol.MaxSourceCount)) {
 		indexes := s.sources[slot].Indexes
@@ -115,8 +117,11 @@ func (s *rebuildSources) CloseStream(stream protocol.StreamID, sources protocol.
 	}
 }
 
-// GetBulkHedgeDelay implements fetch.LatencyModel. An early hedge would add load to congested servers.
-func (s *rebuildSources) GetBulkHedgeDelay() time.Duration { return s.service.Timing.GetReplyTimeout() }
+// GetHedgeDelay implements fetch.LatencyModel. An early hedge would add load to congested servers.
+func (s *rebuildSources) GetHedgeDelay() time.Duration { return s.service.Timing.GetReplyTimeout() }
 
-// ObserveBulkLatency implements fetch.LatencyModel.
-func (*rebuildSources) ObserveBulkLatency(time.Duration) {}
+// ClaimHedge implements fetch.LatencyModel.
+func (*rebuildSources) ClaimHedge(protocol.SlotSet, time.Duration) bool { return true }
+
+// ObserveLatency implements fetch.LatencyModel.
+func (*rebuildSources) ObserveLatency(protocol.Slot, time.Duration) {}

@@ -38,6 +38,9 @@ type config struct {
 	spareVotes                              int
 	wrongHintRate, evictionRate             float64
 
+	// lacksHedgeBudget postpones the first hedge of every operation that begins as a read for as long as a proxy may.
+	lacksHedgeBudget bool
+
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool
 	// version1ServerCount servers verify, as voters, only for a probe. So do all servers for large fragments.

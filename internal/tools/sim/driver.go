@@ -81,7 +81,12 @@ func (d *driver) start(operation protocol.Operation) {
 	d.started, d.replyTimeout = d.owner.cluster.now, d.owner.getUptime()+timing.GetReplyTimeout()
 	operation.Start()
 	d.reportResult()
-	d.startTimers(d.owner.cluster.config.hedgeDelay)
+	config := &d.owner.cluster.config
+	if _, isWrite := operation.(*protocol.Write); config.lacksHedgeBudget && !isWrite {
+		d.startTimers(timing.GetLatestHedge(config.hedgeDelay))
+	} else {
+		d.startTimers(config.hedgeDelay)
+	}
 }
 
 // startTimers chains the hedges, at growing intervals, the reply timeout and the deadline, so that

@@ -19,6 +19,7 @@ func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
 	c := newCluster(random, config, trace)
 	c.configureClients(clients)
 	defer c.stopTasks()
+	c.config.lacksHedgeBudget = seed%4 == 3
 	c.log("seed %d: %+v %+v", seed, c.config, clients)
 	c.runSchedule()
 	return c.counters, c.violation

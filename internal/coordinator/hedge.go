@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+// One budget limits the requests that reads and downloads add because a reply is late or was shed. Without it,
+// they keep a cluster overloaded after a burst has ended. journal/hedge-budget.md has the measurements.
+const (
+	// A request that may read the disk costs diskCost, and any other voteCost.
+	voteCost, diskCost = 50, 500
+	maxHedgeDebt       = 2000 * diskCost
+	// A reply repays its cost divided by one of these.
+	repaymentDivisor, congestedRepaymentDivisor = 10, 50
+)
+
+var errShed = fmt.Errorf("%w: a storage server shed the read, and the others are congested", object.ErrOverloaded)
+
+func getRequestCost(class trafficClass) int64 {
+	if class.readsDisk() {
+		return diskCost
+	}
+	return voteCost
+}
+
+// hedgeBudget is a token bucket. The zero hedgeBudget is full.
+type hedgeBudget struct {
+	debt                       atomic.Int64
+	hedgeCount, postponedCount atomic.Int64
+}
+
+func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeDebt }
+
+func (b *hedgeBudget) repayDebt(amount int64) {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-amount)
+	}
+}
+
+// decideHedge decides on a hedge against the late sources among nodes. It is free if they are known to be slow and
+// the other servers have room, or if it isOverdue, so the budget never makes a read wait for a lagging server.
+func (c *Cluster) decideHedge(nodes *[protocol.MaxSourceCount]*Node, late protocol.SlotSet, isOverdue bool, now time.Duration) (isAllowed, isCharged bool) {
+	isFree := !c.isCongested(now)
+	for source := range late.All() {
+		isFree = isFree && (nodes[source] == nil || nodes[source].hasCondition(conditionSlowReads|conditionSlowDisk|conditionDown))
+	}
+	isCharged = !isFree && !c.hedges.isExhausted()
+	if isAllowed = isFree || isCharged || isOverdue; isAllowed {
+		c.hedges.hedgeCount.Add(1)
+	} else {
+		c.hedges.postponedCount.Add(1)
+	}
+	return isAllowed, isCharged
+}
+
+// ClaimWindowHedge reports whether a stripe that has waited for age may replace the late sources among nodes.
+func (c *Cluster) ClaimWindowHedge(nodes *[protocol.MaxSourceCount]*Node, late protocol.SlotSet, age time.Duration) bool {
+	delay := c.GetWindowHedgeDelay()
+	if age < delay {
+		return false
+	}
+	for source := range late.All() {
+		if nodes[source] != nil {
+			nodes[source].recordDiskRead(true)
+		}
+	}
+	isAllowed, isCharged := c.decideHedge(nodes, late, age >= protocol.HedgePostponement*delay, getUptime())
+	if isCharged {
+		c.hedges.debt.Add(protocol.MaxUnavailableSlots * diskCost)
+	}
+	return isAllowed
+}
+
+// claimHedge reports whether the Operation gets the hedge timer that is due. Only the first of a read can be postponed.
+func (r *Run) claimHedge() bool {
+	s := &r.schedule
+	if s.hasHedged || r.outstanding[classWrite]|r.outstanding[classBulk] != 0 {
+		return true
+	}
+	timing := r.cluster.config.Timing
+	if s.latestHedge == 0 {
+		started := s.deadline - timing.Deadline
+		s.latestHedge = started + timing.GetLatestHedge(r.now-started)
+	}
+	s.hasHedged, s.isCharged = r.cluster.decideHedge(&r.Nodes, r.outstanding.getReads(), r.now >= s.latestHedge, r.now)
+	return s.hasHedged
+}
+
+// claimRetry reports whether a read may ask other servers for the bytes that one has shed.
+func (r *Run) claimRetry() bool {
+	if r.schedule.hasHedged || !r.cluster.isCongested(r.now) {
+		return true
+	}
+	r.schedule.isCharged = true
+	return !r.cluster.hedges.isExhausted()
+}

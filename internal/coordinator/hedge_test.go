@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+func (f *fixture) setLoad(isExhausted, isCongested bool) {
+	if isExhausted {
+		f.cluster.hedges.debt.Store(2 * maxHedgeDebt)
+	}
+	if isCongested {
+		f.cluster.latencies[classWindow].congestionEnd.Store(int64(getUptime() + time.Hour))
+	}
+}
+
+// fireHedgeTimer makes the hedge due at the given age of the operation, and returns the timers that it has got.
+func (f *fixture) fireHedgeTimer(age time.Duration) []protocol.Timer {
+	f.run.mutex.Lock()
+	defer f.run.mutex.Unlock()
+	f.run.beginEvent()
+	defer f.run.endEvent()
+	f.run.now = f.run.schedule.deadline - time.Hour + age
+	f.run.handleHedgeTimer()
+	return f.operation.timers
+}
+
+func TestBudgetPostponesAHedgeButNeverDeniesIt(t *testing.T) {
+	for _, c := range []struct{ isExhausted, isCongested, hasOtherReply, isPostponed bool }{
+		{isCongested: true},
+		{isExhausted: true, hasOtherReply: true},
+		{isExhausted: true, isPostponed: true},
+		{isExhausted: true, isCongested: true, hasOtherReply: true, isPostponed: true},
+	} {
+		f := newFixture(t, 0)
+		f.setLoad(c.isExhausted, c.isCongested)
+		f.startOperation(protocol.RequestRead, 2, 0, 2)
+		if c.hasOtherReply {
+			f.deliverReplies(0, 1)
+		}
+		require.Equal(t, c.isPostponed, len(f.fireHedgeTimer(time.Minute)) == 0, "%+v", c)
+		require.Contains(t, f.fireHedgeTimer(protocol.HedgePostponement*time.Minute), protocol.TimerHedge, "%+v", c)
+	}
+}
+
+func TestShedFetchEndsTheReadOnlyWithoutBudgetAndRoom(t *testing.T) {
+	for _, isExhausted := range []bool{false, true} {
+		for _, isCongested := range []bool{false, true} {
+			f := newFixture(t, 0)
+			f.setLoad(isExhausted, isCongested)
+			f.operation = recordingOperation{sender: &f.run, kind: protocol.RequestRead, slotCount: 1, doneAt: 1, finishedAt: 1}
+			started := make(chan struct{})
+			go func() {
+				<-started
+				f.run.Receive(packCallToken(0, 0, classFetch, 0), wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusOverloaded}), nil)
+			}()
+			if err := f.run.Execute(postponingOperation{&f.operation, &f.run, started}); isExhausted && isCongested {
+				require.ErrorIs(t, err, object.ErrOverloaded)
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	}
+}
+
+func TestCongestedWindowsHedgeOnlyTheirShare(t *testing.T) {
+	f, hedgeCount := newFixture(t, 0), 0
+	f.setLoad(false, true)
+	f.cluster.hedges.debt.Store(maxHedgeDebt)
+	const sampleCount = 1000
+	for range sampleCount {
+		f.cluster.observeSample(classRead, 0, getUptime())
+		if f.cluster.ClaimWindowHedge(&f.run.Nodes, 1, f.cluster.GetWindowHedgeDelay()) {
+			hedgeCount++
+		}
+	}
+	require.InDelta(t, 0.02, float64(hedgeCount*protocol.MaxUnavailableSlots*diskCost)/(sampleCount*latencySampling*voteCost), 0.005)
+	require.True(t, f.cluster.ClaimWindowHedge(&f.run.Nodes, 1, protocol.HedgePostponement*f.cluster.GetWindowHedgeDelay()))
+}
+
+func TestCongestionIsARiseOfTheMedianOrAStandingQueue(t *testing.T) {
+	cluster, now := newFixture(t, 0).cluster, time.Second
+	isCongestedAfter := func(duration, latency time.Duration) bool {
+		for end := now + duration; now < end; now += 5 * time.Millisecond {
+			cluster.observeSample(classFetch, latency, now)
+		}
+		return cluster.isCongested(now)
+	}
+	require.False(t, isCongestedAfter(time.Minute, 8*time.Millisecond))
+	require.Greater(t, cluster.getHedgeDelay(classFetch), 10*cluster.getHedgeDelay(classRead))
+	require.True(t, isCongestedAfter(time.Second, 30*time.Millisecond))
+	require.True(t, isCongestedAfter(10*time.Minute, 100*time.Millisecond))
+	require.False(t, isCongestedAfter(time.Second, 8*time.Millisecond))
+}
+
+func TestPromptPingLeavesTheMarkOfASlowDisk(t *testing.T) {
+	f := newFixture(t, 0)
+	node := f.run.Nodes[12]
+	getSlowSlots := func() protocol.SlotSet { return f.run.Prepare(f.cluster, "key", rpc.LaneInteractive, PurposeRead).Slow }
+	for range slowDiskScore / lateReadScore {
+		require.Zero(t, getSlowSlots())
+		node.ObserveWindowLatency(time.Second)
+	}
+	node.setConditions(conditionSlowReads, true)
+	node.pings.lastEvent = getUptime() + time.Hour
+	(*pingReceiver)(node).Receive(0, wire.AppendPingReply(nil, wire.PingReply{IsVoter: true}), nil)
+	for range slowDiskScore + 1 {
+		require.EqualValues(t, 1<<12, getSlowSlots())
+		node.ObserveWindowLatency(time.Millisecond)
+	}
+	require.Zero(t, getSlowSlots())
+}
+
+func TestOnlySlowServersGetALatencySeries(t *testing.T) {
+	f := newFixture(t, 0)
+	for id := protocol.NodeID(2); id <= protocol.SlotCount; id++ {
+		f.cluster.GetNode(id).latencies[classFetch].observeLatency(time.Duration(10+id)*time.Millisecond, getUptime())
+	}
+	f.cluster.GetNode(1).latencies[classFetch].observeLatency(time.Second, getUptime())
+	require.Equal(t, []outlier{{f.cluster.GetMap().Nodes[0].Name, time.Second}}, f.cluster.findOutliers(classFetch))
+}
