@@ -71,6 +71,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 		s.copyBytes += getCopyBytes(&mutation.Fragment)
 	}
 	for index := range retired {
+		s.counters.retiredBytes.Add(max(retired[index].Size, int64(retired[index].Location.Length)))
 		s.copyBytes -= getCopyBytes(&retired[index])
 		if location := retired[index].Location; isBlobLocation(location) {
 			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)

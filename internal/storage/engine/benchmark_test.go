@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime/pprof" //TMP
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -38,7 +37,7 @@ var atlasKeyCount = flag.Int("atlas-keys", 3_000_000, "number of keys of Benchma
 type loadDriver struct {
 	target   *Store
 	keyCount int
-	// versions has the number of the latest version of each key.
+	// versions has the number of the latest version of each key, after fill. BulkLoad gives a key its index plus 1.
 	versions []uint32
 	view     ViewBuffer
 	data     []byte
@@ -61,7 +60,7 @@ type loadWrite struct {
 
 func newLoadDriver(target *Store, keyCount, fragmentBytes int) *loadDriver {
 	d := &loadDriver{
-		target: target, keyCount: keyCount, versions: make([]uint32, keyCount), latency: hdrhistogram.New(1, 60e6, 2),
+		target: target, keyCount: keyCount, latency: hdrhistogram.New(1, 60e6, 2),
 		data: generateBytes(protocol.VersionID{}, 0, int64(fragmentBytes)),
 	}
 	for slot := range d.holders {
@@ -104,7 +103,9 @@ func (d *loadDriver) startOverwrite(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, started: time.Now(), state: d.newState(d.clock)}
-	d.versions[keyIndex] = uint32(d.clock)
+	if d.versions != nil {
+		d.versions[keyIndex] = uint32(d.clock)
+	}
 	d.submit(keyIndex, newLand(d.clock, 0), &protocol.Upload{Data: d.data}, write)
 }
 
@@ -112,7 +113,11 @@ func (d *loadDriver) startTagUpdate(keyIndex int) {
 	d.clock++
 	d.inFlight.Add(1)
 	write := &loadWrite{driver: d, keyIndex: keyIndex, isLanded: true}
-	write.state.ID, write.state.Values[protocol.RegisterTags] = newStateID(uint64(d.versions[keyIndex])), "layer=terrain"
+	version := uint64(keyIndex + 1)
+	if d.versions != nil {
+		version = uint64(d.versions[keyIndex])
+	}
+	write.state.ID, write.state.Values[protocol.RegisterTags] = newStateID(version), "layer=terrain"
 	write.state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 	d.submit(keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: write.state}, nil, write)
 }
@@ -156,6 +161,7 @@ func (d *loadDriver) waitForInFlight(b *testing.B, limit int64) {
 }
 
 func (d *loadDriver) fill(b *testing.B) {
+	d.versions = make([]uint32, d.keyCount)
 	for index := range d.keyCount {
 		d.waitForInFlight(b, 4000)
 		d.startOverwrite(index * 7919 % d.keyCount)
@@ -204,11 +210,6 @@ func runPeakLoad(b *testing.B, shape loadShape) {
 			run(keyIndex)
 		}
 	}
-	if p := os.Getenv("PROF"); p != "" {
-		f, _ := os.Create(p)
-		pprof.StartCPUProfile(f)
-		defer pprof.StopCPUProfile()
-	} //TMP
 	startCPU, startWritten := getResourceUsage(b)
 	start, startStats, peakDiskBytes := time.Now(), target.GetStats(), int64(0)
 	for tick := 0; b.Loop(); tick++ {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,43 +14,11 @@ const (
 	// failedCommitDelay bounds the rate at which a failing disk consumes segments.
 	failedCommitDelay = 5 * time.Millisecond
 	backlogPollDelay  = time.Millisecond
-
-	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
-	// per second, so that only a server short of CPU adds much latency. Below minPacedRate there is
-	// none. readsPerChange fragment reads count as one change.
-	readsPerChange = 2
-	fullLoadRate   = 40_000
-	minPacedRate   = 5_000
-	rateWindow     = 100 * time.Millisecond
 )
-
-// commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records.
-type commitPacer struct {
-	// rate is an exponential moving average of the load, in changes per second.
-	rate      float64
-	lastStart time.Duration
-	lastCount int
-}
-
-func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
-	decay := math.Exp(-float64(start-p.lastStart) / float64(rateWindow))
-	// The reads are spread over the time since the last group, which may be long.
-	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
-	p.rate = p.rate*decay + load/rateWindow.Seconds()
-	p.lastStart, p.lastCount = start, changeCount
-}
-
-// getNextStart returns the earliest start of the next group. A single sequential writer never waits.
-func (p *commitPacer) getNextStart(maxInterval time.Duration) time.Duration {
-	if p.rate < minPacedRate || p.lastCount <= 1 {
-		return p.lastStart
-	}
-	return p.lastStart + time.Duration(float64(maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3))
-}
 
 // runCommitter is the only goroutine that appends to the log and calls deferred completions.
 func (s *Store) runCommitter() {
-	var pacer commitPacer
+	pacer := &s.pacer
 	var operations []*operation
 	for {
 		status := s.waitForOperations()
@@ -62,7 +29,7 @@ func (s *Store) runCommitter() {
 			return
 		}
 		if status.byteCount < eagerQueueBytes {
-			time.Sleep(max(pacer.getNextStart(s.options.MaxCommitInterval), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
+			time.Sleep(max(pacer.getNextStart(), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
 		operations = s.queue.take(operations)
 		start, urgentCount := s.getUptime(), 0
@@ -171,7 +138,9 @@ func (s *Store) writeGroup(operations []*operation) error {
 	}
 	s.counters.commitCount.Add(1)
 	s.counters.commitRecordCount.Add(int64(recordCount))
-	s.counters.commitNanos.Add(int64(s.getUptime() - start))
+	duration := s.getUptime() - start
+	s.counters.commitNanos.Add(int64(duration))
+	s.pacer.observeSync(duration, len(s.log.buffer))
 	return nil
 }
 

@@ -15,8 +15,10 @@ const (
 	minGarbageShare = 0.025
 	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
 	victimShareFactor = 0.88
-	// A busy store is also allowed its recent writes as garbage, up to its live bytes and this
-	// fraction of the free disk space. Otherwise uniform overwrites are copied twice (journal/cold-keys.md).
+	// A busy store is also allowed churnFactor times its recently retired bytes as garbage, up to its
+	// live bytes and a fraction of the free disk space. Otherwise uniform overwrites are copied twice
+	// (journal/cold-keys.md). A load of new keys gets no allowance, so it leaves no compaction behind.
+	churnFactor         = 2
 	freeSpaceDivisor    = 32
 	busyAllowanceFactor = 4
 	idleAllowanceBytes  = 1 << 20
@@ -82,7 +84,7 @@ func (s *Store) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool)
 			return 0, false
 		}
 	}
-	churnBytes := min(s.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
+	churnBytes := min(churnFactor*s.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
 	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+churnBytes
 	switch {
 	case spareBytes+pendingBytes < disk.headroomBytes:

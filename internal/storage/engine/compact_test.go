@@ -58,7 +58,7 @@ func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
 				waitUntil(t, "compaction", func() bool { return s.GetStats().CompactedBytes > 0 })
 				return
 			}
-			waitUntil(t, "maintenance", func() bool { return s.activity.getRecentBytes() > keyCount*fragmentBytes })
+			waitUntil(t, "maintenance", func() bool { return s.activity.getRecentBytes() > keyCount/2*fragmentBytes*9/10 })
 			victim, _ := s.chooseVictim(s.getUptime(), false)
 			require.Nil(t, victim)
 			require.Zero(t, s.GetStats().CompactedBytes)

@@ -11,15 +11,15 @@ import (
 const (
 	busyBytesPerSecond = 200 << 10
 	busyBytes          = 1 << 20
-	// recentWritesPeriod is the time constant of activityMeter.recentBytes.
-	recentWritesPeriod = time.Minute
+	// churnPeriod is the time constant of activityMeter.recentBytes.
+	churnPeriod = time.Minute
 )
 
 type activityMeter struct {
 	mutex                 sync.Mutex
 	windowStart, lastBusy time.Duration
 	bytesAtWindowStart    int64
-	// recentBytes is an exponentially decaying sum of the bytes written up to lastUpdate.
+	// recentBytes is an exponentially decaying sum of the fragment bytes retired up to lastUpdate.
 	recentBytes       float64
 	lastUpdate        time.Duration
 	bytesAtLastUpdate int64
@@ -31,12 +31,12 @@ func (m *activityMeter) getRecentBytes() int64 {
 	return int64(m.recentBytes)
 }
 
-// isIdle takes the bytes written since Open, and reports whether a whole window has not been busy.
-func (m *activityMeter) isIdle(now time.Duration, writtenBytes int64, window time.Duration) bool {
+// isIdle takes the bytes written and retired since Open, and reports whether a whole window has not been busy.
+func (m *activityMeter) isIdle(now time.Duration, writtenBytes, retiredBytes int64, window time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.recentBytes = m.recentBytes*math.Exp(-float64(now-m.lastUpdate)/float64(recentWritesPeriod)) + float64(writtenBytes-m.bytesAtLastUpdate)
-	m.lastUpdate, m.bytesAtLastUpdate = now, writtenBytes
+	m.recentBytes = m.recentBytes*math.Exp(-float64(now-m.lastUpdate)/float64(churnPeriod)) + float64(retiredBytes-m.bytesAtLastUpdate)
+	m.lastUpdate, m.bytesAtLastUpdate = now, retiredBytes
 	isBusy := writtenBytes-m.bytesAtWindowStart > min(busyBytes, int64(window.Seconds()*busyBytesPerSecond))
 	if isBusy {
 		m.lastBusy = now
@@ -79,7 +79,7 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	s.freeEmptySegments(now)
 
 	// Under load, free files and some garbage are kept, because both make writes cheaper.
-	isIdle := s.activity.isIdle(now, s.counters.commitBytes.Load(), s.options.CheckpointInterval)
+	isIdle := s.activity.isIdle(now, s.counters.commitBytes.Load(), s.counters.retiredBytes.Load(), s.options.CheckpointInterval)
 	if isIdle || s.disk.Load().isLow || s.isCheckpointFailing.Load() {
 		s.index.setBusy(false)
 		s.deleteFreeFiles(now)

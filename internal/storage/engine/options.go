@@ -66,8 +66,8 @@ type Options struct {
 	// CheckpointInterval is the time from a change to the start of its checkpoint, unless the store
 	// is busy. Default: 5 s.
 	CheckpointInterval time.Duration
-	// MaxCommitInterval is the longest time between group commits, reached under heavy load. An idle
-	// store syncs at once. Default: 12 ms.
+	// MaxCommitInterval is the longest time between group commits, reached under heavy load or on a
+	// slow disk. An idle store syncs at once. Default: 12 ms.
 	MaxCommitInterval time.Duration
 	// MinCommitInterval is the shortest time between group commits at any load. It bounds the sync
 	// rate of stores that share a disk, and adds up to that much latency, so the default is 0.

@@ -1,56 +1,33 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"flag"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime/debug"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/base/heap"
 	"ecstore/internal/protocol"
 )
 
-const (
-	// outageChangeCount is one minute of the peak overwrites and tag updates of one server among 600.
-	outageChangeCount = 45_000
-	scaleReadCount    = 100_000
-)
+// outageChangeCount is one minute of the peak overwrites and tag updates of one server among 600.
+const outageChangeCount = 45_000
 
-// readCountingFS counts the reads of files, and those that miss the page cache.
-type readCountingFS struct {
-	vfs.FS
-	readCount, diskReadCount atomic.Int64
-}
-
-type readCountingFile struct {
-	vfs.File
-	counters *readCountingFS
-}
-
-func (c *readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := c.FS.Open(name, options...)
-	return readCountingFile{file, c}, err
-}
-
-func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.counters.readCount.Add(1); readCached(&f.File, f.Fd(), buffer, offset) == len(buffer) {
-		return len(buffer), nil
-	}
-	f.counters.diskReadCount.Add(1)
-	return f.File.ReadAt(buffer, offset)
-}
+var largeStoreDirectory = flag.String("large-store", "", "directory in which BenchmarkLargeStore keeps its store for later runs")
 
 func evictFromPageCache(b *testing.B, directory string) {
 	require.NoError(b, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
@@ -70,26 +47,29 @@ func getPeakResidentMiB(b *testing.B) float64 {
 	return kibibytes / 1024
 }
 
-// BenchmarkLargeStore takes the number of keys from -benchtime, such as 47000000x, and needs 250
+// BenchmarkLargeStore takes the number of keys from -benchtime, such as 47000000x, and needs 350
 // bytes of disk for each. It changes random keys, crashes, restarts with an empty page cache, reads
-// the change feed as a catching-up peer would, and then reads random keys.
+// the change feed as a catching-up peer would, and then serves the load of one server among 600.
 func BenchmarkLargeStore(b *testing.B) {
 	if b.N < outageChangeCount {
 		return
 	}
 	var hasCrashed atomic.Bool
-	options := Options{Directory: b.TempDir(), PartitionCount: loadPartitionCount, InjectFault: func(FileOperation) error {
+	options := Options{Directory: cmp.Or(*largeStoreDirectory, b.TempDir()), PartitionCount: loadPartitionCount, InjectFault: func(FileOperation) error {
 		if hasCrashed.Load() {
 			return syscall.EIO
 		}
 		return nil
 	}}
 	d := newLoadDriver(nil, b.N, 16)
-	require.NoError(b, BulkLoad(options, BulkSource{Count: b.N, GetKey: d.getKey, GetObject: func(_ int, key string) BulkObject {
-		d.clock++
-		return BulkObject{Partition: getLoadPartition(key), State: d.newState(d.clock), Data: d.data}
-	}}))
-	debug.FreeOSMemory()
+	if _, err := os.Stat(filepath.Join(options.Directory, formatFileName)); err != nil {
+		require.NoError(b, BulkLoad(options, BulkSource{Count: b.N, GetKey: d.getKey, GetObject: func(_ int, key string) BulkObject {
+			d.clock++
+			return BulkObject{Partition: getLoadPartition(key), State: d.newState(d.clock), Data: d.data}
+		}}))
+	}
+	d.clock = uint64(time.Now().UnixNano())
+	heap.Configure(448 << 20)
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0), "reset the peak resident size")
 
 	s := openStore(b, options)
@@ -104,16 +84,14 @@ func BenchmarkLargeStore(b *testing.B) {
 	require.ErrorIs(b, s.Close(), syscall.EIO)
 	evictFromPageCache(b, options.Directory)
 
-	counting, start := &readCountingFS{FS: vfs.Default}, time.Now()
-	s = openStore(b, Options{Directory: options.Directory, FS: counting, PartitionCount: loadPartitionCount})
+	start := time.Now()
+	s = openStore(b, Options{Directory: options.Directory, PartitionCount: loadPartitionCount})
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	b.ReportMetric(float64(s.GetRecovery().ReplayedRecordCount), "replayed-records")
 	require.EqualValues(b, b.N, s.GetStats().KeyCount)
 	d.target = s
 	measureFeed(b, s, position)
-	for _, phase := range []string{"first", "later"} {
-		measureReads(b, d, counting, phase)
-	}
+	measureShare(b, d)
 	b.ReportMetric(getPeakResidentMiB(b), "peak-RSS-MiB")
 	b.ReportMetric(float64(s.counters.indexBytes.Load())/float64(b.N), "index-B/key")
 }
@@ -131,13 +109,49 @@ func measureFeed(b *testing.B, s *Store, position Position) {
 	b.ReportMetric((endCPU - startCPU).Seconds(), "feed-CPU-s")
 }
 
-func measureReads(b *testing.B, d *loadDriver, counting *readCountingFS, phase string) {
-	counting.readCount.Store(0)
-	counting.diskReadCount.Store(0)
-	for range scaleReadCount {
-		d.read(rand.IntN(d.keyCount), true)
+// measureShare offers the messages of one server among 600 at the peak, for uniformly random keys.
+func measureShare(b *testing.B, d *loadDriver) {
+	const seconds = 30
+	var reads sync.WaitGroup
+	var mutex sync.Mutex
+	s, latency := d.target, hdrhistogram.New(1, 600e6, 2)
+	startRead := func(keyIndex int, shouldFetch bool) {
+		started := time.Now()
+		reads.Go(func() {
+			reader := loadDriver{target: s, data: d.data}
+			if reader.read(keyIndex, shouldFetch); reader.failure.Load() != nil {
+				d.failure.Store(reader.failure.Load())
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			d.noteError(latency.RecordValue(time.Since(started).Microseconds()))
+		})
 	}
+	const fetchRate = 133
+	streams := []struct {
+		rate float64
+		run  func(keyIndex int)
+	}{
+		{280, d.startOverwrite}, {467, d.startTagUpdate},
+		{fetchRate, func(index int) { startRead(index, true) }}, {33, func(index int) { startRead(index, false) }},
+		{667, func(index int) { s.TryGetDigest(d.getKey(index)) }},
+	}
+	d.latency.Reset()
+	start, startStats := time.Now(), s.GetStats()
+	for tick := range seconds * 1000 {
+		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
+		for _, stream := range streams {
+			if rand.Float64() < stream.rate/1000 {
+				stream.run(rand.IntN(d.keyCount))
+			}
+		}
+	}
+	reads.Wait()
 	d.waitForInFlight(b, 0)
-	b.ReportMetric(float64(counting.readCount.Load())/scaleReadCount, fmt.Sprint(phase, "-preads/read"))
-	b.ReportMetric(float64(counting.diskReadCount.Load())/scaleReadCount, fmt.Sprint(phase, "-disk-reads/read"))
+	stats := s.GetStats()
+	b.ReportMetric(float64(stats.CacheMissCount-startStats.CacheMissCount)/seconds+fetchRate, "reads/s")
+	b.ReportMetric(float64(stats.CommitCount-startStats.CommitCount)/seconds, "syncs/s")
+	b.ReportMetric(float64(latency.ValueAtQuantile(50)), "read-p50-us")
+	b.ReportMetric(float64(latency.ValueAtQuantile(99)), "read-p99-us")
+	b.ReportMetric(float64(d.latency.ValueAtQuantile(99)), "land-p99-us")
 }

@@ -36,6 +36,7 @@ type Stats struct {
 }
 
 type counters struct {
+	retiredBytes                                                                 atomic.Int64
 	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount  atomic.Int64
 	compactedBytes, cacheMissCount, indexBytes, tableBytes, damagedFragmentCount atomic.Int64
 }

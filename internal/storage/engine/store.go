@@ -46,6 +46,7 @@ type Store struct {
 
 	// Owned by the committer.
 	log       logWriter
+	pacer     commitPacer
 	lazyTimer *time.Timer
 	flushers  []Flusher
 	// completedState is the copy that the current completion receives.
@@ -114,6 +115,7 @@ func newStore(options Options, root directory) *Store {
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
+		pacer:   commitPacer{maxInterval: options.MaxCommitInterval},
 		queue:   operationQueue{wakeup: newSignal()},
 
 		applied:    appliedPosition{isSealed: true},

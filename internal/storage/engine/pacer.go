@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
+	// per second, so that only a server short of CPU adds much latency. Below minPacedRate the load
+	// causes none. readsPerChange fragment reads count as one change.
+	readsPerChange = 2
+	fullLoadRate   = 40_000
+	minPacedRate   = 5_000
+	rateWindow     = 100 * time.Millisecond
+
+	// It is also slowSyncFactor times what a small group takes beyond fastSyncDuration, which leaves the
+	// operations of a slow, shared or saturated disk to reads.
+	fastSyncDuration = 1500 * time.Microsecond
+	slowSyncFactor   = 4
+	// syncSampleCount syncs make up the mean, so that a single stall changes little.
+	syncSampleCount = 32
+	// slowSyncWindow is long, because pacing itself makes the syncs fast again.
+	slowSyncWindow = 10 * time.Second
+)
+
+// commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records, and
+// at least two disk operations.
+type commitPacer struct {
+	maxInterval time.Duration
+	// rate is an exponential moving average of the load, in changes per second.
+	rate      float64
+	lastStart time.Duration
+	lastCount int
+	// meanSync is an exponential moving average. diskInterval follows it up at once, and down slowly.
+	meanSync, diskInterval time.Duration
+}
+
+func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
+	decay := math.Exp(-float64(start-p.lastStart) / float64(rateWindow))
+	// The reads are spread over the time since the last group, which may be long.
+	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
+	p.rate = p.rate*decay + load/rateWindow.Seconds()
+	p.diskInterval = time.Duration(float64(p.diskInterval) * math.Exp(-float64(start-p.lastStart)/float64(slowSyncWindow)))
+	p.lastStart, p.lastCount = start, changeCount
+}
+
+// observeSync takes the time of writing and syncing one group.
+func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
+	// A larger group is slow because of its size.
+	const maxSampleBytes = 64 << 10
+	if byteCount <= maxSampleBytes {
+		p.meanSync += (min(duration, p.maxInterval) - p.meanSync) / syncSampleCount
+		p.diskInterval = min(p.maxInterval, max(p.diskInterval, slowSyncFactor*(p.meanSync-fastSyncDuration)))
+	}
+}
+
+// getNextStart returns the earliest start of the next group. A single sequential writer never waits.
+func (p *commitPacer) getNextStart() time.Duration {
+	switch {
+	case p.lastCount <= 1:
+		return p.lastStart
+	case p.rate < minPacedRate:
+		return p.lastStart + p.diskInterval
+	}
+	return p.lastStart + max(p.diskInterval, time.Duration(float64(p.maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3)))
+}
