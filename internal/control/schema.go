@@ -63,7 +63,7 @@ var (
 
 // Settings are the cluster-wide values that an operator can change at run time.
 type Settings struct {
-	// RepairBytesPerSecond bounds the repair traffic of each server. 0 turns pacing off.
+	// RepairBytesPerSecond bounds the repair traffic of each server. With 0, repair uses all spare capacity.
 	RepairBytesPerSecond int64 `json:"repair_bytes_per_second"`
 	// ScrubGeneration increases when an operator requests a scrub of every server.
 	ScrubGeneration uint64 `json:"scrub_generation"`
@@ -74,7 +74,7 @@ type Settings struct {
 }
 
 // DefaultSettings are the settings of a new cluster.
-var DefaultSettings = Settings{RepairBytesPerSecond: 64 << 20, DeadServerTimeout: 15 * time.Minute}
+var DefaultSettings = Settings{DeadServerTimeout: 15 * time.Minute}
 
 type mapIdentity struct {
 	ClusterID string `json:"cluster_id"`

@@ -90,7 +90,7 @@ func (s *Service) GetStatus() admin.StorageStatus {
 		RebuiltFragments:   m.rebuiltFragmentCount.Load(),
 		RebuiltBytes:       m.rebuiltBytes.Load(),
 		FetchedBytes:       m.fetchedBytes.Load(),
-		BytesPerSecond:     int64(s.pacer.getRate()),
+		BytesPerSecond:     s.scheduler.GetRate(),
 		DamagedFragments:   s.store.GetStats().DamagedFragmentCount,
 		Failures:           m.failureCount.Load(),
 		ObjectsByFragments: make(map[int]int),
@@ -135,8 +135,8 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "catch_up_seconds", status.CatchUpSeconds, "Time from the start until the server voted in all partitions, or 0.")
 	emit(gauge, "abstaining_keys", float64(status.AbstainingKeys), "Keys on which the server has no vote.")
 	emit(gauge, "oldest_non_durable_seconds", status.OldestNonDurableSeconds, "Age of the oldest non-durable fragment.")
-	emit(gauge, "rate_bytes_per_second", float64(status.BytesPerSecond), "Rate limit under the present client load, or 0 without pacing.")
-	emit(gauge, "slowdown_ratio", s.getSlowdown(), "Factor by which repair yields to queueing client requests, from 1 to 16.")
+	emit(gauge, "rate_bytes_per_second", float64(status.BytesPerSecond), "The rate of `repair throttle`, or 0 without a limit.")
+	emit(gauge, "slowdown_ratio", s.scheduler.GetSlowdown(), "Factor by which repair yields to queueing client requests, from 1 to 16.")
 	emit(gauge, "scrub_progress_ratio", status.ScrubProgress, "Share of the live bytes that the running scrub has verified in this boot.")
 	emit(counter, "catch_up_entries_total", float64(status.CatchUpEntries), "Entries that catch-up compared.")
 	emit(counter, "examined_keys_total", float64(status.ExaminedKeys), "Keys that were surveyed or copied.")

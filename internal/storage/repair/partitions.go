@@ -171,7 +171,7 @@ func (s *Service) followControl(changes <-chan struct{}, isAdopted bool) {
 		} else if !s.waitFor(changes, s.Timing.GetRecoveryInterval()) {
 			return
 		}
-		s.pacer.setRate(s.Control.GetSettings().RepairBytesPerSecond)
+		s.scheduler.SetRate(s.Control.GetSettings().RepairBytesPerSecond)
 		signal(s.scrubDue)
 		isAdopted = s.adoptMap()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 )
 
 // typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
@@ -40,17 +40,48 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		sendReply(recovery.AnswerScan(w, request))
 		return
 	}
-	if !s.acceptedScans.TryAcquire(1) {
-		sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
+	// The timeout of a scan begins only after its sender's own part, so one that is late may still count.
+	s.servePeer(background.Task{Class: background.ClassPeerScan}, s.Timing.Deadline,
+		func(context.Context) { sendReply(recovery.AnswerScan(w, request)) },
+		func() {
+			sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
+		})
+}
+
+// servePeer does not block. It calls serve as task, with a context that ends after timeout, or else refuse.
+func (s *Service) servePeer(task background.Task, timeout time.Duration, serve func(context.Context), refuse func()) {
+	if !s.peerRequests.TryAcquire(1) {
+		refuse()
 		return
 	}
 	s.startTask(func() {
-		defer s.acceptedScans.Release(1)
-		if s.runningScans.Acquire(s.ctx, 1) == nil {
-			defer s.runningScans.Release(1)
-			sendReply(recovery.AnswerScan(w, request))
+		defer s.peerRequests.Release(1)
+		ctx, cancel := context.WithTimeout(s.ctx, timeout)
+		defer cancel()
+		grant, err := s.scheduler.Acquire(ctx, task)
+		if err != nil {
+			refuse()
+			return
 		}
+		defer grant.Release()
+		serve(ctx)
 	})
+}
+
+// refreshSlowdown starts a probe of always the same few peers, if the scheduler has seen no recent one.
+func (s *Service) refreshSlowdown() {
+	if !s.scheduler.ClaimProbe() {
+		return
+	}
+	for id, view := range s.listPartitions() {
+		var probes []recovery.ScanCall
+		for offset := range protocol.Slot(protocol.VoteQuorum) {
+			node := view.Assignment.Nodes[(view.Slot+1+offset)%protocol.SlotCount]
+			probes = append(probes, recovery.ScanCall{Node: node, Request: protocol.ScanRequest{Partition: id, Assignment: view.Assignment}})
+		}
+		s.startTask(func() { s.getWorker(id).Scan(probes, nil) })
+		return
+	}
 }
 
 // Scan implements recovery.Host.
@@ -97,19 +128,8 @@ func (w *worker) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 			return
 		}
 	}
-	// Peers that are down or paused say nothing about congestion.
 	if len(latencies) > 0 {
-		s.recordLatencies(&calls[0].Request, latencies)
-	}
-}
-
-// recordLatencies takes the median reply of one scan, which a lagging minority does not move.
-func (s *Service) recordLatencies(request *protocol.ScanRequest, latencies []time.Duration) {
-	slices.Sort(latencies)
-	median, now := latencies[(len(latencies)-1)/2], time.Now()
-	s.congestion.recordScan(median, now)
-	if request.IsProbe() {
-		s.queueing.recordProbe(median, now)
+		s.scheduler.RecordScan(calls[0].Request.IsProbe(), latencies)
 	}
 }
 

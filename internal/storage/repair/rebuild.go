@@ -3,43 +3,46 @@ package repair
 import (
 	"errors"
 	"fmt"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
 const (
 	// maxPieceLength gives the fragment of the largest object fewer than engine.MaxPieceCount pieces.
 	maxPieceLength = engine.MaxPieceBytes
+	// maxRebuildsPerStep bounds the unfinished fragments and their open streams.
+	maxRebuildsPerStep = 32
 	// maxFetchedStripes is the number of stripes that a rebuild has in flight.
 	maxFetchedStripes = 4
-	// requestCost is what each request is charged to the pacer beyond its bytes, because the cost of
+	// requestCost is what each request is charged to the rate limit beyond its bytes, because the cost of
 	// a small fragment is mostly its request.
 	requestCost = 2 << 10
 )
 
-// RebuildFragments implements recovery.Host. The semaphore is shared by all partitions, so the server
+// RebuildFragments implements recovery.Host. The scheduler is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
 func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	s := w.service
-	var pending sync.WaitGroup
+	var pending errgroup.Group
+	pending.SetLimit(maxRebuildsPerStep)
 	for i := range rebuilds {
 		r := &rebuilder{worker: w, Rebuild: &rebuilds[i], assignment: assignment}
-		if r.Err = s.rebuildSemaphore.acquire(s.ctx, r.getPriority()); r.Err == nil {
-			pending.Go(func() {
-				defer s.rebuildSemaphore.release()
-				if r.Err = r.run(); r.Err != nil {
-					s.metrics.failedRebuildCount.Add(1)
-					r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)
-				}
-			})
-		}
+		pending.Go(func() error {
+			if r.Err = r.run(); r.Err != nil {
+				s.metrics.failedRebuildCount.Add(1)
+				r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)
+			}
+			return nil
+		})
 	}
-	pending.Wait()
+	_ = pending.Wait()
 }
 
 // rebuilder executes one recovery.Rebuild, piece by piece. The store publishes the fragment only
@@ -72,16 +75,21 @@ func (r *rebuilder) run() error {
 	layout := erasure.NewLayout(r.State.Marker)
 	pieceLength := min(layout.GetFragmentSize(), maxPieceLength)
 	memory := pieceLength + protocol.SlotCount*min(pieceLength, maxFetchedStripes*erasure.MaxChunkLength)
-	if err := s.rebuildMemory.Acquire(s.ctx, memory); err != nil {
+	grant, err := s.scheduler.Acquire(s.ctx, background.Task{Class: background.ClassTransfer, Priority: r.getPriority(), MemoryBytes: int(memory)})
+	if err != nil {
 		return err
 	}
-	defer s.rebuildMemory.Release(memory)
+	defer grant.Release()
+	s.refreshSlowdown()
 	sources := r.openSources(&layout)
 	defer sources.close()
 	piece := protocol.Upload{Data: make([]byte, 0, pieceLength), More: true}
 	for stripe := range layout.Stripes() {
 		if len(piece.Data)+stripe.GetStoredLength() > maxPieceLength {
 			if err := r.landPiece(&piece); err != nil {
+				return err
+			}
+			if err := grant.Renew(s.ctx); err != nil {
 				return err
 			}
 			piece.Offset, piece.Data = stripe.FragmentOffset, piece.Data[:0]

@@ -6,14 +6,15 @@ import (
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
 const (
 	// scrubPeriod is the uptime from the start of a scrub to that of the next, unless one is requested.
 	scrubPeriod = 30 * 24 * time.Hour
-	// periodicScrubCost multiplies what such a scrub is charged, which leaves it a quarter of the rate.
-	periodicScrubCost = 4
+	// scrubTaskDuration is how long a scrub runs before it asks the scheduler again.
+	scrubTaskDuration = 5 * time.Millisecond
 	// scrubSaveInterval bounds the work that a restart repeats.
 	scrubSaveInterval = time.Minute
 	// scrubAgeSaveInterval is the interval at which an idle server stores scrubState.age.
@@ -112,10 +113,15 @@ func (s *Service) runScrubs() {
 
 // scrubStore continues a scrub. Marking a damaged fragment puts its key in the repair backlog.
 func (s *Service) scrubStore(state *scrubState) error {
-	cost, saved := 1, time.Now()
+	task, saved := background.Task{Class: background.ClassScrub}, time.Now()
 	if state.generation == state.completed {
-		cost = periodicScrubCost
+		task.Class = background.ClassPeriodicScrub
 	}
+	grant, err := s.scheduler.Acquire(s.ctx, task)
+	if err != nil {
+		return err
+	}
+	defer grant.Release()
 	s.metrics.scrubProgressBytes.Store(0)
 	s.metrics.isScrubbing.Store(true)
 	defer s.metrics.isScrubbing.Store(false)
@@ -131,7 +137,11 @@ func (s *Service) scrubStore(state *scrubState) error {
 			if s.Control.GetSettings().ScrubGeneration != state.generation {
 				return errScrubRequested
 			}
-			return s.pacer.wait(s.ctx, cost*(byteCount+requestCost))
+			if err := grant.ChargeBytes(s.ctx, byteCount+requestCost); err != nil || grant.GetDuration() < scrubTaskDuration {
+				return err
+			}
+			s.refreshSlowdown()
+			return grant.Renew(s.ctx)
 		},
 	})
 }

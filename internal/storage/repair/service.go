@@ -1,6 +1,6 @@
 // Package repair runs the background work of a storage server: catch-up, repair, collection,
-// membership changes and scrub. Package recovery makes every decision; this package supplies the
-// disk, the network, the clock and the pace. docs/recovery.md describes the behaviour.
+// membership changes and scrub. Package recovery makes every decision; package background sets the pace; this package
+// supplies the disk, the network and the clock. docs/recovery.md describes the behaviour.
 package repair
 
 import (
@@ -22,35 +22,23 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
-// Bounds on the concurrent work of one server, and with them on its memory.
 const (
-	maxCatchUpSteps    = 16
-	maxRepairSteps     = 8
-	maxRebuilds        = 64
-	maxRebuildBytes    = 32 << 20
-	maxRunningScans    = 16
-	maxAcceptedScans   = 2048
+	// maxPeerRequests bounds the requests of peers that run or wait for the scheduler.
+	maxPeerRequests    = 2048
 	maxPartitionWrites = 256
 )
 
-// A step lasts a few round trips however few keys its partition has, so a server with thousands of
-// slots runs a multiple of the steps and scans (journal/fault-runs.md).
-const (
-	slotsPerMultiple = 1024
-	maxMultiple      = 4
-)
-
-func computeMultiple(clusterMap *placement.Map, node protocol.NodeID) int {
-	slotCount := 0
+func countSlots(clusterMap *placement.Map, node protocol.NodeID) (slotCount int) {
 	for i := range clusterMap.Partitions {
 		if _, isHolder := clusterMap.Partitions[i].FindSlot(node); isHolder {
 			slotCount++
 		}
 	}
-	return min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
+	return slotCount
 }
 
 // Control is the part of control.Client that a Service uses.
@@ -79,9 +67,7 @@ type Service struct {
 	Config
 	store       *engine.Store
 	cluster     *coordinator.Cluster
-	pacer       *pacer
-	congestion  congestionControl
-	queueing    queueingMeter
+	scheduler   *background.Scheduler
 	diskBreaker circuitBreaker
 
 	ctx  context.Context
@@ -100,9 +86,7 @@ type Service struct {
 	historyMutex sync.Mutex
 	history      recovery.ChangeHistory
 
-	catchUpStepSemaphore, repairStepSemaphore, rebuildSemaphore *prioritySemaphore
-	rebuildMemory                                               *semaphore.Weighted
-	runningScans, acceptedScans                                 *semaphore.Weighted
+	peerRequests *semaphore.Weighted
 
 	// reportsDue and scrubDue wake the goroutines that report to the control plane and scrub.
 	reportsDue, scrubDue chan struct{}
@@ -116,25 +100,19 @@ type Service struct {
 // the server gets a message, and blocks only at the first start of a directory, which needs the
 // control plane.
 func Start(ctx context.Context, config Config) (*Service, error) {
-	multiple := computeMultiple(config.Control.GetMap(), config.Node)
 	s := &Service{
-		Config:               config,
-		store:                config.Server.GetStore(),
-		cluster:              coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
-		pacer:                newPacer(config.Control.GetSettings().RepairBytesPerSecond),
-		congestion:           congestionControl{timing: config.Timing},
-		workers:              make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
-		catchUpStepSemaphore: newPrioritySemaphore(multiple * maxCatchUpSteps),
-		repairStepSemaphore:  newPrioritySemaphore(multiple * maxRepairSteps),
-		rebuildSemaphore:     newPrioritySemaphore(maxRebuilds),
-		rebuildMemory:        semaphore.NewWeighted(maxRebuildBytes),
-		runningScans:         semaphore.NewWeighted(int64(multiple) * maxRunningScans),
-		acceptedScans:        semaphore.NewWeighted(maxAcceptedScans),
-		reportsDue:           make(chan struct{}, 1),
-		storeChanged:         make(chan struct{}, 1),
-		scrubDue:             make(chan struct{}, 1),
-		logLimiter:           rate.Sometimes{Interval: 5 * time.Second},
+		Config:       config,
+		store:        config.Server.GetStore(),
+		cluster:      coordinator.NewCluster(coordinator.Config{Client: config.Client, GetMap: config.Control.GetMap, Timing: config.Timing}),
+		scheduler:    background.NewScheduler(config.Timing, countSlots(config.Control.GetMap(), config.Node)),
+		workers:      make([]atomic.Pointer[worker], len(config.Control.GetMap().Partitions)),
+		peerRequests: semaphore.NewWeighted(maxPeerRequests),
+		reportsDue:   make(chan struct{}, 1),
+		storeChanged: make(chan struct{}, 1),
+		scrubDue:     make(chan struct{}, 1),
+		logLimiter:   rate.Sometimes{Interval: 5 * time.Second},
 	}
+	s.scheduler.SetRate(config.Control.GetSettings().RepairBytesPerSecond)
 	s.moves.Store(new(findMoves(config.Control.GetMap(), config.Node)))
 	if err := s.loadPartitions(ctx); err != nil {
 		return nil, err
@@ -212,7 +190,7 @@ func (s *Service) watchStore() {
 	previous, nextReclaim := s.recordHistory(), time.Now()
 	for idleDelay := time.Duration(0); s.waitFor(nil, interval) && s.waitFor(s.storeChanged, idleDelay); {
 		sequence := s.recordHistory()
-		s.pacer.recordLoad(s.Server.GetClientRequestCount(), s.getSlowdown(), time.Now())
+		s.scheduler.RecordLoad(s.Server.GetClientRequestCount())
 		due := s.store.ListPartitions(engine.FilterNeedsRepair)
 		isQuiet := sequence == previous
 		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {
@@ -223,19 +201,10 @@ func (s *Service) watchStore() {
 			nextReclaim = time.Now().Add(s.Timing.ReclaimAge / 16)
 		}
 		for _, id := range due {
-			w := s.getWorker(id)
-			w.start(w.getOffset(interval))
+			s.getWorker(id).start(s.scheduler.GetOffset(s.Node, id, interval))
 		}
 		s.scheduleCursors(&schedule, sequence, isQuiet)
 	}
-}
-
-// getSlowdown returns the factor by which repair yields to clients whose requests are queueing.
-func (s *Service) getSlowdown() float64 {
-	if !s.pacer.hasClients() {
-		return 1
-	}
-	return s.queueing.getSlowdown(time.Now())
 }
 
 // recordHistory samples the change feed, and returns its end.

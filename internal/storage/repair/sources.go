@@ -24,7 +24,7 @@ type rebuildSources struct {
 	sources    []protocol.FragmentSource
 	fetcher    *fetch.Fetcher
 	isStreamed bool
-	// requestCount counts the requests that the pacer has not been charged for.
+	// requestCount counts the requests that the rate limit has not been charged for.
 	requestCount atomic.Int64
 
 	layout *erasure.Layout
@@ -76,7 +76,7 @@ func (s *rebuildSources) fetchNextStripe() (*fetch.StripeFetch, error) {
 	fetchErr := s.current.Wait(s.service.ctx, s.current.Stripe.FragmentOffset != 0)
 	byteCount := s.fetcher.TakeFetchedBytes()
 	s.service.metrics.fetchedBytes.Add(int64(byteCount))
-	if err := s.service.pacer.wait(s.service.ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
+	if err := s.service.scheduler.ChargeBytes(s.service.ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
 		return nil, err
 	}
 	return s.current, fetchErr

@@ -3,20 +3,17 @@ package repair
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/storage/background"
 )
 
-// inventoryQueryCost is what one queried key is charged to the pacer: about its bytes from every slot.
+// inventoryQueryCost is what one queried key is charged to the rate limit: about its bytes from every slot.
 const inventoryQueryCost = protocol.SlotCount * 256
-
-// catchUpPrecedenceDeadlines is the uptime until which repair waits for catch-up.
-const catchUpPrecedenceDeadlines = 4
 
 // worker steps the recovery.Recovery of one partition, and is its recovery.Host. It has a goroutine
 // only while the Recovery is not idle.
@@ -34,7 +31,7 @@ type worker struct {
 	mutex     sync.Mutex
 	isRunning bool
 	progress  recovery.Progress
-	// cancelWaits ends the waits for the pacer and the semaphores around the present step.
+	// cancelWaits ends the waits for the scheduler around the present step.
 	cancelWaits context.CancelFunc
 }
 
@@ -65,18 +62,6 @@ func (w *worker) start(delay time.Duration) {
 	}
 }
 
-// getOffset returns the partition's point in a period over which a server with clients spreads the
-// work of all its partitions, and 0 without clients. Done at once, that work occupies every processor,
-// and the requests in progress wait for it (journal/restart-latency.md).
-func (w *worker) getOffset(period time.Duration) time.Duration {
-	if !w.service.pacer.hasClients() {
-		return 0
-	}
-	// Multiples of the golden ratio are evenly spaced, and the node shifts them apart between servers.
-	_, fraction := math.Modf(float64(w.id)*math.Phi + float64(w.service.Node)*math.Sqrt2)
-	return time.Duration(fraction * float64(period))
-}
-
 func (w *worker) run(delay time.Duration) {
 	for isIdle := false; !isIdle && w.service.waitFor(w.changed, delay); {
 		delay, isIdle = w.takePacedStep()
@@ -94,7 +79,7 @@ func (w *worker) takePacedStep() (delay time.Duration, isIdle bool) {
 		return 0, false
 	}
 	if isIdle = w.recordProgress(&progress); !isIdle {
-		_ = w.service.pacer.wait(ctx, progress.ExaminedKeys*inventoryQueryCost) // It fails only when ctx ends.
+		_ = w.service.scheduler.ChargeBytes(ctx, progress.ExaminedKeys*inventoryQueryCost) // It fails only when ctx ends.
 	}
 	return progress.Wait, isIdle
 }
@@ -108,7 +93,7 @@ func (w *worker) interruptWaits() {
 	}
 }
 
-// takeStep fails only when ctx ends. Catch-up has a semaphore of its own, so that paced rebuilds never
+// takeStep fails only when ctx ends. Catch-up has a class of its own, so that paced rebuilds never
 // delay a vote. A join needs none, because requests are waiting for it.
 func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 	step := func() recovery.Progress {
@@ -122,53 +107,29 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 	if view.AwaitsJoin() {
 		return step(), nil
 	}
-	steps, priority := s.repairStepSemaphore, w.getProgress().Backlog.LeastFragments
+	task := background.Task{Class: background.ClassRepair, Priority: w.getProgress().Backlog.LeastFragments}
 	if view != nil && view.IsHolder && !view.IsVoter() {
-		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, w.getOffset(s.Timing.Deadline)-elapsed) {
+		offset := s.scheduler.GetOffset(s.Node, w.id, s.Timing.Deadline)
+		if elapsed := w.Now().Uptime - s.Timing.GetDeadlineWait(); elapsed >= 0 && !s.waitFor(nil, offset-elapsed) {
 			return recovery.Progress{}, s.ctx.Err()
 		}
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
-		if steps, priority = s.catchUpStepSemaphore, 0; w.getProgress().Wait > 0 {
-			priority = 1
+		if task = (background.Task{Class: background.ClassCatchUp}); w.getProgress().Wait > 0 {
+			task.Priority = 1
 		}
 	} else if !view.IsVoter() {
-		priority = protocol.SlotCount // A copy or a drop adds no redundancy.
-	} else if !s.waitForCatchUpSteps() {
-		return recovery.Progress{}, s.ctx.Err()
+		task.Priority = background.LastPriority // A copy or a drop adds no redundancy.
 	}
-	return s.runStep(ctx, steps, priority, step)
-}
-
-// runStep calls step under the semaphore steps. A repair step keeps the semaphore for the slowdown
-// times its duration, so that each partition gets fewer and larger passes, which cost less per key.
-// Catch-up does not yield, because clients need its votes.
-func (s *Service) runStep(ctx context.Context, steps *prioritySemaphore, priority int, step func() recovery.Progress) (recovery.Progress, error) {
-	if err := steps.acquire(ctx, priority); err != nil {
+	grant, err := s.scheduler.Acquire(ctx, task)
+	if err != nil {
 		return recovery.Progress{}, err
 	}
-	var pause time.Duration
-	defer func() { steps.releaseAfter(pause) }()
-	if delay := s.congestion.getDelay(time.Now()); delay > 0 && !s.waitFor(nil, delay) {
-		return recovery.Progress{}, s.ctx.Err()
-	}
-	start := time.Now()
+	defer grant.Release()
 	progress := step()
-	if steps == s.repairStepSemaphore {
-		pause = min(time.Duration(float64(time.Since(start))*(s.getSlowdown()-1)), s.Timing.GetRecoveryInterval())
+	if progress.ExaminedKeys > 0 {
+		s.refreshSlowdown()
 	}
 	return progress, nil
-}
-
-// waitForCatchUpSteps holds repair back while the catch-up of a start runs as many steps as it may,
-// since both then compete for the processors and the disk. A long catch-up, as of an empty disk, loses
-// that precedence. It returns false if the service closes.
-func (s *Service) waitForCatchUpSteps() bool {
-	for s.Server.Now().Uptime < catchUpPrecedenceDeadlines*s.Timing.Deadline && s.catchUpStepSemaphore.isExhausted() {
-		if !s.waitFor(nil, s.Timing.GetRecoveryInterval()) {
-			return false
-		}
-	}
-	return true
 }
 
 // recordProgress publishes the outcome of a step, and reports whether the goroutine ends.

@@ -1,4 +1,4 @@
-package repair
+package background
 
 import (
 	"sync"
@@ -12,6 +12,8 @@ const (
 	maxSlowdown         = 16
 	// Each probe moves the estimate by 1/delaySmoothing of the difference.
 	delaySmoothing = 16
+	// probeInterval is the age of the estimate from which running work asks for a probe.
+	probeInterval = 25 * time.Millisecond
 	// estimateLifetime is how long an estimate outlasts its latest probe.
 	estimateLifetime = 5 * time.Second
 	// The base round trip grows by 1/baseDriftDivisor of the elapsed time, so that a longer route
@@ -25,7 +27,16 @@ const (
 type queueingMeter struct {
 	mutex                sync.Mutex
 	baseRoundTrip, delay time.Duration
-	sampled              time.Time
+	sampled, claimed     time.Time
+}
+
+func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isDue = min(now.Sub(m.sampled), now.Sub(m.claimed)) >= probeInterval; isDue {
+		m.claimed = now
+	}
+	return isDue
 }
 
 func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
