@@ -29,9 +29,9 @@ const (
 	refusalsPerAdmission = 2
 	minRefusalRate       = 5000
 	maxRefusalDelay      = time.Second
-	refusalBurst         = 512
+	refusalBurst         = 256
 
-	uploadBurst = 4 << 20
+	uploadQuantum = 4 << 20
 )
 
 // operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
@@ -49,6 +49,7 @@ type operationLimiter struct {
 	reportOverload          func(time.Duration)
 	refusalRate, uploadRate *rate.Limiter
 
+	uploadTurn    chan struct{}
 	refusedTenant atomic.Uint64
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
 	isAdjusting, hasRefused                                             atomic.Bool
@@ -58,7 +59,8 @@ type operationLimiter struct {
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
 	return &operationLimiter{
 		Semaphore: admission.NewSemaphore(operationConfig), getReplyLatency: getReplyLatency, reportOverload: reportOverload,
-		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst), uploadRate: rate.NewLimiter(rate.Inf, uploadBurst),
+		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst), uploadRate: rate.NewLimiter(rate.Inf, uploadQuantum),
+		uploadTurn: make(chan struct{}, 1),
 	}
 }
 
@@ -114,18 +116,33 @@ func (l *operationLimiter) countTileRead() {
 	}
 }
 
-// pacedBody reads the body of a bulk upload at the rate that the limiter permits.
+// pacedBody reads the body of a bulk upload at the rate that the limiter permits. It waits once per uploadQuantum,
+// because concurrent uploads that took turns at each read would all finish at the same moment.
 type pacedBody struct {
 	io.Reader
 	limiter *operationLimiter
+	// Of the unread bytes, permittedBytes have been waited for and pendingBytes have not.
+	permittedBytes, pendingBytes int64
 }
 
-func (b pacedBody) Read(data []byte) (int, error) {
-	count, err := b.Reader.Read(data[:min(len(data), uploadBurst)])
-	b.limiter.uploadedBytes.Add(int64(count))
-	b.limiter.startAdjustments()
-	time.Sleep(b.limiter.uploadRate.ReserveN(time.Now(), count).Delay())
+func (b *pacedBody) Read(data []byte) (int, error) {
+	if b.permittedBytes <= 0 {
+		quantum := min(b.pendingBytes, uploadQuantum)
+		b.permittedBytes, b.pendingBytes = b.permittedBytes+quantum, b.pendingBytes-quantum
+		b.limiter.waitForUpload(quantum)
+	}
+	count, err := b.Reader.Read(data)
+	b.permittedBytes -= int64(count)
 	return count, err
+}
+
+func (l *operationLimiter) waitForUpload(byteCount int64) {
+	l.startAdjustments()
+	// With one reservation at a time, a change of the rate takes effect at once.
+	l.uploadTurn <- struct{}{}
+	time.Sleep(l.uploadRate.ReserveN(time.Now(), int(byteCount)).Delay())
+	<-l.uploadTurn
+	l.uploadedBytes.Add(byteCount)
 }
 
 func (l *operationLimiter) startAdjustments() {
@@ -138,7 +155,7 @@ func (l *operationLimiter) startAdjustments() {
 func (l *operationLimiter) runAdjustments() {
 	const idleDuration = time.Second
 	defer l.isAdjusting.Store(false)
-	operations, uploads := capacityController{capacity: maxCapacity}, uploadController{float64(rate.Inf), l.getReplyLatency()}
+	operations, uploads := capacityController{capacity: maxCapacity}, uploadController{rate: float64(rate.Inf), baseLatency: l.getReplyLatency()}
 	for lastBusy := time.Now(); ; {
 		sample := l.measureLoad()
 		refusalRate := float64(minRefusalRate)

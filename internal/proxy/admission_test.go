@@ -41,6 +41,7 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	time.Sleep(delay + c.latency)
 	c.replyLatency.Store(int64(delay + c.latency))
 	c.answerCount.Add(1)
+	c.limiter.countTileRead()
 	return nil
 }
 
@@ -110,4 +111,21 @@ func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
 		require.NoError(t, putBody(p, "b/tile", bytes.NewReader(generateBody(100)), 100))
 		require.Zero(t, p.operations.GetUsed())
 	})
+}
+
+func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
+	for viewerCount, expectedRate := range map[int]float64{0: 1000 * uploadQuantum, 50: minUploadRate} {
+		c := &modelCluster{serviceTime: time.Millisecond}
+		runClosedLoop(t, c, viewerCount, func(t *testing.T) {
+			measureRate := func() (byteCount float64) {
+				for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+					c.limiter.waitForUpload(uploadQuantum)
+					byteCount += uploadQuantum
+				}
+				return byteCount / 2
+			}
+			measureRate()
+			assert.InEpsilon(t, expectedRate, measureRate(), 0.1)
+		})
+	}
 }

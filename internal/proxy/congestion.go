@@ -95,21 +95,23 @@ func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
 
 // uploadController lowers the rate of bulk uploads while they delay the reads of tiles.
 type uploadController struct {
-	rate        float64
-	baseLatency time.Duration
+	// rate is the limit, and recentRate what the uploads have used.
+	rate, recentRate float64
+	baseLatency      time.Duration
 }
 
 func (c *uploadController) adjustRate(sample *loadSample) float64 {
+	c.recentRate += (sample.uploadRate - c.recentRate) / 8
 	switch {
 	case !sample.isDelayed(&c.baseLatency, isolatedDelay) || sample.tileReadRate < minViewerRate:
-		if c.rate += c.rate / 8; c.rate > 4*max(sample.uploadRate, minUploadRate) {
+		if c.rate += c.rate / 16; c.rate > 4*max(c.recentRate, minUploadRate) {
 			c.rate = math.MaxFloat64
 		}
 	case c.rate > minUploadRate:
-		c.rate = max(min(c.rate, 2*sample.uploadRate)*3/4, minUploadRate)
+		c.rate = max(min(c.rate, 2*c.recentRate)*3/4, minUploadRate)
 	default:
 		// Something else causes this latency.
-		c.baseLatency += c.baseLatency / 32
+		c.baseLatency += (c.baseLatency + isolatedDelay) / 64
 	}
 	return c.rate
 }

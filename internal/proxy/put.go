@@ -44,11 +44,12 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 func (p *Proxy) writeVersion(
 	request *object.PutRequest, version protocol.VersionID, marker *protocol.Marker, choosePosition func() (*protocol.VersionPosition, error),
 ) (object.Info, error) {
-	budget := p.streamBudget
-	if transfer.IsInline(marker) {
-		budget = p.inlineBudget
-	} else if err := p.operations.waitForTurn(request.Key, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
-		return object.Info{}, err
+	budget, body := p.inlineBudget, request.Body
+	if !transfer.IsInline(marker) {
+		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, pendingBytes: marker.Size}
+		if err := p.operations.waitForTurn(request.Key, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
+			return object.Info{}, err
+		}
 	}
 	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
@@ -61,7 +62,7 @@ func (p *Proxy) writeVersion(
 			call.Recycle()
 		}
 	}()
-	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), request.Body)
+	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
 	options := protocol.WriteOptions{Version: version, Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)

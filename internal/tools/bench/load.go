@@ -53,7 +53,7 @@ func (r *runner) runClosedLoop(ctx context.Context, end time.Duration) (requestC
 	r.runSessions(r.config.ClientCount, func(task *eventloop.Task, session *client.Session) {
 		for r.log.Now() < end && ctx.Err() == nil {
 			sequence := r.sequenceBase + nextIndex.Add(1) - 1
-			if outcome := r.executeWithBackoff(task, session, r.drawRequest(sequence), sequence, 0); outcome == history.Unreachable {
+			if outcome := r.executeWithBackoff(task.Sleep, session, r.drawRequest(sequence), sequence, 0); outcome == history.Unreachable {
 				task.Sleep(firstRetryDelay) // a failed dial may not have let the other tasks run
 			}
 		}
@@ -99,17 +99,23 @@ type workerPool struct {
 	all []*worker
 	// idle is a stack, so that the busy workers' buffers stay in cache.
 	idle []*worker
+	// backoffCount workers wait for a retry, without a connection.
+	backoffCount, maxConnections int
 }
 
-func (l *openLoop) runThread(thread thread, threadIndex, maxWorkerCount int) {
-	pool := &workerPool{thread: thread}
+func (p *workerPool) hasFreeConnection() bool {
+	return len(p.all)-len(p.idle)-p.backoffCount < p.maxConnections
+}
+
+func (l *openLoop) runThread(thread thread, threadIndex, maxConnections int) {
+	pool := &workerPool{thread: thread, maxConnections: maxConnections}
 	var delay time.Duration
 	if threadIndex >= l.activeThreadCount {
 		delay = standbyDelay
 	}
 	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
 		sentCount := 0
-		for now := l.log.Now(); sentCount < maxBatchSize && len(pool.all)-len(pool.idle) < maxWorkerCount; sentCount++ {
+		for now := l.log.Now(); sentCount < maxBatchSize && pool.hasFreeConnection(); sentCount++ {
 			index, isDue := l.claimDueRequest(now - delay)
 			if !isDue {
 				break
@@ -151,8 +157,15 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 	pool.loop.StartTask(func(task *eventloop.Task) {
 		worker, session := &worker{task: task, index: index}, pool.client.NewSession(task)
 		pool.all = append(pool.all, worker)
+		waitForRetry := func(backoff time.Duration) {
+			pool.backoffCount++
+			for task.Sleep(backoff); !pool.hasFreeConnection(); {
+				task.Sleep(firstBackoff)
+			}
+			pool.backoffCount--
+		}
 		for !worker.stopped {
-			l.performRequest(task, session, worker.index)
+			l.performRequest(waitForRetry, session, worker.index)
 			if !worker.stopped {
 				pool.idle = append(pool.idle, worker)
 				task.Suspend()
@@ -161,20 +174,20 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 	})
 }
 
-func (l *openLoop) performRequest(task *eventloop.Task, session *client.Session, index uint64) {
+func (l *openLoop) performRequest(sleep func(time.Duration), session *client.Session, index uint64) {
 	sequence, scheduledTime := l.sequenceBase+index, l.getScheduledTime(index)
 	if request := l.drawRequest(sequence); l.log.Now()-scheduledTime > l.config.Timeout {
 		l.drop(request, scheduledTime)
 	} else {
-		l.executeWithBackoff(task, session, request, sequence, scheduledTime)
+		l.executeWithBackoff(sleep, session, request, sequence, scheduledTime)
 	}
 }
 
 // executeWithBackoff records each attempt as an operation of its own, and returns the outcome of the last.
-func (r *runner) executeWithBackoff(task *eventloop.Task, session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) history.Outcome {
+func (r *runner) executeWithBackoff(sleep func(time.Duration), session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) history.Outcome {
 	outcome, _ := r.execute(session, request, sequence, scheduledTime)
 	for retryIndex := 0; retryIndex < r.config.RetryCount && outcome.IsRefusal(); retryIndex++ {
-		task.Sleep(rand.N(firstBackoff << retryIndex))
+		sleep(rand.N(firstBackoff << retryIndex))
 		outcome, _ = r.execute(session, request, sequence+uint64(retryIndex)+1, 0)
 	}
 	return outcome
