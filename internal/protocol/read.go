@@ -341,6 +341,10 @@ func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentD
 			continue
 		}
 		c.received.Add(f.Index)
+		// A chunk of a whole copy proves nothing about a handoff fragment with the same index.
+		if len(fragments) >= DataFragmentCount && f.Index != source && !mutation.IsDisabled("a whole copy verifies no handoff fragment") {
+			continue
+		}
 		if (len(f.Data) > 0 || mutation.IsDisabled("an opened stream is not verified")) &&
 			(r.findListed(source, c.described.ID.Version.ID).Contains(f.Index) || mutation.IsDisabled("a read does not count a retired copy as intact")) {
 			c.checksummed.Add(f.Index)

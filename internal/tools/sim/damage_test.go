@@ -79,3 +79,22 @@ func TestUnfinishedVersionIsVerifiedStripeByStripe(t *testing.T) {
 		s.requireData(v2)
 	})
 }
+
+//mutation:requires a whole copy verifies no handoff fragment
+func TestWholeCopyDoesNotVerifyCorruptHandoffFragment(t *testing.T) {
+	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+		// Four slots are down, and the tenth reachable index of V2 is a corrupt handoff fragment.
+		others := span(0, 9) &^ copySlot
+		handoff := others.GetLowest()
+		unmarked := only((others &^ only(handoff)).GetLowest())
+		v2 := s.interrupt(requestPut, allSlots&^only(handoff), span(0, 9)&^unmarked)
+		s.addFragment(copySlot.GetLowest(), v2, handoff)
+		s.isScrubDisabled = true
+		s.getHolder(copySlot.GetLowest()).corruptFragments(s.key, func(f *protocol.Fragment) bool { return f.Index == handoff })
+		s.config.version1ServerCount = maxServerCount // First replies verify nothing, as beside many unfinished writes.
+		s.stop(span(10, 13))
+		s.wait(timing.Deadline)
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Equal(s.t, span(0, 9)&^unmarked, s.findMarkers(v2))
+	})
+}
