@@ -52,8 +52,11 @@ disabled, at e9922ce (`--seeds 1000`):
 | Repair verified only undamaged fragments of an unfinished write | With damage in different stripes, the key answered 503 until overwritten | 4 in 30,000 |
 | A holder that had got its slot back restarted its join at each map of the same epoch | It never inherited the slot again, and the partition lacked a quorum | At least 2 in 30,000 |
 | A step was idle while the report of a join was postponed | The slot stayed joining | At least 2 in 30,000 |
+| A new holder with only the tombstone of a failed DELETE counted as clean | The former holder left the map while the current version had 13 fragments | 1 in 1,000,000 |
+| A late link of a corrupt part replaced a fragment that a read error had marked | An intact fragment became a damaged one | One seed |
+| A chunk of a whole copy counted as a verified handoff fragment | A read committed a failed PUT with 9 intact fragments | 2 in 1,000,000 |
 
-Three of these come from one change of meaning: a fragment can now be stored without being held. The model that checked
+Four of these come from one change of meaning: a fragment can now be stored without being held. The model that checked
 the membership rules had no damage, so only their combination showed it.
 
 ## Mistakes in the simulator
@@ -63,4 +66,5 @@ the membership rules had no damage, so only their combination showed it.
 - A server that was destroyed for good could get an old disk back, whose fragments raised the tolerance.
 - A rebuild with more than 14 sources shared one operation between two drivers, and hung.
 - The write-back check wanted 10 whole fragments, where 10 chunks of each stripe suffice.
+- A fragment from an earlier attempt of an upload raised the tolerance, although its paused server had already decided to drop it.
 - Maps reached a server that was cut off from everybody, so no predecessor was ever truly isolated. A script showed that.
