@@ -22,9 +22,10 @@ func runScript(t *testing.T, nodeCount int, script func(*cluster)) {
 	c.requireCompleteObjects()
 }
 
+// putObjects writes objects that are too large for a whole copy, which could hide a lost fragment.
 func (c *cluster) putObjects(keys []string) {
 	for _, key := range keys {
-		require.Equal(c.t, http.StatusOK, c.clients[0].PutObject(key, 20_000).Status)
+		require.Equal(c.t, http.StatusOK, c.clients[0].PutObject(key, 140_000).Status)
 	}
 }
 
@@ -53,7 +54,7 @@ func TestServersThatTimedOutKeepTheLastFragments(t *testing.T) {
 func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 	runScript(t, 14, func(c *cluster) {
 		holders, keys := c.listHolders(0), c.generateKeys(40)
-		// The copy must not end before the other servers are down.
+		// The copy must not end before the control plane knows that the other servers are down.
 		c.putObjects(keys)
 		c.RunCommand("repair", "throttle", "1KiB")
 		c.RunCommand("dev", "add-node")
@@ -71,6 +72,7 @@ func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 		c.waitUntil("the move is planned", hasMove)
 		others := slices.Delete(slices.Clone(holders), int(move.Slot), int(move.Slot)+1)
 		c.Kill(others[:4]...)
+		time.Sleep(faultDuration)
 		c.RunCommand("repair", "throttle", "off")
 		c.waitUntil("the slot is copied", func() bool { return hasMove() && move.Copied })
 		c.putObjects(keys)
@@ -85,7 +87,12 @@ func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 		require.Positive(t, sharedCounts[others[4]], "the moved slot has no handoff fragment")
 		c.Kill(others[4:6]...)
 		c.replaceDisks("", others[4:6]...)
+		// The former holder must get its chance to drop before the others have rebuilt.
+		c.RunCommand("repair", "throttle", "1KiB")
 		c.Restart(others[:6]...)
+		c.waitUntilReplaced(holders[move.Slot])
+		time.Sleep(4 * faultDuration)
+		c.RunCommand("repair", "throttle", "off")
 	})
 }
 
