@@ -20,12 +20,12 @@ const (
 	indexDirectoryName   = "index"
 	segmentDirectoryName = "segments"
 	stateDirectoryName   = "states"
-	// damagedSuffix marks the directories that the latest rebuild has replaced.
-	damagedSuffix = ".damaged"
+	// The next two directories hold what the latest rebuild has replaced.
+	damagedIndexDirectoryName = "index.damaged"
+	damagedStateDirectoryName = "states.damaged"
+	// salvagedStateDirectoryName holds the replaced state log while a rebuild still needs it.
+	salvagedStateDirectoryName = "states.salvaged"
 )
-
-// rebuiltDirectoryNames hold what a rebuild derives again.
-var rebuiltDirectoryNames = []string{indexDirectoryName, stateDirectoryName}
 
 // directory is one directory of a store.
 type directory struct {
@@ -91,19 +91,28 @@ func (d directory) requestRebuild(cause error) error {
 	if _, isRequested, err := d.readFile(rebuildFileName); isRequested || err != nil {
 		return err
 	}
-	for _, name := range rebuiltDirectoryNames {
-		if err := d.fs.RemoveAll(d.getPath(name + damagedSuffix)); err != nil {
-			return err
-		}
+	if err := d.fs.RemoveAll(d.getPath(damagedIndexDirectoryName)); err != nil {
+		return err
 	}
 	return d.writeFile(rebuildFileName, cause.Error())
 }
 
-// moveDamagedDirectory renames a directory, unless an interrupted rebuild has done so.
-func (d directory) moveDamagedDirectory(name string) error {
-	_, err := d.fs.Stat(d.getPath(name + damagedSuffix))
+// finishRebuild renames the replaced state log first, so that no later rebuild takes its stale markers.
+func (d directory) finishRebuild() error {
+	if err := d.fs.RemoveAll(d.getPath(damagedStateDirectoryName)); err != nil {
+		return err
+	}
+	if err := errors.Join(d.moveDirectory(salvagedStateDirectoryName, damagedStateDirectoryName), syncDirectory(d.fs, d.path)); err != nil {
+		return err
+	}
+	return d.removeFile(rebuildFileName)
+}
+
+// moveDirectory does nothing if source is missing, or if an interrupted rebuild has created destination.
+func (d directory) moveDirectory(source, destination string) error {
+	_, err := d.fs.Stat(d.getPath(destination))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = d.fs.Rename(d.getPath(name), d.getPath(name+damagedSuffix))
+		err = d.fs.Rename(d.getPath(source), d.getPath(destination))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,16 +20,21 @@ const (
 	overflowSlotCount = 16
 	// minMappedBytes keeps small tables in the Go heap, because the kernel limits the number of mappings.
 	minMappedBytes = 64 << 10
+	// slotsPerSummary slots share one element of keyTable.summaries.
+	slotsPerSummary = 32
 )
 
 // keyTable holds an entry for every checkpointed key of one partition. It uses linear probing, with
 // the entries in fingerprint order, so that a miss ends as early as a hit and a resize is sequential.
 type keyTable struct {
-	// mutex guards the next three fields.
+	// mutex guards the next four fields.
 	mutex sync.RWMutex
 	// slots always ends with a vacant slot. Only the first homeCount can be the home of a fingerprint.
 	slots            []tableEntry
 	homeCount, count int
+	// summaries bounds the sequences and the flags of each run of slots from above, in the layout of
+	// tableEntry.packed, so that a scan skips most runs. A scan makes a bound exact, under the read lock.
+	summaries []atomic.Uint64
 	// address and prefetchHomeCount repeat the fields above for prefetchEntry, which tolerates any mixture.
 	address           atomic.Uintptr
 	prefetchHomeCount atomic.Int64
@@ -61,9 +67,23 @@ func (t *keyTable) setSlots(slots []tableEntry, homeCount int) {
 	if memory := getSlotBytes(t.slots); len(memory) >= minMappedBytes {
 		unmapAnonymous(memory)
 	}
-	t.slots, t.homeCount = slots, homeCount
+	t.slots, t.homeCount, t.summaries = slots, homeCount, make([]atomic.Uint64, (len(slots)+slotsPerSummary-1)/slotsPerSummary)
+	for index := range t.summaries {
+		t.summaries[index].Store(math.MaxUint64)
+	}
 	t.address.Store(uintptr(unsafe.Pointer(unsafe.SliceData(slots))))
 	t.prefetchHomeCount.Store(int64(homeCount))
+}
+
+func mergeSummaries(a, b uint64) uint64 {
+	const sequenceMask = 1<<sequenceBits - 1
+	return max(a&sequenceMask, b&sequenceMask) | (a|b)&^sequenceMask
+}
+
+func (t *keyTable) setSlot(index int, e *tableEntry) {
+	t.slots[index] = *e
+	summary := &t.summaries[index/slotsPerSummary]
+	summary.Store(mergeSummaries(summary.Load(), e.packed))
 }
 
 func (t *keyTable) resize() {
@@ -120,7 +140,11 @@ func (t *keyTable) insert(e *tableEntry) {
 		vacant++
 	}
 	copy(t.slots[index+1:], t.slots[index:vacant])
-	t.slots[index] = *e
+	t.setSlot(index, e)
+	// The first slot of each later run has received an entry of the previous run.
+	for first := vacant / slotsPerSummary * slotsPerSummary; first > index; first -= slotsPerSummary {
+		t.setSlot(first, &t.slots[first])
+	}
 	t.count++
 }
 
@@ -129,7 +153,7 @@ func (t *keyTable) putEntry(e *tableEntry, replaced Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if index := t.findSequence(e.fingerprint, replaced); index >= 0 {
-		t.slots[index] = *e
+		t.setSlot(index, e)
 	} else {
 		t.insert(e)
 	}
@@ -151,7 +175,7 @@ func (t *keyTable) removeEntry(fingerprint uint32, sequence Sequence) {
 		return
 	}
 	for ; t.slots[index+1].fingerprint != 0 && getHome(t.slots[index+1].fingerprint, t.homeCount) <= index; index++ {
-		t.slots[index] = t.slots[index+1]
+		t.setSlot(index, &t.slots[index+1])
 	}
 	t.slots[index] = tableEntry{}
 	if t.count--; (t.count+overflowSlotCount)*100 < t.homeCount*minLoadPercent {
@@ -189,12 +213,23 @@ func (t *keyTable) findOldest(filter Filter, start Sequence, limit int) (oldest 
 	// One unsigned comparison tests both bounds, so the branch is nearly always predicted.
 	flags, width := filterFlags[filter], Sequence(1<<sequenceBits)
 	t.mutex.RLock()
-	for index := range t.slots {
-		if e := &t.slots[index]; e.packed&flags == flags && e.getSequence()-start-1 < width {
+	for run := range t.summaries {
+		if bound := (tableEntry{packed: t.summaries[run].Load()}); bound.packed&flags != flags || bound.getSequence() <= start {
+			continue
+		}
+		exact := uint64(0)
+		for index := run * slotsPerSummary; index < min((run+1)*slotsPerSummary, len(t.slots)); index++ {
+			e := &t.slots[index]
+			if exact = mergeSummaries(exact, e.packed); e.packed&flags != flags || e.getSequence()-start-1 >= width {
+				continue
+			}
 			if oldest = append(oldest, *e); len(oldest) == 2*limit {
 				truncate()
 				width = oldest[limit-1].getSequence() - start
 			}
+		}
+		if t.summaries[run].Load() != exact {
+			t.summaries[run].Store(exact)
 		}
 	}
 	t.mutex.RUnlock()

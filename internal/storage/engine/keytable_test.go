@@ -26,18 +26,31 @@ func TestKeyTableMatchesMap(t *testing.T) {
 			table.removeEntry(fingerprint, sequence)
 			delete(expected, sequence)
 		} else {
-			table.putEntry(&tableEntry{fingerprint: fingerprint, packed: uint64(sequence)}, sequence)
+			table.putEntry(&tableEntry{fingerprint: fingerprint, packed: uint64(sequence) | getTestFlags(sequence)}, sequence)
 			expected[sequence] = fingerprint
 		}
 		require.Equal(t, len(expected), table.count)
 		require.Less(t, len(table.slots), 2*len(expected)+100)
+		if round%50 == 0 {
+			requireOldestEntries(t, table, expected, Filter(random.IntN(2)), Sequence(random.IntN(5000)))
+		}
 	}
+}
+
+func requireOldestEntries(t *testing.T, table *keyTable, entries map[Sequence]uint32, filter Filter, start Sequence) {
+	const limit = 50
 	var actual []Sequence
-	for _, e := range table.findOldest(FilterAll, 1000, 50) {
+	for _, e := range table.findOldest(filter, start, limit) {
 		actual = append(actual, e.getSequence())
 	}
-	later := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(sequence Sequence) bool { return sequence <= 1000 })
-	require.Equal(t, later[:50], actual)
+	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(entries)), func(sequence Sequence) bool {
+		return sequence <= start || getTestFlags(sequence)&filterFlags[filter] != filterFlags[filter]
+	})
+	require.True(t, slices.Equal(expected[:min(limit, len(expected))], actual), "filter=%d start=%d", filter, start)
+}
+
+func getTestFlags(sequence Sequence) uint64 {
+	return uint64(packFlag(sequence%71 == 0, 1)) * needsRepairFlag
 }
 
 func TestTableEntryLocatesRecordsAfterItsPositionWraps(t *testing.T) {

@@ -105,16 +105,15 @@ func isDiskFailure(err error) bool {
 }
 
 func (s *Store) prepareDirectories() error {
-	for _, name := range rebuiltDirectoryNames {
-		if s.isRebuilding {
-			if err := s.root.moveDamagedDirectory(name); err != nil {
-				return err
-			}
+	if s.isRebuilding {
+		err := errors.Join(s.root.moveDirectory(indexDirectoryName, damagedIndexDirectoryName), s.root.moveDirectory(stateDirectoryName, salvagedStateDirectoryName))
+		if err != nil {
+			return err
 		}
-		if s.recovery.IsNew || s.isRebuilding {
-			if err := s.fs.RemoveAll(s.root.getPath(name)); err != nil {
-				return err
-			}
+	}
+	if s.recovery.IsNew || s.isRebuilding {
+		if err := errors.Join(s.fs.RemoveAll(s.index.directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
+			return err
 		}
 	}
 	for _, path := range []string{s.index.directory, s.states.log.path, s.segments.directory} {
@@ -260,7 +259,7 @@ func (s *Store) finishRecovery() error {
 		if err := s.root.writeFormat(s.GetFormat()); err != nil {
 			return err
 		}
-		if err := s.root.removeFile(rebuildFileName); err != nil {
+		if err := s.root.finishRebuild(); err != nil {
 			return err
 		}
 		s.isRebuilding = false

@@ -15,7 +15,7 @@ import (
 // takes no fragment from there, because the scan of the segments finds where those are now.
 func (s *Store) salvageMarkers() error {
 	var replaced stateLog
-	replaced.initialize(directory{s.fs, s.states.log.path + damagedSuffix}, 0)
+	replaced.initialize(directory{s.fs, s.root.getPath(salvagedStateDirectoryName)}, 0)
 	defer replaced.close()
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)

@@ -116,6 +116,9 @@ func (x *stateIndex) load(committed stateLogRange, expectedKeyCount int64) error
 	if err := x.log.open(committed.end); err != nil {
 		return err
 	}
+	if err := x.log.checkCoverage(committed); err != nil {
+		return err
+	}
 	if x.readSnapshot() != nil {
 		x.clearTables()
 	}

@@ -107,6 +107,25 @@ func (l *stateLog) open(end int64) error {
 	return nil
 }
 
+// checkCoverage finds a missing or truncated file, which a replay from a snapshot would not read.
+func (l *stateLog) checkCoverage(committed stateLogRange) error {
+	required := committed.end
+	for _, f := range slices.Backward(l.getFiles()) {
+		info, err := f.file.Stat()
+		if err != nil {
+			return err
+		}
+		if f.start+info.Size() < required {
+			break
+		}
+		required = f.start
+	}
+	if required > committed.start {
+		return fmt.Errorf("%w: the file of the state log before position=%d is missing or truncated", ErrCorrupt, required)
+	}
+	return nil
+}
+
 // addFile replaces the file of a failed write at the same position.
 func (l *stateLog) addFile(start int64, file vfs.File) {
 	disableAccessTimes(file)
@@ -179,7 +198,10 @@ func (l *stateLog) readRecord(r *stateRecord, e *tableEntry, memory *[]byte, may
 	f := files[findFile(files, position)]
 	*memory = slices.Grow((*memory)[:0], e.getReadBytes())
 	data, count := (*memory)[:e.getReadBytes()], 0
-	f.mutex.RLock()
+	// Only close takes the lock for writing.
+	if !f.mutex.TryRLock() {
+		return errStateMoved
+	}
 	switch {
 	case f.file == nil:
 		err = errStateMoved

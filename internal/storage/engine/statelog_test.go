@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -136,11 +137,48 @@ func TestRebuildRecoversMarkersFromTheStateLog(t *testing.T) {
 	compactAllSegments(t, options, func() {})
 	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
 
-	s = openStore(t, newTestOptions(fileSystem))
+	s = openStore(t, options)
 	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
 	requireStoredKeys(t, s)
 	require.EqualValues(t, storedKeyCount, s.GetStats().KeyCount)
+
+	// A forced rebuild must not take the state log that the first one has replaced.
+	writeVersion(t, s, "later", 1, 100)
+	require.NoError(t, s.Close())
+	compactAllSegments(t, options, func() {})
+	require.NoError(t, s.root.writeFile(rebuildFileName, ""))
+	s = openStore(t, newTestOptions(fileSystem))
+	requireStoredKeys(t, s)
+	require.Equal(t, newCommit(1).State, getState(t, s, "later").State)
 	requireNoLeak(t, s)
+}
+
+func TestRebuildSurvivesACrashAtEveryFileOperation(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeSmallAndLarge(t, s)
+	require.NoError(t, s.Close())
+	compactAllSegments(t, newManualOptions(fileSystem), func() {})
+	require.NoError(t, s.root.writeFile(rebuildFileName, ""))
+	recorder := &crashRecorder{random: rand.New(rand.NewPCG(2, 2))}
+	require.NoError(t, openStore(t, newManualOptions(recorder.wrap(fileSystem))).Close())
+	for _, image := range recorder.acknowledge() {
+		s := openStore(t, newManualOptions(image.fileSystem))
+		requireSmallAndLarge(t, s)
+		require.Equal(t, newCommit(2).State, getState(t, s, "large").State, "operation=%+v", image.operation)
+		require.NoError(t, s.Close())
+	}
+}
+
+func TestMissingStateFileIsFoundDespiteASnapshot(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeKeysAndSnapshot(t, s)
+	require.NoError(t, errors.Join(s.Close(), fileSystem.Remove(s.states.log.getFilePath(0))))
+	s = openStore(t, newManualOptions(fileSystem))
+	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
+	requireVersion(t, s, formatStoredKey(1), 1, storedFragmentBytes)
 }
 
 func TestDamagedStateLogLosesNoFragment(t *testing.T) {
