@@ -70,7 +70,7 @@ func (s *Server) SubmitInEpoch(partition protocol.PartitionID, epoch protocol.Ep
 // Complete implements store.Completion.
 func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flusher {
 	s, admitted := c.server, c.admitted
-	e := s.newExchange(c.call)
+	e := s.newExchange(c.call, getScheduling(c.call, nil))
 	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch, NeedsWallClock: c.needsWallClock}
 	e.request.Fragment.Version, e.request.State.ID.Metadata[protocol.RegisterHeaders] = c.landed, c.headerTimestamp
 	e.request.Key = c.key

@@ -69,6 +69,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 // openFragment is a fragment of a stream.
 type openFragment struct {
 	*engine.FragmentReader
+	key string
 	// layout is nil if the server lacks the marker of the fragment's version.
 	layout *erasure.Layout
 }
@@ -78,7 +79,7 @@ func (s *Server) openFragment(key string, fragment *protocol.Fragment) (*openFra
 	if err != nil {
 		return nil, err
 	}
-	open := new(openFragment)
+	open := &openFragment{key: key}
 	if state.State.IsLive() && state.State.ID.Version.ID == fragment.Version {
 		open.layout = new(erasure.NewLayout(state.State.Marker))
 	}

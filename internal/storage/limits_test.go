@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,30 +10,6 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 )
-
-type taskFunc func()
-
-func (f taskFunc) run() { f() }
-
-func TestWorkerPoolIsBounded(t *testing.T) {
-	const workerCount, queueCapacity = 2, 3
-	pool := newWorkerPool(workerCount, queueCapacity)
-	started, release := make(chan struct{}, workerCount+queueCapacity), make(chan struct{})
-	var completedCount atomic.Int64
-	blocked := taskFunc(func() { started <- struct{}{}; <-release; completedCount.Add(1) })
-	for range workerCount {
-		require.True(t, pool.trySubmit(blocked))
-		<-started
-	}
-	for range queueCapacity {
-		require.True(t, pool.trySubmit(blocked))
-	}
-	require.False(t, pool.trySubmit(blocked))
-	close(release)
-	pool.close()
-	require.EqualValues(t, workerCount+queueCapacity, completedCount.Load())
-	require.False(t, pool.trySubmit(blocked))
-}
 
 func TestStreamsAreBoundedAndExpire(t *testing.T) {
 	disk, err := engine.Open(engine.Options{Directory: "store", FS: vfs.NewMem()})

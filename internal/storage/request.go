@@ -13,9 +13,10 @@ import (
 // exchange is one protocol.Request in progress. One goroutine owns it at a time: the connection's
 // reader, the store's committer or a worker. finish returns it to the pool.
 type exchange struct {
-	server  *Server
-	call    rpc.Call
-	request protocol.Request
+	server     *Server
+	call       rpc.Call
+	request    protocol.Request
+	scheduling wire.Scheduling
 	// view is the partition view that was loaded before the key's state.
 	view *protocol.Partition
 
@@ -36,18 +37,18 @@ type exchange struct {
 
 var exchanges sync.Pool
 
-func (s *Server) newExchange(call rpc.Call) *exchange {
+func (s *Server) newExchange(call rpc.Call, scheduling wire.Scheduling) *exchange {
 	e, isReused := exchanges.Get().(*exchange)
 	if !isReused {
 		e = new(exchange)
 		e.visitState = e.reportState
 	}
-	e.server, e.call, e.hasReport, e.batch = s, call, false, nil
+	e.server, e.call, e.scheduling, e.hasReport, e.batch = s, call, scheduling, false, nil
 	return e
 }
 
 func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) error {
-	e := s.newExchange(call)
+	e := s.newExchange(call, getScheduling(call, payload))
 	if err := wire.DecodeRequest(payload, &e.request); err != nil {
 		return err
 	}
@@ -91,10 +92,10 @@ func (s *Server) Prefetch(payloads [][]byte) {
 }
 
 // run implements task.
-func (e *exchange) run() {
-	e.batch = nil
-	e.advance(true)
-}
+func (e *exchange) run() { e.advance(true) }
+
+// shed implements task.
+func (e *exchange) shed() { e.refuse(protocol.StatusOverloaded) }
 
 // advance completes the reply and sends it. Without mayBlock, it hands e to a worker at the first
 // step that needs the disk.
@@ -105,9 +106,9 @@ func (e *exchange) advance(mayBlock bool) {
 	}
 	switch {
 	case !isDone:
-		if !e.server.workers[e.call.Lane()].trySubmit(e) {
-			e.refuse(protocol.StatusOverloaded)
-		}
+		request := buildAdmissionRequest(e.scheduling, e.request.Key)
+		request.HasStarted, e.batch = e.request.Kind != protocol.RequestRead, nil
+		e.server.workers.submitTask(e, request)
 	case status != protocol.StatusOK:
 		e.refuse(status)
 	default:

@@ -2,7 +2,7 @@
 // from package protocol, and package repair decides the content of the partition views.
 //
 // A message is handled on its connection's reader goroutine as far as that needs no I/O. Changes
-// continue in the store's group commit, and reads of the disk in bounded worker pools.
+// continue in the store's group commit, and reads of the disk in the worker pool.
 package storage
 
 import (
@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -52,14 +51,12 @@ type Server struct {
 	admission        sync.RWMutex
 	committedReplies replyBatch
 
-	// workers is indexed by rpc.Lane.
-	workers     [laneCount]*workerPool
-	scanWorkers *workerPool
-	streams     *streamTable
-	handlers    [256]atomic.Pointer[rpc.Handler]
-	copies      copyKeeper
-	metrics     metrics
-	logLimiter  rate.Sometimes
+	workers    *workerPool
+	streams    *streamTable
+	handlers   [256]atomic.Pointer[rpc.Handler]
+	copies     copyKeeper
+	metrics    metrics
+	logLimiter rate.Sometimes
 }
 
 const laneCount = rpc.LaneRepair + 1
@@ -82,11 +79,7 @@ func Open(config Config) (*Server, error) {
 		return nil, errors.Join(fmt.Errorf("directory %s: %w", config.Store.Directory, err), s.store.Close())
 	}
 	s.partitions.initialize(config.PartitionCount)
-	s.workers[rpc.LaneInteractive] = newWorkerPool(64, 4096)
-	s.workers[rpc.LaneBulk] = newWorkerPool(16, 1024)
-	s.workers[rpc.LaneRepair] = newWorkerPool(4, 1024)
-	// A scan is bound by CPU, so scans get at most half the processors.
-	s.scanWorkers = newWorkerPool(max(runtime.GOMAXPROCS(0)/2, 1), 256)
+	s.workers = newWorkerPool(maxWorkerCount, getWorkerLimits(), queuePolicy)
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.metrics.initialize(config.Store.Directory)
 	s.startCopyKeeper()
@@ -107,9 +100,7 @@ func getInjectedError(faults *fault.Injector, operation engine.FileOperation) er
 func (s *Server) Close() error {
 	s.copies.stop()
 	s.joins.releases.Wait()
-	for _, pool := range append(s.workers[:], s.scanWorkers) {
-		pool.close()
-	}
+	s.workers.close()
 	s.streams.closeAll()
 	return s.store.Close()
 }

@@ -30,8 +30,11 @@ func (s *Server) handleStreamWindow(call rpc.Call, payload []byte) error {
 		w.finish(protocol.StatusExpired)
 	case window.Length == 0:
 		w.finish(protocol.StatusOK)
-	case !s.workers[max(call.Lane(), rpc.LaneBulk)].trySubmit(w):
-		w.finish(protocol.StatusOverloaded)
+	default:
+		// A shed window would only be sent again. Its sender bounds the windows in flight, and sheds whole ranges.
+		request := buildAdmissionRequest(getScheduling(call, payload), w.reader.key)
+		request.HasStarted = true
+		s.workers.submitTask(w, request)
 	}
 	return nil
 }
@@ -46,6 +49,9 @@ func (s *Server) handleStreamClose(payload []byte) error {
 
 // run implements task.
 func (w *windowRead) run() { w.finish(protocol.StatusOK) }
+
+// shed implements task.
+func (w *windowRead) shed() { w.finish(protocol.StatusOverloaded) }
 
 func (w *windowRead) finish(status protocol.Status) {
 	w.status = status
