@@ -46,15 +46,32 @@ type StripeFetch struct {
 
 // StartStripe begins to fetch the chunks with the indexes in needed. Release must follow.
 func (f *Fetcher) StartStripe(stripe erasure.Stripe, needed protocol.SlotSet) *StripeFetch {
-	s := &StripeFetch{Buffer: NewBuffer(stripe), fetcher: f, needed: needed, started: time.Now()}
+	s := f.NewStripe(stripe, needed)
+	s.Start()
+	return s
+}
+
+// NewStripe is StartStripe without Start.
+func (f *Fetcher) NewStripe(stripe erasure.Stripe, needed protocol.SlotSet) *StripeFetch {
+	return &StripeFetch{Buffer: NewBuffer(stripe), fetcher: f, needed: needed}
+}
+
+// AddChunk precedes Start. It copies a chunk that was verified earlier.
+func (s *StripeFetch) AddChunk(index protocol.Slot, chunk []byte) {
+	copy(s.GetChunk(index), chunk)
+	s.verified.Add(index)
+}
+
+// Start asks for the missing chunks.
+func (s *StripeFetch) Start() {
+	f := s.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if stripe.FragmentOffset == 0 {
+	if s.started = time.Now(); s.Stripe.FragmentOffset == 0 {
 		f.first = s
 	}
 	s.requestChunks()
 	s.firstSlots = s.pendingSlots
-	return s
 }
 
 func (s *StripeFetch) isSufficient(indexes protocol.SlotSet) bool {

@@ -59,6 +59,9 @@ type GetRequest struct {
 	// returns false for its Info. It may be called several times, on any goroutine, and must
 	// depend only on its argument.
 	NeedsBody func(Info) bool
+	// SelectRange, if not nil, returns the only bytes of a version that the caller will write. It is called
+	// at most once, before Get returns, and must not depend on Info.Headers or Info.Tags.
+	SelectRange func(Info) (offset, length int64)
 }
 
 // Body streams the bytes of a large object.

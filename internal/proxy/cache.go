@@ -16,8 +16,8 @@ const entryOverhead = 640
 // minHeadroom is about two seconds of garbage at the peak load.
 const minHeadroom = 64 << 20
 
-// cache keeps committed states and the verified bytes of small objects. It never answers a read:
-// a quorum chooses the version every time, and the cache only saves fetching its fragments.
+// cache keeps committed states and the verified bytes of small objects and of chunks. It never answers
+// a read: a quorum chooses the version every time, and the cache only saves fetching its fragments.
 type cache struct {
 	// entries is nil if the cache is off.
 	entries  *otter.Cache[string, *cacheEntry]
@@ -26,7 +26,7 @@ type cache struct {
 	started  time.Time
 }
 
-// cacheEntry is one version of a key. Only its metadata changes in place.
+// cacheEntry is one version of a key, or without a state one chunk. Only its metadata changes in place.
 type cacheEntry struct {
 	state atomic.Pointer[protocol.State]
 	// bytes is recycled, not collected: on a hot cache it would be most of the process's garbage.
@@ -58,8 +58,11 @@ func (c *cache) adjustLimit(headroom int64) int64 {
 }
 
 func weighEntry(key string, entry *cacheEntry) uint32 {
-	state := entry.state.Load()
-	return uint32(entryOverhead + len(key) + cap(entry.bytes.GetBytes()) + len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state))
+	weight := entryOverhead + len(key) + cap(entry.bytes.GetBytes())
+	if state := entry.state.Load(); state != nil {
+		weight += len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state)
+	}
+	return uint32(weight)
 }
 
 func getMetadataSize(state *protocol.State) int {

@@ -20,8 +20,9 @@ type readCall struct {
 	run   coordinator.Run
 	read  budgetedRead
 	entry *cacheEntry
-	// cachedBytes, if not nil, is a reference to the bytes of cachedVersion.
+	// cachedBytes or, for a large object, cachedRange may refer to the bytes of cachedVersion.
 	cachedBytes   *buffer.Shared
+	cachedRange   *transfer.CachedRange
 	cachedVersion protocol.Version
 	needsBody     func(object.Info) bool
 }
@@ -52,7 +53,7 @@ func (c *readCall) NeedsBytes(state protocol.State) bool {
 }
 
 func (c *readCall) hasCachedBytes(state *protocol.State) bool {
-	return c.cachedBytes != nil && c.cachedVersion == state.ID.Version
+	return (c.cachedBytes != nil || c.cachedRange != nil) && c.cachedVersion == state.ID.Version
 }
 
 func (c *readCall) isBodyRequired(state *protocol.State) bool {
@@ -97,8 +98,8 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), p.copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
-		call.cachedBytes = call.entry.retainBytes()
-		options.Sink, options.KnownBytes = call, call.cachedBytes != nil
+		call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
+		options.Sink, options.KnownBytes = call, call.hasCachedBytes(&options.Known)
 	}
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
@@ -131,7 +132,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 			err = p.attachBody(request.Key, call, result)
 		}
 	}
-	if result.Body == nil && call.HasStreams() {
+	if _, isDownload := result.Body.(*transfer.Download); !isDownload && call.HasStreams() {
 		call.CloseStreams(call.getStreams())
 	}
 	return state.Marker, classifyError(err)
@@ -157,7 +158,8 @@ func (p *Proxy) waitForMemory(call *readCall, key string) error {
 func (c *readCall) release() {
 	c.Reset(nil)
 	c.cachedBytes.Release()
-	c.entry, c.cachedBytes, c.needsBody = nil, nil, nil
+	c.cachedRange.Close()
+	c.entry, c.cachedBytes, c.cachedRange, c.needsBody = nil, nil, nil, nil
 	c.run.Release()
 }
 
@@ -186,7 +188,9 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 	state := call.read.Result()
 	if call.hasCachedBytes(state) {
 		p.metrics.cacheHits.Inc()
-		result.Bytes, call.cachedBytes = call.cachedBytes, nil
+		if result.Bytes, call.cachedBytes = call.cachedBytes, nil; call.cachedRange != nil {
+			result.Body, call.cachedRange = call.cachedRange, nil
+		}
 		return nil
 	}
 	if !transfer.IsInline(state.Marker) {
@@ -194,7 +198,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 			p.cache.insert(key, state, nil)
 		}
 		download := call.OpenDownload(p.cluster, p.streamBudget.GetAccount(key, admission.PriorityInteractive), call.getStreams(), state)
-		result.Body, download.Fetcher.OnCorruptChunk = download, p.metrics.corruptFragments.Inc
+		result.Body, download.Cache, download.Fetcher.OnCorruptChunk = download, p.stripes, p.metrics.corruptFragments.Inc
 		return nil
 	}
 	data, err := call.DecodeObject(state)

@@ -51,6 +51,7 @@ type Proxy struct {
 	now     func() time.Time
 	logger  *slog.Logger
 	cache   *cache
+	stripes *transfer.StripeCache
 	metrics *metrics
 	lister  *listing.Lister
 
@@ -72,6 +73,9 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
+	if config.CacheBytes > 0 {
+		p.stripes = transfer.NewStripeCache(p.cache)
+	}
 	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory)
 	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
 	registerLimiterMetrics(config.Registerer, p.operations)

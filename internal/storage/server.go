@@ -51,12 +51,12 @@ type Server struct {
 	admission        sync.RWMutex
 	committedReplies replyBatch
 
-	workers    *workerPool
-	streams    *streamTable
-	handlers   [256]atomic.Pointer[rpc.Handler]
-	copies     copyKeeper
-	metrics    metrics
-	logLimiter rate.Sometimes
+	workers, scanWorkers *workerPool
+	streams              *streamTable
+	handlers             [256]atomic.Pointer[rpc.Handler]
+	copies               copyKeeper
+	metrics              metrics
+	logLimiter           rate.Sometimes
 }
 
 const laneCount = rpc.LaneRepair + 1
@@ -80,6 +80,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.partitions.initialize(config.PartitionCount)
 	s.workers = newWorkerPool(maxWorkerCount, getWorkerLimits(), queuePolicy)
+	s.scanWorkers = s.workers
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.metrics.initialize(config.Store.Directory)
 	s.startCopyKeeper()

@@ -23,7 +23,7 @@ func (s *Server) getObject(r *request) error {
 		preconditions.addHeader(header.Name, header.Value)
 	}
 	result, err := s.readObject(r, object.GetRequest{
-		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(),
+		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
 	})
 	if err != nil {
 		return err
@@ -72,6 +72,22 @@ func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, e
 		err = errAccessDenied
 	}
 	return result, err
+}
+
+// getRangeSelector returns the value of object.GetRequest.SelectRange.
+func (r *request) getRangeSelector() func(object.Info) (offset, length int64) {
+	if _, hasPartNumber := r.query.Lookup("partNumber"); !hasPartNumber && r.Headers.Get("range") == "" {
+		return nil
+	}
+	return func(info object.Info) (offset, length int64) {
+		defer r.TruncateHeaders(r.MarkHeaders())
+		if candidate, err := decodeVersion(&info); err == nil {
+			if selected, err := r.selectRange(&candidate); err == nil {
+				return selected.offset, selected.length
+			}
+		}
+		return 0, 0
+	}
 }
 
 func (r *request) selectRange(v *version) (byteRange, error) {

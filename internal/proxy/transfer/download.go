@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"context"
 	"fmt"
 	"io"
 
@@ -10,15 +9,15 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
-	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
 // Download reads ranges of one version from open streams. It fetches only the data chunks that a
 // range covers, and decodes from other slots when one fails or stalls. It implements object.Body.
 type Download struct {
-	// Fetcher may be configured further before the first WriteRange.
+	// Fetcher may be configured further, and Cache set, before the first WriteRange.
 	Fetcher *fetch.Fetcher
+	Cache   *StripeCache
 	account Account
 	marker  *protocol.Marker
 	layout  erasure.Layout
@@ -49,49 +48,35 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 // Close implements object.Body.
 func (d *Download) Close() { d.Fetcher.Close() }
 
-// rangeFetch is the fetch of the bytes from start to end of one stripe.
-type rangeFetch struct {
-	*fetch.StripeFetch
-	start, end int
-}
-
-func (d *Download) startFetch(stripe erasure.Stripe, start, end int) rangeFetch {
-	var needed protocol.SlotSet
-	for index := start / stripe.ChunkLength; index <= (end-1)/stripe.ChunkLength; index++ {
-		needed.Add(protocol.Slot(index))
-	}
-	return rangeFetch{d.Fetcher.StartStripe(stripe, needed), start, end}
-}
-
-// awaitBytes returns bytes that are valid until Release.
-func (f rangeFetch) awaitBytes() ([]byte, error) {
-	if err := f.Wait(context.Background(), true); err != nil {
-		return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
-	}
-	data, err := f.GetData()
-	if err != nil {
-		return nil, err
-	}
-	return data[f.start:f.end], nil
-}
-
-// WriteRange implements object.Body. A whole object is checked against its checksum before its
-// last byte is written.
+// WriteRange implements object.Body.
 func (d *Download) WriteRange(destination io.Writer, offset, length int64) error {
-	if offset < 0 || length < 0 || offset+length > d.marker.Size {
-		return fmt.Errorf("range offset=%d length=%d is outside an object of %d bytes", offset, length, d.marker.Size)
+	if err := checkRange(offset, length, d.marker.Size); err != nil {
+		return err
 	}
 	if err := d.account.reserveRelay(length); err != nil {
 		return err
 	}
 	defer d.account.releaseRelay(length)
 	d.Fetcher.SetHeader(d.streams.buildHeader(length))
-	isWhole := length == d.marker.Size
+	consume := newVerifyingConsumer(destination, d.marker, length)
+	return (&rangeWriter{download: d, consume: consume, start: offset, end: offset + length}).writeRange()
+}
+
+func checkRange(offset, length, size int64) error {
+	if offset < 0 || length < 0 || offset+length > size {
+		return fmt.Errorf("range offset=%d length=%d is outside an object of %d bytes", offset, length, size)
+	}
+	return nil
+}
+
+// newVerifyingConsumer returns a function that writes the pieces of a range of length bytes. It checks a whole
+// object against its checksum before the last piece.
+func newVerifyingConsumer(destination io.Writer, marker *protocol.Marker, length int64) func(data []byte, isLast bool) error {
 	var checksum uint64
-	consume := func(data []byte, isLast bool) error {
-		if isWhole {
+	return func(data []byte, isLast bool) error {
+		if length == marker.Size {
 			if checksum = crc64nvme.Update(checksum, data); isLast {
-				if err := verifyChecksum(checksum, d.marker); err != nil {
+				if err := verifyChecksum(checksum, marker); err != nil {
 					return err
 				}
 			}
@@ -99,5 +84,4 @@ func (d *Download) WriteRange(destination io.Writer, offset, length int64) error
 		_, err := destination.Write(data)
 		return err
 	}
-	return (&rangeWriter{download: d, consume: consume, start: offset, end: offset + length}).writeRange()
 }

@@ -34,7 +34,7 @@ type rangeWriter struct {
 	// mutex guards the fields below while writeStart is not zero, when stallTimer may use them.
 	mutex sync.Mutex
 	// queue holds fetches of stripeMemory each. With isPinned, the client is reading the first one.
-	queue                []rangeFetch
+	queue                []*rangeFetch
 	writeStart           time.Time
 	isPinned, hasStalled bool
 }
@@ -51,7 +51,7 @@ func (w *rangeWriter) writeRange() error {
 		if err := w.fillQueue(); err != nil {
 			return err
 		}
-		data, err := w.queue[0].awaitBytes()
+		data, err := w.queue[0].awaitBytes(w.download.streams.GetHedgeDelay())
 		if err == nil {
 			err = w.writeFetch(data)
 		}
@@ -79,7 +79,8 @@ func (w *rangeWriter) fillQueue() error {
 		start := int(w.next - stripe.ObjectOffset)
 		chunkEnd := (start + int(w.readAhead) + stripe.ChunkLength - 1) / stripe.ChunkLength * stripe.ChunkLength
 		end := min(w.end-stripe.ObjectOffset, int64(min(stripe.Length, chunkEnd)))
-		w.queue, w.next = append(w.queue, d.startFetch(stripe, start, int(end))), stripe.ObjectOffset+end
+		fetch := d.startFetch(stripe, start, int(end), d.Cache.acceptsRange(w.end-w.start))
+		w.queue, w.next = append(w.queue, fetch), stripe.ObjectOffset+end
 	}
 	return nil
 }
@@ -168,7 +169,7 @@ func (w *rangeWriter) dropFetches(keptCount int) {
 	w.queue = w.queue[:keptCount]
 }
 
-func (w *rangeWriter) dropFetch(fetch rangeFetch) {
-	fetch.Release()
+func (w *rangeWriter) dropFetch(fetch *rangeFetch) {
+	fetch.release()
 	w.download.account.release(stripeMemory)
 }
