@@ -9,7 +9,7 @@ import "ecstore/internal/base/mutation"
 func (r *Read) planSearch(targets []target) requestBatch {
 	s := &r.sources
 	var best plan
-	followUps := s.getOutstanding() &^ s.byState[sourceOverdue] & s.reported
+	followUps := s.getOutstanding() &^ s.byState[sourceOverdue] & (s.reported | ^AllSlots)
 	if mutation.IsDisabled("outstanding follow-ups keep the budget of their next step") {
 		followUps = 0
 	}
