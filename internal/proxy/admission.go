@@ -17,17 +17,14 @@ const (
 	listingCost = 32
 	// An upload costs one unit per bytesPerCost, up to maxUploadCost.
 	bytesPerCost, maxUploadCost = 64 << 10, 64
-
-	// congestionThreshold is the cost in progress from which the capacity is adjusted.
-	congestionThreshold = saturatedCapacity / 2
 )
 
 const (
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
-	// are therefore paced, beyond minRefusalRate and, unless that delays another bucket, refusalsPerAdmission
-	// times the admitted rate.
-	refusalsPerAdmission = 2
-	minRefusalRate       = 5000
+	// are therefore paced, beyond minRefusalRate and, unless a flood is isolated, refusalsPerAdmission times
+	// the throughput.
+	refusalsPerAdmission = 4
+	minRefusalRate       = 4000
 	maxRefusalDelay      = time.Second
 	refusalBurst         = 256
 
@@ -49,11 +46,13 @@ type operationLimiter struct {
 	reportOverload          func(time.Duration)
 	refusalRate, uploadRate *rate.Limiter
 
-	uploadTurn    chan struct{}
-	refusedTenant atomic.Uint64
+	uploadTurn          chan struct{}
+	refusedTenant       atomic.Uint64
+	pendingRefusalCount atomic.Int64
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
-	isAdjusting, hasRefused                                             atomic.Bool
-	completionCount, otherCompletionCount, tileReadCount, uploadedBytes atomic.Int64
+	isAdjusting, hasRefused      atomic.Bool
+	completionCounts             [rateCounterCount]atomic.Int64
+	tileReadCount, uploadedBytes atomic.Int64
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
@@ -69,19 +68,13 @@ func (l *operationLimiter) acquire(request admission.Request) error {
 	if l.Acquire(request) != nil {
 		return l.refuseOperation(request.Tenant)
 	}
-	if l.GetUsed() > congestionThreshold {
-		l.startAdjustments()
-	}
+	l.startAdjustments()
 	return nil
 }
 
 func (l *operationLimiter) release(request admission.Request) {
-	if l.Release(request); l.isAdjusting.Load() {
-		l.completionCount.Add(1)
-		if uint64(request.Tenant) != l.refusedTenant.Load() {
-			l.otherCompletionCount.Add(1)
-		}
-	}
+	l.Release(request)
+	l.completionCounts[request.Tenant%rateCounterCount].Add(1)
 }
 
 // waitForTurn admits work that has its own limit, and that may wait for its client.
@@ -96,9 +89,7 @@ func (l *operationLimiter) waitForTurn(key string, cost int64) error {
 
 func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 	if !l.hasRefused.Load() {
-		if l.refusedTenant.Swap(uint64(tenant)) != uint64(tenant) {
-			l.otherCompletionCount.Store(0)
-		}
+		l.refusedTenant.Store(uint64(tenant))
 		l.hasRefused.Store(true)
 	}
 	reservation := l.refusalRate.Reserve()
@@ -106,15 +97,13 @@ func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 	if delay > maxRefusalDelay {
 		reservation.Cancel()
 	}
+	l.pendingRefusalCount.Add(1)
 	time.Sleep(min(delay, maxRefusalDelay))
+	l.pendingRefusalCount.Add(-1)
 	return object.ErrOverloaded
 }
 
-func (l *operationLimiter) countTileRead() {
-	if l.isAdjusting.Load() {
-		l.tileReadCount.Add(1)
-	}
-}
+func (l *operationLimiter) countTileRead() { l.tileReadCount.Add(1) }
 
 // pacedBody reads the body of a bulk upload at the rate that the limiter permits. It waits once per uploadQuantum,
 // because concurrent uploads that took turns at each read would all finish at the same moment.
@@ -151,26 +140,27 @@ func (l *operationLimiter) startAdjustments() {
 	}
 }
 
-// runAdjustments returns once the load has been light for idleDuration.
+// runAdjustments returns once the proxy is idle and every limit is lifted.
 func (l *operationLimiter) runAdjustments() {
-	const idleDuration = time.Second
+	const idleDuration = 2 * isolationDuration
 	defer l.isAdjusting.Store(false)
+	var isolation isolationController
 	operations, uploads := capacityController{capacity: maxCapacity}, uploadController{rate: float64(rate.Inf), baseLatency: l.getReplyLatency()}
-	for lastBusy := time.Now(); ; {
+	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.measureLoad()
+		l.uploadRate.SetLimit(rate.Limit(uploads.adjustRate(&sample)))
+		l.SetCapacity(operations.adjustCapacity(&sample))
+		limit := isolation.adjustLimit(&sample, operations.recentThroughput)
+		l.LimitTenant(isolation.tenant, limit)
 		refusalRate := float64(minRefusalRate)
-		if operations.remainingIsolation == 0 {
-			if refusalRate += refusalsPerAdmission * sample.throughput; sample.hasRefused {
+		if limit == 0 {
+			if refusalRate += refusalsPerAdmission * operations.recentThroughput; sample.hasRefused {
 				l.reportOverload(2 * adjustmentInterval)
 			}
 		}
 		l.refusalRate.SetLimit(rate.Limit(refusalRate))
-		l.uploadRate.SetLimit(rate.Limit(uploads.adjustRate(&sample)))
-		l.SetCapacity(operations.adjustCapacity(&sample))
-		if operations.capacity < maxCapacity || sample.used > congestionThreshold || uploads.rate < float64(rate.Inf) || sample.uploadRate > 0 {
-			lastBusy = time.Now()
-		} else if time.Since(lastBusy) >= idleDuration {
-			return
+		if operations.capacity < maxCapacity || uploads.rate < float64(rate.Inf) || sample.hasRefused || sample.throughput+sample.uploadRate > 0 {
+			idleTime = 0
 		}
 	}
 }
@@ -178,13 +168,18 @@ func (l *operationLimiter) runAdjustments() {
 func (l *operationLimiter) measureLoad() loadSample {
 	start := time.Now()
 	time.Sleep(adjustmentInterval)
-	seconds, used := time.Since(start).Seconds(), l.GetUsed()
+	seconds := time.Since(start).Seconds()
 	takeRate := func(count *atomic.Int64) float64 { return float64(count.Swap(0)) / seconds }
-	return loadSample{
-		replyLatency: l.getReplyLatency(), used: used, throughput: takeRate(&l.completionCount),
-		hasRefused: l.hasRefused.Swap(false), usedByOthers: used - l.GetUsedBy(admission.Tenant(l.refusedTenant.Load())),
-		otherThroughput: takeRate(&l.otherCompletionCount), tileReadRate: takeRate(&l.tileReadCount), uploadRate: takeRate(&l.uploadedBytes),
+	sample := loadSample{
+		replyLatency: l.getReplyLatency(), used: l.GetUsed(), backlog: l.GetWaiterCount() + l.pendingRefusalCount.Load(),
+		hasRefused: l.hasRefused.Swap(false), refusedTenant: admission.Tenant(l.refusedTenant.Load()),
+		tileReadRate: takeRate(&l.tileReadCount), uploadRate: takeRate(&l.uploadedBytes),
 	}
+	for index := range sample.rates {
+		sample.rates[index] = takeRate(&l.completionCounts[index])
+		sample.throughput += sample.rates[index]
+	}
+	return sample
 }
 
 // ShedEarly returns object.ErrOverloaded if a read, or a write, in the named bucket would now be shed.

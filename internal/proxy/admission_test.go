@@ -61,13 +61,13 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 		action(t)
 		isStopped.Store(true)
 		clients.Wait()
-		time.Sleep(5 * time.Second)
+		time.Sleep(10 * time.Second)
 		assert.EqualValues(t, maxCapacity, c.limiter.GetCapacity())
 	})
 }
 
 func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
-	c := &modelCluster{serviceTime: 100 * time.Microsecond}
+	c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond}
 	runClosedLoop(t, c, 3000, func(t *testing.T) {
 		readOtherBucket := func(duration, maxLatency time.Duration) {
 			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
@@ -81,9 +81,19 @@ func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
 		readOtherBucket(3*time.Second, time.Second)
 		c.answerCount.Store(0)
 		c.refusalCount.Store(0)
-		readOtherBucket(time.Second, 4*isolatedCapacity*c.serviceTime)
-		assert.InEpsilon(t, 10_000, c.answerCount.Load(), 0.05)
+		readOtherBucket(time.Second, 2*c.latency)
+		assert.InEpsilon(t, 1000+minFloodShare*10_000, c.answerCount.Load(), 0.1)
 		assert.InEpsilon(t, minRefusalRate, c.refusalCount.Load(), 0.1)
+	})
+}
+
+func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
+	c := &modelCluster{serviceTime: 200 * time.Microsecond}
+	runClosedLoop(t, c, 4000, func(t *testing.T) {
+		time.Sleep(4 * time.Second)
+		assert.InEpsilon(t, 20_000, c.answerCount.Load(), 0.02)
+		assert.Positive(t, c.refusalCount.Load())
+		assert.Less(t, time.Duration(c.replyLatency.Load()), saturatedCapacity*c.serviceTime)
 	})
 }
 

@@ -3,6 +3,8 @@ package proxy
 import (
 	"math"
 	"time"
+
+	"ecstore/internal/base/admission"
 )
 
 // The controllers of this file read congestion from the reply latency, which includes the queues of this process,
@@ -17,14 +19,10 @@ const (
 	congestionDuration = 500 * time.Millisecond
 	saturatedDelay     = 10 * time.Millisecond
 	saturatedCapacity  = 1024
-	// Clients that delay others get lower bounds, for isolationDuration after their last refusal.
-	isolatedDelay     = time.Millisecond
-	isolatedCapacity  = 32
-	isolationDuration = time.Second
-	// Isolation begins with probeDuration at the lowest capacity, which shows the base latency.
-	probeDuration = 500 * time.Millisecond
 
-	// Fewer than minViewerRate operations a second do not justify a lower throughput for others.
+	// Bulk uploads yield to viewers from a delay of viewerDelay.
+	viewerDelay = time.Millisecond
+	// Fewer than minViewerRate reads a second do not justify that.
 	minViewerRate = 100
 	// minUploadRate is the share of bulk uploads, in bytes a second, however slow the replies are.
 	minUploadRate = 64 << 20
@@ -35,10 +33,12 @@ type loadSample struct {
 	replyLatency time.Duration
 	used         int64
 	throughput   float64
-	// If hasRefused, usedByOthers and otherThroughput leave out the bucket that was refused last.
-	hasRefused      bool
-	usedByOthers    int64
-	otherThroughput float64
+	// rates divides throughput by tenant.
+	rates [rateCounterCount]float64
+	// backlog counts the requests that wait for admission or for their refusal.
+	backlog       int64
+	hasRefused    bool
+	refusedTenant admission.Tenant
 
 	tileReadRate, uploadRate float64
 }
@@ -58,38 +58,24 @@ type capacityController struct {
 	delayedDuration time.Duration
 	meanThroughput  float64
 	// recentThroughput is smoothed over a few samples.
-	recentThroughput                   float64
-	remainingIsolation, remainingProbe time.Duration
+	recentThroughput float64
 }
 
 func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
 	c.recentThroughput += (sample.throughput - c.recentThroughput) / 4
-	c.remainingIsolation = max(c.remainingIsolation-adjustmentInterval, 0)
-	if sample.hasRefused && sample.otherThroughput >= minViewerRate {
-		if c.remainingIsolation == 0 {
-			c.baseLatency, c.remainingProbe = sample.replyLatency, probeDuration
-		}
-		c.remainingIsolation = isolationDuration
-	}
-	target, minCapacity := saturatedDelay, int64(saturatedCapacity)
-	if c.remainingIsolation > 0 {
-		target, minCapacity = isolatedDelay, min(isolatedCapacity+2*sample.usedByOthers, saturatedCapacity)
-	}
-	switch isDelayed := sample.isDelayed(&c.baseLatency, target); {
-	case c.remainingProbe > 0:
-		c.capacity, c.remainingProbe = minCapacity, c.remainingProbe-adjustmentInterval
-	case !isDelayed:
+	switch {
+	case !sample.isDelayed(&c.baseLatency, saturatedDelay):
 		c.capacity, c.delayedDuration = c.capacity+c.capacity/8, 0
 	case c.capacity == maxCapacity && c.delayedDuration < congestionDuration:
 		c.delayedDuration += adjustmentInterval
 		c.meanThroughput += (sample.throughput - c.meanThroughput) / float64(c.delayedDuration/adjustmentInterval)
-	case c.remainingIsolation == 0 && c.recentThroughput < max(c.meanThroughput/2, 1):
+	case c.recentThroughput < max(c.meanThroughput/2, 1):
 		// Throughput fell with the capacity, so the latency is that of disks, distance or lag, not of a queue.
 		c.baseLatency, c.capacity, c.delayedDuration = sample.replyLatency, maxCapacity, 0
 	default:
 		c.capacity = min(c.capacity, 2*sample.used) * 3 / 4
 	}
-	c.capacity = min(max(c.capacity, minCapacity), maxCapacity)
+	c.capacity = min(max(c.capacity, saturatedCapacity), maxCapacity)
 	return c.capacity
 }
 
@@ -103,7 +89,7 @@ type uploadController struct {
 func (c *uploadController) adjustRate(sample *loadSample) float64 {
 	c.recentRate += (sample.uploadRate - c.recentRate) / 8
 	switch {
-	case !sample.isDelayed(&c.baseLatency, isolatedDelay) || sample.tileReadRate < minViewerRate:
+	case !sample.isDelayed(&c.baseLatency, viewerDelay) || sample.tileReadRate < minViewerRate:
 		if c.rate += c.rate / 16; c.rate > 4*max(c.recentRate, minUploadRate) {
 			c.rate = math.MaxFloat64
 		}
@@ -111,7 +97,7 @@ func (c *uploadController) adjustRate(sample *loadSample) float64 {
 		c.rate = max(min(c.rate, 2*c.recentRate)*3/4, minUploadRate)
 	default:
 		// Something else causes this latency.
-		c.baseLatency += (c.baseLatency + isolatedDelay) / 64
+		c.baseLatency += (c.baseLatency + viewerDelay) / 64
 	}
 	return c.rate
 }

@@ -33,12 +33,18 @@ type Semaphore struct {
 	config                Config
 	capacity, waiterCount atomic.Int64
 	total                 usage
+	tenantLimit           atomic.Pointer[tenantLimit]
 	// byPriority counts only the priorities that have a share.
 	byPriority [PriorityCount]usage
 
 	mutex            sync.Mutex
 	waiters          *Queue[chan error]
 	isSweepScheduled bool
+}
+
+type tenantLimit struct {
+	tenant Tenant
+	limit  int64
 }
 
 // usage is the cost that the holders have of one capacity or share.
@@ -112,20 +118,30 @@ func (s *Semaphore) SetCapacity(capacity int64) {
 	s.dispatchIfWaiting()
 }
 
+// LimitTenant gives tenant no more while it holds limit. It replaces the previous call, and a limit of 0 means none.
+func (s *Semaphore) LimitTenant(tenant Tenant, limit int64) {
+	if limit > 0 {
+		s.tenantLimit.Store(&tenantLimit{tenant, limit})
+	} else {
+		s.tenantLimit.Store(nil)
+	}
+	s.dispatchIfWaiting()
+}
+
 // GetCapacity returns the current capacity.
 func (s *Semaphore) GetCapacity() int64 { return s.capacity.Load() }
 
 // GetUsed returns the total cost of the holders.
 func (s *Semaphore) GetUsed() int64 { return s.total.used.Load() }
 
-// GetUsedBy returns the cost that tenant holds.
-func (s *Semaphore) GetUsedBy(tenant Tenant) int64 { return s.total.getCounter(tenant).Load() }
-
 // GetWaiterCount returns the number of waiting requests.
 func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
+	if l := s.tenantLimit.Load(); l != nil && l.tenant == request.Tenant && s.total.getCounter(l.tenant).Load() >= l.limit {
+		return false
+	}
 	capacity := s.capacity.Load()
 	if share := s.config.Shares[request.Priority]; share > 0 && !s.byPriority[request.Priority].hasRoom(request.Tenant, int64(share*float64(capacity))) {
 		return false
