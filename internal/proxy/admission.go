@@ -78,8 +78,8 @@ func (l *operationLimiter) release(request admission.Request) {
 }
 
 // waitForTurn admits work that has its own limit, and that may wait for its client.
-func (l *operationLimiter) waitForTurn(key string, cost int64) error {
-	request := admission.Request{Tenant: object.GetTenant(key), Priority: admission.PriorityBulk, Cost: cost}
+func (l *operationLimiter) waitForTurn(key string, priority admission.Priority, cost int64) error {
+	request := admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost}
 	err := l.acquire(request)
 	if err == nil {
 		l.release(request)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
@@ -31,7 +32,7 @@ func (s sourceList) Attach(request *protocol.Request) {
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
-	if err := p.operations.waitForTurn(request.Key, maxUploadCost); err != nil {
+	if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
 		return err
 	}
 	joiner, err := p.newPartJoiner(&request)

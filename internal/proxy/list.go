@@ -1,10 +1,13 @@
 package proxy
 
-import "ecstore/internal/object"
+import (
+	"ecstore/internal/base/admission"
+	"ecstore/internal/object"
+)
 
 // List implements object.Store.
 func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
-	if err := p.operations.waitForTurn(request.Prefix, listingCost); err != nil {
+	if err := p.operations.waitForTurn(request.Prefix, admission.PriorityListing, listingCost); err != nil {
 		return object.ListPage{}, err
 	}
 	page, err := p.lister.List(request)

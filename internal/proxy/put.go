@@ -47,7 +47,7 @@ func (p *Proxy) writeVersion(
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
 		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, pendingBytes: marker.Size}
-		if err := p.operations.waitForTurn(request.Key, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
+		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}
 	}

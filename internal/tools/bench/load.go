@@ -99,23 +99,19 @@ type workerPool struct {
 	all []*worker
 	// idle is a stack, so that the busy workers' buffers stay in cache.
 	idle []*worker
-	// backoffCount workers wait for a retry, without a connection.
-	backoffCount, maxConnections int
-}
-
-func (p *workerPool) hasFreeConnection() bool {
-	return len(p.all)-len(p.idle)-p.backoffCount < p.maxConnections
+	// freeConnections is the limit less the workers that are neither idle nor waiting for a retry.
+	freeConnections int
 }
 
 func (l *openLoop) runThread(thread thread, threadIndex, maxConnections int) {
-	pool := &workerPool{thread: thread, maxConnections: maxConnections}
+	pool := &workerPool{thread: thread, freeConnections: maxConnections}
 	var delay time.Duration
 	if threadIndex >= l.activeThreadCount {
 		delay = standbyDelay
 	}
 	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
 		sentCount := 0
-		for now := l.log.Now(); sentCount < maxBatchSize && pool.hasFreeConnection(); sentCount++ {
+		for now := l.log.Now(); sentCount < maxBatchSize && pool.freeConnections > 0; sentCount++ {
 			index, isDue := l.claimDueRequest(now - delay)
 			if !isDue {
 				break
@@ -158,14 +154,16 @@ func (l *openLoop) dispatchRequest(pool *workerPool, index uint64) {
 		worker, session := &worker{task: task, index: index}, pool.client.NewSession(task)
 		pool.all = append(pool.all, worker)
 		waitForRetry := func(backoff time.Duration) {
-			pool.backoffCount++
-			for task.Sleep(backoff); !pool.hasFreeConnection(); {
+			pool.freeConnections++
+			for task.Sleep(backoff); pool.freeConnections == 0; {
 				task.Sleep(firstBackoff)
 			}
-			pool.backoffCount--
+			pool.freeConnections--
 		}
 		for !worker.stopped {
+			pool.freeConnections--
 			l.performRequest(waitForRetry, session, worker.index)
+			pool.freeConnections++
 			if !worker.stopped {
 				pool.idle = append(pool.idle, worker)
 				task.Suspend()
