@@ -27,8 +27,9 @@ const (
 	// ClassScrub and ClassPeriodicScrub verify fragments, with and without an operator's request.
 	ClassScrub
 	ClassPeriodicScrub
-	// ClassPeerDecode, ClassPeerRead and ClassPeerScan serve another server, which sets their pace.
+	// The other classes serve a peer, which sets their pace. ClassPeerRead is the disk reads of the two before it.
 	ClassPeerDecode
+	ClassPeerCopy
 	ClassPeerRead
 	ClassPeerScan
 	classCount
@@ -57,6 +58,7 @@ var policies = [classCount]classPolicy{
 	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
 	ClassPeriodicScrub: {maxTasks: 1, minSlowdown: 8},
 	ClassPeerDecode:    {maxTasks: 64},
+	ClassPeerCopy:      {maxTasks: 64},
 	ClassPeerRead:      {maxTasks: 4},
 	ClassPeerScan:      {maxTasks: 16, scalesWithSlots: true},
 }

@@ -19,7 +19,8 @@ import (
 func dropRequests(kind protocol.RequestKind) func(rpc.Call, []byte) bool {
 	return func(call rpc.Call, payload []byte) bool {
 		var request protocol.Request
-		if wire.DecodeRequest(payload, &request) != nil || request.Kind != kind {
+		isAffected := wire.DecodeRequest(payload, &request) == nil && request.Kind == kind || kind == protocol.RequestRead && isSpanRequest(call, payload)
+		if !isAffected {
 			return true
 		}
 		call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusFailed})))

@@ -181,7 +181,7 @@ func TestRebuildOfTheLargestObjectFitsThePieceLimit(t *testing.T) {
 }
 
 func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
-	c := startCluster(t, 1, protocol.Timing{Deadline: time.Hour, ReclaimAge: 24 * time.Hour})
+	c := startClusterWithoutRepair(t)
 	const key, index, rebuildCount = "b/tile", 3, 20
 	c.putObject(key, 20_000)
 	c.waitForRepair()

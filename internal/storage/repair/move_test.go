@@ -38,6 +38,9 @@ func TestMoveRepeatsAFetchThatFailedTemporarily(t *testing.T) {
 			expected := readOnlyFragment(t, c.servers[0], key)
 			var hasFailed atomic.Bool
 			c.servers[0].setIntercept(func(call rpc.Call, payload []byte) bool {
+				if isSpanRequest(call, payload) && !hasFailed.Load() {
+					return dropRequests(protocol.RequestRead)(call, payload)
+				}
 				if !failure.isAffected(call, payload) || hasFailed.Swap(true) {
 					return true
 				}

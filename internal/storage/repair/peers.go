@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -174,19 +173,30 @@ func (s *Service) findPeer(id protocol.NodeID) (*coordinator.Node, error) {
 	return node, nil
 }
 
-// callPeer sends one message on the repair lane, and waits for the reply.
+// callPeer sends one message on the repair lane, and waits for the reply, which is from package buffer.
 func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time.Duration) ([]byte, error) {
 	node, err := s.findPeer(id)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
-	defer cancel()
-	payload, err := node.Peer.Exchange(ctx, rpc.LaneRepair, message)
-	if errors.Is(err, context.DeadlineExceeded) {
-		node.MarkDown()
+	var reply []byte
+	outcome := make(chan error, 1)
+	receiver := rpc.ReceiverFunc(func(_ uint32, payload []byte, err error) {
+		reply = append(buffer.Get(len(payload))[:0], payload...)
+		outcome <- err
+	})
+	if err := node.Peer.Call(rpc.LaneRepair, message, receiver, 0); err != nil {
+		return nil, err
 	}
-	return payload, err
+	select {
+	case err := <-outcome:
+		return reply, err
+	case <-time.After(timeout):
+		node.MarkDown()
+		return nil, context.DeadlineExceeded
+	case <-s.ctx.Done():
+		return nil, s.ctx.Err()
+	}
 }
 
 // RunReads implements recovery.Host. The reads are routed by the newest known assignment.

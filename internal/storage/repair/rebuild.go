@@ -3,46 +3,145 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
 const (
 	// maxPieceLength gives the fragment of the largest object fewer than engine.MaxPieceCount pieces.
-	maxPieceLength = engine.MaxPieceBytes
-	// maxRebuildsPerStep bounds the unfinished fragments and their open streams.
-	maxRebuildsPerStep = 32
-	// maxFetchedStripes is the number of stripes that a rebuild has in flight.
+	maxPieceLength = min(engine.MaxPieceBytes, wire.MaxSpanBytes)
+	// maxFetchedStripes is the number of stripes in a span, and that a fetcher has in flight.
 	maxFetchedStripes = 4
-	// requestCost is what each request is charged to the rate limit beyond its bytes, because the cost of
-	// a small fragment is mostly its request.
+	maxSpanLength     = maxFetchedStripes * wire.MaxInlineFragment
+	// maxBatchesPerStep bounds the unfinished fragments and their open streams.
+	maxBatchesPerStep = 32
+	// requestCost is what each fragment read is charged to the rate limit beyond its bytes, because that
+	// is most of the cost of a small fragment.
 	requestCost = 2 << 10
 )
 
 // RebuildFragments implements recovery.Host. The scheduler is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
 func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
-	s := w.service
-	var pending errgroup.Group
-	pending.SetLimit(maxRebuildsPerStep)
+	var rebuilders []*rebuilder
 	for i := range rebuilds {
-		r := &rebuilder{worker: w, Rebuild: &rebuilds[i], assignment: assignment}
+		r := &rebuilder{worker: w, Rebuild: &rebuilds[i], assignment: assignment, layout: erasure.NewLayout(rebuilds[i].State.Marker)}
+		rebuilders = append(rebuilders, r)
+	}
+	if w.GetClusterVersion() >= format.Version2 {
+		w.runBatches(groupBatches(rebuilders), true)
+	}
+	w.runBatches(slices.Collect(slices.Chunk(slices.DeleteFunc(rebuilders, (*rebuilder).hasEnded), 1)), false)
+	for i := range rebuilds {
+		if r := &rebuilds[i]; r.Err != nil {
+			w.service.metrics.failedRebuildCount.Add(1)
+			r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)
+		}
+	}
+}
+
+// groupBatches joins small fragments, so that they share requests and a group commit. It omits
+// verifications, which must read the very fragments that their sources list.
+func groupBatches(rebuilders []*rebuilder) (batches [][]*rebuilder) {
+	var batchBytes int64
+	for _, r := range rebuilders {
+		if r.VerifyOnly {
+			continue
+		}
+		size := r.layout.GetFragmentSize()
+		if batchBytes += size; len(batches) == 0 || batchBytes > maxSpanLength {
+			batches, batchBytes = append(batches, nil), size
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], r)
+	}
+	return batches
+}
+
+// runBatches advances each rebuilder until it has ended or, with usesSpans, until a peer fails to supply a span.
+func (w *worker) runBatches(batches [][]*rebuilder, usesSpans bool) {
+	var pending errgroup.Group
+	pending.SetLimit(maxBatchesPerStep)
+	for _, batch := range batches {
 		pending.Go(func() error {
-			if r.Err = r.run(); r.Err != nil {
-				s.metrics.failedRebuildCount.Add(1)
-				r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)
+			for len(batch) > 0 {
+				batch = w.transferPieces(batch, usesSpans)
 			}
 			return nil
 		})
 	}
 	_ = pending.Wait()
+}
+
+// transferPieces fetches and stores the next piece of each of batch, and returns those that can continue.
+func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished []*rebuilder) {
+	s := w.service
+	task := background.Task{Class: background.ClassTransfer, Priority: batch[0].getPriority()}
+	for _, r := range batch {
+		length := int(min(r.layout.GetFragmentSize()-r.offset, maxPieceLength))
+		if task.MemoryBytes += 2 * length; !usesSpans {
+			task.MemoryBytes += protocol.SlotCount * min(length, maxSpanLength)
+		}
+	}
+	grant, err := s.scheduler.Acquire(s.ctx, task)
+	if err == nil {
+		defer grant.Release()
+	}
+	s.refreshSlowdown()
+	var calls []spanCall
+	for _, r := range batch {
+		if r.Err = err; err == nil && !r.hasStarted {
+			r.Err = r.startRebuild()
+		}
+		start := len(calls)
+		calls = r.appendPieceCalls(calls)
+		r.spanCount = len(calls) - start
+	}
+	exchange := spanExchange{service: s}
+	defer exchange.releaseBuffers()
+	if usesSpans {
+		exchange.fetchSpans(s.ctx, calls, s.Timing.Deadline)
+	}
+	var landings []landing
+	for _, r := range batch {
+		spans := calls[:r.spanCount]
+		if calls = calls[r.spanCount:]; r.hasEnded() {
+			continue
+		}
+		end := spans[len(spans)-1].Offset + int64(spans[len(spans)-1].Length)
+		piece := protocol.Upload{Offset: r.offset, Data: exchange.allocateBuffer(int(end - r.offset)), More: end < r.layout.GetFragmentSize()}
+		if usesSpans {
+			piece.Data, r.Err = r.appendSpans(piece.Data, spans, grant)
+		} else {
+			piece.Data, r.Err = r.appendStripes(piece.Data, end, grant)
+		}
+		if r.VerifyOnly {
+			r.offset, r.isDone = end, !piece.More
+		} else if r.Err == nil && piece.Data != nil {
+			landings = append(landings, r.submitPiece(&piece))
+		}
+	}
+	for _, l := range landings {
+		if l.waitForStore(); !l.hasEnded() {
+			unfinished = append(unfinished, l.rebuilder)
+		}
+	}
+	for _, r := range batch {
+		if r.hasEnded() && r.sources != nil {
+			r.sources.fetcher.Close()
+		}
+	}
+	return unfinished
 }
 
 // rebuilder executes one recovery.Rebuild, piece by piece. The store publishes the fragment only
@@ -51,6 +150,85 @@ type rebuilder struct {
 	*recovery.Rebuild
 	worker     *worker
 	assignment *protocol.Assignment
+	layout     erasure.Layout
+	// sources is opened for the first piece that no span has supplied.
+	sources *rebuildSources
+	// offset is the start of the next piece, and spanCount the number of its spans.
+	offset             int64
+	spanCount          int
+	hasStarted, isDone bool
+}
+
+func (r *rebuilder) hasEnded() bool { return r.isDone || r.Err != nil }
+
+// startRebuild ends a rebuild or a verification that an overwrite has made pointless.
+func (r *rebuilder) startRebuild() error {
+	s := r.worker.service
+	local, err := r.worker.GetKey(r.Key)
+	if r.hasStarted, r.isDone = true, local.Confirmed.Version.Compare(r.State.ID.Version) > 0; err != nil || r.isDone {
+		return err
+	}
+	return s.diskBreaker.check(s.Timing.GetRecoveryInterval())
+}
+
+// appendPieceCalls divides the next piece, if there is one, into spans.
+func (r *rebuilder) appendPieceCalls(calls []spanCall) []spanCall {
+	if r.hasEnded() {
+		return calls
+	}
+	marker := &protocol.Marker{Size: r.State.Marker.Size, Seed: r.State.Marker.Seed, Parts: r.State.Marker.Parts}
+	for stripe, exists := r.layout.FindStripeInFragment(r.offset); exists; stripe, exists = r.layout.GetNextStripe(stripe) {
+		length := stripe.GetStoredLength()
+		if stripe.FragmentOffset+int64(length) > r.offset+maxPieceLength {
+			break
+		}
+		if stripe.FragmentOffset == r.offset || calls[len(calls)-1].Length+length > maxSpanLength {
+			call := spanCall{Span: wire.Span{Key: r.Key, Version: r.State.ID.Version.ID, Marker: marker, Index: r.Index, Offset: stripe.FragmentOffset}}
+			call.node, call.Sources = r.selectSupplier()
+			calls = append(calls, call)
+		}
+		calls[len(calls)-1].Length += length
+	}
+	return calls
+}
+
+// selectSupplier prefers a peer that has the fragment, then one that may have a whole copy, and otherwise
+// spreads the decoding. It returns node 0 if no peer is a source.
+func (r *rebuilder) selectSupplier() (supplier protocol.NodeID, others []protocol.FragmentSource) {
+	others = make([]protocol.FragmentSource, 0, len(r.Sources))
+	for _, source := range r.Sources {
+		switch {
+		case source.Node == r.worker.service.Node:
+		case source.Indexes.Contains(r.Index):
+			return source.Node, nil
+		case len(others) < protocol.MaxSourceCount:
+			others = append(others, source)
+		}
+	}
+	copyHolder := r.assignment.Nodes[protocol.GetCopySlot(r.Key)]
+	if r.State.Marker.AllowsCopy() && slices.ContainsFunc(others, func(source protocol.FragmentSource) bool { return source.Node == copyHolder }) {
+		return copyHolder, others
+	}
+	if len(others) == 0 {
+		return 0, nil
+	}
+	return others[rand.IntN(len(others))].Node, others
+}
+
+// appendSpans returns nil unless all spans are intact. The rate limit is charged for what their suppliers have read.
+func (r *rebuilder) appendSpans(piece []byte, spans []spanCall, grant *background.Grant) ([]byte, error) {
+	cost := 0
+	for i := range spans {
+		span, readCount := &spans[i], 1
+		if !isIntact(&span.Span, span.data) {
+			return nil, nil
+		}
+		if len(span.Sources) > 0 {
+			readCount = protocol.DataFragmentCount
+		}
+		piece, cost = append(piece, span.data...), cost+readCount*(span.Length+requestCost)
+	}
+	return piece, grant.ChargeBytes(r.worker.service.ctx, cost)
 }
 
 // getPriority returns the number of surviving indexes. A planned move has only one source, and
@@ -63,66 +241,35 @@ func (r *rebuilder) getPriority() int {
 	return indexes.Count()
 }
 
-func (r *rebuilder) run() error {
-	s := r.worker.service
-	local, err := r.worker.GetKey(r.Key)
-	if err != nil || local.Confirmed.Version.Compare(r.State.ID.Version) > 0 {
-		return err // An overwrite has made the fragment, or its verification, pointless.
-	}
-	if err := s.diskBreaker.check(s.Timing.GetRecoveryInterval()); err != nil {
-		return err
-	}
-	layout := erasure.NewLayout(r.State.Marker)
-	pieceLength := min(layout.GetFragmentSize(), maxPieceLength)
-	memory := pieceLength + protocol.SlotCount*min(pieceLength, maxFetchedStripes*erasure.MaxChunkLength)
-	grant, err := s.scheduler.Acquire(s.ctx, background.Task{Class: background.ClassTransfer, Priority: r.getPriority(), MemoryBytes: int(memory)})
-	if err != nil {
-		return err
-	}
-	defer grant.Release()
-	s.refreshSlowdown()
-	sources := r.openSources(&layout)
-	defer sources.close()
-	piece := protocol.Upload{Data: make([]byte, 0, pieceLength), More: true}
-	for stripe := range layout.Stripes() {
-		if len(piece.Data)+stripe.GetStoredLength() > maxPieceLength {
-			if err := r.landPiece(&piece); err != nil {
-				return err
-			}
-			if err := grant.Renew(s.ctx); err != nil {
-				return err
-			}
-			piece.Offset, piece.Data = stripe.FragmentOffset, piece.Data[:0]
-		}
-		fetched, err := sources.fetchNextStripe()
-		if err == nil && !r.VerifyOnly {
-			piece.Data, err = fetched.AppendChunk(piece.Data, r.Index)
-		}
-		if err != nil {
-			return r.classifyFailure(err)
-		}
-	}
-	if piece.More = false; r.VerifyOnly {
-		return nil
-	}
-	if err := r.landPiece(&piece); err != nil {
-		return err
-	}
-	s.metrics.rebuiltFragmentCount.Add(1)
-	return nil
+// landing is a piece that the store has been given.
+type landing struct {
+	*rebuilder
+	length    int
+	waiter    engine.Waiter
+	submitErr error
 }
 
-// landPiece is admitted in the current epoch, because an additional fragment is harmless in any.
-func (r *rebuilder) landPiece(piece *protocol.Upload) error {
+// submitPiece is admitted in the current epoch, because an additional fragment is harmless in any.
+func (r *rebuilder) submitPiece(piece *protocol.Upload) landing {
 	w, s, waiter := r.worker, r.worker.service, engine.NewWaiter()
 	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: r.State.ID.Version.ID, Index: r.Index, Landed: w.Now()}}
-	err := waiter.Wait(s.Server.SubmitInEpoch(w.id, w.GetPartition().Assignment.Epoch, func() error {
+	return landing{r, len(piece.Data), waiter, s.Server.SubmitInEpoch(w.id, w.GetPartition().Assignment.Epoch, func() error {
 		return s.store.Submit(r.Key, w.id, &land, piece, waiter)
-	}))
-	if s.diskBreaker.record(err); err == nil {
-		s.metrics.rebuiltBytes.Add(int64(len(piece.Data)))
+	})}
+}
+
+// waitForStore waits until the piece is durable.
+func (l *landing) waitForStore() {
+	s := l.worker.service
+	l.Err = l.waiter.Wait(l.submitErr)
+	if s.diskBreaker.record(l.Err); l.Err != nil {
+		return
 	}
-	return err
+	s.metrics.rebuiltBytes.Add(int64(l.length))
+	l.offset += int64(l.length)
+	if l.isDone = l.offset == l.layout.GetFragmentSize(); l.isDone {
+		s.metrics.rebuiltFragmentCount.Add(1)
+	}
 }
 
 // classifyFailure keeps a planned move from skipping a fragment whose holder is only unavailable, as it

@@ -108,7 +108,7 @@ func TestRebuildUnderConstantTagUpdates(t *testing.T) {
 
 func isRepairFetch(call rpc.Call, payload []byte) bool {
 	var request protocol.Request
-	return call.Lane() == rpc.LaneRepair && wire.DecodeRequest(payload, &request) == nil && request.Fetch.Mode == protocol.FetchTarget
+	return isSpanRequest(call, payload) || call.Lane() == rpc.LaneRepair && wire.DecodeRequest(payload, &request) == nil && request.Fetch.Mode == protocol.FetchTarget
 }
 
 func TestOverwriteDuringRebuild(t *testing.T) {
@@ -160,6 +160,9 @@ func TestSourceEndsEarly(t *testing.T) {
 	var cutCount atomic.Int64
 	for slot, s := range holders[1:5] {
 		s.setIntercept(func(call rpc.Call, payload []byte) bool {
+			if !falsifySpans(call, payload, func(span wire.Span) bool { return span.Offset > 0 }, slot%2) {
+				return false
+			}
 			window, err := wire.DecodeStreamWindow(payload)
 			if err != nil || window.Offset == 0 {
 				return true

@@ -122,6 +122,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Server.RegisterHandler(wire.MessageRecoveryScan, rpc.HandlerFunc(s.handleScan))
+	s.Server.RegisterHandler(wire.MessageSpanRequest, rpc.HandlerFunc(s.handleSpans))
 	s.Server.RegisterHandler(wire.MessageAcceptLoss, rpc.HandlerFunc(s.handleAcceptLoss))
 	s.Server.RegisterHandler(wire.MessageHealth, newHealthReporter(s))
 	s.Server.HoldJoiningRequests(s.Timing.GetJoinWait(), s.startAdoption)

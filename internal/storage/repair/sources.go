@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 )
 
 // maxStreamOpens bounds the restarts of one source that a rebuild outlasts.
 const maxStreamOpens = 1024
 
-// rebuildSources fetches the stripes of one rebuild in order. It is the fetch.Transport of its fetcher.
+// rebuildSources is the fetch.Transport of the fetcher of one rebuild.
 type rebuildSources struct {
 	service *Service
 	// sources is indexed by the slots of the fetcher.
@@ -26,24 +26,10 @@ type rebuildSources struct {
 	isStreamed bool
 	// requestCount counts the requests that the rate limit has not been charged for.
 	requestCount atomic.Int64
-
-	layout *erasure.Layout
-	needed protocol.SlotSet
-	// next follows the stripes in queue, if hasNext. current is the latest result of fetchNextStripe.
-	queue   []*fetch.StripeFetch
-	current *fetch.StripeFetch
-	next    erasure.Stripe
-	hasNext bool
 }
 
-func (r *rebuilder) openSources(layout *erasure.Layout) *rebuildSources {
-	s := &rebuildSources{
-		service: r.worker.service, sources: slices.Clone(r.Sources), isStreamed: layout.GetFragmentSize() > wire.MaxInlineFragment,
-		layout: layout, needed: 1 << r.Index, next: layout.GetFirstStripe(), hasNext: true,
-	}
-	if r.VerifyOnly {
-		s.needed = protocol.AllSlots
-	}
+func (r *rebuilder) openSources() *rebuildSources {
+	s := &rebuildSources{service: r.worker.service, sources: slices.Clone(r.Sources), isStreamed: r.layout.GetFragmentSize() > wire.MaxInlineFragment}
 	// A random order spreads decoding over the servers.
 	rand.Shuffle(len(s.sources), func(i, j int) { s.sources[i], s.sources[j] = s.sources[j], s.sources[i] })
 	config := fetch.Config{
@@ -62,31 +48,42 @@ func (r *rebuilder) openSources(layout *erasure.Layout) *rebuildSources {
 	return s
 }
 
-// fetchNextStripe returns a result that is valid until the next call.
-func (s *rebuildSources) fetchNextStripe() (*fetch.StripeFetch, error) {
-	if s.current != nil {
-		s.current.Release()
-		s.queue = s.queue[1:]
+// appendStripes appends the fragment from r.offset to end, each stripe from any sources that have intact chunks.
+func (r *rebuilder) appendStripes(piece []byte, end int64, grant *background.Grant) (_ []byte, err error) {
+	if r.sources == nil {
+		r.sources = r.openSources()
 	}
-	for ; s.hasNext && len(s.queue) < maxFetchedStripes; s.next, s.hasNext = s.layout.GetNextStripe(s.next) {
-		s.queue = append(s.queue, s.fetcher.StartStripe(s.next, s.needed))
+	s, needed := r.sources, protocol.SlotSet(1)<<r.Index
+	if r.VerifyOnly {
+		needed = protocol.AllSlots
 	}
-	s.current = s.queue[0]
-	// A failure of the first stripe wastes no work, and is left to the next pass of repair.
-	fetchErr := s.current.Wait(s.service.ctx, s.current.Stripe.FragmentOffset != 0)
-	byteCount := s.fetcher.TakeFetchedBytes()
-	s.service.metrics.fetchedBytes.Add(int64(byteCount))
-	if err := s.service.scheduler.ChargeBytes(s.service.ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
-		return nil, err
+	var queue []*fetch.StripeFetch
+	for next, hasNext := r.layout.FindStripeInFragment(r.offset); ; queue = queue[1:] {
+		for ; err == nil && hasNext && next.FragmentOffset < end && len(queue) < maxFetchedStripes; next, hasNext = r.layout.GetNextStripe(next) {
+			queue = append(queue, s.fetcher.StartStripe(next, needed))
+		}
+		if len(queue) == 0 {
+			return piece, r.classifyFailure(err)
+		}
+		if err == nil {
+			err = s.waitForStripe(queue[0], grant)
+		}
+		if err == nil && !r.VerifyOnly {
+			piece, err = queue[0].AppendChunk(piece, r.Index)
+		}
+		queue[0].Release()
 	}
-	return s.current, fetchErr
 }
 
-func (s *rebuildSources) close() {
-	for _, stripe := range s.queue {
-		stripe.Release()
+func (s *rebuildSources) waitForStripe(stripe *fetch.StripeFetch, grant *background.Grant) error {
+	// A failure of the first stripe wastes no work, and is left to the next pass of repair.
+	fetchErr := stripe.Wait(s.service.ctx, stripe.Stripe.FragmentOffset != 0)
+	byteCount := s.fetcher.TakeFetchedBytes()
+	s.service.metrics.fetchedBytes.Add(int64(byteCount))
+	if err := grant.ChargeBytes(s.service.ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
+		return err
 	}
-	s.fetcher.Close()
+	return fetchErr
 }
 
 // CallOpen implements fetch.Transport.
