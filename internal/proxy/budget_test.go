@@ -118,43 +118,6 @@ func TestStalledDownloadsBlockNoTransfer(t *testing.T) {
 	})
 }
 
-func TestOpenDownloadsAreBoundedAndDoNotBlockInlineWrites(t *testing.T) {
-	t.Parallel()
-	const maxDownloadCount = 4096
-	p, _ := newSmallProxy(t, t.TempDir())
-	layer, tile := generateBody(2*erasure.MaxStripeLength), generateBody(erasure.MaxStripeLength)
-	require.NoError(t, putBody(p, "b/layer", bytes.NewReader(layer), len(layer)))
-	require.NoError(t, putBody(p, "other/layer", bytes.NewReader(layer), len(layer)))
-	readRange := func(key string, length int, destination io.Writer) error {
-		result, err := p.Get(object.GetRequest{Key: key})
-		if err != nil {
-			return err
-		}
-		defer result.Close()
-		return result.Body.WriteRange(destination, 0, int64(length))
-	}
-	var downloads sync.WaitGroup
-	stalled, resume := make(chan error), make(chan struct{})
-	defer downloads.Wait()
-	defer close(resume)
-	for range maxDownloadCount {
-		downloads.Go(func() {
-			if err := readRange("b/layer", erasure.MaxStripeLength, ioFunc(func([]byte) (int, error) {
-				stalled <- nil
-				<-resume
-				return 0, io.ErrClosedPipe
-			})); err != io.ErrClosedPipe {
-				stalled <- err
-			}
-		})
-		require.NoError(t, <-stalled)
-	}
-	require.ErrorIs(t, readRange("b/layer", len(layer), io.Discard), object.ErrOverloaded)
-	require.NoError(t, readRange("b/layer", 256<<10, io.Discard))
-	require.NoError(t, readRange("other/layer", len(layer), io.Discard))
-	require.NoError(t, putBody(p, "b/tile", bytes.NewReader(tile), len(tile)))
-}
-
 func TestStalledUploadsBlockNoTransfer(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 4*erasure.MaxStripeLength + 12345} {
 		spoolDirectory := t.TempDir()

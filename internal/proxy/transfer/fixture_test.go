@@ -240,7 +240,7 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 		download.Close()
 		require.True(t, bytes.HasPrefix(expected[offset:], client.data), "seed=%d", s.seed)
 		require.Equal(t, result == nil, len(client.data) == len(expected[offset:]), "seed=%d", s.seed)
-		require.Zero(t, budget.memory.GetUsed())
+		require.Zero(t, budget.memory.GetUsed()+budget.pins.GetUsed()+budget.relays.GetUsed())
 		time.Sleep(permanentOutage) // The outstanding calls end.
 	})
 	return result

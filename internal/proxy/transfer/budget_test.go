@@ -1,0 +1,61 @@
+package transfer
+
+import (
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/admission"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+func TestLongDownloadsAreBoundedAndLeaveRoomForRangesAndOtherBuckets(t *testing.T) {
+	const size = 2 << 20
+	budget := NewBudget(16<<20, "")
+	account := budget.GetAccount("b/layer", admission.PriorityInteractive)
+	for range 4096 {
+		require.NoError(t, account.reserveRelay(size))
+	}
+	download := &Download{account: account, marker: &protocol.Marker{Size: size}}
+	require.ErrorIs(t, download.WriteRange(io.Discard, 0, size), object.ErrOverloaded)
+	for range 200 {
+		require.NoError(t, account.reserveRelay(256<<10))
+		require.NoError(t, budget.GetAccount("other/layer", admission.PriorityInteractive).reserveRelay(size))
+	}
+}
+
+func TestShortQueueForMemoryIsServedOnASlowMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		account := NewBudget(stripeMemory, "").GetAccount("b/tile", admission.PriorityInteractive)
+		var transfers sync.WaitGroup
+		for range 64 {
+			transfers.Go(func() {
+				if assert.NoError(t, account.reserve(stripeMemory, false)) {
+					time.Sleep(100 * time.Millisecond)
+					account.release(stripeMemory)
+				}
+			})
+		}
+		transfers.Wait()
+	})
+}
+
+func TestOverdueReadsStayWithinTheAssemblyBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, readCount := NewAssemblyBudget(6*stripeMemory), 0
+		for range 10 {
+			var sink Sink
+			if sink.Reset(budget); sink.WaitForMemory("b/tile", false) == nil {
+				sink.MarkOverdue()
+				readCount++
+			}
+		}
+		require.Equal(t, 4, readCount)
+	})
+}
