@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
 )
@@ -43,6 +45,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return false
 	}
 	r.references++
+	e.lastKind, e.callCount = request.Kind, e.callCount+1
 	r.sentAt[slot] = r.now
 	r.contacted.Add(slot)
 	r.outstanding[class].Add(slot)
@@ -59,15 +62,25 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 // Receive implements rpc.Receiver.
 func (r *Run) Receive(token uint32, payload []byte, err error) {
 	r.mutex.Lock()
+	isEarly := err == nil && r.hold.quota > 0
+	if isEarly {
+		if r.hold.quota--; r.holdReply(callToken(token), payload) {
+			r.mutex.Unlock()
+			return
+		}
+	}
 	r.references++
 	defer r.dropReference()
 	r.beginEvent()
-	r.handleOutcome(callToken(token), payload, err)
+	if !isEarly {
+		r.releaseHeldReplies()
+	}
+	r.handleOutcome(callToken(token), payload, err, r.now)
 	r.endEvent()
 }
 
-// handleOutcome ends a call.
-func (r *Run) handleOutcome(token callToken, payload []byte, err error) {
+// handleOutcome ends a call, whose reply or error came at the time arrived.
+func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
 	slot := token.getSlot()
 	if r.references--; token.getReroutes() != r.reroutes[slot] {
 		return
@@ -78,7 +91,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error) {
 		err = wire.DecodeSimilarReply(payload, reply, &r.described)
 	}
 	if err == nil {
-		r.recordLatency(slot, class, reply)
+		r.recordLatency(slot, class, reply, max(arrived-r.sentAt[slot], 0))
 	}
 	if r.operation == nil {
 		return

@@ -23,8 +23,7 @@ func (r *Run) recordError(node *Node, err error) {
 }
 
 // recordLatency needs reply only for classFetch.
-func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *protocol.Reply) {
-	latency := r.now - r.sentAt[slot]
+func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *protocol.Reply, latency time.Duration) {
 	switch {
 	case class != classFetch:
 	case reply.Status == protocol.StatusOverloaded:

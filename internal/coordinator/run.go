@@ -26,6 +26,8 @@ type Recycler interface{ Recycle() }
 type Run struct {
 	// mutex guards the Operation and all unexported fields.
 	mutex sync.Mutex
+	// hold shares the cache line of mutex.
+	hold replyHold
 
 	// operation is nil once it has finished.
 	operation protocol.Operation
@@ -54,6 +56,8 @@ type Run struct {
 	result    chan struct{}
 	timer     *time.Timer
 
+	heldReplies [protocol.SlotCount]heldReply
+
 	// Nodes is set by Prepare, Reroute and BindSource. An entry is nil if the map lacks that server.
 	Nodes [protocol.MaxSourceCount]*Node
 	// Attacher and Recycler may be nil.
@@ -68,6 +72,9 @@ type event struct {
 	scheduling wire.Scheduling
 	request    *protocol.Request
 	reply      protocol.Reply
+	// callCount calls have been made, the last of them of lastKind.
+	callCount int
+	lastKind  protocol.RequestKind
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
@@ -131,10 +138,16 @@ func (r *Run) checkFinished() {
 
 // endEvent publishes the result and adjusts the timer.
 func (r *Run) endEvent() {
-	r.checkFinished()
 	e := r.event
+	// An Operation that acts or ends before its quorum must not wait for what has already arrived.
+	if r.checkFinished(); e.callCount > 0 || r.operation == nil {
+		r.releaseHeldReplies()
+	}
+	if r.operation != nil {
+		r.setReplyQuota(e)
+	}
 	clear(e.reply.Fragments)
-	r.event, e.request = nil, nil
+	r.event, e.request, e.callCount = nil, nil, 0
 	events.Put(e)
 
 	if !r.resultSent && (r.operation == nil || r.operation.IsDone()) {

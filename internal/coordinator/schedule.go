@@ -63,8 +63,10 @@ func (r *Run) handleTimer() {
 	s.armed = 0
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
+		r.releaseHeldReplies()
 	}
 	switch {
+	case r.operation == nil:
 	case r.now >= s.deadline:
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case r.now >= s.replyTimeout:

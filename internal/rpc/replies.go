@@ -71,7 +71,16 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 	}
 }
 
+// ReceiverPrefetcher is a Receiver that can start to load the memory for a call of Receive, so that the cache
+// misses of a batch of replies overlap.
+type ReceiverPrefetcher interface{ PrefetchReceive(token uint32) }
+
 func (c *clientConnection) deliverReplies(replies []receivedReply) {
+	for index := range replies {
+		if prefetcher, isPrefetcher := replies[index].call.receiver.(ReceiverPrefetcher); isPrefetcher {
+			prefetcher.PrefetchReceive(replies[index].call.token)
+		}
+	}
 	for index := range replies {
 		if reply := &replies[index]; reply.call.receiver != nil {
 			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
