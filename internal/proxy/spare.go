@@ -3,7 +3,7 @@ package proxy
 import "ecstore/internal/protocol"
 
 // meanRequestLimit ends the spare vote when misses, hedges and disagreements already add load.
-const meanRequestLimit = 6.6
+const meanRequestLimit = 6
 
 // spareVotePolicy lets a read with cached bytes ask six voters for its five votes, so that the slowest
 // does not matter, while reads are cheap on average. journal/read-fan-out.md has the measurements.

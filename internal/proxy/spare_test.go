@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSpareVotesKeepTheMeanBelowSeven(t *testing.T) {
+func TestSpareVotesKeepTheMeanAtSix(t *testing.T) {
 	const readCount = 200_000
-	for extraPerTen, expectedMean := range map[int]float64{0: 6, 10: 6.6, 25: 7.5} {
+	for extraPerTen, expectedMean := range map[int]float64{0: 6, 5: 6, 25: 7.5} {
 		var policy spareVotePolicy
 		total := 0
 		for index := range readCount {
