@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
+	for kind, quorum := range map[protocol.RequestKind]protocol.Slot{
+		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestLand: protocol.CommitQuorum,
+	} {
+		f := newFixture(t, 0)
+		f.startOperation(kind, protocol.SlotCount, int(quorum), protocol.SlotCount)
+		f.deliverReplies(0, quorum-1)
+		f.requireOutcomes()
+		f.deliverReplies(quorum-1, quorum)
+		f.requireOutcomes(listReplies(quorum)...)
+		<-f.executed
+		f.deliverReplies(quorum, quorum+1)
+		f.requireOutcomes(listReplies(quorum + 1)...)
+	}
+}
+
+func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		trigger  func(*fixture)
+		expected outcome
+	}{
+		"error": {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{}, rpc.ErrConnectionLost) }, outcome{"error", 2}},
+		"hedge timer": {func(f *fixture) {
+			f.run.mutex.Lock()
+			f.run.schedule.hedge = 0
+			f.run.mutex.Unlock()
+			f.run.handleTimer()
+		}, outcome{kind: "timer"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, protocol.VoteQuorum)
+			f.deliverReplies(0, 2)
+			f.run.handleTimer() // Nothing is due.
+			f.requireOutcomes()
+			test.trigger(f)
+			f.requireOutcomes(append(listReplies(2), test.expected)...)
+			<-f.executed
+		})
+	}
+}
+
+func TestLongReplyOvertakesHeldOnes(t *testing.T) {
+	longReply := &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{strings.Repeat("x", len(heldReply{}.payload))}}}
+	f := newFixture(t, 0)
+	f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, 2)
+	f.deliverReplies(0, 2)
+	f.deliverOutcome(2, longReply, nil)
+	f.requireOutcomes(outcome{"reply", 2})
+
+	// The operation ends before its quorum, and the held replies must not keep the Run from being recycled.
+	f.deliverOutcome(3, longReply, nil)
+	<-f.executed
+	f.run.Release()
+	f.deliverReplies(4, 5)
+	require.EqualValues(t, 1, f.recycleCount.Load())
+}
