@@ -119,3 +119,27 @@ decided a result. `TestListRoundMerge` scripts each with a minimal quorum, and c
 A round ended at the 2 s reply timeout even without a quorum, where a read waits for its 5 s deadline. On 4 cores with a load
 average above 100, one of 8 audit runs had a listing refused after 2.8 s with every server up. The timeout now only lets
 non-voters count.
+
+## Fewer servers, and prefixes that are already known
+
+Tile keys are `z/x/y`, so a page of common prefixes is the usual one, and each of its entries cost every server a seek, a read of
+the key's state and an entry in its reply.
+
+| Option | Result |
+|---|---|
+| **Ask 6 servers of each partition, and the others after a failure or 100 ms** | Built. Servers are left out greedily, in random order. That leaves 6 of 14, but 70% of 140, because random partitions overlap little. Shares needed three standard deviations instead of one |
+| **Sample 4 servers, prove their prefixes by one metadata read each, and let all servers skip those** | Built, from 42 servers on, and only after a first round has left a page with prefixes short. A skip is one seek in the key index. If each server has a prefix with probability *f*, a fraction *f*(1 − *f*)⁴ ≤ 0.08 of the entries remains |
+| Servers send a prefix as an unverified key, and the proxy reads one | Not built: one round, but the proxy still merges servers times prefixes entries |
+| An index of `/`-terminated prefixes on each server | Not built. It would make the seeks sequential, which matters once the key index exceeds memory. It needs a rule for removing a prefix |
+
+CPU-ms per page of 1,000 entries, from `BenchmarkPage` with 4,096 partitions (128 for 14 servers) on the state-log engine. Old and new ran side by side on a busy machine.
+
+| Servers, keys | Keys, before | After | Prefixes, before | After |
+|---|---|---|---|---|
+| 14; 10,000 (only the first option applies) | 49, 55, 62 | 24, 24, 28 | 66, 79, 80 | 35, 37, 37 |
+| 140; 60,000 | 95, 99, 103 | 73, 80, 105 | 807, 809, 845 | 385, 397, 400 |
+| 600; 200,000; one run | 251 | 172 | 4,568 | 854 |
+
+The targets are 200 and 400, so both are missed by a factor of two. At 140 servers, reading states takes 37% of the rest (the first
+round and the sample), seeks 26%, and the proxy's quorum checks 11%. The seeks still grow with servers times prefixes: a quorum of
+every partition has to show that it has no key between two prefixes.

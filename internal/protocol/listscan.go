@@ -74,6 +74,9 @@ type ListRequest struct {
 	Limit int
 	// Partitions holds those in which the sender believes the server to have a slot.
 	Partitions []PartitionEpoch
+	// KnownPrefixes holds common prefixes, in ascending order, that the sender knows to exist. The reply says nothing
+	// about their keys.
+	KnownPrefixes []string
 }
 
 // PartitionEpoch is a partition with the epoch that the sender knows.

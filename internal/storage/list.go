@@ -61,6 +61,9 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 	replyBytes := 0
 	c.reply.Entries = make([]protocol.ListEntry, 0, min(c.request.Limit, maxPreallocatedEntries))
 	for recordCount := 1; ; recordCount++ {
+		if !c.skipKnownPrefixes(keys) {
+			return
+		}
 		item, exists := keys.Next()
 		if !exists || !strings.HasPrefix(item.Key, c.request.Prefix) {
 			return
@@ -85,6 +88,24 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 			keys.Seek(string(next))
 		}
 	}
+}
+
+// skipKnownPrefixes moves keys to the next key outside the request's KnownPrefixes, and reports whether there can be one.
+func (c *scan) skipKnownPrefixes(keys *engine.KeyIterator) bool {
+	for known := &c.request.KnownPrefixes; len(*known) > 0; *known = (*known)[1:] {
+		key, exists := keys.PeekKey()
+		if !exists || key < (*known)[0] {
+			return exists
+		}
+		if strings.HasPrefix(key, (*known)[0]) {
+			end := protocol.GetPrefixEnd((*known)[0])
+			if end == "" {
+				return false
+			}
+			keys.Seek(string(end))
+		}
+	}
+	return true
 }
 
 func (c *scan) finish(status protocol.Status) {

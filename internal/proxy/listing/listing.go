@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -75,11 +76,18 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	keys.Delimiter = keys.Delimiter[:min(len(keys.Delimiter), object.MaxKeyLength+1)]
 	startAfter := request.StartAfter[:min(len(request.StartAfter), object.MaxKeyLength+1)]
 	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
+	var knownPrefixes []string
+	hasSampled := false
 	for amplification := 1; hasKeys && len(entries) < count; amplification = min(amplification*amplificationStep, maxAmplification) {
 		if ctx.Err() != nil {
 			return entries, protocol.ErrDeadline
 		}
-		items, end, err := l.runRound(ctx, keys, count-len(entries), amplification)
+		if !hasSampled && slices.ContainsFunc(entries, func(entry object.ListEntry) bool { return entry.IsPrefix }) {
+			if knownPrefixes, hasSampled = l.findLargePrefixes(ctx, keys, count-len(entries)), true; knownPrefixes != nil {
+				amplification = 1
+			}
+		}
+		items, end, err := l.runRound(ctx, keys, knownPrefixes, count-len(entries), amplification)
 		if errors.Is(err, errStaleAssignment) {
 			continue
 		} else if err != nil {
@@ -89,7 +97,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 		if err != nil {
 			return entries, err
 		}
-		entries = appendFolded(entries, present, &keys)
+		entries, knownPrefixes = insertPrefixes(appendFolded(entries, present, &keys), knownPrefixes, end)
 		hasKeys = keys.Advance(end) && (len(entries) == 0 || keys.SkipEntry(entries[len(entries)-1].Key))
 	}
 	return entries, nil

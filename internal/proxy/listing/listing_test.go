@@ -298,3 +298,30 @@ func TestListingAwaitsItsQuorumUntilTheDeadline(t *testing.T) {
 	require.ErrorIs(t, err, protocol.ErrDeadline)
 	require.ErrorIs(t, err, object.ErrUnavailable)
 }
+
+func TestLargePrefixesAreSkippedAndHideNothing(t *testing.T) {
+	f := newFixture(t, 60, 64)
+	for prefix := range 120 {
+		for index := range 12 {
+			f.writeSettled(fmt.Sprintf("b/%03d/%d", prefix, index), true)
+		}
+		switch prefix % 8 {
+		case 1:
+			f.writeSettled(fmt.Sprintf("b/%03d-small/0", prefix), true)
+		case 3:
+			f.writeSettled(fmt.Sprintf("b/%03d", prefix), true)
+			f.writeSettled(fmt.Sprintf("b/%03d0", prefix), true)
+		case 5:
+			// Four servers miss each delete, so most samples name this prefix.
+			for index := range 12 {
+				f.commitState(fmt.Sprintf("b/%03d/%d", prefix, index), f.newState(false), protocol.AllSlots&^0b1111, protocol.AllSlots)
+			}
+		}
+	}
+	f.flushStores()
+	for _, limit := range []int{3, 30, 100, 1000} {
+		for _, startAfter := range []string{"", "b/042/3"} {
+			f.requireModelPage(object.ListRequest{Prefix: "b/", Delimiter: "/", StartAfter: startAfter, Limit: limit})
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"ecstore/internal/object"
@@ -16,6 +18,10 @@ import (
 const (
 	// maxRoundEntries bounds the entries that one round asks of all servers together.
 	maxRoundEntries = 64 << 10
+	// selectedServerCount is how many servers of each partition the first round of a page asks. It asks the
+	// others if those fail, or lack a quorum after hedgeDelay.
+	selectedServerCount = protocol.VoteQuorum + 1
+	hedgeDelay          = 100 * time.Millisecond
 	// minStragglerWait is the least time that a round with a quorum waits for healthy servers.
 	minStragglerWait = 2 * time.Millisecond
 	// silenceCheckInterval is how long a round without enough voters waits for servers that are known to be silent.
@@ -24,13 +30,19 @@ const (
 
 var errStaleAssignment = errors.New("the round used an outdated assignment")
 
-// round is one request to every server that holds a slot of partitions.
+// round is at most one request to each server that holds a slot of partitions.
 type round struct {
 	*protocol.ListRound
-	lister      *Lister
-	keys        protocol.KeyRange
-	partitions  []protocol.PartitionID
-	assignments []protocol.Assignment
+	lister        *Lister
+	keys          protocol.KeyRange
+	partitions    []protocol.PartitionID
+	assignments   []protocol.Assignment
+	knownPrefixes []string
+	holdings      map[protocol.NodeID][]protocol.PartitionEpoch
+	// servers holds the keys of holdings in random order, the slow ones first, and spares those not yet asked.
+	servers, spares []protocol.NodeID
+	// expectedCount is the number of entries that the page needs from the round.
+	expectedCount, amplification int
 	// results has room for every server, so a reply that nobody awaits does not block its connection.
 	results chan result
 	// awaited holds the servers that have not answered, and whether each was healthy when asked.
@@ -45,16 +57,38 @@ type result struct {
 	reply protocol.ListReply
 }
 
-// runRound returns up to limit items, which account for the keys up to end.
-func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
+func (l *Lister) newRound(keys protocol.KeyRange) *round {
 	clusterMap := l.cluster.GetMap()
-	r := &round{lister: l, keys: keys, assignments: make([]protocol.Assignment, len(clusterMap.Partitions)), awaited: map[protocol.NodeID]bool{}}
-	r.partitions = selectPartitions(clusterMap, keys.Prefix)
+	r := &round{
+		lister: l, keys: keys, partitions: selectPartitions(clusterMap, keys.Prefix), assignments: make([]protocol.Assignment, len(clusterMap.Partitions)),
+		holdings: map[protocol.NodeID][]protocol.PartitionEpoch{}, awaited: map[protocol.NodeID]bool{},
+	}
 	for _, partition := range r.partitions {
 		r.assignments[partition] = *l.cluster.GetAssignment(partition)
+		for _, id := range r.assignments[partition].Nodes {
+			r.holdings[id] = append(r.holdings[id], protocol.PartitionEpoch{Partition: partition, Epoch: r.assignments[partition].Epoch})
+		}
 	}
 	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
-	r.sendRequests(limit, amplification)
+	r.results = make(chan result, len(r.holdings))
+	var healthy []protocol.NodeID
+	for id := range r.holdings {
+		if node := l.cluster.GetNode(id); node == nil || node.IsSlow() {
+			r.servers = append(r.servers, id)
+		} else {
+			healthy = append(healthy, id)
+		}
+	}
+	rand.Shuffle(len(healthy), func(i, j int) { healthy[i], healthy[j] = healthy[j], healthy[i] })
+	r.servers = append(r.servers, healthy...)
+	return r
+}
+
+// runRound returns up to limit items, which account for the keys up to end that are outside knownPrefixes.
+func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, knownPrefixes []string, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
+	r := l.newRound(keys)
+	r.knownPrefixes, r.expectedCount, r.amplification = knownPrefixes, max(limit-len(knownPrefixes), 1), amplification
+	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
 	if err != nil && ctx.Err() != nil {
 		err = protocol.ErrDeadline
@@ -76,25 +110,43 @@ func selectPartitions(clusterMap *placement.Map, prefix string) []protocol.Parti
 	return partitions
 }
 
-func (r *round) sendRequests(limit, amplification int) {
-	holdings := map[protocol.NodeID][]protocol.PartitionEpoch{}
-	for _, partition := range r.partitions {
-		assignment := &r.assignments[partition]
-		for _, id := range assignment.Nodes {
-			holdings[id] = append(holdings[id], protocol.PartitionEpoch{Partition: partition, Epoch: assignment.Epoch})
+// sendFirstRequests leaves a server spare if each of its partitions has enough others. A repeated round asks
+// all, because servers that lag may be the reason for it.
+func (r *round) sendFirstRequests() {
+	spareCounts := make([]uint8, len(r.assignments))
+	for _, id := range r.servers {
+		if r.amplification > 1 || slices.ContainsFunc(r.holdings[id], func(held protocol.PartitionEpoch) bool {
+			return spareCounts[held.Partition] == protocol.SlotCount-selectedServerCount
+		}) {
+			r.sendRequest(id, r.getServerLimit(id))
+			continue
+		}
+		r.spares = append(r.spares, id)
+		for _, held := range r.holdings[id] {
+			spareCounts[held.Partition]++
 		}
 	}
-	r.results = make(chan result, len(holdings))
-	for id, partitions := range holdings {
-		// The keys of a server in the page are close to binomial. One standard deviation of slack is
-		// enough, because the page ends at the fifth-furthest server of a partition.
-		share := float64(limit*len(partitions)) / float64(len(r.partitions))
-		serverLimit := min(int(share+math.Sqrt(share)+2)*amplification, max(maxRoundEntries/len(holdings), 1), wire.MaxListEntries)
-		request := listEncoder{KeyRange: r.keys, Limit: serverLimit, Partitions: partitions}
-		if node := r.lister.cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &request, r, uint32(id)) == nil {
-			if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
-				r.awaitedHealthyCount++
-			}
+}
+
+func (r *round) sendSpareRequests() {
+	for _, id := range r.spares {
+		r.sendRequest(id, r.getServerLimit(id))
+	}
+	r.spares = nil
+}
+
+// getServerLimit allows three standard deviations above the server's share of the page, which is close to binomial.
+func (r *round) getServerLimit(id protocol.NodeID) int {
+	fraction := float64(len(r.holdings[id])) / float64(len(r.partitions))
+	share := float64(r.expectedCount) * fraction
+	return min(int(share+3*math.Sqrt(share*(1-fraction))+2)*r.amplification, max(maxRoundEntries/len(r.holdings), 1))
+}
+
+func (r *round) sendRequest(id protocol.NodeID, limit int) {
+	request := listEncoder{KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], KnownPrefixes: r.knownPrefixes}
+	if node := r.lister.cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &request, r, uint32(id)) == nil {
+		if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
+			r.awaitedHealthyCount++
 		}
 	}
 }
@@ -125,7 +177,11 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 	silenceCheck := time.NewTicker(silenceCheckInterval)
 	defer silenceCheck.Stop()
 	var stragglerTimeout <-chan time.Time
-	for len(r.awaited) > 0 {
+	for len(r.awaited)+len(r.spares) > 0 {
+		if stragglerTimeout == nil && len(r.spares) > 0 && (r.awaitedHealthyCount == 0 || time.Since(started) > hedgeDelay) {
+			r.sendSpareRequests()
+			continue
+		}
 		select {
 		case outcome := <-r.results:
 			r.recordResult(&outcome)
@@ -134,7 +190,7 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 		case <-ctx.Done():
 			return true
 		case <-silenceCheck.C:
-			if len(r.results) == 0 && r.HasQuorum(true) && (time.Since(started) >= replyTimeout || r.awaitsOnlySilentServers()) {
+			if len(r.results)+len(r.spares) == 0 && r.HasQuorum(true) && (time.Since(started) >= replyTimeout || r.awaitsOnlySilentServers()) {
 				return true
 			}
 		}
@@ -145,7 +201,7 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 			break
 		}
 	}
-	return len(r.awaited) == 0
+	return len(r.awaited)+len(r.spares) == 0
 }
 
 // awaitsOnlySilentServers reports whether earlier requests have already timed out on every server that

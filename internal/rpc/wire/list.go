@@ -11,6 +11,8 @@ import (
 // MaxListEntries bounds ListRequest.Limit.
 const MaxListEntries = 4096
 
+const tagKnownPrefixes fieldTag = 1
+
 // AppendListRequest appends request.
 func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
 	buffer = codec.AppendString(append(buffer, byte(MessageList)), request.Prefix)
@@ -18,6 +20,12 @@ func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(request.Limit)), uint64(len(request.Partitions)))
 	for _, requested := range request.Partitions {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(requested.Partition)), uint64(requested.Epoch))
+	}
+	if len(request.KnownPrefixes) > 0 {
+		buffer = codec.AppendUvarint(append(buffer, byte(tagKnownPrefixes)), uint64(len(request.KnownPrefixes)))
+		for _, prefix := range request.KnownPrefixes {
+			buffer = codec.AppendString(buffer, prefix[len(request.Prefix):])
+		}
 	}
 	return buffer
 }
@@ -30,6 +38,12 @@ func DecodeListRequest(payload []byte, request *protocol.ListRequest) error {
 	request.Partitions = make([]protocol.PartitionEpoch, r.ReadCount("partition_count", math.MaxInt32))
 	for i := range request.Partitions {
 		request.Partitions[i] = protocol.PartitionEpoch{Partition: protocol.PartitionID(r.ReadUvarint32()), Epoch: protocol.Epoch(r.ReadUvarint32())}
+	}
+	if request.KnownPrefixes = nil; r.takeField(tagKnownPrefixes) {
+		request.KnownPrefixes = make([]string, r.ReadCount("known_prefix_count", MaxListEntries))
+		for i := range request.KnownPrefixes {
+			request.KnownPrefixes[i] = request.Prefix + string(r.ReadBytes(MaxKeyLength))
+		}
 	}
 	if request.Limit == 0 || !strings.HasPrefix(request.Start, request.Prefix) {
 		r.Fail("list_limit=%d is 0, or start=%q is outside prefix=%q", request.Limit, request.Start, request.Prefix)
