@@ -212,7 +212,7 @@ func (c *testCluster) waitForMap(description string, condition func(*placement.M
 	waitUntil(c.t, description, func() bool {
 		var err error
 		m, err = c.ReadMap(c.t.Context())
-		return err == nil && m.EstimateRemainingSlots() == 0 && condition(m)
+		return err == nil && m.EstimateRemainingSlots(nil) == 0 && condition(m)
 	})
 	return m
 }

@@ -127,7 +127,7 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, cluster *health.Cl
 		if m.Version != cluster.Map.Version {
 			return nil
 		}
-		return m.AbandonRemovedHolders(partitions, down)
+		return m.AbandonRemovedHolders(partitions, down, cluster.FindFullNodes())
 	})
 }
 

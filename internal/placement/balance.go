@@ -44,7 +44,7 @@ func (p *planner) planBalanceMoves(skipped map[*group]bool) {
 }
 
 func (p *planner) canReceive(m *member) bool {
-	return !p.down[m.ID] && p.incomingCounts[m.ID] < maxIncomingSlots
+	return p.isEligible(m) && p.incomingCounts[m.ID] < maxIncomingSlots
 }
 
 // balanceGroup repeatedly moves a slot to the least loaded node from the most loaded one that can

@@ -50,7 +50,7 @@ func BuildMap(nodes []Node, partitionCount int) (*Map, error) {
 
 // AddNodes appends active nodes without slots.
 func (m *Map) AddNodes(nodes []Node) error {
-	p := newPlanner(m, nil)
+	p := newPlanner(m, nil, nil)
 	firstIndex := len(m.Nodes)
 	if err := m.appendNodes(nodes); err != nil {
 		return err

@@ -15,9 +15,9 @@ func makeChangedMap(t testing.TB, base *Map) *Map {
 	m := base.Clone()
 	m.Version++
 	require.NoError(t, m.AddNodes(makeNodes(len(m.Nodes), 1, 20)))
-	m.Advance(nil)
+	m.Advance(nil, nil)
 	m.Moves[0].Copied = true
-	m.Advance(nil)
+	m.Advance(nil, nil)
 	m.Moves[0].Copied = true
 	return m
 }

@@ -33,7 +33,7 @@ func mustBuildMap(t testing.TB, nodes []Node, partitionCount int) *Map {
 // slots that changed their holder.
 func advanceChecked(t require.TestingT, m *Map, down map[protocol.NodeID]bool) (changedCount int) {
 	before := m.Clone()
-	m.Advance(down)
+	m.Advance(down, nil)
 	require.NoError(t, m.Validate())
 	isDown := func(id protocol.NodeID) bool { return down[id] }
 	for partition, after := range m.Partitions {
@@ -159,7 +159,7 @@ func getPeerCountRange(m *Map) (lowest, highest int) {
 // getParityShareRange returns the lowest and highest fraction of parity slots on a node.
 func getParityShareRange(m *Map) (lowest, highest float64) {
 	lowest = 1
-	for _, member := range newPlanner(m, nil).members[1:] {
+	for _, member := range newPlanner(m, nil, nil).members[1:] {
 		share := float64(member.parityCount) / float64(member.slotCount)
 		lowest, highest = min(lowest, share), max(highest, share)
 	}

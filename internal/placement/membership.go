@@ -42,13 +42,13 @@ func (m *Map) hasEpoch(partition protocol.PartitionID, epoch protocol.Epoch) boo
 
 // Advance performs the next step of every membership change: it completes copied moves, replaces
 // dead and removed nodes, and plans moves that drain nodes and even out the load. down holds the
-// nodes that do not respond. Repeated calls reach a map that no longer changes.
-func (m *Map) Advance(down map[protocol.NodeID]bool) {
+// nodes that do not respond, and full those that refuse fragments. Repeated calls reach a map that no longer changes.
+func (m *Map) Advance(down, full map[protocol.NodeID]bool) {
 	// A server of version 1 drops a whole partition once it has lost its slot.
 	if m.ClusterVersion < format.Version2 {
 		return
 	}
-	p := newPlanner(m, down)
+	p := newPlanner(m, down, full)
 	p.resolveMoves()
 	for p.resizeGroup() {
 		p.countSlots()
@@ -63,8 +63,7 @@ func (m *Map) Advance(down map[protocol.NodeID]bool) {
 func (p *planner) resolveMoves() {
 	p.Moves = slices.DeleteFunc(p.Moves, func(move Move) bool {
 		assignment := &p.Partitions[move.Partition]
-		if p.members[move.Destination].State != StateActive || p.down[move.Destination] ||
-			slices.ContainsFunc(assignment.Nodes[:], p.isLost) {
+		if !p.isEligible(p.members[move.Destination]) || slices.ContainsFunc(assignment.Nodes[:], p.isLost) {
 			return true
 		}
 		if !move.Copied || !p.isHealthy(assignment) {
@@ -126,11 +125,11 @@ func (p *planner) removeDrainedNodes() {
 }
 
 // EstimateRemainingSlots returns about how many slots still have to move or to be rebuilt, if every
-// active node responds. It is 0 exactly when no change is pending and Advance would start none.
-func (m *Map) EstimateRemainingSlots() int {
+// active node responds and those of full stay full. It is 0 exactly when no change is pending and Advance would start none.
+func (m *Map) EstimateRemainingSlots(full map[protocol.NodeID]bool) int {
 	next := m.Clone()
-	next.Advance(nil)
-	p := newPlanner(next, nil)
+	next.Advance(nil, full)
+	p := newPlanner(next, nil, full)
 	count := len(next.Moves)
 	for partition := range next.Partitions {
 		assignment := &next.Partitions[partition]

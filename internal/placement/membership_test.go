@@ -29,7 +29,7 @@ func TestGrowthByTenPercentMovesNearTheMinimum(t *testing.T) {
 			}
 			require.NoError(t, m.AddNodes(added))
 			minimum := float64(DefaultPartitionCount*protocol.SlotCount) * 60 / 660
-			require.InEpsilon(t, minimum, m.EstimateRemainingSlots(), 0.05)
+			require.InEpsilon(t, minimum, m.EstimateRemainingSlots(nil), 0.05)
 
 			movedCount := converge(t, m, nil)
 			_, mostPeers := getPeerCountRange(m)
@@ -39,7 +39,7 @@ func TestGrowthByTenPercentMovesNearTheMinimum(t *testing.T) {
 			requireEven(t, m)
 			require.LessOrEqual(t, mostPeers, 150)
 			require.Equal(t, test.slotsPerRack, getMaxSlotsPerDomain(m, getRack))
-			require.Zero(t, m.EstimateRemainingSlots())
+			require.Zero(t, m.EstimateRemainingSlots(nil))
 		})
 	}
 }
@@ -101,7 +101,7 @@ func TestReplacementKeepsTenCompleteSlots(t *testing.T) {
 func TestReportsOfOtherEpochsOrNodesAreIgnored(t *testing.T) {
 	m := mustBuildMap(t, makeNodes(0, 14, 14), 16)
 	require.NoError(t, m.AddNodes(makeNodes(14, 1, 20)))
-	m.Advance(nil)
+	m.Advance(nil, nil)
 	move, before := m.Moves[0], m.Clone()
 	m.MarkCopied(move.Destination, move.Partition, 2)
 	m.MarkCopied(1, move.Partition, 1)
@@ -142,7 +142,7 @@ func TestRandomChangesKeepRulesAndConverge(t *testing.T) {
 				advanceChecked(t, m, down)
 			}
 			converge(t, m, nil)
-			require.Zero(t, m.EstimateRemainingSlots())
+			require.Zero(t, m.EstimateRemainingSlots(nil))
 			slotCounts := m.CountSlots()
 			for _, node := range m.Nodes {
 				require.Equal(t, node.State == StateActive, slotCounts[node.ID] > 0, "node %+v", node)
@@ -166,4 +166,22 @@ func TestSpreadIsRestoredAfterForcedReplacement(t *testing.T) {
 	converge(t, m, nil)
 	require.Equal(t, 1, getMaxSlotsPerDomain(m, getRack))
 	requireEven(t, m)
+}
+
+func TestFullNodesReceiveNoSlot(t *testing.T) {
+	m := mustBuildMap(t, makeNodes(0, 24, 24), 128)
+	require.NoError(t, m.AddNodes(makeNodes(24, 1, 25)))
+	m.Advance(nil, nil)
+	require.NotEmpty(t, m.Moves)
+	m.GetNode(1).State, m.GetNode(2).State = StateDead, StateDraining
+	full, initialCounts := map[protocol.NodeID]bool{3: true, 4: true, 25: true}, m.CountSlots()
+	for round := 0; m.EstimateRemainingSlots(full) > 0; round++ {
+		require.Less(t, round, 100)
+		m.Advance(nil, full)
+		reportAll(m, func() bool { return true })
+		for id := range full {
+			require.LessOrEqual(t, m.CountSlots()[id], initialCounts[id])
+		}
+	}
+	require.Equal(t, []int{0, 0}, m.CountSlots()[1:3])
 }

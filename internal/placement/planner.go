@@ -23,9 +23,9 @@ const (
 // planner changes a map. Its slot counts treat pending moves as complete.
 type planner struct {
 	*Map
-	down    map[protocol.NodeID]bool
-	members []*member
-	groups  []*group
+	down, full map[protocol.NodeID]bool
+	members    []*member
+	groups     []*group
 	// groupsByID has an entry, possibly without members, for the group of every node.
 	groupsByID map[uint32]*group
 	// homes is indexed by protocol.PartitionID; see selectHomes.
@@ -35,8 +35,8 @@ type planner struct {
 	moving         map[protocol.PartitionID]bool
 }
 
-func newPlanner(m *Map, down map[protocol.NodeID]bool) *planner {
-	p := &planner{Map: m, down: down}
+func newPlanner(m *Map, down, full map[protocol.NodeID]bool) *planner {
+	p := &planner{Map: m, down: down, full: full}
 	p.countSlots()
 	return p
 }
@@ -82,6 +82,11 @@ func (p *planner) addMove(move Move) {
 	p.countMove(move)
 }
 
+// isEligible reports whether m may become the holder of another slot.
+func (p *planner) isEligible(m *member) bool {
+	return m.State == StateActive && !p.down[m.ID] && !p.full[m.ID]
+}
+
 // isHealthy reports whether all slots are complete and reachable, as a planned move requires.
 func (p *planner) isHealthy(assignment *protocol.Assignment) bool {
 	return assignment.Joining == 0 &&
@@ -124,7 +129,7 @@ func (p *planner) selectCandidate(assignment *protocol.Assignment, slot protocol
 	for _, candidate := range candidates {
 		isCheaper := best != nil && p.getReplacementCost(candidate) < p.getReplacementCost(best)
 		if bestOverlap == currentOverlap && !isCheaper ||
-			candidate.State != StateActive || p.down[candidate.ID] || !assignment.CanChangeHolder(slot, candidate.ID) {
+			!p.isEligible(candidate) || !assignment.CanChangeHolder(slot, candidate.ID) {
 			continue
 		}
 		if overlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap); overlap < bestOverlap || overlap == bestOverlap && isCheaper {

@@ -10,7 +10,7 @@ import (
 // it has more of their fragments than their new holders. It skips a partition in which a holder is down,
 // or whose spread would suffer.
 func (m *Map) ReturnSlots(node protocol.NodeID, slots map[protocol.PartitionID]protocol.Slot, down map[protocol.NodeID]bool) {
-	p := newPlanner(m, down)
+	p := newPlanner(m, down, nil)
 	for partition, slot := range slots {
 		assignment := &m.Partitions[partition]
 		isPossible := assignment.IsListed(node) && assignment.CanChangeHolder(slot, node) && !p.moving[partition] && p.canReplace(assignment, slot) &&

@@ -13,7 +13,7 @@ import (
 // fragments, and why the planner cannot get there, if it cannot. It costs more than Summarize.
 func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 	isLeaving := func(n *Node) bool { return n.State != placement.StateActive && n.Slots > 0 }
-	plannedCount, leavingCount, formerCount, activeCount := c.Map.EstimateRemainingSlots(), 0, 0, 0
+	plannedCount, leavingCount, formerCount, activeCount := c.Map.EstimateRemainingSlots(c.FindFullNodes()), 0, 0, 0
 	for index := range c.Nodes {
 		n := &c.Nodes[index]
 		if formerCount += n.FormerSlots; isLeaving(n) {
@@ -33,11 +33,22 @@ func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 // again gets back the slots of which it is still a former holder, so that it keeps their fragments.
 func (c *Cluster) AdvanceMap(m *placement.Map, liveness *Liveness, deadServerTimeout time.Duration) {
 	previousNodes := slices.Clone(m.Nodes)
-	down := liveness.UpdateNodeStates(m, deadServerTimeout)
+	down, full := liveness.UpdateNodeStates(m, deadServerTimeout), c.FindFullNodes()
 	for index, previous := range previousNodes {
-		if previous.State == placement.StateDead && m.Nodes[index].State == placement.StateActive {
+		if previous.State == placement.StateDead && m.Nodes[index].State == placement.StateActive && !full[previous.ID] {
 			m.ReturnSlots(previous.ID, c.Nodes[index].lostSlots, down)
 		}
 	}
-	m.Advance(down)
+	m.Advance(down, full)
+}
+
+// FindFullNodes returns the servers that refuse fragments, which must not receive a slot.
+func (c *Cluster) FindFullNodes() map[protocol.NodeID]bool {
+	full := map[protocol.NodeID]bool{}
+	for index := range c.Nodes {
+		if n := &c.Nodes[index]; n.Status != nil && n.Status.Full {
+			full[n.ID] = true
+		}
+	}
+	return full
 }

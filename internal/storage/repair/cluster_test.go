@@ -126,7 +126,7 @@ func (c *fakeControl) change(update func(*placement.Map, *control.Settings)) {
 	defer c.mutex.Unlock()
 	next := c.clusterMap.Clone()
 	update(next, &c.settings)
-	next.Advance(c.down)
+	next.Advance(c.down, nil)
 	next.Version++
 	c.clusterMap = next
 	for changes := range c.subscribers {
