@@ -23,7 +23,7 @@ const (
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
 	// are therefore paced, beyond minRefusalRate and, unless a flood is isolated, refusalsPerAdmission times
 	// the throughput.
-	refusalsPerAdmission = 4
+	refusalsPerAdmission = 2
 	minRefusalRate       = 4000
 	maxRefusalDelay      = time.Second
 	refusalBurst         = 256
@@ -33,7 +33,7 @@ const (
 
 // operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
 var operationConfig = admission.Config{
-	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 500 * time.Millisecond, MinLength: 640},
+	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 640},
 	Capacity: maxCapacity, Timeout: 5 * time.Second,
 	Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
 }

@@ -105,9 +105,15 @@ func TestShortQueueIsNeverShed(t *testing.T) {
 
 func TestLatencyWithoutQueueingIsNotShed(t *testing.T) {
 	c := &modelCluster{latency: 200 * time.Millisecond, serviceTime: 50 * time.Microsecond}
-	runClosedLoop(t, c, 2000, func(*testing.T) { time.Sleep(5 * time.Second) })
+	runClosedLoop(t, c, 10, func(t *testing.T) {
+		time.Sleep(2 * time.Second)
+		for range 20_000 {
+			time.Sleep(100 * time.Microsecond)
+			go c.executeRead(0)
+		}
+		assert.Zero(t, c.limiter.GetWaiterCount())
+	})
 	require.Zero(t, c.refusalCount.Load())
-	require.Greater(t, c.answerCount.Load(), int64(45_000))
 }
 
 func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {

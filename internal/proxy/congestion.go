@@ -16,7 +16,7 @@ const (
 	maxCapacity = 16384
 	// Longer queues make larger batches, so the capacity falls only after congestionDuration above
 	// saturatedDelay, and only to saturatedCapacity.
-	congestionDuration = 500 * time.Millisecond
+	congestionDuration = 200 * time.Millisecond
 	saturatedDelay     = 10 * time.Millisecond
 	saturatedCapacity  = 1024
 
@@ -43,6 +43,8 @@ type loadSample struct {
 	tileReadRate, uploadRate float64
 }
 
+func (s *loadSample) hasBacklog() bool { return s.hasRefused || s.used+s.backlog > saturatedCapacity/2 }
+
 // isDelayed lowers base to the reply latency, and reports whether that exceeds twice base by target.
 func (s *loadSample) isDelayed(base *time.Duration, target time.Duration) bool {
 	*base = min(*base, s.replyLatency)
@@ -52,28 +54,21 @@ func (s *loadSample) isDelayed(base *time.Duration, target time.Duration) bool {
 // capacityController seeks the capacity at which the cluster is busy and its queues are short.
 type capacityController struct {
 	capacity int64
-	// baseLatency is the part of the reply latency that a lower capacity has failed to remove.
-	baseLatency time.Duration
-	// delayedDuration and meanThroughput cover the consecutive slow samples that precede a reduction from maxCapacity.
-	delayedDuration time.Duration
-	meanThroughput  float64
+	// baseLatency is the reply latency without a backlog: that of disks and distance.
+	baseLatency, delayedDuration time.Duration
 	// recentThroughput is smoothed over a few samples.
 	recentThroughput float64
 }
 
 func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
 	c.recentThroughput += (sample.throughput - c.recentThroughput) / 4
-	switch {
-	case !sample.isDelayed(&c.baseLatency, saturatedDelay):
+	if !sample.hasBacklog() {
+		c.baseLatency += (sample.replyLatency - c.baseLatency) / 16
+	}
+	if !sample.isDelayed(&c.baseLatency, saturatedDelay) || !sample.hasBacklog() {
 		c.capacity, c.delayedDuration = c.capacity+c.capacity/8, 0
-	case c.capacity == maxCapacity && c.delayedDuration < congestionDuration:
-		c.delayedDuration += adjustmentInterval
-		c.meanThroughput += (sample.throughput - c.meanThroughput) / float64(c.delayedDuration/adjustmentInterval)
-	case c.recentThroughput < max(c.meanThroughput/2, 1):
-		// Throughput fell with the capacity, so the latency is that of disks, distance or lag, not of a queue.
-		c.baseLatency, c.capacity, c.delayedDuration = sample.replyLatency, maxCapacity, 0
-	default:
-		c.capacity = min(c.capacity, 2*sample.used) * 3 / 4
+	} else if c.delayedDuration += adjustmentInterval; c.delayedDuration > congestionDuration || c.capacity < maxCapacity {
+		c.capacity = min(c.capacity, sample.used) * 3 / 4
 	}
 	c.capacity = min(max(c.capacity, saturatedCapacity), maxCapacity)
 	return c.capacity

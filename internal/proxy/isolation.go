@@ -60,7 +60,7 @@ func (c *isolationController) adjustLimit(sample *loadSample, recentThroughput f
 }
 
 func (c *isolationController) updateUsualRates(sample *loadSample, isolatedIndex admission.Tenant) {
-	if c.remaining == 0 && !sample.hasRefused && sample.used+sample.backlog < floodBacklog {
+	if c.remaining == 0 && !sample.hasBacklog() {
 		for index, rate := range sample.rates {
 			c.usualRates[index] += (rate - c.usualRates[index]) / 32
 		}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"ecstore/internal/proxy/s3"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -67,7 +69,8 @@ func TestStalledRequestDocumentsStayInTheBudget(t *testing.T) {
 }
 
 func TestUnreadListingPagesStayInTheBudget(t *testing.T) {
-	f := newFixture(t)
+	// The first page stays unread while the others are built, which can outlast the default stall timeout.
+	f := newFixture(t, func(config *s3.Config) { config.StallTimeout = time.Hour })
 	for index := range 1000 {
 		f.putObject(fmt.Sprint(index, strings.Repeat("&", 1000)), nil)
 	}
