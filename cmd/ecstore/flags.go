@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -30,4 +31,16 @@ func markFlagsRequired(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+}
+
+func parseExpiry(value string, now time.Time) (time.Time, error) {
+	expiry, err := time.Parse(time.RFC3339, value)
+	if duration, durationError := time.ParseDuration(value); durationError == nil {
+		expiry, err = now.Add(duration).Round(time.Second), nil
+	}
+	if err != nil || !expiry.After(now) || expiry.UTC().Year() > 9999 {
+		return time.Time{}, fmt.Errorf("--expires %q is neither a positive duration such as 720h nor a future time such as %s",
+			value, now.UTC().AddDate(0, 1, 0).Format(time.RFC3339))
+	}
+	return expiry.UTC(), nil
 }

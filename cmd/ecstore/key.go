@@ -74,18 +74,6 @@ func parseScopes(values []string) (scopes []string, _ error) {
 	return scopes, nil
 }
 
-func parseExpiry(value string, now time.Time) (time.Time, error) {
-	expiry, err := time.Parse(time.RFC3339, value)
-	if duration, durationError := time.ParseDuration(value); durationError == nil {
-		expiry, err = now.Add(duration).Round(time.Second), nil
-	}
-	if err != nil || !expiry.After(now) || expiry.UTC().Year() > 9999 {
-		return time.Time{}, fmt.Errorf("--expires %q is neither a positive duration such as 720h nor a future time such as %s",
-			value, now.UTC().AddDate(0, 1, 0).Format(time.RFC3339))
-	}
-	return expiry.UTC(), nil
-}
-
 func formatExpiry(key *catalog.AccessKey) string {
 	if key.Expires.IsZero() {
 		return "never"

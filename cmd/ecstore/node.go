@@ -19,7 +19,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, add and remove storage servers",
 		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeReplaceCommand(),
-		newNodeWaitCommand(), newOKToStopCommand(), newSafeToDestroyCommand(), newDeadTimeoutCommand())
+		newNodeWaitCommand(), newOKToStopCommand(), newSafeToDestroyCommand(), newMaintenanceCommand(), newDeadTimeoutCommand())
 }
 
 var completeNodeNames = completeNodeField(func(node placement.Node) string { return node.Name })

@@ -80,6 +80,7 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	m, err = c.updateMap(ctx, func(m *placement.Map) error {
 		applyReports(m, reports)
 		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)
+		m.ExpireMaintenance(time.Now())
 		return nil
 	}, deletions...)
 	return m, err

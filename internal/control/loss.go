@@ -116,14 +116,11 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, log *mirror.Log, lo
 
 // abandonRemovedHolders changes the map only if it is still that of cluster.
 func (o *Operator) abandonRemovedHolders(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID) (*placement.Map, error) {
-	if settings, err := o.readSettings(ctx); err != nil || settings.MembershipPaused {
-		return nil, cmp.Or(err, errMembershipPaused)
-	}
 	down := map[protocol.NodeID]bool{}
 	for _, node := range cluster.Nodes {
 		down[node.ID] = !node.IsWorking()
 	}
-	return o.updateMap(ctx, func(m *placement.Map) error {
+	return o.updateNodes(ctx, func(m *placement.Map) error {
 		if m.Version != cluster.Map.Version {
 			return nil
 		}

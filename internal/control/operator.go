@@ -12,7 +12,6 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
-	"ecstore/internal/protocol"
 )
 
 // Operator performs administrative operations directly on etcd.
@@ -94,55 +93,4 @@ func (o *Operator) UpdateSettings(ctx context.Context, update func(*Settings)) (
 		return []clientv3.Op{clientv3.OpPut(settingsKey, encodeJSON(settings))}, nil
 	})
 	return settings, err
-}
-
-// NodeChanges is one atomic change of the node list. The controller then moves the slots.
-type NodeChanges struct {
-	Add []placement.Node
-	// Drain names nodes whose slots are copied away before they are removed.
-	Drain []string
-	// Remove names nodes whose slots are rebuilt elsewhere at once, without their help.
-	Remove []string
-}
-
-// ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service.
-func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*placement.Map, error) {
-	settings, err := o.readSettings(ctx)
-	if err = errors.Join(err, validateAdminAddresses(changes.Add)); err != nil {
-		return nil, err
-	}
-	if settings.MembershipPaused {
-		return nil, errMembershipPaused
-	}
-	return o.updateMap(ctx, func(m *placement.Map) error {
-		err := errors.Join(setNodeStates(m, changes.Drain, placement.StateDraining), setNodeStates(m, changes.Remove, placement.StateRemoved))
-		if err = errors.Join(err, m.AddNodes(changes.Add)); err != nil {
-			return err
-		}
-		remainingCount := 0
-		for _, node := range m.Nodes {
-			if node.State == placement.StateActive {
-				remainingCount++
-			}
-		}
-		if remainingCount < protocol.SlotCount && len(changes.Drain)+len(changes.Remove) > len(changes.Add) {
-			return fmt.Errorf("%d active nodes would remain and a partition needs %d: add a node first", remainingCount, protocol.SlotCount)
-		}
-		return nil
-	})
-}
-
-func setNodeStates(m *placement.Map, names []string, state placement.NodeState) error {
-	for _, name := range names {
-		node := m.FindNode(name)
-		if node == nil || node.State == placement.StateRemoved {
-			return fmt.Errorf("node %q does not exist or is already removed", name)
-		}
-		if node.State == placement.StateDead {
-			node.State = placement.StateRemoved
-		} else {
-			node.State = state
-		}
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"time"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
@@ -18,6 +19,9 @@ import (
 //	count, changed nodes; count, changed partitions; count, all moves; CRC-32 (4 bytes)
 //
 // The format is the cluster version.
+
+// maintenanceFlag, in the state of a node of format 2, says that the Unix time of Node.MaintenanceEnd follows the node.
+const maintenanceFlag NodeState = 1 << 6
 
 // ErrBaseMismatch means that a delta was computed from another version than the given base.
 var ErrBaseMismatch = errors.New("map delta does not apply to this base version")
@@ -57,6 +61,9 @@ func appendChanges[T comparable](data []byte, base, current []T, appendItem func
 
 func (m *Map) appendNode(data []byte, node Node) []byte {
 	data = appendStrings(data, node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host)
+	if node.IsInMaintenance() && m.ClusterVersion >= format.Version2 {
+		return appendNumbers(data, uint64(node.Weight), uint64(node.State|maintenanceFlag), uint64(node.Group), uint64(node.MaintenanceEnd.Unix()))
+	}
 	return appendNumbers(data, uint64(node.Weight), uint64(node.State), uint64(node.Group))
 }
 
@@ -172,7 +179,7 @@ func readChanges[T any](d *decoder, items []T, readItem func(index uint64) T) {
 }
 
 func (d *decoder) readNode(index uint64) Node {
-	return Node{
+	node := Node{
 		ID:   protocol.NodeID(index + 1),
 		Name: d.readString(), Address: d.readString(), AdminAddress: d.readString(),
 		Zone: d.readString(), Rack: d.readString(), Host: d.readString(),
@@ -180,6 +187,11 @@ func (d *decoder) readNode(index uint64) Node {
 		State:  NodeState(d.readNumber(math.MaxUint8)),
 		Group:  uint32(d.readNumber(math.MaxUint32)),
 	}
+	if node.State&maintenanceFlag != 0 && d.version >= format.Version2 {
+		node.State &^= maintenanceFlag
+		node.MaintenanceEnd = time.Unix(int64(d.readNumber(math.MaxInt64)), 0).UTC()
+	}
+	return node
 }
 
 func (d *decoder) readAssignment(uint64) protocol.Assignment {

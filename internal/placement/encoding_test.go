@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"testing"
+	"time"
 
 	"ecstore/internal/base/format"
 
@@ -15,6 +16,7 @@ func makeChangedMap(t testing.TB, base *Map) *Map {
 	m := base.Clone()
 	m.Version++
 	require.NoError(t, m.AddNodes(makeNodes(len(m.Nodes), 1, 20)))
+	m.Nodes[len(base.Nodes)].MaintenanceEnd = time.Unix(1800000000, 0).UTC()
 	m.Advance(nil, nil)
 	m.Moves[0].Copied = true
 	m.Advance(nil, nil)

@@ -5,6 +5,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/object"
@@ -63,6 +64,8 @@ type Node struct {
 	State  NodeState `json:"state"`
 	// Group is the set of nodes with which this node shares partitions. It bounds the peer count.
 	Group uint32 `json:"group"`
+	// MaintenanceEnd is zero unless the node is in maintenance. It is in UTC, in whole seconds.
+	MaintenanceEnd time.Time `json:"maintenance_end,omitzero"`
 }
 
 // Move is a planned change of one slot. The slot keeps its holder until Destination has copied it.

@@ -35,8 +35,8 @@ func (l *Liveness) Observe(m *placement.Map, isWorking func(protocol.NodeID) boo
 			continue
 		}
 		downHolderCount += holdsSlots
-		// Time spent in a large outage does not count, or its last servers to return would be replaced.
-		if since, wasDown := l.downSince[node.ID]; wasDown && !l.isSuspended {
+		// Time spent in a large outage or in maintenance does not count, or the last servers to return would be replaced.
+		if since, wasDown := l.downSince[node.ID]; wasDown && !l.isSuspended && !node.IsInMaintenance() {
 			downSince[node.ID] = since
 		} else {
 			downSince[node.ID] = now
@@ -62,7 +62,7 @@ func (l *Liveness) UpdateNodeStates(m *placement.Map, timeout time.Duration) (do
 		node := &m.Nodes[index]
 		down[node.ID] = l.IsDown(node.ID)
 		since, wasObservedDown := l.downSince[node.ID]
-		isExpired := wasObservedDown && !l.isSuspended && timeout > 0 && l.observedAt-since >= timeout
+		isExpired := wasObservedDown && !l.isSuspended && !node.IsInMaintenance() && timeout > 0 && l.observedAt-since >= timeout
 		switch {
 		case isExpired && node.State == placement.StateActive:
 			node.State = placement.StateDead

@@ -51,3 +51,16 @@ func TestLivenessMarksOnlyIsolatedLongOutagesAsDead(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeoutStartsAgainAfterMaintenance(t *testing.T) {
+	m, start := buildTestMap(t, 100), time.Unix(1800000000, 0)
+	m.GetNode(1).MaintenanceEnd = start.Add(time.Hour)
+	var l Liveness
+	for now := time.Duration(0); now < 2*time.Hour; now += time.Minute {
+		l.Observe(m, func(id protocol.NodeID) bool { return id > 2 }, now)
+		require.True(t, l.UpdateNodeStates(m, 15*time.Minute)[1])
+		m.ExpireMaintenance(start.Add(now))
+		require.Equal(t, now >= 75*time.Minute, m.GetNode(1).State == placement.StateDead, now)
+		require.Equal(t, now >= 15*time.Minute, m.GetNode(2).State == placement.StateDead, now)
+	}
+}

@@ -2,7 +2,9 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -131,7 +133,20 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 	}
 	addIf(summary.UnsettledKeys > 0, "unsettled", "the servers list %d keys that are not known to be complete", summary.UnsettledKeys)
 	addIf(summary.NearFullNodes > 0, "near-full", "servers whose disks are nearly full: %s", c.formatNames((*Node).isNearFull))
+	for _, end := range c.listMaintenanceEnds() {
+		addIf(!end.IsZero(), "maintenance", "servers in maintenance until %s, which are not replaced automatically: %s",
+			end.Format(time.RFC3339), c.formatNames(func(n *Node) bool { return n.MaintenanceEnd.Equal(end) }))
+	}
 	return problems
+}
+
+// listMaintenanceEnds returns the distinct values of placement.Node.MaintenanceEnd in ascending order.
+func (c *Cluster) listMaintenanceEnds() (ends []time.Time) {
+	for index := range c.Nodes {
+		ends = append(ends, c.Nodes[index].MaintenanceEnd)
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	return slices.CompactFunc(ends, time.Time.Equal)
 }
 
 // formatNames lists the nodes that match, or returns "" if none does.

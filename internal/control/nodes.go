@@ -1,0 +1,91 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// NodeChanges is one atomic change of the node list. The controller then moves the slots.
+type NodeChanges struct {
+	Add []placement.Node
+	// Drain names nodes whose slots are copied away before they are removed.
+	Drain []string
+	// Remove names nodes whose slots are rebuilt elsewhere at once, without their help.
+	Remove []string
+}
+
+// ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service.
+func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*placement.Map, error) {
+	if err := validateAdminAddresses(changes.Add); err != nil {
+		return nil, err
+	}
+	return o.updateNodes(ctx, func(m *placement.Map) error {
+		err := errors.Join(setNodeStates(m, changes.Drain, placement.StateDraining), setNodeStates(m, changes.Remove, placement.StateRemoved))
+		if err = errors.Join(err, m.AddNodes(changes.Add)); err != nil {
+			return err
+		}
+		remainingCount := 0
+		for _, node := range m.Nodes {
+			if node.State == placement.StateActive {
+				remainingCount++
+			}
+		}
+		if remainingCount < protocol.SlotCount && len(changes.Drain)+len(changes.Remove) > len(changes.Add) {
+			return fmt.Errorf("%d active nodes would remain and a partition needs %d: add a node first", remainingCount, protocol.SlotCount)
+		}
+		return nil
+	})
+}
+
+func setNodeStates(m *placement.Map, names []string, state placement.NodeState) error {
+	for _, name := range names {
+		node := m.FindNode(name)
+		if node == nil || node.State == placement.StateRemoved {
+			return fmt.Errorf("node %q does not exist or is already removed", name)
+		}
+		if node.State == placement.StateDead {
+			node.State = placement.StateRemoved
+		} else {
+			node.State = state
+		}
+	}
+	return nil
+}
+
+// SetMaintenance keeps the selected nodes from being replaced automatically until end, or with a zero end allows
+// that again. It skips dead and removed nodes, and returns the names of the others.
+func (o *Operator) SetMaintenance(ctx context.Context, selection health.Selection, end time.Time) (names []string, err error) {
+	_, err = o.updateNodes(ctx, func(m *placement.Map) error {
+		selected, err := selection.FindNodes(m)
+		if err != nil {
+			return err
+		}
+		names = nil
+		for index := range m.Nodes {
+			if node := &m.Nodes[index]; selected[node.ID] && !node.State.IsLost() {
+				node.MaintenanceEnd, names = end.Truncate(time.Second).UTC(), append(names, node.Name)
+			}
+		}
+		if len(names) == 0 {
+			return errors.New("every selected node is dead or removed")
+		}
+		return m.ClusterVersion.Require(format.Version2, "maintenance mode")
+	})
+	return names, err
+}
+
+// updateNodes is updateMap, unless membership changes are paused.
+func (o *Operator) updateNodes(ctx context.Context, change func(*placement.Map) error) (*placement.Map, error) {
+	if settings, err := o.readSettings(ctx); err != nil || settings.MembershipPaused {
+		return nil, cmp.Or(err, errMembershipPaused)
+	}
+	return o.updateMap(ctx, change)
+}
