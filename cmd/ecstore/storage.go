@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,10 @@ const storageOverhead = 192 << 20
 // dev cluster, whose resident memory matters more than their speed.
 const minTunedCache = 64 << 20
 
+// syncsPerProcessor is about the rate of log syncs per second and processor that the disks of one process
+// share. A sync takes 100 to 250 CPU-µs. journal/storage-host.md has the measurements.
+const syncsPerProcessor = 250
+
 // storageFlags apply to each disk.
 type storageFlags struct {
 	cacheSize, segmentSize byteSize
@@ -29,7 +34,7 @@ func newStorageCommand() *cobra.Command {
 	var flags storageFlags
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		flags.configureHeap(1)
-		return flags.serveStorage(ctx, p, nil)
+		return flags.serveStorage(ctx, p, nil, 1)
 	})
 	flags.addFlags(command)
 	return command
@@ -53,10 +58,11 @@ func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
 	return isLimited
 }
 
-func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.Host) error {
+func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.Host, diskCount int) error {
 	options := engine.Options{
 		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
 		MinCommitInterval: f.commitInterval, Logger: p.logger,
+		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
 	}
 	return (&storageServer{process: p, options: options, host: host}).serveBoots(ctx)
 }

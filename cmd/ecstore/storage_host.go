@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,7 @@ type storageHost struct {
 
 	transport *rpc.Host
 	running   map[clusterfile.Disk]runningDisk
+	diskCount atomic.Int64
 	tasks     sync.WaitGroup
 }
 
@@ -86,6 +88,7 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 
 // applyDisks does not wait for a disk to stop, because a stalled one may never do so.
 func (h *storageHost) applyDisks(ctx context.Context, disks []clusterfile.Disk) {
+	h.diskCount.Store(int64(len(disks)))
 	for disk, running := range h.running {
 		if !slices.Contains(disks, disk) {
 			running.stop()
@@ -143,5 +146,7 @@ func (h *storageHost) serveDisk(ctx context.Context, disk clusterfile.Disk, logg
 		name: disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
 		credentials: h.shared.credentials, controlEndpoints: h.shared.controlEndpoints, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
 	}
-	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error { return h.flags.serveStorage(ctx, p, h.transport) }))
+	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error {
+		return h.flags.serveStorage(ctx, p, h.transport, int(h.diskCount.Load()))
+	}))
 }

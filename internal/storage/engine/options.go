@@ -73,6 +73,9 @@ type Options struct {
 	// rate of stores that share a disk, and adds up to that much latency, so the default is 0.
 	// journal/scale.md has the gain.
 	MinCommitInterval time.Duration
+	// SharedCommitInterval is the shortest time between the group commits of concurrent writers, up to
+	// MaxCommitInterval. It bounds the CPU time of the syncs of stores that share processors.
+	SharedCommitInterval time.Duration
 	// InjectFault, if set, is called before every write and sync. An error fails that call.
 	InjectFault func(FileOperation) error
 	// OnFailure, if set, is called once, on a new goroutine, when the store must be closed. After

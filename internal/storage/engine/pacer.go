@@ -27,7 +27,7 @@ const (
 // commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records, and
 // at least two disk operations.
 type commitPacer struct {
-	maxInterval time.Duration
+	minInterval, maxInterval time.Duration
 	// rate is an exponential moving average of the load, in changes per second.
 	rate      float64
 	lastStart time.Duration
@@ -57,11 +57,12 @@ func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
 
 // getNextStart returns the earliest start of the next group. A single sequential writer never waits.
 func (p *commitPacer) getNextStart() time.Duration {
+	interval := max(p.diskInterval, min(p.minInterval, p.maxInterval))
 	switch {
 	case p.lastCount <= 1:
 		return p.lastStart
 	case p.rate < minPacedRate:
-		return p.lastStart + p.diskInterval
+		return p.lastStart + interval
 	}
-	return p.lastStart + max(p.diskInterval, time.Duration(float64(p.maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3)))
+	return p.lastStart + max(interval, time.Duration(float64(p.maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3)))
 }

@@ -22,4 +22,7 @@ func TestCommitIntervalFollowsTheDisk(t *testing.T) {
 	require.Zero(t, runGroups(1, 1, 6*time.Millisecond), "a sequential writer")
 	require.Greater(t, runGroups(50, 5, time.Millisecond), pacer.maxInterval/2)
 	require.Less(t, runGroups(2000, 5, time.Millisecond), time.Millisecond/2)
+	pacer.minInterval = 9 * time.Millisecond
+	require.Equal(t, pacer.minInterval, runGroups(1, 5, time.Millisecond))
+	require.Zero(t, runGroups(1, 1, time.Millisecond), "a sequential writer")
 }

@@ -115,7 +115,7 @@ func newStore(options Options, root directory) *Store {
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
-		pacer:   commitPacer{maxInterval: options.MaxCommitInterval},
+		pacer:   commitPacer{minInterval: options.SharedCommitInterval, maxInterval: options.MaxCommitInterval},
 		queue:   operationQueue{wakeup: newSignal()},
 
 		applied:    appliedPosition{isSealed: true},
