@@ -70,10 +70,6 @@ var hedgeMargins = [trafficClassCount]time.Duration{
 	classWindow: 50 * time.Millisecond,
 }
 
-// maxBatchedNodes is the largest cluster whose connections are busy enough to batch by rate alone.
-// Pacing them by latency too would only prolong every latency spike.
-const maxBatchedNodes = 32
-
 // latencyEstimate tracks the median reply latency over all servers. Unlike a mean or a high
 // percentile, the median does not move when 4 servers of 14 lag.
 type latencyEstimate struct {
@@ -133,11 +129,7 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 		return
 	}
 	c.readLatency.moveMedian(latency)
-	var pacedLatency time.Duration
-	if len(c.view.Load().nodes) > maxBatchedNodes || int64(now) < c.overloadEnd.Load() {
-		pacedLatency = c.GetReadLatency()
-	}
-	c.config.Client.SetReplyLatency(pacedLatency)
+	c.config.Client.SetReplyLatency(c.GetReadLatency(), int64(now) < c.overloadEnd.Load())
 }
 
 // GetReadLatency returns the median time that a server takes to answer an interactive read.

@@ -1,8 +1,8 @@
 package rpc
 
-// Below its channelID, a call id has a generation and a slot index of fieldBits each.
+// Below its reply delay, a call id has a generation and a slot index of fieldBits each.
 const (
-	fieldBits = channelShift / 2
+	fieldBits = replyDelayShift / 2
 	fieldMask = 1<<fieldBits - 1
 )
 

@@ -82,7 +82,7 @@ func NewClient(config ClientConfig) *Client {
 	stop := make(chan struct{})
 	return &Client{
 		config:       config,
-		flushers:     flusherPool{stop: stop, deferDelay: notificationDelay},
+		flushers:     flusherPool{stop: stop},
 		stop:         stop,
 		incarnations: map[uint32]uint64{},
 		peers:        map[peerKey]*Peer{},

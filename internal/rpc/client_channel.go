@@ -50,7 +50,7 @@ func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, toke
 	connection.mutex.Lock()
 	err := c.getError()
 	if err == nil && (connection.queuedSize.Load() >= int64(config.MaxQueuedBytes*len(connection.channels)) ||
-		receiver != nil && c.callCount >= config.MaxOutstandingCalls) {
+		receiver != nil && (c.callCount >= config.MaxOutstandingCalls || connection.calls.countCalls() > fieldMask)) {
 		err = ErrQueueFull
 	}
 	if err != nil {
@@ -59,7 +59,7 @@ func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, toke
 	}
 	c.appendMessageLocked(draft, receiver, token)
 	if receiver == nil && connection.queuedSize.Load() < maxSweepSize {
-		connection.deferFlushAndUnlock()
+		connection.deferFlushAndUnlock(notificationDelay)
 	} else {
 		connection.scheduleFlushAndUnlock()
 	}
@@ -78,6 +78,9 @@ func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver,
 			}
 		}
 		kind, callID = kindRequest, connection.calls.addCall(pendingCall{receiver: receiver, channel: c, token: token, startTick: connection.tick})
+		if connection.flusher != nil && connection.lane == LaneInteractive {
+			callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
+		}
 	}
 	if c.blocker.shouldDropOutbound() {
 		buffer.Put(draft.data)

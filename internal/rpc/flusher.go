@@ -3,7 +3,6 @@ package rpc
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,13 +16,13 @@ const linksPerFlusher = 16
 type flusher struct {
 	wakeup chan struct{}
 	pacer  pacer
-	// deferDelay is how long a deferred link waits for other traffic to flush it.
-	deferDelay time.Duration
 
 	mutex      sync.Mutex
 	scheduled  []*link
 	deferred   []*link
 	deferTimer *time.Timer
+	// deferTime is the readClock value at which deferTimer expires, or 0.
+	deferTime time.Duration
 }
 
 func (f *flusher) scheduleLink(l *link) {
@@ -39,30 +38,41 @@ func (f *flusher) scheduleLink(l *link) {
 	}
 }
 
-func (f *flusher) deferLink(l *link) {
+// deferLinkLocked has l examined by its dueTime. The caller holds the mutex of l.
+func (f *flusher) deferLinkLocked(l *link) {
+	dueTime := l.dueTime
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.deferred = append(f.deferred, l)
-	if f.deferTimer == nil {
-		f.deferTimer = time.AfterFunc(f.deferDelay, f.scheduleDeferredLinks)
-	} else if len(f.deferred) == 1 {
-		f.deferTimer.Reset(f.deferDelay)
+	if !l.isDeferred {
+		f.deferred, l.isDeferred = append(f.deferred, l), true
+	}
+	if f.deferTime != 0 && f.deferTime <= dueTime {
+		return
+	}
+	if f.deferTime = dueTime; f.deferTimer == nil {
+		f.deferTimer = time.AfterFunc(dueTime-readClock(), f.scheduleDeferredLinks)
+	} else {
+		f.deferTimer.Reset(dueTime - readClock())
 	}
 }
 
 func (f *flusher) scheduleDeferredLinks() {
 	f.mutex.Lock()
 	links := f.deferred
-	f.deferred = nil
+	f.deferred, f.deferTime = nil, 0
 	f.mutex.Unlock()
+	now := readClock()
 	for _, l := range links {
 		l.mutex.Lock()
-		l.isDeferred = false
-		if l.hasFramesLocked() {
+		if l.isDeferred = false; l.dueTime != 0 && l.dueTime <= now {
+			l.dueTime = 0
 			l.scheduleFlushAndUnlock()
-		} else {
-			l.mutex.Unlock()
+			continue
 		}
+		if l.dueTime != 0 {
+			f.deferLinkLocked(l)
+		}
+		l.mutex.Unlock()
 	}
 }
 
@@ -88,10 +98,8 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 
 // flusherPool starts flushers on demand, at most one per two processors.
 type flusherPool struct {
-	stop       <-chan struct{}
-	deferDelay time.Duration
-	// replyLatency is the value of Client.SetReplyLatency.
-	replyLatency atomic.Int64
+	stop <-chan struct{}
+	load loadReport
 
 	mutex    sync.Mutex
 	flushers []*flusher
@@ -108,8 +116,8 @@ func (p *flusherPool) assignFlusher(lane Lane) *flusher {
 		}
 	}
 	if f == nil || f.pacer.peerCount.Load() >= linksPerFlusher && len(p.flushers) < runtime.GOMAXPROCS(0)/2 {
-		f = &flusher{wakeup: make(chan struct{}, 1), deferDelay: p.deferDelay}
-		f.pacer.replyLatency = &p.replyLatency
+		f = &flusher{wakeup: make(chan struct{}, 1)}
+		f.pacer.load = &p.load
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"ecstore/internal/base/buffer"
 )
@@ -40,6 +41,21 @@ const (
 	dialedChannel channelID = 0
 	channelShift            = 48
 )
+
+// From wire version 2 on, the 4 bits below the channelID are the milliseconds for which the reply to a
+// change may wait to share a write.
+const (
+	replyDelayShift = channelShift - 4
+	maxReplyDelay   = 15 * time.Millisecond
+)
+
+func encodeReplyDelay(delay time.Duration) uint64 {
+	return uint64(min(delay+time.Millisecond-1, maxReplyDelay)/time.Millisecond) << replyDelayShift
+}
+
+func decodeReplyDelay(callID uint64) time.Duration {
+	return time.Duration(callID>>replyDelayShift&0xf) * time.Millisecond
+}
 
 func getChannelID(callID uint64) channelID { return channelID(callID >> channelShift) }
 

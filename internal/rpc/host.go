@@ -32,7 +32,7 @@ func NewHost() *Host {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Host{
 		id:       rand.Uint64() | 1,
-		flushers: flusherPool{stop: lifetime.Done(), deferDelay: blockedHandlerFlushDelay},
+		flushers: flusherPool{stop: lifetime.Done()},
 		lifetime: lifetime, endLifetime: endLifetime,
 		servers: map[channelID]*Server{}, connections: map[*serverConnection]struct{}{},
 	}

@@ -60,6 +60,8 @@ type link struct {
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
+	// dueTime is the readClock value at which the deferred frames of the queue must be written, or 0.
+	dueTime time.Duration
 	// isWriting grants one goroutine the batch fields and the socket's write side.
 	isWriting bool
 	// needsFlush records a flush request that arrived while isWriting was set.
@@ -141,15 +143,16 @@ func (l *link) scheduleFlushAndUnlock() {
 	}
 }
 
-// deferFlushAndUnlock arranges for the queue to be written after the flusher's
-// deferDelay, unless other traffic flushes it earlier.
-func (l *link) deferFlushAndUnlock() {
-	isNeeded := !l.isDeferred && !l.isScheduled && l.hasFramesLocked() && l.flusher != nil
-	l.isDeferred = l.isDeferred || isNeeded
-	l.mutex.Unlock()
-	if isNeeded {
-		l.flusher.deferLink(l)
+// deferFlushAndUnlock arranges for the queue to be written within twice delay,
+// unless other traffic flushes it earlier.
+func (l *link) deferFlushAndUnlock(delay time.Duration) {
+	// The rounding lets the links of a flusher share the expirations of its timer.
+	dueTime := (readClock() + 2*delay).Truncate(delay)
+	if !l.isScheduled && l.hasFramesLocked() && l.flusher != nil && (l.dueTime == 0 || dueTime < l.dueTime) {
+		l.dueTime = dueTime
+		l.flusher.deferLinkLocked(l)
 	}
+	l.mutex.Unlock()
 }
 
 // flushScheduled is the flusher's entry point. It returns the number of frames flushed.
@@ -208,7 +211,7 @@ func (l *link) takeBatchLocked() bool {
 	if l.isWriting || l.isClosed || l.socket == nil || !l.hasFramesLocked() {
 		return false
 	}
-	l.isWriting = true
+	l.isWriting, l.dueTime = true, 0
 	l.sealTailLocked()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.batchIndex, l.batchSize, l.frameCount = 0, l.queuedSize.Load(), 0

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"ecstore/internal/base/prefetch"
 )
 
 const (
@@ -28,7 +30,9 @@ const (
 // delay saves much CPU. At low load the interval is 0. Only the flusher's
 // goroutine uses a pacer. journal/rpc-batching.md has the measurements.
 type pacer struct {
-	interval      time.Duration
+	// interval is a time.Duration, which senders read too.
+	interval      atomic.Int64
+	_             [prefetch.LineBytes]byte
 	lastSweepTime time.Duration
 
 	windowStartTime time.Duration
@@ -36,9 +40,9 @@ type pacer struct {
 	frameCount      int
 	writeCount      int
 
-	// replyLatency is nil unless the flusher belongs to a pool, which also counts its peers.
-	replyLatency *atomic.Int64
-	peerCount    atomic.Int64
+	// load is nil unless the flusher belongs to a pool, which also counts its peers.
+	load      *loadReport
+	peerCount atomic.Int64
 
 	// timer is a timerfd, because Go timers have a resolution of 1 ms when
 	// the process has no runnable goroutine.
@@ -47,11 +51,13 @@ type pacer struct {
 	expirationCount [8]byte
 }
 
+func (p *pacer) getInterval() time.Duration { return time.Duration(p.interval.Load()) }
+
 // waitForSweep returns when the next sweep may start.
 func (p *pacer) waitForSweep() {
 	now := readClock()
 	p.updateInterval(now)
-	if delay := p.lastSweepTime + p.interval - now; delay > 0 {
+	if delay := p.lastSweepTime + p.getInterval() - now; delay > 0 {
 		p.sleepFor(delay)
 		now = readClock()
 	}
@@ -75,10 +81,12 @@ func (p *pacer) updateInterval(now time.Duration) {
 	if elapsed < pacingWindow {
 		return
 	}
-	p.interval = computeSweepInterval(elapsed, len(p.activeLinks), p.frameCount, p.writeCount)
-	if p.replyLatency != nil {
-		p.interval = max(p.interval, computeCongestionInterval(elapsed, time.Duration(p.replyLatency.Load()), int(p.peerCount.Load()), p.frameCount))
+	interval := computeSweepInterval(elapsed, len(p.activeLinks), p.frameCount, p.writeCount)
+	if p.load != nil {
+		latency := time.Duration(p.load.replyLatency.Load())
+		interval = max(interval, computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.frameCount, p.load.isOverloaded.Load()))
 	}
+	p.interval.Store(int64(interval))
 	p.windowStartTime, p.frameCount, p.writeCount = now, 0, 0
 	clear(p.activeLinks)
 }

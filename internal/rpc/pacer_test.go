@@ -26,7 +26,8 @@ func TestSweepIntervalFollowsLoad(t *testing.T) {
 }
 
 func TestPacerSeparatesSweepsByItsInterval(t *testing.T) {
-	p := pacer{interval: maxSweepInterval, windowStartTime: readClock() + time.Hour}
+	p := pacer{windowStartTime: readClock() + time.Hour}
+	p.interval.Store(int64(maxSweepInterval))
 	defer p.closeTimer()
 	start := time.Now()
 	for range 11 {

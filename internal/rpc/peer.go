@@ -36,7 +36,7 @@ func (p *Peer) Call(lane Lane, encoder Encoder, receiver Receiver, token uint32)
 }
 
 // Notify queues a one-way message, which is lost if the connection fails. It
-// is sent with the lane's next request, or after about 20 ms. It never blocks.
+// is sent with the lane's next request, or after 20 to 40 ms. It never blocks.
 func (p *Peer) Notify(lane Lane, encoder Encoder) error {
 	return p.Send(lane, encoder, 0, nil, 0)
 }

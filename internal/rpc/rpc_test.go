@@ -200,6 +200,24 @@ func TestReplyBatchAnswersSeveralConnections(t *testing.T) {
 	}
 }
 
+func TestBatchedReplyToAPacingClientWaitsForAnotherWrite(t *testing.T) {
+	calls := make(chan Call, 1)
+	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, _ []byte) { calls <- call }))
+	tcp, callID := dialAuthenticated(t, address), encodeReplyDelay(maxReplyDelay)|1
+	_, err := tcp.Write(encodeTestFrame(t, kindRequest, callID, nil))
+	require.NoError(t, err)
+	var batch ReplyBatch
+	call, start := awaitValue(t, calls), time.Now()
+	batch.AddReply(call, Bytes("committed"))
+	batch.Flush()
+	expected := encodeTestFrame(t, kindReply, callID, []byte("committed"))
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(tcp, actual)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.GreaterOrEqual(t, time.Since(start), maxReplyDelay)
+}
+
 func TestBlockedHandlerDelaysNeitherEarlierRepliesNorOtherLanes(t *testing.T) {
 	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, payload []byte) {
 		if string(payload) == "block" {

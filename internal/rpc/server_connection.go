@@ -85,9 +85,14 @@ type ReplyBatch struct {
 	connections []*serverConnection
 }
 
-// AddReply is like call.Reply, but the reply may be held until Flush.
+// AddReply is like call.Reply, but the reply may be held until Flush. For a client that
+// paces its writes, it waits for the replies to the next of them instead.
 func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 	if !call.enqueueReplyAndLock(encoder) {
+		return
+	}
+	if delay := decodeReplyDelay(call.id); delay > 0 && call.GetVersion() >= format.Version2 {
+		call.channel.connection.deferFlushAndUnlock(delay)
 		return
 	}
 	call.channel.connection.mutex.Unlock()
@@ -175,7 +180,7 @@ func (c *serverConnection) prepareForHandler() error {
 	now := readClock()
 	c.mutex.Lock()
 	if queuedSize < maxSweepSize && now-c.holdStartTime < maxReplyHoldTime {
-		c.deferFlushAndUnlock()
+		c.deferFlushAndUnlock(blockedHandlerFlushDelay)
 		return nil
 	}
 	c.holdStartTime = now
