@@ -6,6 +6,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -56,6 +57,7 @@ type Server struct {
 	handlers             [256]atomic.Pointer[rpc.Handler]
 	copies               copyKeeper
 	metrics              metrics
+	logger               *slog.Logger
 	logLimiter           rate.Sometimes
 }
 
@@ -64,6 +66,7 @@ const laneCount = rpc.LaneRepair + 1
 // Open opens the store, begins a new boot, and refuses a directory with another identity.
 func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
+	s.logger = cmp.Or(config.Store.Logger, slog.Default())
 	if s.getWallTime = config.GetWallTime; s.getWallTime == nil {
 		s.getWallTime = config.Faults.Now
 	}
@@ -105,6 +108,9 @@ func (s *Server) Close() error {
 	s.streams.closeAll()
 	return s.store.Close()
 }
+
+// GetLogger returns the logger of the store, which names the server.
+func (s *Server) GetLogger() *slog.Logger { return s.logger }
 
 // GetStore returns the server's store.
 func (s *Server) GetStore() *engine.Store { return s.store }
@@ -177,5 +183,5 @@ func (s *Server) classifyError(key string, err error) protocol.Status {
 
 // logWarning writes at most one line a second, because a failed disk fails every request.
 func (s *Server) logWarning(message, key string, err error) {
-	s.logLimiter.Do(func() { slog.Warn(message, "key", key, "error", err) })
+	s.logLimiter.Do(func() { s.logger.Warn(message, "key", key, "error", err) })
 }

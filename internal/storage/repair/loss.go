@@ -2,7 +2,6 @@ package repair
 
 import (
 	"fmt"
-	"log/slog"
 
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
@@ -18,7 +17,7 @@ func (s *Service) handleAcceptLoss(call rpc.Call, payload []byte) {
 	s.startTask(func() {
 		if err == nil {
 			err = recovery.AcceptLoss(s.getWorker(partition), epoch)
-			slog.Warn("an operator has accepted a loss", "partition", partition, "epoch", epoch, "error", err)
+			s.Server.GetLogger().Warn("an operator has accepted a loss", "partition", partition, "epoch", epoch, "error", err)
 		}
 		call.Reply(rpc.Bytes(wire.AppendAcceptLossReply(nil, err)))
 	})

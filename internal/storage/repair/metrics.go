@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"log/slog"
 	"slices"
 	"strconv"
 	"sync"
@@ -46,7 +45,7 @@ func (s *Service) recordVoter() {
 		s.metrics.caughtUp.Do(func() {
 			uptime := s.Server.Now().Uptime
 			s.metrics.catchUpNanos.Store(int64(uptime))
-			slog.Info("caught up", "partitions", status.Partitions, "uptime", uptime.Round(time.Millisecond))
+			s.Server.GetLogger().Info("caught up", "partitions", status.Partitions, "uptime", uptime.Round(time.Millisecond))
 		})
 	}
 }

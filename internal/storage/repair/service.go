@@ -5,7 +5,6 @@ package repair
 
 import (
 	"context"
-	"log/slog"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -228,5 +227,5 @@ func (s *Service) recordFailure(action string, err error) {
 	}
 	s.metrics.failureCount.Add(1)
 	s.metrics.lastFailure.Store(new(action + ": " + quotedText.ReplaceAllString(err.Error(), `"..."`)))
-	s.logLimiter.Do(func() { slog.Warn(action+" failed and will be retried", "error", err) })
+	s.logLimiter.Do(func() { s.Server.GetLogger().Warn(action+" failed and will be retried", "error", err) })
 }
