@@ -11,8 +11,9 @@ import (
 // reply latency then removes more queueing than it adds. journal/scale.md has the measurements.
 const (
 	// latencyDivisor keeps the feedback stable, since the latency includes half of the interval.
-	latencyDivisor        = 2
-	minCongestionInterval = 250 * time.Microsecond
+	latencyDivisor = 2
+	// A shorter wait only slows a few clients that each wait for their reply.
+	minCongestionInterval = time.Millisecond
 	maxCongestionInterval = 50 * time.Millisecond
 	// minFramesPerInterval exempts links that are too quiet to gain from the wait.
 	minFramesPerInterval = 0.25

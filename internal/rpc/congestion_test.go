@@ -14,9 +14,9 @@ func TestCongestionIntervalNeedsSlowRepliesAndBusyPeers(t *testing.T) {
 		peerCount, frameCount int
 		expected              time.Duration
 	}{
-		"prompt replies":      {millisecond / 4, 14, 60_000, 0},
+		"prompt replies":      {millisecond, 14, 600_000, 0},
 		"one group":           {4 * millisecond, 15, 40_000, 2 * millisecond},
-		"spike on busy links": {30 * millisecond, 14, 448_000, millisecond / 2},
+		"spike on busy links": {30 * millisecond, 14, 224_000, millisecond},
 		"quiet peers":         {10 * millisecond, 600, 6_000, 0},
 		"congested":           {30 * millisecond, 600, 50_000, 15 * millisecond},
 		"stalled":             {2 * time.Second, 600, 50_000, maxCongestionInterval},
@@ -24,5 +24,5 @@ func TestCongestionIntervalNeedsSlowRepliesAndBusyPeers(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, computeCongestionInterval(time.Second, test.replyLatency, test.peerCount, test.frameCount, false), name)
 	}
-	require.Equal(t, 15*millisecond, computeCongestionInterval(time.Second, 30*millisecond, 14, 448_000, true), "overloaded")
+	require.Equal(t, 15*millisecond, computeCongestionInterval(time.Second, 30*millisecond, 14, 224_000, true), "overloaded")
 }

@@ -50,7 +50,7 @@ const (
 )
 
 func encodeReplyDelay(delay time.Duration) uint64 {
-	return uint64(min(delay+time.Millisecond-1, maxReplyDelay)/time.Millisecond) << replyDelayShift
+	return uint64(min(delay, maxReplyDelay)/time.Millisecond) << replyDelayShift
 }
 
 func decodeReplyDelay(callID uint64) time.Duration {

@@ -21,9 +21,12 @@ func TestStalledDiskNeverBlocksTheConnection(t *testing.T) {
 	var disk sync.RWMutex
 	f.writeVersion(1, newFragment(1, 100_000))
 	f.Stop()
-	f.FS = errorfs.Wrap(f.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
-		disk.RLock()
-		defer disk.RUnlock()
+	f.FS = errorfs.Wrap(f.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		// For a file in memory, ReadAt stands for the read of the page cache that never waits.
+		if operation.Kind != errorfs.OpFileReadAt {
+			disk.RLock()
+			defer disk.RUnlock()
+		}
 		return nil
 	}))
 	f.Start(protocol.ReplicaVoter)
