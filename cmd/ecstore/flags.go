@@ -35,7 +35,7 @@ func markFlagsRequired(command *cobra.Command, names ...string) {
 
 func parseExpiry(value string, now time.Time) (time.Time, error) {
 	expiry, err := time.Parse(time.RFC3339, value)
-	if duration, durationError := time.ParseDuration(value); durationError == nil {
+	if duration, durationError := time.ParseDuration(value); durationError == nil && duration >= time.Second {
 		expiry, err = now.Add(duration).Round(time.Second), nil
 	}
 	if err != nil || !expiry.After(now) || expiry.UTC().Year() > 9999 {

@@ -16,9 +16,11 @@ import (
 	"ecstore/internal/placement"
 )
 
+var errNameOrNodesFile = errors.New("specify either NAME or --nodes-file")
+
 func newNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "List, add and remove storage servers",
-		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeReplaceCommand(),
+	return newGroupCommand("node", "List, add, change and remove storage servers",
+		newNodeListCommand(), newNodeAddCommand(), newNodeUpdateCommand(), newNodeDrainCommand(), newCancelDrainCommand(), newNodeReplaceCommand(),
 		newNodeWaitCommand(), newOKToStopCommand(), newSafeToDestroyCommand(), newMaintenanceCommand(), newDeadTimeoutCommand())
 }
 
@@ -110,7 +112,7 @@ func newNodeAddCommand() *cobra.Command {
 	command := newNodeChangeCommand("add (NAME --address A --admin-address A | --nodes-file FILE)", "Add storage servers and move slots to them",
 		cobra.MaximumNArgs(1), func(names []string) (control.NodeChanges, error) {
 			if (len(names) == 0) == (nodesFile == "") {
-				return control.NodeChanges{}, errors.New("specify either NAME or --nodes-file")
+				return control.NodeChanges{}, errNameOrNodesFile
 			}
 			if nodesFile != "" {
 				nodes, err := readNodesFile(nodesFile)
@@ -126,18 +128,25 @@ func newNodeAddCommand() *cobra.Command {
 
 func addNodeFlags(command *cobra.Command, node *placement.Node) {
 	flags := command.Flags()
-	flags.StringVar(&node.Address, "address", "", "HOST:PORT of the new server's --listen")
-	flags.StringVar(&node.AdminAddress, "admin-address", "", "HOST:PORT of the new server's --admin-address")
-	flags.StringVar(&node.Zone, "zone", "", "zone of the new server")
-	flags.StringVar(&node.Rack, "rack", "", "rack of the new server")
-	flags.StringVar(&node.Host, "host", "", "host of the new server")
-	flags.Uint32Var(&node.Weight, "weight", placement.DefaultWeight, "relative capacity of the new server")
+	flags.StringVar(&node.Address, "address", "", "HOST:PORT of the server's --listen")
+	flags.StringVar(&node.AdminAddress, "admin-address", "", "HOST:PORT of the server's --admin-address")
+	flags.StringVar(&node.Zone, "zone", "", "zone of the server")
+	flags.StringVar(&node.Rack, "rack", "", "rack of the server")
+	flags.StringVar(&node.Host, "host", "", "host of the server")
+	flags.Uint32Var(&node.Weight, "weight", placement.DefaultWeight, "relative capacity of the server")
 	command.PreRunE = func(*cobra.Command, []string) error { return validateWeight(node.Weight) }
 }
 
 func newNodeDrainCommand() *cobra.Command {
 	command := newNodeChangeCommand("drain NAME...", "Copy the slots of working servers to others, then remove the servers",
 		cobra.MinimumNArgs(1), func(names []string) (control.NodeChanges, error) { return control.NodeChanges{Drain: names}, nil })
+	command.ValidArgsFunction = completeNodeNames
+	return command
+}
+
+func newCancelDrainCommand() *cobra.Command {
+	command := newNodeChangeCommand("cancel-drain NAME...", "Make draining servers active again",
+		cobra.MinimumNArgs(1), func(names []string) (control.NodeChanges, error) { return control.NodeChanges{CancelDrain: names}, nil })
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -20,6 +21,15 @@ type NodeChanges struct {
 	Drain []string
 	// Remove names nodes whose slots are rebuilt elsewhere at once, without their help.
 	Remove []string
+	// CancelDrain names draining nodes that become active again.
+	CancelDrain []string
+	Update      []NodeUpdate
+}
+
+// NodeUpdate changes the addresses, failure domains or weight of a node, which keeps its identity and its data.
+type NodeUpdate struct {
+	Name  string
+	Apply func(*placement.Node)
 }
 
 // ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service.
@@ -29,7 +39,7 @@ func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*place
 	}
 	return o.updateNodes(ctx, func(m *placement.Map) error {
 		err := errors.Join(setNodeStates(m, changes.Drain, placement.StateDraining), setNodeStates(m, changes.Remove, placement.StateRemoved))
-		if err = errors.Join(err, m.AddNodes(changes.Add)); err != nil {
+		if err = errors.Join(err, cancelDrains(m, changes.CancelDrain), applyNodeUpdates(m, changes.Update), m.AddNodes(changes.Add)); err != nil {
 			return err
 		}
 		remainingCount := 0
@@ -47,9 +57,9 @@ func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*place
 
 func setNodeStates(m *placement.Map, names []string, state placement.NodeState) error {
 	for _, name := range names {
-		node := m.FindNode(name)
-		if node == nil || node.State == placement.StateRemoved {
-			return fmt.Errorf("node %q does not exist or is already removed", name)
+		node, err := findCurrentNode(m, name)
+		if err != nil {
+			return err
 		}
 		if node.State == placement.StateDead {
 			node.State = placement.StateRemoved
@@ -58,6 +68,48 @@ func setNodeStates(m *placement.Map, names []string, state placement.NodeState) 
 		}
 	}
 	return nil
+}
+
+func findCurrentNode(m *placement.Map, name string) (*placement.Node, error) {
+	node := m.FindNode(name)
+	if node == nil || node.State == placement.StateRemoved {
+		return nil, fmt.Errorf("node %q does not exist or is already removed", name)
+	}
+	return node, nil
+}
+
+// cancelDrains also deletes the pending moves away from the nodes.
+func cancelDrains(m *placement.Map, names []string) error {
+	for _, name := range names {
+		node, err := findCurrentNode(m, name)
+		if err != nil {
+			return err
+		} else if node.State != placement.StateDraining {
+			return fmt.Errorf("node %q is %s, not draining", name, node.State)
+		}
+		node.State = placement.StateActive
+		m.Moves = slices.DeleteFunc(m.Moves, func(move placement.Move) bool { return m.Partitions[move.Partition].Nodes[move.Slot] == node.ID })
+	}
+	return nil
+}
+
+// applyNodeUpdates validates only the final state, so that nodes can exchange addresses or change a rack together.
+func applyNodeUpdates(m *placement.Map, updates []NodeUpdate) error {
+	var updated []placement.Node
+	for _, update := range updates {
+		node, err := findCurrentNode(m, update.Name)
+		if err = cmp.Or(err, m.ClusterVersion.Require(format.Version2, "updating a node")); err != nil {
+			return err
+		}
+		update.Apply(node)
+		updated = append(updated, *node)
+	}
+	for _, node := range updated {
+		if err := m.ValidateNode(&node); err != nil {
+			return err
+		}
+	}
+	return validateAdminAddresses(updated)
 }
 
 // SetMaintenance keeps the selected nodes from being replaced automatically until end, or with a zero end allows

@@ -1,20 +1,28 @@
 package health
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
 
-// TestRoutineOperations runs its steps on one cluster, which each step leaves healthy.
+// TestRoutineOperations runs its steps on one cluster, because a start costs more than most of them.
 func TestRoutineOperations(t *testing.T) {
 	h := startHarness(t, 15)
+	h.checkAddressChange()
+	h.checkCancelledDrain()
 	h.checkMaintenance()
+	h.checkWeightChange()
 }
 
 func (h *harness) hasProblem(code string) bool {
@@ -48,4 +56,58 @@ func (h *harness) checkMaintenance() {
 	h.RunCommand("node", "dead-timeout", "15m")
 	h.Restart("storage-0")
 	h.waitForState(health.StateOK)
+}
+
+// checkAddressChange moves five servers, so that no read, write or rebuild can succeed without them.
+func (h *harness) checkAddressChange() {
+	t, before := h.t, h.listNodes()
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0"), "at least one of the flags")
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-99", "--weight", "1"), "does not exist")
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--weight", "0"), "weight must be at least 1")
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--admin-address", ""), "is not HOST:PORT")
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--address", before[1].Address), "repeats the name or address")
+
+	var moved []placement.Node
+	for index := range 5 {
+		node := &before[index].Node
+		h.restartWithOtherPort(node.Name, "--listen")
+		node.Address, _ = h.GetProcess(node.Name).LookupFlag("--listen")
+		moved = append(moved, *node)
+	}
+	h.RunCommand("node", "update", moved[0].Name, "--address", moved[0].Address)
+	content, err := json.Marshal(moved[1:])
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "nodes.json")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	h.RunCommand("node", "update", "--nodes-file", path)
+	h.waitForState(health.StateOK)
+	for index, node := range h.listNodes() {
+		require.Equal(t, before[index].Node, node.Node)
+		require.Equal(t, before[index].Slots, node.Slots)
+	}
+	require.Empty(t, h.listRefusedKeys())
+	h.putAllObjects()
+	h.wipeServers("storage-9")
+	h.waitForState(health.StateOK)
+}
+
+func (h *harness) checkCancelledDrain() {
+	t, slotCount, others := h.t, h.listNodes()[0].Slots, formatNames(1, 15)
+	require.ErrorContains(t, h.tryCommand("node", "cancel-drain", "storage-0"), "is active, not draining")
+	h.setFaults(fault.Settings{DiskFull: true}, others...)
+	require.ErrorContains(t, h.tryCommand("node", "drain", "storage-0", "--wait"), fmt.Sprintf("no active server can take the %d slots", slotCount))
+	h.RunCommand("node", "cancel-drain", "storage-0")
+	h.setFaults(fault.Settings{}, others...)
+	h.waitForState(health.StateOK)
+	node := h.listNodes()[0]
+	require.Equal(t, placement.StateActive, node.State)
+	require.Equal(t, slotCount, node.Slots)
+	require.Zero(t, h.getStatus().PendingMoves)
+}
+
+func (h *harness) checkWeightChange() {
+	slotCount := h.listNodes()[5].Slots
+	h.RunCommand("node", "update", "storage-5", "--weight", "30")
+	h.waitUntil("slots to leave storage-5", func() bool { return h.listNodes()[5].Slots <= slotCount/2 })
+	require.Empty(h.t, h.listRefusedKeys())
 }
