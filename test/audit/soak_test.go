@@ -27,10 +27,23 @@ const (
 	soakDeadTimeout = 3 * time.Second
 	// maxDiskLossCount disks may be lost at any time after a write, and twice as many once it is complete.
 	maxDiskLossCount = 2
-	// maxAffectedCount servers may fail in a round that permits no refusal, besides those that it begins with.
+	// maxAffectedCount servers may fail in roundTolerated, besides those that lose their disks at its start.
 	maxAffectedCount = 2
 	maxOutageCount   = 7
 )
+
+// roundKind selects the faults of a round.
+type roundKind string
+
+const (
+	// roundTenFragments begins with four wipes, so that every later move and outage involves a last fragment.
+	roundTenFragments roundKind = "ten fragments"
+	// roundTolerated affects at most four servers of a partition, and permits no refusal.
+	roundTolerated roundKind = "tolerated"
+	roundRandom    roundKind = "random"
+)
+
+var roundKinds = []roundKind{roundTenFragments, roundTolerated, roundRandom}
 
 // soak runs rounds of overlapping faults. Each round loads a bucket of its own, whose objects are not
 // requested again before the last round has ended.
@@ -44,6 +57,7 @@ type soak struct {
 // soakRound aims all its faults at the present and former holders of one partition.
 type soakRound struct {
 	*soak
+	kind      roundKind
 	partition protocol.PartitionID
 	// victims holds the servers that may fail.
 	victims       []string
@@ -71,7 +85,7 @@ func TestSoak(t *testing.T) {
 	for loadDuration < *soakDuration {
 		s.cluster = s.createBucket(fmt.Sprint("round-", len(buckets)))
 		buckets = append(buckets, s.cluster)
-		loadDuration += s.runRound(len(buckets)%3 == 2)
+		loadDuration += s.runRound(roundKinds[(len(buckets)-1)%len(roundKinds)])
 	}
 	for _, bucket := range buckets {
 		s.eventCounts["complete object"] += bucket.requireCompleteObjects()
@@ -79,26 +93,35 @@ func TestSoak(t *testing.T) {
 }
 
 // runRound begins and ends with every object complete. It returns the duration of its load.
-func (s *soak) runRound(isTolerated bool) time.Duration {
-	s.logEvent("bucket=%s is_tolerated=%v time=%v", s.clients[0].Bucket, isTolerated, s.started.Format(time.StampMilli))
+func (s *soak) runRound(kind roundKind) time.Duration {
+	s.logEvent("bucket=%s kind=%q time=%v", s.clients[0].Bucket, kind, s.started.Format(time.StampMilli))
 	s.writeColdObjects()
 	s.waitUntilHealthy()
-	r := &soakRound{soak: s, partition: rand.N[protocol.PartitionID](partitionCount), outages: map[string]func(){}}
+	r := &soakRound{soak: s, kind: kind, partition: rand.N[protocol.PartitionID](partitionCount), outages: map[string]func(){}}
 	holders := r.listHolders(r.partition)
 	shuffleNames(holders)
+	rates := []string{"1KiB", "256KiB", "off"}
+	if kind == roundTenFragments {
+		rates = rates[:1]
+	}
+	s.RunCommand("repair", "throttle", pickElement(rates))
 	// These losses precede every write of the load, so only complete objects lose four disks.
-	s.RunCommand("repair", "throttle", pickElement([]string{"1KiB", "256KiB", "off"}))
 	for _, name := range holders[:maxDiskLossCount] {
 		r.loseDisk(name)
 	}
 	time.Sleep(healDelay)
 	started, stopLoad := time.Now(), s.start(soakInterval)
 	defer stopLoad()
-	if isTolerated {
+	if kind == roundTolerated {
 		r.victims = holders[maxDiskLossCount:][:maxAffectedCount]
-		s.RecordToleratedFault(reasonEpoch, func() { r.runSteps(func() {}) })
+		s.RecordToleratedFault(reasonEpoch, r.runSteps)
 	} else {
-		s.exceedTolerance(func() { r.runSteps(r.addVictims) })
+		s.exceedTolerance(func() {
+			if kind == roundTenFragments {
+				r.moveLastFragments(holders[maxDiskLossCount:])
+			}
+			r.runSteps()
+		})
 	}
 	stopLoad()
 	return time.Since(started)
@@ -117,13 +140,30 @@ func (c *cluster) writeColdObjects() {
 
 func pickElement[T any](elements []T) T { return elements[rand.N(len(elements))] }
 
+// moveLastFragments takes the slots of two of the ten servers that still have fragments. Repair cannot
+// decode while the second is down, so it needs no throttle, which would also delay a wrong drop.
+func (r *soakRound) moveLastFragments(holders []string) {
+	replaced, dead := holders[maxDiskLossCount], holders[maxDiskLossCount+1]
+	r.killServers(dead)
+	for _, name := range holders[:maxDiskLossCount] {
+		r.loseDisk(name)
+	}
+	r.diskLossCount = maxDiskLossCount
+	r.RunCommand("repair", "throttle", "off")
+	r.removeServer("replace", replaced)
+	time.Sleep(faultDuration + rand.N(3*faultDuration))
+	r.outages[dead] = func() { r.Restart(dead) }
+}
+
 func (r *soakRound) addVictims() {
 	r.victims = slices.Compact(slices.Sorted(slices.Values(append(r.victims, r.listHolders(r.partition)...))))
 }
 
-func (r *soakRound) runSteps(updateVictims func()) {
+func (r *soakRound) runSteps() {
 	for range soakStepCount {
-		updateVictims()
+		if r.kind != roundTolerated {
+			r.addVictims()
+		}
 		for name := range r.outages {
 			if rand.N(4) == 0 {
 				r.endOutage(name)
@@ -188,7 +228,7 @@ func (r *soakRound) endOutage(name string) {
 }
 
 func (r *soakRound) loseDisk(name string) {
-	if rand.N(3) == 0 {
+	if r.kind != roundTenFragments && rand.N(2) == 0 {
 		r.eventCounts["damage"]++
 		r.corruptDisks(name)
 		return
