@@ -20,6 +20,7 @@ func newBackupCommand() *cobra.Command {
 			if err := s.Backup(ctx, arguments[0]); err != nil {
 				return err
 			}
+			s.recordAction(ctx)
 			return s.printMessage(map[string]any{"file": arguments[0]}, "Wrote %s.", arguments[0])
 		})
 	command.ValidArgsFunction = nil
@@ -32,6 +33,7 @@ func newRestoreCommand() *cobra.Command {
 			if err := s.Restore(ctx, arguments[0]); err != nil {
 				return err
 			}
+			s.recordAction(ctx)
 			if err := replayCatalogLog(ctx, s, false); err != nil {
 				fmt.Fprintln(s.errorOutput, "The buckets and keys will be brought up to date once the storage servers answer:", err)
 			}
@@ -62,6 +64,7 @@ func newResumeCommand() *cobra.Command {
 		if err := s.ResumeMembership(ctx, s.credentials, force); err != nil {
 			return err
 		}
+		s.recordAction(ctx)
 		return s.printMessage(map[string]any{"membership_paused": false}, "Membership changes are allowed.")
 	})
 	command.Flags().BoolVar(&force, "force", false, "do not require every server to confirm the map; only for servers that are lost")
@@ -101,6 +104,7 @@ func addMember(ctx context.Context, s *operatorSession, arguments []string) erro
 	if err != nil {
 		return err
 	}
+	s.recordAction(ctx)
 	return s.printMessage(map[string]any{"members": members},
 		"Start the member on an empty --dir with:\n  --name %s --peer-address %s --join --members %s", arguments[0], arguments[1], strings.Join(members, ","))
 }
@@ -109,5 +113,6 @@ func removeMember(ctx context.Context, s *operatorSession, arguments []string) e
 	if err := s.RemoveMember(ctx, arguments[0]); err != nil {
 		return err
 	}
+	s.recordAction(ctx)
 	return s.printMessage(map[string]any{"removed": arguments[0]}, "Removed %s.", arguments[0])
 }

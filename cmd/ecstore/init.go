@@ -32,6 +32,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.recordAction(ctx, key.ID)
 		tolerances := m.GetDomainTolerances()
 		result := map[string]any{"domain_tolerances": tolerances, "cluster_id": m.ClusterID, "access_key": key.ID, "secret_key": key.Secret}
 		return s.printResult(result, func(w io.Writer) {

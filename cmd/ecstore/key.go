@@ -47,6 +47,7 @@ func newKeyCreateCommand() *cobra.Command {
 		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.CreateAccessKey(ctx, log, key) }); err != nil {
 			return err
 		}
+		s.recordAction(ctx, key.ID)
 		return s.printMessage(key, "Access key:\t%s\nSecret key:\t%s", key.ID, key.Secret)
 	})
 	command.Flags().StringVar(&key.Description, "description", "", "what the key is for")
@@ -111,6 +112,7 @@ func newKeyRevokeCommand() *cobra.Command {
 		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.RevokeAccessKey(ctx, log, arguments[0]) }); err != nil {
 			return err
 		}
+		s.recordAction(ctx)
 		return s.printMessage(map[string]any{"revoked": arguments[0]}, "Revoked %s.", arguments[0])
 	})
 	command.ValidArgsFunction = completeFromCluster(func(ctx context.Context, s *operatorSession) (ids []string) {

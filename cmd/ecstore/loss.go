@@ -74,6 +74,7 @@ func newAcceptLossCommand() *cobra.Command {
 		if err := s.AcceptLoss(ctx, s.credentials, loss); err != nil {
 			return err
 		}
+		s.recordAction(ctx)
 		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.ReplaceHiddenRecords(ctx, log, loss) }); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}

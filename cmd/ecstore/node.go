@@ -82,6 +82,7 @@ func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalA
 		if err != nil {
 			return err
 		}
+		s.recordAction(ctx, changes.ListNames()...)
 		if wait {
 			return waitForMembership(ctx, s, nil)
 		}
@@ -179,6 +180,7 @@ func newDeadTimeoutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			s.recordAction(ctx)
 			if timeout == 0 {
 				return s.printMessage(settings, "Automatic replacement is off.")
 			}

@@ -25,6 +25,7 @@ func newMaintenanceStartCommand() *cobra.Command {
 		if names, err = s.SetMaintenance(ctx, selection, end); err != nil {
 			return err
 		}
+		s.recordAction(ctx, names...)
 		return s.printMessage(map[string]any{"nodes": names, "maintenance_end": end},
 			"%d servers are in maintenance until %s. Run `ecstore node ok-to-stop` before you stop them.", len(names), end.Format(time.RFC3339))
 	})
@@ -40,6 +41,7 @@ func newMaintenanceEndCommand() *cobra.Command {
 		if names, err = s.SetMaintenance(ctx, selection, time.Time{}); err != nil {
 			return err
 		}
+		s.recordAction(ctx, names...)
 		return s.printMessage(map[string]any{"nodes": names}, "%d servers are out of maintenance.", len(names))
 	})
 	addSelectionFlags(command, &selection)

@@ -25,6 +25,7 @@ type operatorSession struct {
 	output      io.Writer
 	errorOutput io.Writer
 	useJSON     bool
+	commandLine string
 }
 
 // operatorFunc is the body of an operator command.
@@ -56,6 +57,7 @@ func openOperatorSession(command *cobra.Command) (*operatorSession, error) {
 	session, err := connectOperator(getFlag("dir"), getFlag("control"), getFlag("secret-file"))
 	if err == nil {
 		session.output, session.errorOutput, session.useJSON = command.OutOrStdout(), command.ErrOrStderr(), getFlag("json") == "true"
+		session.commandLine = formatCommand(command)
 	}
 	return session, err
 }

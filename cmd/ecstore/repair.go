@@ -82,6 +82,7 @@ func newRepairThrottleCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			s.recordAction(ctx)
 			return s.printMessage(settings, "Repair pacing: %s.", formatRepairRate(settings.RepairBytesPerSecond))
 		})
 }
@@ -94,6 +95,7 @@ func newScrubCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.recordAction(ctx)
 		result := map[string]any{"scrub_generation": settings.ScrubGeneration, "completed": wait}
 		if !wait {
 			return s.printMessage(result, "Requested scrub %d.", settings.ScrubGeneration)

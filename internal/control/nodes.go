@@ -26,6 +26,18 @@ type NodeChanges struct {
 	Update      []NodeUpdate
 }
 
+// ListNames returns the names of all nodes that c changes.
+func (c NodeChanges) ListNames() []string {
+	names := slices.Concat(c.Drain, c.Remove, c.CancelDrain)
+	for _, update := range c.Update {
+		names = append(names, update.Name)
+	}
+	for _, node := range c.Add {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
 // NodeUpdate changes the addresses, failure domains or weight of a node, which keeps its identity and its data.
 type NodeUpdate struct {
 	Name  string

@@ -48,6 +48,8 @@ const (
 	replicaPrefix = "/v1/replicas/"
 	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
 	registrationPrefix = "/v1/registrations/"
+	// actionKey holds the latest Action, from version 2 on.
+	actionKey = "/v1/operator-action"
 )
 
 // requestTimeout bounds one etcd request.
@@ -127,11 +129,16 @@ func putMap(base, next *placement.Map) []clientv3.Op {
 
 // putMaximum returns the operation that stores a positive number, unless key has one at least as high.
 func putMaximum(key string, number uint64) clientv3.Op {
-	// etcd compares values as strings, and a comparison with a missing key is false.
-	const layout = "%020d"
-	isStored := clientv3.Compare(clientv3.Value(key), ">", fmt.Sprintf(layout, number-1))
-	return clientv3.OpTxn([]clientv3.Cmp{isStored}, nil, []clientv3.Op{clientv3.OpPut(key, fmt.Sprintf(layout, number))})
+	return clientv3.OpTxn([]clientv3.Cmp{hasMinimum(key, number)}, nil, []clientv3.Op{clientv3.OpPut(key, formatSortableNumber(number))})
 }
+
+// hasMinimum compares the value of putMaximum with a positive number. It is false if key does not exist.
+func hasMinimum(key string, number uint64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(key), ">", formatSortableNumber(number-1))
+}
+
+// formatSortableNumber pads with zeros, because etcd compares values as strings.
+func formatSortableNumber(number uint64) string { return fmt.Sprintf("%020d", number) }
 
 // hasRevision compares the last modification of key. Revision 0 means that key does not exist.
 func hasRevision(key string, revision int64) clientv3.Cmp {

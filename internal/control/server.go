@@ -143,6 +143,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	tasks.Go(func() { s.maintainSpace(ctx) })
 	tasks.Go(func() { s.runUpgrade(ctx) })
+	tasks.Go(func() { s.local.logActions(ctx) })
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()
 		stopController := func() {}

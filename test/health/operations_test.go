@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
@@ -19,6 +22,7 @@ import (
 // TestRoutineOperations runs its steps on one cluster, because a start costs more than most of them.
 func TestRoutineOperations(t *testing.T) {
 	h := startHarness(t, 15)
+	h.checkActionLog()
 	h.checkAddressChange()
 	h.checkCancelledDrain()
 	h.checkMaintenance()
@@ -110,4 +114,29 @@ func (h *harness) checkWeightChange() {
 	h.RunCommand("node", "update", "storage-5", "--weight", "30")
 	h.waitUntil("slots to leave storage-5", func() bool { return h.listNodes()[5].Slots <= slotCount/2 })
 	require.Empty(h.t, h.listRefusedKeys())
+}
+
+func (h *harness) checkActionLog() {
+	t := h.t
+	var key catalog.AccessKey
+	require.NoError(t, json.Unmarshal([]byte(h.RunCommand("key", "create", "--json", "--description", "first\nsecond")), &key))
+	require.Error(t, h.tryCommand("key", "revoke", key.Secret))
+	h.RunCommand("key", "list")
+	h.RunCommand("key", "revoke", key.ID)
+	h.RunCommand("node", "update", "storage-1", "--weight", "100", "--wait")
+	h.RunCommand("repair", "throttle", "off")
+	var log string
+	h.waitUntil("the last log line", func() bool {
+		content, err := os.ReadFile(h.GetProcess("control-0").GetLogPath())
+		require.NoError(t, err)
+		log = string(content)
+		return strings.Contains(log, "repair throttle")
+	})
+	require.Equal(t, []string{
+		`command="ecstore key create --description=first\nsecond" subject=` + key.ID,
+		`command="ecstore key revoke ` + key.ID + `" subject=""`,
+		`command="ecstore node update storage-1 --wait=true --weight=100" subject=storage-1`,
+		`command="ecstore repair throttle off" subject=""`,
+	}, regexp.MustCompile(`command=.* subject=\S+`).FindAllString(log, -1))
+	require.NotContains(t, log, key.Secret)
 }
