@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"io"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	minRefusalRate       = 4000
 	maxRefusalDelay      = time.Second
 	refusalBurst         = 256
-
-	uploadQuantum = 4 << 20
 )
 
 // operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
@@ -42,24 +39,24 @@ var operationConfig = admission.Config{
 // That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
 type operationLimiter struct {
 	*admission.Semaphore
-	getReplyLatency         func() time.Duration
-	reportOverload          func(time.Duration)
-	refusalRate, uploadRate *rate.Limiter
+	getReplyLatency   func() time.Duration
+	reportOverload    func(time.Duration)
+	refusalRate       *rate.Limiter
+	uploads, listings *pacer
 
-	uploadTurn          chan struct{}
 	refusedTenant       atomic.Uint64
 	pendingRefusalCount atomic.Int64
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
-	isAdjusting, hasRefused      atomic.Bool
-	completionCounts             [rateCounterCount]atomic.Int64
-	tileReadCount, uploadedBytes atomic.Int64
+	isAdjusting, hasRefused atomic.Bool
+	completionCounts        [rateCounterCount]atomic.Int64
+	tileReadCount           atomic.Int64
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
 	return &operationLimiter{
 		Semaphore: admission.NewSemaphore(operationConfig), getReplyLatency: getReplyLatency, reportOverload: reportOverload,
-		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst), uploadRate: rate.NewLimiter(rate.Inf, uploadQuantum),
-		uploadTurn: make(chan struct{}, 1),
+		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst),
+		uploads:     newPacer(minUploadRate, uploadQuantum), listings: newPacer(minListingRate, listingQuantum),
 	}
 }
 
@@ -105,35 +102,6 @@ func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 
 func (l *operationLimiter) countTileRead() { l.tileReadCount.Add(1) }
 
-// pacedBody reads the body of a bulk upload at the rate that the limiter permits. It waits once per uploadQuantum,
-// because concurrent uploads that took turns at each read would all finish at the same moment.
-type pacedBody struct {
-	io.Reader
-	limiter *operationLimiter
-	// Of the unread bytes, permittedBytes have been waited for and pendingBytes have not.
-	permittedBytes, pendingBytes int64
-}
-
-func (b *pacedBody) Read(data []byte) (int, error) {
-	if b.permittedBytes <= 0 {
-		quantum := min(b.pendingBytes, uploadQuantum)
-		b.permittedBytes, b.pendingBytes = b.permittedBytes+quantum, b.pendingBytes-quantum
-		b.limiter.waitForUpload(quantum)
-	}
-	count, err := b.Reader.Read(data)
-	b.permittedBytes -= int64(count)
-	return count, err
-}
-
-func (l *operationLimiter) waitForUpload(byteCount int64) {
-	l.startAdjustments()
-	// With one reservation at a time, a change of the rate takes effect at once.
-	l.uploadTurn <- struct{}{}
-	time.Sleep(l.uploadRate.ReserveN(time.Now(), int(byteCount)).Delay())
-	<-l.uploadTurn
-	l.uploadedBytes.Add(byteCount)
-}
-
 func (l *operationLimiter) startAdjustments() {
 	if !l.isAdjusting.Load() && !l.isAdjusting.Swap(true) {
 		go l.runAdjustments()
@@ -145,10 +113,11 @@ func (l *operationLimiter) runAdjustments() {
 	const idleDuration = 2 * isolationDuration
 	defer l.isAdjusting.Store(false)
 	var isolation isolationController
-	operations, uploads := capacityController{capacity: maxCapacity}, uploadController{rate: float64(rate.Inf), baseLatency: l.getReplyLatency()}
+	operations := capacityController{capacity: maxCapacity}
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.measureLoad()
-		l.uploadRate.SetLimit(rate.Limit(uploads.adjustRate(&sample)))
+		l.uploads.adjustRate(&sample)
+		l.listings.adjustRate(&sample)
 		l.SetCapacity(operations.adjustCapacity(&sample))
 		limit := isolation.adjustLimit(&sample, operations.recentThroughput)
 		l.LimitTenant(isolation.tenant, limit)
@@ -159,7 +128,7 @@ func (l *operationLimiter) runAdjustments() {
 			}
 		}
 		l.refusalRate.SetLimit(rate.Limit(refusalRate))
-		if operations.capacity < maxCapacity || uploads.rate < float64(rate.Inf) || sample.hasRefused || sample.throughput+sample.uploadRate > 0 {
+		if operations.capacity < maxCapacity || l.uploads.isLimited() || l.listings.isLimited() || sample.hasRefused || sample.throughput > 0 {
 			idleTime = 0
 		}
 	}
@@ -168,15 +137,13 @@ func (l *operationLimiter) runAdjustments() {
 func (l *operationLimiter) measureLoad() loadSample {
 	start := time.Now()
 	time.Sleep(adjustmentInterval)
-	seconds := time.Since(start).Seconds()
-	takeRate := func(count *atomic.Int64) float64 { return float64(count.Swap(0)) / seconds }
 	sample := loadSample{
-		replyLatency: l.getReplyLatency(), used: l.GetUsed(), backlog: l.GetWaiterCount() + l.pendingRefusalCount.Load(),
+		duration: time.Since(start), replyLatency: l.getReplyLatency(), used: l.GetUsed(), backlog: l.GetWaiterCount() + l.pendingRefusalCount.Load(),
 		hasRefused: l.hasRefused.Swap(false), refusedTenant: admission.Tenant(l.refusedTenant.Load()),
-		tileReadRate: takeRate(&l.tileReadCount), uploadRate: takeRate(&l.uploadedBytes),
 	}
+	sample.tileReadRate = sample.takeRate(&l.tileReadCount)
 	for index := range sample.rates {
-		sample.rates[index] = takeRate(&l.completionCounts[index])
+		sample.rates[index] = sample.takeRate(&l.completionCounts[index])
 		sample.throughput += sample.rates[index]
 	}
 	return sample

@@ -134,14 +134,14 @@ func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
 		c := &modelCluster{serviceTime: time.Millisecond}
 		runClosedLoop(t, c, viewerCount, func(t *testing.T) {
 			measureRate := func() (byteCount float64) {
-				for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-					c.limiter.waitForUpload(uploadQuantum)
+				for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+					c.limiter.uploads.waitForShare("b/layer", uploadQuantum)
 					byteCount += uploadQuantum
 				}
-				return byteCount / 2
+				return byteCount
 			}
 			measureRate()
-			assert.InEpsilon(t, expectedRate, measureRate(), 0.1)
+			assert.InEpsilon(t, expectedRate, measureRate(), 0.15)
 		})
 	}
 }

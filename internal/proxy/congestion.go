@@ -1,13 +1,13 @@
 package proxy
 
 import (
-	"math"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/base/admission"
 )
 
-// The controllers of this file read congestion from the reply latency, which includes the queues of this process,
+// Congestion is read from the reply latency, which includes the queues of this process,
 // the network and the servers. journal/admission.md has the measurements.
 const (
 	adjustmentInterval = 50 * time.Millisecond
@@ -19,20 +19,13 @@ const (
 	congestionDuration = 200 * time.Millisecond
 	saturatedDelay     = 10 * time.Millisecond
 	saturatedCapacity  = 1024
-
-	// Bulk uploads yield to viewers from a delay of viewerDelay.
-	viewerDelay = time.Millisecond
-	// Fewer than minViewerRate reads a second do not justify that.
-	minViewerRate = 100
-	// minUploadRate is the share of bulk uploads, in bytes a second, however slow the replies are.
-	minUploadRate = 64 << 20
 )
 
 // loadSample describes one adjustmentInterval. Rates are per second.
 type loadSample struct {
-	replyLatency time.Duration
-	used         int64
-	throughput   float64
+	duration, replyLatency time.Duration
+	used                   int64
+	throughput             float64
 	// rates divides throughput by tenant.
 	rates [rateCounterCount]float64
 	// backlog counts the requests that wait for admission or for their refusal.
@@ -40,7 +33,12 @@ type loadSample struct {
 	hasRefused    bool
 	refusedTenant admission.Tenant
 
-	tileReadRate, uploadRate float64
+	tileReadRate float64
+}
+
+// takeRate resets count.
+func (s *loadSample) takeRate(count *atomic.Int64) float64 {
+	return float64(count.Swap(0)) / s.duration.Seconds()
 }
 
 func (s *loadSample) hasBacklog() bool { return s.hasRefused || s.used+s.backlog > saturatedCapacity/2 }
@@ -72,27 +70,4 @@ func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
 	}
 	c.capacity = min(max(c.capacity, saturatedCapacity), maxCapacity)
 	return c.capacity
-}
-
-// uploadController lowers the rate of bulk uploads while they delay the reads of tiles.
-type uploadController struct {
-	// rate is the limit, and recentRate what the uploads have used.
-	rate, recentRate float64
-	baseLatency      time.Duration
-}
-
-func (c *uploadController) adjustRate(sample *loadSample) float64 {
-	c.recentRate += (sample.uploadRate - c.recentRate) / 8
-	switch {
-	case !sample.isDelayed(&c.baseLatency, viewerDelay) || sample.tileReadRate < minViewerRate:
-		if c.rate += c.rate / 16; c.rate > 4*max(c.recentRate, minUploadRate) {
-			c.rate = math.MaxFloat64
-		}
-	case c.rate > minUploadRate:
-		c.rate = max(min(c.rate, 2*c.recentRate)*3/4, minUploadRate)
-	default:
-		// Something else causes this latency.
-		c.baseLatency += (c.baseLatency + viewerDelay) / 64
-	}
-	return c.rate
 }

@@ -11,5 +11,7 @@ func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
 		return object.ListPage{}, err
 	}
 	page, err := p.lister.List(request)
+	// A page asks every server, and its cost is known only now.
+	p.operations.listings.waitForShare(request.Prefix, len(page.Entries)+len(p.cluster.GetMap().Nodes))
 	return page, classifyError(err)
 }

@@ -46,7 +46,7 @@ func (p *Proxy) writeVersion(
 ) (object.Info, error) {
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
-		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, pendingBytes: marker.Size}
+		budget, body = p.streamBudget, &pacedBody{Reader: body, pacer: p.operations.uploads, key: request.Key, pendingBytes: marker.Size}
 		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}

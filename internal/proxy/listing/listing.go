@@ -7,11 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -20,8 +19,8 @@ import (
 const (
 	// maxRunningListings bounds the memory of replies, and the scans queued on each server.
 	maxRunningListings = 16
-	// maxPendingListings bounds the running and the waiting listings.
-	maxPendingListings = 1024
+	// maxWaitingListings bounds the queue for them.
+	maxWaitingListings = 1024
 	// maxConcurrentResolutions bounds the reads of undecided keys in one listing.
 	maxConcurrentResolutions = 32
 	// amplificationStep multiplies the servers' shares after each round that leaves the page short.
@@ -31,15 +30,15 @@ const (
 
 // Lister is safe for concurrent use.
 type Lister struct {
-	cluster      *coordinator.Cluster
-	readObject   func(object.GetRequest) (object.Object, error)
-	running      *semaphore.Weighted
-	pendingCount atomic.Int64
+	cluster    *coordinator.Cluster
+	readObject func(object.GetRequest) (object.Object, error)
+	running    *admission.Semaphore
 }
 
 // NewLister returns a Lister that resolves undecided keys with readObject, an object.Store's Get.
 func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
-	return &Lister{cluster: cluster, readObject: readObject, running: semaphore.NewWeighted(maxRunningListings)}
+	policy := admission.Policy{Target: cluster.GetTiming().Deadline, MaxLength: maxWaitingListings}
+	return &Lister{cluster: cluster, readObject: readObject, running: admission.NewSemaphore(admission.Config{Policy: policy, Capacity: maxRunningListings})}
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
@@ -47,11 +46,11 @@ func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) 
 func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), l.cluster.GetTiming().Deadline)
 	defer cancel()
-	defer l.pendingCount.Add(-1)
-	if l.pendingCount.Add(1) > maxPendingListings || l.running.Acquire(ctx, 1) != nil {
+	permit := admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing}
+	if permit.Deadline, _ = ctx.Deadline(); l.running.Acquire(permit) != nil {
 		return object.ListPage{}, object.ErrOverloaded
 	}
-	defer l.running.Release(1)
+	defer l.running.Release(permit)
 
 	// One entry beyond the limit proves that the page is truncated.
 	entries, err := l.collectEntries(ctx, request, request.Limit+1)

@@ -212,7 +212,7 @@ func TestSecondBucketRunsBesideTheLoad(t *testing.T) {
 		result := runToCompletion(t, config)
 		require.Empty(t, result.Failures, behavior)
 		require.Equal(t, 50+100+50, result.Check.OperationCount)
-		require.Equal(t, behavior == behaviorMissingKeys || behavior == behaviorUploads, result.SecondBucket.AnswersPerSecond > 0)
+		require.Equal(t, behavior == behaviorMissingKeys || behavior == behaviorUploads || behavior == behaviorListings, result.SecondBucket.AnswersPerSecond > 0)
 		require.Zero(t, result.SecondBucket.FailuresPerSecond)
 	}
 }

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -21,12 +23,13 @@ import (
 const (
 	behaviorMissingKeys      = "missing-keys"
 	behaviorUploads          = "uploads"
+	behaviorListings         = "listings"
 	behaviorStalledUploads   = "stalled-uploads"
 	behaviorStalledDownloads = "stalled-downloads"
 	behaviorIdle             = "idle"
 )
 
-var behaviors = []string{behaviorMissingKeys, behaviorUploads, behaviorStalledUploads, behaviorStalledDownloads, behaviorIdle}
+var behaviors = []string{behaviorMissingKeys, behaviorUploads, behaviorListings, behaviorStalledUploads, behaviorStalledDownloads, behaviorIdle}
 
 const (
 	missingKeyCount    = 1 << 20
@@ -68,16 +71,16 @@ func (b *SecondBucket) runBeside(ctx context.Context, first *Config, action func
 	if _, err := r.preload(ctx); err != nil {
 		return nil, err
 	}
-	r.config.Workload.KeyCount = 1 + missingKeyCount
+	r.config.Workload.KeyCount = 1 + missingKeyCount + b.ConnectionCount
 	result := &report.SecondBucket{Kind: b.Behavior, ConnectionCount: b.ConnectionCount}
-	if b.Behavior != behaviorMissingKeys && b.Behavior != behaviorUploads {
+	if b.Behavior != behaviorMissingKeys && b.Behavior != behaviorUploads && b.Behavior != behaviorListings {
 		return result, b.holdConnections(ctx, r, action)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		result.AnswersPerSecond, result.FailuresPerSecond = b.sendFlood(ctx, r)
+		result.AnswersPerSecond, result.FailuresPerSecond = b.sendFlood(ctx, r, &first.Workload.Dataset)
 	}()
 	action()
 	cancel()
@@ -86,26 +89,33 @@ func (b *SecondBucket) runBeside(ctx context.Context, first *Config, action func
 }
 
 // sendFlood runs a closed loop without backoff until ctx ends.
-func (b *SecondBucket) sendFlood(ctx context.Context, r *runner) (answerRate, failureRate float64) {
+func (b *SecondBucket) sendFlood(ctx context.Context, r *runner, firstDataset *workload.Dataset) (answerRate, failureRate float64) {
 	var requestCount, answerCount atomic.Uint64
 	start := r.log.Now()
 	r.runSessions(b.ConnectionCount, func(task *eventloop.Task, session *client.Session) {
 		for ctx.Err() == nil {
-			sequence := requestCount.Add(1)
-			request := workload.Request{Kind: history.Get, Key: uint32(missingKeyCount - sequence%(missingKeyCount/2))}
-			if b.Behavior == behaviorUploads {
-				request = workload.Request{Kind: history.Put, Key: uint32(sequence % uint64(b.ConnectionCount))}
-			}
-			var operation history.Operation
-			if _, err := session.Execute(request, sequence, &operation); err == nil {
+			err := b.sendRequest(session, requestCount.Add(1), firstDataset)
+			if _, hasStatus := errors.AsType[*client.StatusError](err); err == nil {
 				answerCount.Add(1)
-			} else if operation.Outcome == history.Unreachable {
+			} else if !hasStatus {
 				task.Sleep(firstRetryDelay)
 			}
 		}
 	})
 	seconds := (r.log.Now() - start).Seconds()
 	return float64(answerCount.Load()) / seconds, float64(requestCount.Load()-answerCount.Load()) / seconds
+}
+
+func (b *SecondBucket) sendRequest(session *client.Session, sequence uint64, firstDataset *workload.Dataset) error {
+	request := workload.Request{Kind: history.Get, Key: uint32(1 + sequence%missingKeyCount)}
+	switch b.Behavior {
+	case behaviorListings:
+		return session.ListPage(firstDataset, rand.Uint32N(uint32(firstDataset.KeyCount)))
+	case behaviorUploads:
+		request = workload.Request{Kind: history.Put, Key: uint32(1 + missingKeyCount + sequence%uint64(b.ConnectionCount))}
+	}
+	_, err := session.Execute(request, sequence, new(history.Operation))
+	return err
 }
 
 func (b *SecondBucket) holdConnections(ctx context.Context, r *runner, action func()) error {

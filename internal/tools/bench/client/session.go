@@ -78,20 +78,26 @@ func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, op
 	if err != nil {
 		operation.Outcome = classifyError(err)
 	}
-	connection.requestCount++
-	isExhausted := s.client.RequestsPerConnection > 0 && connection.requestCount >= s.client.RequestsPerConnection
-	if s.reusable && !isExhausted && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
-		connection.idleSince, endpoint.idle = operation.End, append(endpoint.idle, connection)
-	} else {
-		connection.socket.Close()
-	}
-	s.releaseParser()
+	s.finish(endpoint, operation.End)
 	return bodySize, err
 }
 
 func (s *Session) begin(connection *connection) {
 	s.connection, s.reusable, s.message = connection, false, s.message[:0]
 	s.extendDeadline()
+}
+
+// finish returns the connection to endpoint, or closes it.
+func (s *Session) finish(endpoint *endpoint, now time.Duration) {
+	connection := s.connection
+	connection.requestCount++
+	isExhausted := s.client.RequestsPerConnection > 0 && connection.requestCount >= s.client.RequestsPerConnection
+	if s.reusable && !isExhausted && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
+		connection.idleSince, endpoint.idle = now, append(endpoint.idle, connection)
+	} else {
+		connection.socket.Close()
+	}
+	s.releaseParser()
 }
 
 // readHeader waits for the response, and only then takes a parser for it.
