@@ -61,7 +61,7 @@ func (c *Cluster) decideHedge(nodes *[protocol.MaxSourceCount]*Node, late protoc
 // ClaimWindowHedge reports whether a stripe that has waited for age may replace the late sources among nodes.
 func (c *Cluster) ClaimWindowHedge(nodes *[protocol.MaxSourceCount]*Node, late protocol.SlotSet, age time.Duration) bool {
 	delay := c.GetWindowHedgeDelay()
-	if age < delay {
+	if age < delay/2 { // The delay has grown since the stripe set its timer.
 		return false
 	}
 	for source := range late.All() {

@@ -64,6 +64,9 @@ func (n *Node) IsSlow() bool {
 	return n.checkConditions(getUptime())&(conditionSlowReads|conditionDown) != 0
 }
 
+// HasSlowDisk reports whether the server's reads of its disk have been late.
+func (n *Node) HasSlowDisk() bool { return n.hasCondition(conditionSlowDisk) }
+
 // IsDown reports whether the last contact with the server failed.
 func (n *Node) IsDown() bool { return n.checkConditions(getUptime())&conditionDown != 0 }
 

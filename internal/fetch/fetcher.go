@@ -69,6 +69,8 @@ type Config struct {
 	Sources [protocol.MaxSourceCount]Source
 	// Contacted holds the slots that may have opened Stream.
 	Contacted protocol.SlotSet
+	// Slow holds the slots to avoid from the start.
+	Slow protocol.SlotSet
 	// OnCorruptChunk, if set, is called for each window that fails its checksum. It must not block.
 	OnCorruptChunk func()
 }
@@ -93,7 +95,7 @@ type Fetcher struct {
 
 // NewFetcher takes over the streams that config.Sources have open.
 func NewFetcher(config *Config) *Fetcher {
-	f := &Fetcher{Config: *config, wake: make(chan struct{}, 1)}
+	f := &Fetcher{Config: *config, slow: config.Slow, wake: make(chan struct{}, 1)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.keepAlive = time.AfterFunc(SpareOpenDelay, f.keepStreamsOpen)
@@ -257,7 +259,8 @@ func (f *Fetcher) receiveOpen(token uint32, payload []byte, err error) {
 	slot, source := protocol.Slot(token), &f.Sources[token]
 	if f.recordOutcome(reply.Status, err); err == nil && reply.FragmentVersion == f.Version {
 		for _, fragment := range reply.Fragments {
-			switch f.slow.Remove(slot); {
+			// An open does not read the disk, so it says nothing about Slow.
+			switch f.slow &^= 1 << slot &^ f.Slow; {
 			case source.Excluded.Contains(fragment.Index):
 			case len(fragment.Data) == 0:
 				source.Open.Add(fragment.Index)

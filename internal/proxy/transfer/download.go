@@ -41,6 +41,11 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 			config.Sources[slot].RemainingOpens = 1
 		}
 	}
+	for source, node := range streams.Nodes {
+		if node != nil && node.HasSlowDisk() {
+			config.Slow.Add(protocol.Slot(source))
+		}
+	}
 	d.Fetcher = fetch.NewFetcher(&config)
 	return d
 }
