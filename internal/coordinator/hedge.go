@@ -17,9 +17,11 @@ const (
 	maxHedgeDebt       = 2000 * diskCost
 	// A reply repays its cost divided by one of these.
 	repaymentDivisor, congestedRepaymentDivisor = 10, 50
+	// shedBackoff is shorter than the queue of a server that sheds.
+	shedBackoff = 20 * time.Millisecond
 )
 
-var errShed = fmt.Errorf("%w: a storage server shed the read, and the others are congested", object.ErrOverloaded)
+var errShed = fmt.Errorf("%w: the storage servers are congested and shed reads", object.ErrOverloaded)
 
 func getRequestCost(class trafficClass) int64 {
 	if class.readsDisk() {
@@ -32,6 +34,8 @@ func getRequestCost(class trafficClass) int64 {
 type hedgeBudget struct {
 	debt                       atomic.Int64
 	hedgeCount, postponedCount atomic.Int64
+	// backoffEnd is the uptime until which CheckBackoff fails.
+	backoffEnd atomic.Int64
 }
 
 func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeDebt }
@@ -97,5 +101,18 @@ func (r *Run) claimRetry() bool {
 		return true
 	}
 	r.schedule.isCharged = true
-	return !r.cluster.hedges.isExhausted()
+	if !r.cluster.hedges.isExhausted() {
+		return true
+	}
+	r.cluster.hedges.backoffEnd.Store(int64(r.now + shedBackoff))
+	return false
+}
+
+// CheckBackoff precedes a read of ten fragments, and refuses it just after another read was shed. Servers shed
+// independently, so such reads would otherwise keep every disk busy, and each lack some fragment.
+func (c *Cluster) CheckBackoff() error {
+	if int64(getUptime()) < c.hedges.backoffEnd.Load() {
+		return errShed
+	}
+	return nil
 }

@@ -63,8 +63,10 @@ func TestShedFetchEndsTheReadOnlyWithoutBudgetAndRoom(t *testing.T) {
 			}()
 			if err := f.run.Execute(postponingOperation{&f.operation, &f.run, started}); isExhausted && isCongested {
 				require.ErrorIs(t, err, object.ErrOverloaded)
+				require.EqualValues(t, f.run.now+shedBackoff, f.cluster.hedges.backoffEnd.Load())
 			} else {
 				require.NoError(t, err)
+				require.NoError(t, f.cluster.CheckBackoff())
 			}
 		}
 	}

@@ -104,7 +104,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
 	} else if options.Sink != nil {
-		if err := p.waitForMemory(call, request.Key); err != nil {
+		if err := p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional); err != nil {
 			call.entry, call.needsBody = nil, nil
 			call.Recycle()
 			return nil, err
@@ -138,7 +138,13 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	return state.Marker, classifyError(err)
 }
 
-func (p *Proxy) waitForMemory(call *readCall, key string) error {
+// admitFetch waits for the memory of a read without cached bytes.
+func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool) error {
+	if fetchesTenFragments {
+		if err := p.cluster.CheckBackoff(); err != nil {
+			return err
+		}
+	}
 	if p.assemblyBudget.IsScarce() && p.cluster.IsUnresponsive(key) {
 		return errUnresponsive
 	}
