@@ -61,7 +61,8 @@ func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply) {
 // markStragglers marks the servers that owe a reply as slow only if others have answered, since otherwise
 // this process may be the slow one.
 func (r *Run) markStragglers(class trafficClass, answered protocol.SlotSet, slowness condition) {
-	if answered == 0 {
+	// One late whole copy marks no server, because each read that avoided it would read ten disks.
+	if answered == 0 || class == classFetch && answered.Count() <= protocol.VoteQuorum {
 		return
 	}
 	for slot := range r.outstanding[class].All() {

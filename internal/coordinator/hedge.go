@@ -87,12 +87,22 @@ func (r *Run) claimHedge() bool {
 		return true
 	}
 	timing := r.cluster.config.Timing
-	if s.latestHedge == 0 {
+	if s.latestHedge == 0 || r.now >= s.latestHedge && r.awaitsCongestedDisks() {
 		started := s.deadline - timing.Deadline
 		s.latestHedge = started + timing.GetLatestHedge(r.now-started)
 	}
 	s.hasHedged, s.isCharged = r.cluster.decideHedge(&r.Nodes, r.outstanding.getReads(), r.now >= s.latestHedge, r.now)
 	return s.hasHedged
+}
+
+// awaitsCongestedDisks reports whether the disks have queues, and no server that owes a reply is known to lag.
+func (r *Run) awaitsCongestedDisks() bool {
+	for slot := range r.outstanding.getReads().All() {
+		if r.Nodes[slot].hasLastingLag(r.now) {
+			return false
+		}
+	}
+	return r.cluster.isCongested(r.now)
 }
 
 // claimRetry reports whether a read may ask other servers for the bytes that one has shed.

@@ -99,7 +99,7 @@ func TestCongestionIsARiseOfTheMedianOrAStandingQueue(t *testing.T) {
 	require.Greater(t, cluster.getHedgeDelay(classFetch), 10*cluster.getHedgeDelay(classRead))
 	require.True(t, isCongestedAfter(time.Second, 30*time.Millisecond))
 	require.True(t, isCongestedAfter(10*time.Minute, 100*time.Millisecond))
-	require.False(t, isCongestedAfter(time.Second, 8*time.Millisecond))
+	require.False(t, isCongestedAfter(2*congestionDuration, 8*time.Millisecond))
 }
 
 func TestPromptPingLeavesTheMarkOfASlowDisk(t *testing.T) {

@@ -58,8 +58,10 @@ const (
 	latencySampling = 8
 	// maxHealthyDiskLatency exceeds a seek of an idle hard disk.
 	maxHealthyDiskLatency = 20 * time.Millisecond
-	congestionInterval    = 100 * time.Millisecond
-	baseTimeConstant      = 30 * time.Second
+	// congestionDuration outlasts the marks that the queues of a congestion have caused.
+	congestionDuration = 2 * time.Second
+	baseInterval       = 100 * time.Millisecond
+	baseTimeConstant   = 30 * time.Second
 )
 
 var hedgeMargins = [trafficClassCount]time.Duration{
@@ -96,9 +98,9 @@ func (e *latencyEstimate) moveMedian(latency time.Duration) {
 func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 	median, base := e.getMedian(), time.Duration(e.base.Load())
 	if median > 2*base+margin {
-		e.congestionEnd.Store(int64(now + congestionInterval))
+		e.congestionEnd.Store(int64(now + congestionDuration))
 	}
-	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > congestionInterval {
+	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > baseInterval {
 		base += time.Duration(float64(median-base) * min(elapsed.Seconds()/baseTimeConstant.Seconds(), 1))
 		e.base.Store(int64(min(base, median, maxHealthyDiskLatency)))
 		e.baseTime.Store(int64(now))
@@ -118,7 +120,8 @@ func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
 
 func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) {
 	if c.latencies[class].moveMedian(latency); class.readsDisk() {
-		c.latencies[class].detectCongestion(hedgeMargins[class], now)
+		// A delay that votes have too is not that of a disk.
+		c.latencies[class].detectCongestion(hedgeMargins[class]+min(2*c.latencies[classRead].getMedian(), maxHealthyDiskLatency), now)
 	}
 	divisor := int64(repaymentDivisor)
 	if c.isCongested(now) {

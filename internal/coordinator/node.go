@@ -38,6 +38,8 @@ type Node struct {
 	cluster *Cluster
 
 	conditions atomic.Uint32
+	// slowSince is the uptime at which conditionSlowReads was last set.
+	slowSince atomic.Int64
 	// lagEnd is the uptime until which the server counts as lagging.
 	lagEnd    atomic.Int64
 	clock     atomic.Pointer[clockSample]
@@ -99,6 +101,11 @@ func (n *Node) hasCondition(conditions condition) bool {
 	return condition(n.conditions.Load())&conditions != 0
 }
 
+// hasLastingLag reports whether the server is down, or has been slow for longer than a ping needs to refute that.
+func (n *Node) hasLastingLag(now time.Duration) bool {
+	return n.hasCondition(conditionDown) || n.hasCondition(conditionSlowReads) && now-time.Duration(n.slowSince.Load()) > minLag/2
+}
+
 // recordDiskRead updates conditionSlowDisk. Concurrent calls may overwrite each other.
 func (n *Node) recordDiskRead(isLate bool) {
 	switch score := n.diskScore.Load(); {
@@ -117,6 +124,9 @@ func (n *Node) recordDiskRead(isLate bool) {
 func (n *Node) setConditions(conditions condition, present bool) {
 	switch current := condition(n.conditions.Load()) & conditions; {
 	case present && current != conditions:
+		if conditions&^current&conditionSlowReads != 0 {
+			n.slowSince.Store(int64(getUptime()))
+		}
 		n.conditions.Or(uint32(conditions))
 	case !present && current != 0:
 		n.conditions.And(^uint32(conditions))

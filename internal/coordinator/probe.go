@@ -10,7 +10,7 @@ import (
 	"ecstore/internal/rpc/wire"
 )
 
-// The interval between the probes of a server doubles while they find it suspect, or it falls behind again at once.
+// The interval between the probes of a server doubles while they find it suspect.
 const (
 	minProbeInterval = 4 * time.Millisecond
 	maxProbeInterval = 128 * time.Millisecond
@@ -60,6 +60,9 @@ func (p *pingReceiver) Receive(_ uint32, payload []byte, err error) {
 		n.setConditions(conditionNonVoter, !reply.IsVoter)
 		n.setConditions(conditionSlowReads, now-sentAt > n.cluster.getHedgeDelay(classRead))
 		n.latencies[classRead].observeLatency(now-sentAt, now)
+	}
+	if !n.hasCondition(conditionsToProbe) {
+		n.pings.interval = 0
 	}
 	n.pings.finishProbe(now)
 }

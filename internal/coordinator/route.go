@@ -54,10 +54,10 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 		}
 		if conditions&slowness&conditionSlowDisk != 0 {
 			r.Nodes[slot].probeDiskIfDue(&route, now)
-			// Congested disks have no room for the ten reads that replace a whole copy.
-			if cluster.isCongested(now) && slot == protocol.GetCopySlot(key) {
-				conditions &^= conditionSlowDisk
-			}
+		}
+		// Congested disks have no room for the ten reads that replace a whole copy.
+		if cluster.isCongested(now) && slot == protocol.GetCopySlot(key) && r.Nodes[slot] != nil && !r.Nodes[slot].hasLastingLag(now) {
+			conditions &^= conditionSlowDisk | conditionSlowReads
 		}
 		if conditions&conditionDown != 0 {
 			down.Add(slot)
