@@ -14,7 +14,7 @@ import (
 const (
 	// A request that may read the disk costs diskCost, and any other voteCost.
 	voteCost, diskCost = 50, 500
-	maxHedgeDebt       = 2000 * diskCost
+	maxHedgeDebt       = 256 * diskCost
 	// A reply repays its cost divided by one of these.
 	repaymentDivisor, congestedRepaymentDivisor = 10, 50
 	// shedBackoff is shorter than the queue of a server that sheds.
@@ -87,7 +87,7 @@ func (r *Run) claimHedge() bool {
 		return true
 	}
 	timing := r.cluster.config.Timing
-	if s.latestHedge == 0 || r.now >= s.latestHedge && r.awaitsCongestedDisks() {
+	if s.latestHedge == 0 || r.now >= s.latestHedge && r.isDelayGeneral() {
 		started := s.deadline - timing.Deadline
 		s.latestHedge = started + timing.GetLatestHedge(r.now-started)
 	}
@@ -95,14 +95,15 @@ func (r *Run) claimHedge() bool {
 	return s.hasHedged
 }
 
-// awaitsCongestedDisks reports whether the disks have queues, and no server that owes a reply is known to lag.
-func (r *Run) awaitsCongestedDisks() bool {
+// isDelayGeneral reports whether other servers would be no quicker: none that owes a reply is known to lag,
+// and the disks have queues or no server has answered.
+func (r *Run) isDelayGeneral() bool {
 	for slot := range r.outstanding.getReads().All() {
 		if r.Nodes[slot].hasLastingLag(r.now) {
 			return false
 		}
 	}
-	return r.cluster.isCongested(r.now)
+	return r.cluster.isCongested(r.now) || r.answered.getReads() == 0
 }
 
 // claimRetry reports whether a read may ask other servers for the bytes that one has shed.

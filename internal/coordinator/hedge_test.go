@@ -46,7 +46,8 @@ func TestBudgetPostponesAHedgeButNeverDeniesIt(t *testing.T) {
 			f.deliverReplies(0, 1)
 		}
 		require.Equal(t, c.isPostponed, len(f.fireHedgeTimer(time.Minute)) == 0, "%+v", c)
-		require.Contains(t, f.fireHedgeTimer(protocol.HedgePostponement*time.Minute), protocol.TimerHedge, "%+v", c)
+		require.Equal(t, c.isPostponed && !c.hasOtherReply, len(f.fireHedgeTimer(protocol.HedgePostponement*time.Minute)) == 0, "%+v", c)
+		require.Contains(t, f.fireHedgeTimer(f.cluster.GetTiming().GetReplyTimeout()/2), protocol.TimerHedge, "%+v", c)
 	}
 }
 

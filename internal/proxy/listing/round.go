@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -143,19 +144,24 @@ func (r *round) getServerLimit(id protocol.NodeID) int {
 }
 
 func (r *round) sendRequest(id protocol.NodeID, limit int) {
-	request := listEncoder{KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], KnownPrefixes: r.knownPrefixes}
-	if node := r.lister.cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &request, r, uint32(id)) == nil {
+	request := protocol.ListRequest{KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], KnownPrefixes: r.knownPrefixes}
+	cluster := r.lister.cluster
+	header := cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
+	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &listEncoder{header, request}, r, uint32(id)) == nil {
 		if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
 			r.awaitedHealthyCount++
 		}
 	}
 }
 
-type listEncoder protocol.ListRequest
+type listEncoder struct {
+	header  []byte
+	request protocol.ListRequest
+}
 
 // AppendTo implements rpc.Encoder.
 func (e *listEncoder) AppendTo(destination []byte) []byte {
-	return wire.AppendListRequest(destination, (*protocol.ListRequest)(e))
+	return wire.AppendListRequest(append(destination, e.header...), &e.request)
 }
 
 // Receive implements rpc.Receiver.

@@ -83,7 +83,7 @@ func (d *driver) start(operation protocol.Operation) {
 	d.reportResult()
 	config := &d.owner.cluster.config
 	if _, isWrite := operation.(*protocol.Write); config.lacksHedgeBudget && !isWrite {
-		d.startTimers(timing.GetLatestHedge(config.hedgeDelay))
+		d.startTimers(timing.GetLatestHedge(timing.GetLatestHedge(config.hedgeDelay)))
 	} else {
 		d.startTimers(config.hedgeDelay)
 	}
