@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"unicode/utf8"
 )
 
 // readArrayFile reads a JSON array of objects, each decoded over defaults. noun names an element in errors.
@@ -28,11 +31,34 @@ func readArrayFile[T any](path, noun string, defaults T, validate func(*T) error
 		decoder.DisallowUnknownFields()
 		values[index] = defaults
 		if err = decoder.Decode(&values[index]); err == nil {
-			err = validate(&values[index])
+			err = cmp.Or(validateFields(element), validate(&values[index]))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%ss file %s: %s %d of %d: %w", noun, path, noun, index+1, len(values), err)
 		}
 	}
 	return values, nil
+}
+
+// validateFields refuses what encoding/json skips or replaces without an error in an object of scalars.
+func validateFields(object []byte) error {
+	if !utf8.Valid(object) {
+		return errors.New("the text is not UTF-8")
+	}
+	decoder, isSet := json.NewDecoder(bytes.NewReader(object)), map[string]bool{}
+	if token, _ := decoder.Token(); token != json.Delim('{') {
+		return errors.New("expected a JSON object")
+	}
+	for decoder.More() {
+		// The caller has checked the syntax.
+		token, _ := decoder.Token()
+		name := strings.ToLower(token.(string))
+		if value, _ := decoder.Token(); value == nil {
+			return fmt.Errorf("%s is null: give it a value or omit it", name)
+		} else if isSet[name] {
+			return fmt.Errorf("%s is set twice", name)
+		}
+		isSet[name] = true
+	}
+	return nil
 }

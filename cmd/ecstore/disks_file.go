@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
+	"ecstore/internal/placement"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -26,7 +28,8 @@ func readDisksFile(path string) ([]clusterfile.Disk, error) {
 			}
 			isUsed[field.kind+field.value] = true
 		}
-		return nil
+		// No cluster map has such a value, so the server would wait for its node forever.
+		return cmp.Or(placement.ValidateSpelling(disk.Name), placement.ValidateSpelling(disk.Address), placement.ValidateSpelling(disk.AdminAddress))
 	})
 	if err == nil && (len(disks) == 0 || len(disks) > rpc.MaxServersPerHost) {
 		return nil, fmt.Errorf("disks file %s has %d disks: expected 1 to %d", path, len(disks), rpc.MaxServersPerHost)

@@ -2,12 +2,27 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"ecstore/internal/placement"
 )
 
 func readNodesFile(path string) ([]placement.Node, error) {
-	return readArrayFile(path, "node", placement.Node{Weight: placement.DefaultWeight}, func(node *placement.Node) error { return validateWeight(node.Weight) })
+	isListed := map[string]bool{}
+	// hasZone is by rack. A node that lacks its rack's zone would count as a rack apart.
+	hasZone := map[string]bool{}
+	return readArrayFile(path, "node", placement.Node{Weight: placement.DefaultWeight}, func(node *placement.Node) error {
+		switch expected, isKnown := hasZone[node.Rack]; {
+		case isListed[node.Name]:
+			return fmt.Errorf("name %q is used twice", node.Name)
+		case isKnown && node.Rack != "" && expected != (node.Zone != ""):
+			return fmt.Errorf("rack %q has nodes with and without a zone", node.Rack)
+		case node.State != placement.StateActive || node.IsInMaintenance():
+			return errors.New("state and maintenance_end are set by `ecstore node` commands, not by this file")
+		}
+		isListed[node.Name], hasZone[node.Rack] = true, node.Zone != ""
+		return validateWeight(node.Weight)
+	})
 }
 
 func validateWeight(weight uint32) error {

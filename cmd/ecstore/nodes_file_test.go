@@ -23,10 +23,17 @@ func TestReadNodesFile(t *testing.T) {
 		"":                         "line 1 is not valid JSON",
 		"[\n{\"name\": \"a\"},\n]": "line 3 is not valid JSON",
 		"[{\"name\": \"a\"}]\n[{\"name\": \"b\"}]": "line 2 is not valid JSON",
-		`{"name": "a"}`:           "expected a JSON array",
-		`[{}, {"weight": "100"}]`: "node 2 of 2: json: cannot unmarshal string",
-		`[{"weight": 0}]`:         "weight must be at least 1",
-		`[{"rak": "r1"}]`:         `unknown field "rak"`,
+		`{"name": "a"}`:                  "expected a JSON array",
+		`[{}, {"weight": "100"}]`:        "node 2 of 2: json: cannot unmarshal string",
+		`[{"weight": 0}]`:                "weight must be at least 1",
+		`[{"rak": "r1"}]`:                `unknown field "rak"`,
+		`[null]`:                         "expected a JSON object",
+		`[{"weight": null}]`:             "weight is null",
+		`[{"rack": "r1", "Rack": "r2"}]`: "rack is set twice",
+		"[{\"zone\": \"Z\xfcrich\"}]":    "not UTF-8",
+		`[{"name": "a"}, {"name": "a"}]`: `name "a" is used twice`,
+		`[{"state": "removed"}]`:         "not by this file",
+		`[{"name": "a", "rack": "r", "zone": "z"}, {"rack": "r"}]`: "with and without a zone",
 	} {
 		_, err := readContent(content)
 		require.ErrorContains(t, err, expected, content)

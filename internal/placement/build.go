@@ -71,9 +71,9 @@ func (m *Map) appendNodes(nodes []Node) error {
 	return nil
 }
 
-// validateSpelling refuses a value that looks like another one. "r1 " would be a rack apart from "r1", and
+// ValidateSpelling refuses a value that looks like another one. "r1 " would be a rack apart from "r1", and
 // both could get a slot of one partition.
-func validateSpelling(value string) error {
+func ValidateSpelling(value string) error {
 	switch {
 	case value != strings.TrimSpace(value):
 		return fmt.Errorf("value %q has leading or trailing whitespace", value)

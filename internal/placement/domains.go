@@ -58,7 +58,7 @@ func (m *Map) ValidateNode(node *Node) error {
 		return fmt.Errorf("node with address %q has no name", node.Address)
 	}
 	for _, value := range []string{node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host} {
-		if err := validateSpelling(value); err != nil {
+		if err := ValidateSpelling(value); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
 	}
