@@ -77,7 +77,8 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 		result, err = p.readSharer.shareRound(request.Key, read)
 	}
 	p.spareVotes.observeRequests(result.BackendRequests)
-	if result.Body == nil {
+	// Listings and multipart uploads must not yield to their own reads.
+	if result.Body == nil && !request.MetadataOnly && object.GetPlacementKey(request.Key) == request.Key {
 		p.operations.countTileRead()
 	}
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
