@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/tools/bench/faults"
@@ -23,6 +24,8 @@ var webFiles embed.FS
 
 // demoState is the response to GET /api/state. web/app.js declares the same fields.
 type demoState struct {
+	// StartTime distinguishes two runs of the demo on one port.
+	StartTime      time.Time     `json:"startTime"`
 	BucketURLs     []string      `json:"bucketUrls"`
 	MaxZoom        int           `json:"maxZoom"`
 	UploadCount    int64         `json:"uploadCount"`
@@ -35,7 +38,8 @@ type demoState struct {
 type serverState struct {
 	Name string `json:"name"`
 	// Condition is "up", "lagging", "down" or "catching-up".
-	Condition string `json:"condition"`
+	Condition         string `json:"condition"`
+	UnsettledKeyCount int64  `json:"unsettledKeyCount"`
 }
 
 // pageServer serves the page and its API. Tiles never pass through it.
@@ -59,6 +63,8 @@ func (s *pageServer) newHandler(ctx context.Context) http.Handler {
 		fault, found := faultsByKind[faults.Kind(r.PathValue("kind"))]
 		if !found {
 			http.NotFound(w, r)
+		} else if slices.ContainsFunc(s.collectState(r.Context()).Servers, func(server serverState) bool { return server.Condition != "up" }) {
+			http.Error(w, "a fault can start only while every server is up", http.StatusConflict)
 		} else if err := s.faults.startFault(ctx, fault); errors.Is(err, errFaultActive) {
 			http.Error(w, err.Error(), http.StatusConflict)
 		} else if err != nil {
@@ -85,7 +91,7 @@ func (s *pageServer) restrictToOwnPage(next http.Handler) http.Handler {
 
 func (s *pageServer) collectState(ctx context.Context) demoState {
 	state := demoState{
-		MaxZoom: terrain.MaxZoom, Fault: s.faults.getState(), Servers: make([]serverState, len(s.faults.servers)),
+		StartTime: s.publisher.startTime, MaxZoom: terrain.MaxZoom, Fault: s.faults.getState(), Servers: make([]serverState, len(s.faults.servers)),
 		UploadCount: s.publisher.uploadCount.Load(), TagUpdateCount: s.publisher.tagUpdateCount.Load(), FailureCount: s.publisher.failureCount.Load(),
 	}
 	for _, endpoint := range s.endpoints {
@@ -93,23 +99,25 @@ func (s *pageServer) collectState(ctx context.Context) demoState {
 	}
 	var probes sync.WaitGroup
 	for index, server := range s.faults.servers {
-		probes.Go(func() { state.Servers[index] = serverState{server.ID, probeCondition(ctx, server, state.Fault)} })
+		probes.Go(func() { state.Servers[index] = probeServer(ctx, server, state.Fault) })
 	}
 	probes.Wait()
 	return state
 }
 
-// probeCondition asks the server itself, except for a lag, which delays only its RPC replies.
-func probeCondition(ctx context.Context, server *clusterfile.Process, fault faultState) string {
+// probeServer asks the server itself, except for a lag, which delays only its RPC replies.
+func probeServer(ctx context.Context, server *clusterfile.Process, fault faultState) serverState {
 	address, _ := server.LookupFlag("--admin-address")
 	status, err := admin.GetStorageStatus(ctx, address)
-	switch {
-	case err != nil:
-		return "down"
-	case status.VoterPartitions < status.Partitions:
-		return "catching-up"
-	case fault.Kind == faults.Lag && fault.Phase == "active" && slices.Contains(fault.Servers, server.ID):
-		return "lagging"
+	if err != nil {
+		return serverState{Name: server.ID, Condition: "down"}
 	}
-	return "up"
+	state := serverState{server.ID, "up", status.UnsettledKeys}
+	switch {
+	case status.VoterPartitions < status.Partitions:
+		state.Condition = "catching-up"
+	case fault.Kind == faults.Lag && fault.Phase == "active" && slices.Contains(fault.Servers, server.ID):
+		state.Condition = "lagging"
+	}
+	return state
 }

@@ -7,6 +7,7 @@ const REQUEST_TIMEOUT_MS = 30_000;
 const REFRESH_CONCURRENCY = 2;
 
 /** @typedef {{bitmap: ImageBitmap, frame: number}} TileImage */
+/** @typedef {TileImage | "broken" | "disconnected"} ReadResult */
 
 /** @param {ArrayBuffer} content */
 async function computeDigest(content) {
@@ -16,11 +17,12 @@ async function computeDigest(content) {
 
 /**
  * @param {HTMLElement} tile
- * @param {TileImage | null} image null for a broken tile
+ * @param {ReadResult} image
  */
 function drawTile(tile, image) {
-  tile.classList.toggle("broken", image === null);
-  if (image === null) return;
+  if (image === "disconnected") return;
+  tile.classList.toggle("broken", image === "broken");
+  if (image === "broken") return;
   tile.querySelector("canvas")?.getContext("2d")?.drawImage(image.bitmap, 0, 0);
   image.bitmap.close();
   tile.dataset.frame = String(image.frame);
@@ -31,8 +33,9 @@ export class VerifiedTileLayer extends L.GridLayer {
   verifiedCount = 0;
   brokenCount = 0;
   lastError = "";
-  isStopped = false;
+  isPaused = false;
   #bucketUrls;
+  #checkDemoIsRunning;
   #requestCount = 0;
   /** @type {Map<string, number>} The newest frame that a read has returned, by key. */
   #newestFrames = new Map();
@@ -40,10 +43,12 @@ export class VerifiedTileLayer extends L.GridLayer {
   /**
    * @param {string[]} bucketUrls the bucket's URL at each proxy
    * @param {number} maxNativeZoom
+   * @param {() => Promise<boolean>} checkDemoIsRunning tells a broken tile from a demo that has stopped
    */
-  constructor(bucketUrls, maxNativeZoom) {
+  constructor(bucketUrls, maxNativeZoom, checkDemoIsRunning) {
     super({ tileSize: TILE_SIZE, maxNativeZoom, keepBuffer: 0 });
     this.#bucketUrls = bucketUrls;
+    this.#checkDemoIsRunning = checkDemoIsRunning;
   }
 
   /**
@@ -65,11 +70,12 @@ export class VerifiedTileLayer extends L.GridLayer {
   }
 
   /** Reads the loaded tiles repeatedly. Each round is drawn at once, so that the clouds move together. */
-  async refreshUntilStopped() {
-    while (!this.isStopped) {
+  async refreshForever() {
+    for (;;) {
       await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+      if (this.isPaused) continue;
       const pending = /** @type {HTMLElement[]} */ ([...document.querySelectorAll(".tile.leaflet-tile-loaded")]);
-      /** @type {Map<HTMLElement, TileImage | null>} */
+      /** @type {Map<HTMLElement, ReadResult>} */
       const images = new Map();
       const readPending = async () => {
         for (let tile = pending.pop(); tile; tile = pending.pop()) images.set(tile, await this.#readTile(tile));
@@ -80,8 +86,9 @@ export class VerifiedTileLayer extends L.GridLayer {
   }
 
   /**
-   * Returns null, and counts the tile as broken, if the read fails or its result is incorrect.
+   * Counts the tile as broken if the read fails or its result is incorrect while the demo runs.
    * @param {HTMLElement} tile
+   * @returns {Promise<ReadResult>}
    */
   async #readTile(tile) {
     const key = tile.dataset.key ?? "";
@@ -90,9 +97,10 @@ export class VerifiedTileLayer extends L.GridLayer {
       this.verifiedCount++;
       return image;
     } catch (error) {
+      if (!(await this.#checkDemoIsRunning())) return "disconnected";
       this.brokenCount++;
       this.lastError = `${key}: ${error}`;
-      return null;
+      return "broken";
     }
   }
 
