@@ -92,6 +92,9 @@ func (s *Session) finish(endpoint *endpoint, now time.Duration) {
 	connection := s.connection
 	connection.requestCount++
 	isExhausted := s.client.RequestsPerConnection > 0 && connection.requestCount >= s.client.RequestsPerConnection
+	if isExhausted && s.reusable {
+		connection.socket.ResetOnClose()
+	}
 	if s.reusable && !isExhausted && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
 		connection.idleSince, endpoint.idle = now, append(endpoint.idle, connection)
 	} else {

@@ -171,6 +171,11 @@ func (c *Connection) Close() error {
 	return unix.Close(c.descriptor)
 }
 
+// ResetOnClose makes Close send a reset, so that the local port is free at once instead of after TIME-WAIT.
+func (c *Connection) ResetOnClose() {
+	_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // fails only if c is closed
+}
+
 // LocalAddr implements net.Conn. The local address is not tracked.
 func (c *Connection) LocalAddr() net.Addr { return &net.TCPAddr{} }
 
