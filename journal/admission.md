@@ -97,3 +97,57 @@ closed loop's throughput, refusals took two thirds of a proxy, and 57 to 73% of 
 the delay of the run queue was considered and not built: clients that retry at once keep that delay high at any limit.
 
 Current figures are in `docs/performance.md`.
+
+## One rule for every queue
+
+The limits above knew neither buckets nor what a request was waiting for. Each case was reproduced at 4da7453, on 8 cores
+that hold the cluster and the generator, with one proxy and 4,000 operations/s in the first bucket. Three alternating runs:
+
+| The second bucket | Before | After (1652363) |
+|---|---|---|
+| None | GET p99 11.5, 6.0, 5.6 ms | 5.4, 8.0, 10.9 ms |
+| 3,000 connections read missing keys | 62 to 64% refused | None refused; 8.4, 11.8, 14.5 ms |
+| 64 upload 2 MB objects | 291, 256, 297 ms; 208 to 248 uploads/s | 9.6, 14.0, 19.6 ms; 46 to 55 uploads/s |
+| 1,200 stalled uploads, beside 128 writers | 2,585, 2,590, 2,585 writes/s, and the rest refused | 9,312, 9,436, 7,327/s; none refused |
+
+"After" includes other work of that time. The uploads' row is the price of putting viewers first.
+
+`base/admission` has one queue: start-time fair queueing over priorities and then buckets, with CoDel's test for a standing queue
+applied to each flow. A fair order does nothing for a resource whose holders never finish, so the semaphore adds the dynamic threshold
+of shared-buffer switches: a bucket may hold seven times what is free. Uncontended, it takes 42 ns on a busy machine.
+
+A queue with a few waiters is no overload, however long they wait on a slow machine, so shedding also needs a minimum length. For
+operations that means 1,024 requests in a proxy. Twice the capacity through 1,000 connections therefore gets no 503: to the proxy it
+is a closed loop of 1,000 clients, which must not be refused. The excess waits, and times out, in the client.
+
+### The limit on operations
+
+A fair queue helps only if the backlog is in it, not in run queues and sockets. The limit follows the median reply latency.
+
+| Design | Result |
+|---|---|
+| Always seek 3 ms, down to 128 reads (e679827) | 512 closed-loop clients fell from 21,700 to 15,700/s, because batches shrank. A write cost 4, so the other bucket's writes did not fit, and 2% of its requests were refused |
+| 10 ms and 1,024; short queues only while one bucket is refused beside another (6bd2967) | 13,100/s against 13,400. No refusal for the other bucket, but 7 to 9 times its p99: the cluster was still saturated |
+| **10 ms and 1,024; the flooding bucket is held to a rate** (chosen) | The table above |
+
+Holding a bucket below what the cluster could serve is not work-conserving, and with retries that can outlast the overload. Hence the
+terms of `isolation.go`: the main load is exempt, any other bucket keeps 1.25 times its earlier rate, a trickle in another bucket
+cannot take much from it, and its rate doubles each minute. A flood of more than four minutes thus slows the others again, without refusals.
+
+**Wrong guess: if throughput falls with the limit, the latency is not queueing, and the limit can be lifted.** A trace of a burst
+with retries showed refusals taking the proxy's CPU, the throughput falling for that reason, and the limit jumping to 16,384 in the middle
+of the overload. 12,000 operations and 2 s of latency followed, and 2 runs of 9 never recovered. The base latency now comes from times without
+a backlog. So if most servers begin to lag at once, a proxy is limited to 1,024 operations.
+
+Refusals are paced, since a flood got 60,000 to 74,000 of them a second beside 13,000 answers. Allowing four per answer instead of two
+changed no recovery time (four runs each).
+
+### Memory
+
+`TestUncachedReadsWaitForAssemblyMemory` could fail on a busy machine in two ways. A fixed wait of 2 s refused a short queue that was
+moving. And a read that seemed to lag gave up its estimate without any bound, so more reads started than the memory could hold. It now
+moves to a third semaphore, or keeps its estimate.
+
+### Bulk work
+
+Uploads paced at each read advanced in step and finished together: the viewers' p99 was 105 to 124 ms. Paced once per 4 MiB, it was 13 to 16 ms.
