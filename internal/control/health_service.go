@@ -9,16 +9,16 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"ecstore/internal/base/security"
+	"ecstore/internal/base/timeout"
 )
 
 const (
 	// healthPath is served on etcd's client address, and so behind its mutual TLS.
 	healthPath = "/ecstore/health"
 	// healthQueryTimeout covers an election, and an answer that waits for silent servers and members.
-	healthQueryTimeout = 30 * time.Second
+	healthQueryTimeout = timeout.HealthQuery
 )
 
 var (

@@ -3,12 +3,12 @@ package control
 import (
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/security"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -18,9 +18,9 @@ import (
 
 const (
 	// ReportTimeout bounds the work of a storage server on one health.Report.
-	ReportTimeout = 4 * time.Second
+	ReportTimeout = timeout.HealthReport
 	// reportReplyTimeout is the time after which a server that has not sent its report counts as down.
-	reportReplyTimeout = ReportTimeout + time.Second
+	reportReplyTimeout = timeout.HealthReply
 )
 
 // prober keeps one connection to each storage server. It is safe for concurrent use.

@@ -8,13 +8,15 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/base/timeout"
 )
 
 const (
 	// replicaTimeout is how long WaitForReplicas waits for a proxy, whose lease is shorter.
-	replicaTimeout         = 5 * time.Second
-	leaseDuration          = 4 * time.Second
-	leaseRenewalInterval   = time.Second
+	replicaTimeout         = timeout.CatalogReplica
+	leaseDuration          = timeout.CatalogLease
+	leaseRenewalInterval   = timeout.CatalogLeaseRenewal
 	minReplicaPollInterval = 2 * time.Millisecond
 	maxReplicaPollInterval = 200 * time.Millisecond
 	// deregistrationTimeout bounds the delay of Close while the control plane is down.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -16,8 +17,8 @@ import (
 const (
 	// SpareOpenDelay is when a Fetcher opens the spare slots, before an overwrite can make them drop the
 	// version. Shorter downloads do not need them.
-	SpareOpenDelay    = time.Second
-	keepAliveInterval = wire.StreamIdleTimeout / 4
+	SpareOpenDelay    = timeout.SpareOpen
+	keepAliveInterval = timeout.StreamKeepAlive
 )
 
 // ErrSourceUnavailable accompanies protocol.ErrFewFragments if a call has failed for a reason that says

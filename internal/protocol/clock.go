@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/mutation"
+	"ecstore/internal/base/timeout"
 )
 
 // BootID is random, not 0, and new at every start of a storage server.
@@ -26,7 +27,7 @@ type Timing struct {
 }
 
 // DefaultTiming is the production Timing.
-var DefaultTiming = Timing{Deadline: 5 * time.Second, ReclaimAge: time.Hour}
+var DefaultTiming = Timing{Deadline: timeout.Deadline, ReclaimAge: timeout.ReclaimAge}
 
 // driftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
 // driftDivisor.

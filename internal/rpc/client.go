@@ -11,10 +11,10 @@ import (
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/security"
+	"ecstore/internal/base/timeout"
 )
 
 const (
-	defaultStallTimeout = 10 * time.Second
 	// notificationDelay is how long a one-way message waits for a request to share its write.
 	// It exceeds the gap between requests on a connection of a large cluster (journal/scale.md).
 	notificationDelay = 20 * time.Millisecond
@@ -76,9 +76,9 @@ func NewClient(config ClientConfig) *Client {
 	}
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 64<<20)
 	config.MaxOutstandingCalls = cmp.Or(config.MaxOutstandingCalls, 32768)
-	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
-	config.CallTimeout = cmp.Or(config.CallTimeout, time.Minute)
-	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	config.StallTimeout = cmp.Or(config.StallTimeout, timeout.RPCStall)
+	config.CallTimeout = cmp.Or(config.CallTimeout, timeout.RPCCall)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, timeout.RPCIdle)
 	stop := make(chan struct{})
 	return &Client{
 		config:       config,

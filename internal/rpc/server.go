@@ -17,15 +17,13 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
+	"ecstore/internal/base/timeout"
 )
 
 const (
 	// maxConcurrentHandshakes bounds the resources of unauthenticated connections.
 	maxConcurrentHandshakes = 1024
 	acceptRetryDelay        = 50 * time.Millisecond
-	// keepAliveIdle exceeds the clients' default IdleTimeout, so only a
-	// connection whose client has disappeared is probed.
-	keepAliveIdle = 2 * time.Minute
 )
 
 // ServerConfig configures a Server. Zero limits and timeouts select the defaults.
@@ -90,7 +88,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	config.Name = cmp.Or(config.Name, fmt.Sprintf("storage-%d", config.NodeID))
 	config.MinVersion = cmp.Or(config.MinVersion, format.Version1)
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 128<<20)
-	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	config.StallTimeout = cmp.Or(config.StallTimeout, timeout.RPCStall)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	server := &Server{
 		config:         config,
@@ -193,7 +191,7 @@ func (s *Server) serveConnection(tcp net.Conn, usesTLS bool) {
 func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection, error) {
 	defer context.AfterFunc(s.lifetime, func() { tcp.Close() })()
 	if tcp, ok := tcp.(*net.TCPConn); ok {
-		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle})
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: timeout.RPCKeepAlive})
 	}
 	socket, err := newSocket(tcp)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/admission"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -15,7 +16,7 @@ import (
 const (
 	maxWorkerCount = 64
 	// defaultTimeout is when the transport fails an unanswered call.
-	defaultTimeout = time.Minute
+	defaultTimeout = timeout.RPCCall
 )
 
 // queuePolicy ends a wait well before a read's reply timeout. journal/hedge-budget.md has the measurements.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
@@ -89,7 +90,7 @@ func NewServer(config Config) *Server {
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.serveExchange, TLS: config.TLS, Logger: config.Logger,
 		IdleTimeout:  cmp.Or(config.IdleTimeout, 2*time.Minute),
-		StallTimeout: cmp.Or(config.StallTimeout, 30*time.Second),
+		StallTimeout: cmp.Or(config.StallTimeout, timeout.ClientStall),
 	})
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/admission"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/object"
 )
 
@@ -15,7 +16,7 @@ const (
 	// lagging servers, and resumeTimeout once it has made progress.
 	startTimeout   = 10 * time.Second
 	laggingTimeout = 2 * time.Second
-	resumeTimeout  = 20 * time.Second
+	resumeTimeout  = timeout.TransferResume
 	// relayLength is the memory that a transfer holds while it waits for its client without a pin.
 	relayLength = 16 << 10
 	// maxRelayCount bounds the running downloads and the spools of one Budget. One bucket gets 4,096 long ones.

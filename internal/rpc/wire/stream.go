@@ -1,9 +1,8 @@
 package wire
 
 import (
-	"time"
-
 	"ecstore/internal/base/codec"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
 )
 
@@ -13,7 +12,7 @@ const (
 	// StreamDataOverhead is the length of an encoded StreamData without its Data.
 	StreamDataOverhead = 2
 	// StreamIdleTimeout is how long a server keeps a stream that gets no window.
-	StreamIdleTimeout = 60 * time.Second
+	StreamIdleTimeout = timeout.StreamIdle
 )
 
 // StreamWindow asks for a range of a fragment that a reply opened as a stream. It is flow control of

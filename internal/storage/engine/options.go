@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
 )
 
@@ -100,7 +101,7 @@ func (o *Options) setDefaults() {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
-	o.UploadTimeout = cmp.Or(o.UploadTimeout, 15*time.Minute)
+	o.UploadTimeout = cmp.Or(o.UploadTimeout, timeout.UnfinishedFragment)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
 	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 12*time.Millisecond)
 	o.Logger = cmp.Or(o.Logger, slog.Default())

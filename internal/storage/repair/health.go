@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/protocol"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// settleTimeout is how long a report waits for the confirms of the writes in flight.
-	settleTimeout         = time.Second
+	settleTimeout         = timeout.HealthSettle
 	minSettlePollInterval = 25 * time.Millisecond
 	backlogPageSize       = 512
 )
