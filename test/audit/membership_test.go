@@ -22,10 +22,12 @@ func runScript(t *testing.T, nodeCount int, script func(*cluster)) {
 	c.requireCompleteObjects()
 }
 
-// putObjects writes objects that are too large for a whole copy, which could hide a lost fragment.
+// uncopiedSize is too large for a whole copy, which serves an object without its other fragments.
+const uncopiedSize = 140_000
+
 func (c *cluster) putObjects(keys []string) {
 	for _, key := range keys {
-		require.Equal(c.t, http.StatusOK, c.clients[0].PutObject(key, 140_000).Status)
+		require.Equal(c.t, http.StatusOK, c.clients[0].PutObject(key, uncopiedSize).Status)
 	}
 }
 

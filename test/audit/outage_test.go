@@ -16,7 +16,7 @@ func TestRefusalsBeyondFourLosses(t *testing.T) {
 	defer c.checkHistory()
 	const key = "tile"
 	cached, uncached := c.clients[0], c.clients[uncachedProxy]
-	etag := cached.PutObject(key, 1000).ETag
+	etag := cached.PutObject(key, uncopiedSize).ETag
 	cached.GetObject(key, GetOptions{})
 	// A handoff fragment would let nine servers rebuild the object, also during its retention.
 	c.waitUntilComplete(key)
