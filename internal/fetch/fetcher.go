@@ -216,7 +216,7 @@ func (f *Fetcher) receiveKeepAlive(token uint32, payload []byte, err error) {
 }
 
 // openSpareSlots asks the slots without a known stream for one, once per Fetcher, and returns them. A slot
-// without a request left gets a keep-alive, which shows whether the read has opened its stream.
+// that the read has asked first gets a keep-alive: if its stream is open, its last request remains for a restart.
 func (f *Fetcher) openSpareSlots() (slots protocol.SlotSet) {
 	if f.hasOpenedSpares {
 		return 0
@@ -225,8 +225,10 @@ func (f *Fetcher) openSpareSlots() (slots protocol.SlotSet) {
 	for slot := range f.Slots.All() {
 		if f.Sources[slot].Open == 0 {
 			slots.Add(slot)
-			f.openSlot(slot)
 		}
+	}
+	for slot := range (slots &^ f.Contacted).All() {
+		f.openSlot(slot)
 	}
 	f.sendKeepAlives(slots &^ f.opening)
 	return slots

@@ -63,6 +63,14 @@ func TestDownloadFindsTheTenthIndex(t *testing.T) {
 			s.clientDelay = 3 * fetch.SpareOpenDelay
 			s.stopServers(0b1|threeParitySlots, s.clientDelay)
 		},
+		"a slot that replied after the read restarts": func(s *downloadScenario) {
+			s.servers[10] = mockServer{
+				held: 1 << 10, requestCount: 1, isOpen: true,
+				outage: outageReset, outageStart: 2 * fetch.SpareOpenDelay, outageEnd: 3 * fetch.SpareOpenDelay, isRestart: true,
+			}
+			s.clientDelay = 4 * fetch.SpareOpenDelay
+			s.stopServers(0b1|threeParitySlots, s.clientDelay)
+		},
 		"a connection is reset": func(s *downloadScenario) {
 			s.servers[0].outage, s.servers[0].outageEnd = outageReset, time.Nanosecond
 			s.stopServers(paritySlots, 0)
