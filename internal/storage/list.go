@@ -31,11 +31,12 @@ func (s *Server) handleList(call rpc.Call, payload []byte) error {
 	if err := wire.DecodeListRequest(payload, &c.request); err != nil {
 		return err
 	}
-	if !s.scanWorkers.trySubmit(c) {
-		c.finish(protocol.StatusOverloaded)
-	}
+	s.workers.submitTask(c, buildAdmissionRequest(getScheduling(call, payload), c.request.Prefix))
 	return nil
 }
+
+// shed implements task.
+func (c *scan) shed() { c.finish(protocol.StatusOverloaded) }
 
 // run implements task.
 func (c *scan) run() {

@@ -52,13 +52,13 @@ type Server struct {
 	admission        sync.RWMutex
 	committedReplies replyBatch
 
-	workers, scanWorkers *workerPool
-	streams              *streamTable
-	handlers             [256]atomic.Pointer[rpc.Handler]
-	copies               copyKeeper
-	metrics              metrics
-	logger               *slog.Logger
-	logLimiter           rate.Sometimes
+	workers    *workerPool
+	streams    *streamTable
+	handlers   [256]atomic.Pointer[rpc.Handler]
+	copies     copyKeeper
+	metrics    metrics
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
 }
 
 const laneCount = rpc.LaneRepair + 1
@@ -83,7 +83,6 @@ func Open(config Config) (*Server, error) {
 	}
 	s.partitions.initialize(config.PartitionCount)
 	s.workers = newWorkerPool(maxWorkerCount, getWorkerLimits(), queuePolicy)
-	s.scanWorkers = s.workers
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.metrics.initialize(config.Store.Directory)
 	s.startCopyKeeper()

@@ -8,7 +8,6 @@ import (
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/object"
-	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -136,12 +135,3 @@ func (p *workerPool) close() {
 	p.dispatchAndUnlock()
 	p.workers.Wait()
 }
-
-// trySubmit queues a listing, which shed answers if that fails.
-func (p *workerPool) trySubmit(c *scan) bool {
-	p.submitTask(c, buildAdmissionRequest(wire.Scheduling{Priority: admission.PriorityListing, Timeout: defaultTimeout}, c.request.Prefix))
-	return true
-}
-
-// shed implements task.
-func (c *scan) shed() { c.finish(protocol.StatusOverloaded) }
