@@ -89,6 +89,10 @@ func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 		l.refusedTenant.Store(uint64(tenant))
 		l.hasRefused.Store(true)
 	}
+	return object.ErrOverloaded
+}
+
+func (l *operationLimiter) paceRefusal() {
 	reservation := l.refusalRate.Reserve()
 	delay := reservation.Delay()
 	if delay > maxRefusalDelay {
@@ -97,7 +101,6 @@ func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
 	l.pendingRefusalCount.Add(1)
 	time.Sleep(min(delay, maxRefusalDelay))
 	l.pendingRefusalCount.Add(-1)
-	return object.ErrOverloaded
 }
 
 func (l *operationLimiter) countTileRead() { l.tileReadCount.Add(1) }
@@ -163,6 +166,9 @@ func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
 	}
 	return nil
 }
+
+// PaceRefusal returns when a client may be told of object.ErrOverloaded.
+func (p *Proxy) PaceRefusal() { p.operations.paceRefusal() }
 
 // admitWrite must be followed by a release of its result, if it succeeds.
 func (p *Proxy) admitWrite(key string) (admission.Request, error) {

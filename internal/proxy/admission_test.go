@@ -30,6 +30,7 @@ type modelCluster struct {
 func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	request := admission.Request{Tenant: tenant}
 	if err := c.limiter.acquire(request); err != nil {
+		c.limiter.paceRefusal()
 		c.refusalCount.Add(1)
 		return err
 	}
@@ -94,6 +95,27 @@ func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
 		assert.InEpsilon(t, 20_000, c.answerCount.Load(), 0.02)
 		assert.Positive(t, c.refusalCount.Load())
 		assert.Less(t, time.Duration(c.replyLatency.Load()), saturatedCapacity*c.serviceTime)
+	})
+}
+
+func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
+	c := &modelCluster{serviceTime: 200 * time.Microsecond}
+	runClosedLoop(t, c, 0, func(t *testing.T) {
+		offerLoad := func(duration time.Duration, mainCountPerMillisecond int) {
+			for range duration / time.Millisecond {
+				for index := range 1 + mainCountPerMillisecond {
+					go c.executeRead(admission.Tenant(min(index, 1)))
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		offerLoad(3*time.Second, 2)
+		offerLoad(2*time.Second, 15)
+		assert.Positive(t, c.refusalCount.Load())
+		offerLoad(2*time.Second, 3)
+		c.refusalCount.Store(0)
+		offerLoad(time.Second, 3)
+		assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount())
 	})
 }
 

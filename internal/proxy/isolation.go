@@ -1,13 +1,14 @@
 package proxy
 
 import (
+	"math"
 	"time"
 
 	"ecstore/internal/base/admission"
 )
 
 // A fair queue keeps a flood from causing refusals, but a saturated cluster is slow for every bucket. The flooding
-// bucket is therefore held to the highest of three rates. journal/admission.md has the reason for each.
+// bucket is therefore held to the highest of three rates, unless it is the main load. journal/admission.md has the reasons.
 const (
 	// minFloodShare is a fraction of the saturated throughput.
 	minFloodShare = 1.0 / 16
@@ -39,7 +40,7 @@ func (c *isolationController) adjustLimit(sample *loadSample, recentThroughput f
 		if c.remaining == 0 {
 			c.tenant, c.saturatedRate, c.otherRate = sample.refusedTenant, recentThroughput, 0
 		}
-		if c.tenant == sample.refusedTenant {
+		if c.tenant == sample.refusedTenant && (c.remaining > 0 || !c.isMainLoad(c.tenant)) {
 			c.remaining = isolationDuration
 		}
 	}
@@ -60,12 +61,26 @@ func (c *isolationController) adjustLimit(sample *loadSample, recentThroughput f
 }
 
 func (c *isolationController) updateUsualRates(sample *loadSample, isolatedIndex admission.Tenant) {
-	if c.remaining == 0 && !sample.hasBacklog() {
-		for index, rate := range sample.rates {
-			c.usualRates[index] += (rate - c.usualRates[index]) / 32
+	if usualRate := &c.usualRates[isolatedIndex]; c.remaining > 0 {
+		// The rate doubles each minute, so a new load that fits is not refused for ever.
+		*usualRate = min(max(*usualRate, minFloodShare*c.saturatedRate/usualRateFactor)*math.Exp2(adjustmentInterval.Minutes()), c.saturatedRate)
+	} else if sample.backlog == 0 && !sample.hasRefused {
+		smoothing := 32.0
+		if sample.hasBacklog() {
+			smoothing = 256 // This may be the start of a flood.
 		}
-	} else if usualRate := &c.usualRates[isolatedIndex]; c.remaining > 0 && *usualRate < c.saturatedRate/4 {
-		// The rate doubles each minute, until the refusals of a load that would fit no longer form a backlog.
-		*usualRate = max(*usualRate, minFloodShare*c.saturatedRate/usualRateFactor) * (1 + 0.7*adjustmentInterval.Minutes())
+		for index, rate := range sample.rates {
+			c.usualRates[index] += (rate - c.usualRates[index]) / smoothing
+		}
 	}
+}
+
+// isMainLoad reports whether tenant usually has most of the operations.
+func (c *isolationController) isMainLoad(tenant admission.Tenant) bool {
+	var total float64
+	for _, rate := range c.usualRates {
+		total += rate
+	}
+	rate := c.usualRates[tenant%rateCounterCount]
+	return rate > total/2 && rate > 2*minFloodShare*c.saturatedRate
 }

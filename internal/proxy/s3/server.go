@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -34,6 +35,8 @@ type Config struct {
 	Catalog catalog.Catalog
 	// ShedEarly, if not nil, lets the frequent operations be refused before their signature is checked.
 	ShedEarly func(bucketName string, isWrite bool) error
+	// PaceRefusal, if not nil, is called before a SlowDown is sent, and may wait.
+	PaceRefusal func()
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
@@ -109,6 +112,10 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	err := s.dispatch(r)
+	if s.config.PaceRefusal != nil && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
+		r.releaseMemory()
+		s.config.PaceRefusal()
+	}
 	if err != nil {
 		s.sendError(r, err)
 	}

@@ -48,10 +48,11 @@ type estimate struct {
 
 func (b *AssemblyBudget) reserveEstimate(key string, isLagging bool) (estimate, error) {
 	e := estimate{b.estimates, admission.Request{Tenant: object.GetTenant(key), Cost: b.meanSize.Load()}}
+	timeout := startTimeout
 	if isLagging {
-		e.memory, e.request.Priority = b.laggingEstimates, admission.PriorityBackground
+		e.memory, timeout = b.laggingEstimates, laggingTimeout
 	}
-	if err := waitForMemory(e.memory, e.request); err != nil {
+	if err := waitForMemory(e.memory, e.request, timeout); err != nil {
 		return estimate{}, err
 	}
 	return e, nil

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A transfer waits at most startTimeout for its first memory, laggingTimeout if it will then wait for
+	// A transfer waits at most startTimeout for its first memory, laggingTimeout if it is a read that needs
 	// lagging servers, and resumeTimeout once it has made progress.
 	startTimeout   = 10 * time.Second
 	laggingTimeout = 2 * time.Second
@@ -74,20 +74,16 @@ func (a Account) buildRequest(size int) admission.Request {
 
 // reserve takes the memory without which a transfer cannot continue.
 func (a Account) reserve(size int, hasProgress bool) error {
-	request := a.buildRequest(size)
-	request.HasStarted = hasProgress
-	return waitForMemory(a.budget.memory, request)
+	request, timeout := a.buildRequest(size), startTimeout
+	if hasProgress {
+		request.HasStarted, timeout = true, resumeTimeout
+	}
+	return waitForMemory(a.budget.memory, request, timeout)
 }
 
-func waitForMemory(memory *admission.Semaphore, request admission.Request) error {
+func waitForMemory(memory *admission.Semaphore, request admission.Request, timeout time.Duration) error {
 	if memory.TryAcquire(request) {
 		return nil
-	}
-	timeout := startTimeout
-	if request.HasStarted {
-		timeout = resumeTimeout
-	} else if request.Priority == admission.PriorityBackground {
-		timeout = laggingTimeout
 	}
 	request.Deadline = time.Now().Add(timeout)
 	if err := memory.Acquire(request); err != nil {
