@@ -100,7 +100,12 @@ func (r mutantRunner) runTest(t *testing.T, test testFunction, disabledRule stri
 
 var failedSeedPattern = regexp.MustCompile(`seed \d+: \w+ check failed`)
 
+var runsMutants = flag.Bool("mutants", false, "run TestBrokenRulesAreCaught, which builds several packages again")
+
 func TestBrokenRulesAreCaught(t *testing.T) {
+	if !*runsMutants && *mutantSeedCount == 0 {
+		t.Skip("requires -mutants")
+	}
 	index, runner := buildRuleIndex(t), mutantRunner{t.TempDir(), map[string]string{}}
 	require.NotEmpty(t, index.applied)
 	for rule, tests := range index.tests {
