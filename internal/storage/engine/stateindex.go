@@ -24,6 +24,7 @@ type stateIndex struct {
 	digestKey protocol.DigestKey
 	// tables is indexed by the partition that the hash of a key selects.
 	tables   []atomic.Pointer[keyTable]
+	arena    slotArena
 	isClosed atomic.Bool
 
 	// publishMutex is held while the tables advance from one checkpoint to the next. It guards the next
@@ -59,7 +60,7 @@ func (x *stateIndex) findTable(key string) *keyTable {
 
 func (x *stateIndex) getTable(index int) *keyTable {
 	if x.tables[index].Load() == nil {
-		x.tables[index].CompareAndSwap(nil, new(keyTable))
+		x.tables[index].CompareAndSwap(nil, &keyTable{arena: &x.arena})
 	}
 	return x.tables[index].Load()
 }
