@@ -189,7 +189,10 @@ func (s *Store) writeCheckpoint() error {
 // beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
 func (s *Store) beginCheckpoint() {
 	c := &checkpoint{keyBatch: keyBatch{states: &s.stateBatch}}
-	if err := c.states.copyOldestRecords(s.states); err != nil {
+	s.mutex.Lock()
+	allowanceBytes := s.getStateAllowance()
+	s.mutex.Unlock()
+	if err := c.states.copyOldestRecords(s.states, allowanceBytes); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
 	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state
@@ -253,7 +256,7 @@ func (s *Store) finishCheckpoint() error {
 	s.mutex.Lock()
 	s.durableGeneration.Store(uint64(c.generation))
 	s.unfinished = nil
-	if c.states.next.needsCompaction(0) {
+	if c.states.next.getExcessBytes() > 0 {
 		s.scheduleCheckpoint()
 	}
 	for _, b := range c.blobs {

@@ -13,7 +13,7 @@ type partitionState struct {
 	keyCounts    [filterCount]int64
 	lastSequence Sequence
 	generation   generation
-	// changes holds, in no order, the entries whose latest change the index may lack.
+	// changes holds, in no order, the entries whose latest change the key tables may lack.
 	changes []recentChange
 }
 

@@ -23,7 +23,7 @@ type FragmentReader struct {
 	blob   *blob
 }
 
-// OpenFragment pins a fragment of key. It may read the index.
+// OpenFragment pins a fragment of key. It may read the disk.
 func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
 	reader := &FragmentReader{store: s, key: strings.Clone(key)}
 	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {

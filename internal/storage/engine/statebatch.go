@@ -73,20 +73,29 @@ func (b *stateBatch) addRecord(r *stateRecord, update *tableUpdate) {
 	b.updates = append(b.updates, *update)
 }
 
-func (r stateLogRange) needsCompaction(pendingBytes int) bool {
-	return r.end+int64(pendingBytes)-r.start > r.liveBytes+r.liveBytes/stateGarbageDivisor+stateSlackBytes
+func (r stateLogRange) getExcessBytes() int64 {
+	return r.end - r.start - (r.liveBytes + r.liveBytes/stateGarbageDivisor + stateSlackBytes)
+}
+
+// getStateAllowance returns the further garbage that the state log may hold while checkpoints are due by
+// size. It requires s.mutex.
+func (s *Store) getStateAllowance() int64 {
+	if disk := s.disk.Load(); s.dirty.isDue && disk != nil && !disk.isLow {
+		return min(s.states.committed.liveBytes, disk.availableBytes/freeSpaceDivisor/2)
+	}
+	return 0
 }
 
 // copyOldestRecords resets b, and fills it with the live ones among the oldest records. It must
 // precede the start of the checkpoint, because a copy includes the fragment moves made so far.
 // After an error the batch is valid, with the copies up to there.
-func (b *stateBatch) copyOldestRecords(x *stateIndex) error {
+func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64) error {
 	limit := min(x.committed.end, x.committed.start+minCompactionBytes+compactionFactor*int64(len(b.data)-b.copiedBytes))
 	b.reset(x)
 	reader := stateReader{log: &x.log, position: b.next.start, memory: b.readMemory}
 	var r stateRecord
 	var candidates []tableEntry
-	for b.next.start < limit && b.next.needsCompaction(len(b.data)) {
+	for b.next.start < limit && b.next.getExcessBytes()+int64(len(b.data)) > allowanceBytes {
 		if err := reader.readRecord(&r); err != nil {
 			return err
 		}
