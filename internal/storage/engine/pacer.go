@@ -20,6 +20,8 @@ const (
 	slowSyncFactor   = 4
 	// syncSampleCount syncs make up the mean, so that a single stall changes little.
 	syncSampleCount = 32
+	// maxSyncSample still counts most of the stall with which a rate-limited disk ends each burst.
+	maxSyncSample = 50 * time.Millisecond
 	// slowSyncWindow is long, because pacing itself makes the syncs fast again.
 	slowSyncWindow = 10 * time.Second
 )
@@ -50,7 +52,7 @@ func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
 	// A larger group is slow because of its size.
 	const maxSampleBytes = 64 << 10
 	if byteCount <= maxSampleBytes {
-		p.meanSync += (min(duration, p.maxInterval) - p.meanSync) / syncSampleCount
+		p.meanSync += (min(duration, maxSyncSample) - p.meanSync) / syncSampleCount
 		p.diskInterval = min(p.maxInterval, max(p.diskInterval, slowSyncFactor*(p.meanSync-fastSyncDuration)))
 	}
 }

@@ -17,7 +17,7 @@ func TestCommitIntervalFollowsTheDisk(t *testing.T) {
 		return pacer.getNextStart() - pacer.lastStart
 	}
 	require.Zero(t, runGroups(100, 5, time.Millisecond))
-	require.Zero(t, runGroups(1, 5, time.Second), "a single stall")
+	require.Less(t, runGroups(1, 5, time.Second), pacer.maxInterval/2, "a single stall")
 	require.Equal(t, pacer.maxInterval, runGroups(100, 5, 6*time.Millisecond))
 	require.Zero(t, runGroups(1, 1, 6*time.Millisecond), "a sequential writer")
 	require.Greater(t, runGroups(50, 5, time.Millisecond), pacer.maxInterval/2)
