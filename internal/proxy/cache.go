@@ -1,84 +1,113 @@
 package proxy
 
 import (
+	"hash/maphash"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 )
 
-// entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
-const entryOverhead = 640
-
-// minHeadroom is about two seconds of garbage at the peak load.
-const minHeadroom = 64 << 20
+const (
+	// minHeadroom is about two seconds of garbage at the peak load.
+	minHeadroom     = 64 << 20
+	cacheShardCount = 128
+)
 
 // cache keeps committed states and the verified bytes of small objects and of chunks. It never answers
 // a read: a quorum chooses the version every time, and the cache only saves fetching its fragments.
 type cache struct {
-	// entries is nil if the cache is off.
-	entries  *otter.Cache[string, *cacheEntry]
+	// capacity is 0 if the cache is off.
 	capacity int64
 	expiry   time.Duration
 	started  time.Time
+	seed     maphash.Seed
+	shards   [cacheShardCount]cacheShard
+	// weight is the sum over the unlocked shards.
+	weight, limit atomic.Int64
 }
 
-// cacheEntry is one version of a key, or without a state one chunk. Only its metadata changes in place.
+// cacheEntry is an immutable copy of what the cache had for a key.
 type cacheEntry struct {
-	state atomic.Pointer[protocol.State]
-	// bytes is recycled, not collected: on a hot cache it would be most of the process's garbage.
-	bytes *buffer.Shared
-	// validated is the cache's age at the last read or write that returned this version.
-	validated atomic.Int64
+	id        protocol.StateID
+	marker    protocol.Marker
+	values    [protocol.RegisterCount]string
+	bytes     *buffer.Shared
+	validated time.Duration
 }
 
 func newCache(capacity int64, expiry time.Duration) *cache {
-	c := &cache{capacity: capacity, expiry: expiry, started: time.Now()}
-	if capacity > 0 {
-		c.entries = otter.Must(&otter.Options[string, *cacheEntry]{
-			MaximumWeight: uint64(capacity), Weigher: weighEntry,
-			OnAtomicDeletion: func(event otter.DeletionEvent[string, *cacheEntry]) { event.Value.bytes.Release() },
-		})
-	}
+	c := &cache{capacity: max(capacity, 0), expiry: expiry, started: time.Now(), seed: maphash.MakeSeed()}
+	c.limit.Store(c.capacity)
 	return c
 }
 
 // adjustLimit returns the new limit, which leaves the heap minHeadroom, but is at least a quarter of the capacity.
 func (c *cache) adjustLimit(headroom int64) int64 {
-	if c.entries == nil {
-		return 0
-	}
-	limit := int64(c.entries.WeightedSize()) + min(headroom-minHeadroom, c.capacity)
+	limit := c.weight.Load() + min(headroom-minHeadroom, c.capacity)
 	limit = min(max(limit, c.capacity/4), c.capacity)
-	c.entries.SetMaximum(uint64(limit))
+	c.limit.Store(limit)
+	c.evictEntries()
 	return limit
 }
 
-func weighEntry(key string, entry *cacheEntry) uint32 {
-	weight := entryOverhead + len(key) + cap(entry.bytes.GetBytes())
-	if state := entry.state.Load(); state != nil {
-		weight += len(state.Marker.Attributes) + 16*len(state.Marker.Parts) + getMetadataSize(state)
-	}
-	return uint32(weight)
+func (c *cache) findShard(key string) (*cacheShard, uint64) {
+	hash := maphash.String(c.seed, key)
+	return &c.shards[hash%cacheShardCount], hash
 }
 
-func getMetadataSize(state *protocol.State) int {
-	return len(state.Values[protocol.RegisterHeaders]) + len(state.Values[protocol.RegisterTags])
+// changeShard calls change under the lock of shard.
+func (c *cache) changeShard(shard *cacheShard, change func()) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	previousWeight := shard.weight.Load()
+	change()
+	if growth := shard.weight.Load() - previousWeight; growth != 0 {
+		c.weight.Add(growth)
+	}
+}
+
+// evictEntries takes each victim from the heavier of two random shards, which keeps the shards even.
+func (c *cache) evictEntries() {
+	for c.weight.Load() > c.limit.Load() {
+		shard, other := &c.shards[rand.IntN(cacheShardCount)], &c.shards[rand.IntN(cacheShardCount)]
+		if other.weight.Load() > shard.weight.Load() {
+			shard = other
+		}
+		c.changeShard(shard, func() {
+			if len(shard.indexes) != 0 {
+				shard.removeSlot(maphash.String(c.seed, shard.chooseVictim()))
+			}
+		})
+	}
+}
+
+// visitSlot calls visit under the lock of the shard, if key is cached.
+func (c *cache) visitSlot(key string, visit func(shard *cacheShard, index int32)) {
+	shard, hash := c.findShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if index := shard.findIndex(hash, key); index != 0 {
+		shard.slots[index].isVisited = true
+		visit(shard, index)
+	}
 }
 
 // find returns the entry of key, or nil.
-func (c *cache) find(key string) *cacheEntry {
-	if c.entries == nil {
+func (c *cache) find(key string) (entry *cacheEntry) {
+	// The allocation follows the lock, because it may have to assist a collection.
+	var found cacheEntry
+	isFound := false
+	c.visitSlot(key, func(shard *cacheShard, index int32) {
+		shard.copyEntry(index, &found)
+		isFound = true
+	})
+	if !isFound || time.Since(c.started)-found.validated > c.expiry {
 		return nil
 	}
-	entry, _ := c.entries.GetIfPresent(key)
-	if entry == nil || time.Since(c.started)-time.Duration(entry.validated.Load()) > c.expiry {
-		return nil
-	}
-	return entry
+	return new(found)
 }
 
 // getState returns the zero State for a nil entry.
@@ -86,7 +115,7 @@ func (e *cacheEntry) getState() protocol.State {
 	if e == nil {
 		return protocol.State{}
 	}
-	return *e.state.Load()
+	return protocol.State{ID: e.id, Marker: &e.marker, Values: e.values}
 }
 
 // retainBytes returns nil for a nil entry, for a large object, and once the bytes were recycled.
@@ -100,52 +129,56 @@ func (e *cacheEntry) retainBytes() *buffer.Shared {
 // validate records that an operation, which began with entry, returned the committed state without
 // new bytes. entry may be nil.
 func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
-	if entry == nil || !state.IsLive() {
-		if entry != nil {
-			c.remove(key)
+	if entry == nil {
+		return
+	}
+	if !state.IsLive() {
+		c.remove(key)
+		return
+	}
+	now := time.Since(c.started)
+	if entry.id.Version != state.ID.Version || entry.id.Covers(&state.ID) && now-entry.validated <= time.Second {
+		return
+	}
+	shard, hash := c.findShard(key)
+	c.changeShard(shard, func() {
+		switch index := shard.findIndex(hash, key); {
+		case index == 0 || shard.states[index].id.Version != state.ID.Version:
+		case shard.states[index].id.Covers(&state.ID):
+			shard.states[index].validated = now
+		default:
+			var current cacheEntry
+			shard.copyEntry(index, &current)
+			merged := current.getState()
+			merged.Merge(state)
+			shard.setState(index, &merged, now)
 		}
-		return
-	}
-	known := entry.state.Load()
-	if known.ID.Version != state.ID.Version {
-		return
-	}
-	if now := int64(time.Since(c.started)); now-entry.validated.Load() > int64(time.Second) {
-		entry.validated.Store(now)
-	}
-	if known.ID.Covers(&state.ID) {
-		return
-	}
-	merged := *known
-	merged.Merge(state)
-	if getMetadataSize(&merged) > getMetadataSize(known)+entryOverhead/8 {
-		c.insert(key, &merged, entry.retainBytes()) // The weight has to follow.
-	} else {
-		entry.state.CompareAndSwap(known, &merged)
-	}
+	})
+	c.evictEntries()
 }
 
-// insert stores a committed, live state, unless a newer version is cached. It takes over one
-// reference to bytes, which may be nil.
+// insert stores a committed, live state, unless a newer version is cached, or with a nil state a chunk.
+// It takes over one reference to bytes, which may be nil.
 func (c *cache) insert(key string, state *protocol.State, bytes *buffer.Shared) {
-	if c.entries == nil {
+	if int64(entryOverhead+cap(bytes.GetBytes())) > c.limit.Load() {
 		bytes.Release()
 		return
 	}
-	entry, stateCopy := &cacheEntry{bytes: bytes}, *state
-	entry.state.Store(&stateCopy)
-	entry.validated.Store(int64(time.Since(c.started)))
-	c.entries.Compute(key, func(old *cacheEntry, found bool) (*cacheEntry, otter.ComputeOp) {
-		if found && old.state.Load().ID.Version.Compare(state.ID.Version) > 0 {
+	shard, hash := c.findShard(key)
+	c.changeShard(shard, func() {
+		if index := shard.findIndex(hash, key); index != 0 && state != nil && shard.states[index].id.Version.Compare(state.ID.Version) > 0 {
 			bytes.Release()
-			return old, otter.CancelOp
+			return
 		}
-		return entry, otter.WriteOp
+		shard.removeSlot(hash)
+		if index := shard.addSlot(hash, key, bytes); state != nil {
+			shard.setState(index, state, time.Since(c.started))
+		}
 	})
+	c.evictEntries()
 }
 
 func (c *cache) remove(key string) {
-	if c.entries != nil {
-		c.entries.Invalidate(key)
-	}
+	shard, hash := c.findShard(key)
+	c.changeShard(shard, func() { shard.removeSlot(hash) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
@@ -76,18 +77,54 @@ func TestEntryExpiresWithoutValidation(t *testing.T) {
 func TestCacheYieldsMemoryAndTakesItBack(t *testing.T) {
 	const capacity = 1 << 20
 	c := newCache(capacity, time.Hour)
-	fillCache := func() uint64 {
+	fillCache := func() int64 {
 		for index := range 2000 {
 			c.insert(strconv.Itoa(index), buildState(1), buffer.NewShared(make([]byte, 1000)))
 		}
-		c.entries.CleanUp()
-		return c.entries.WeightedSize()
+		return c.weight.Load()
 	}
 	require.InEpsilon(t, capacity, fillCache(), 0.02)
 	c.adjustLimit(minHeadroom - capacity/2)
-	require.InEpsilon(t, capacity/2, c.entries.WeightedSize(), 0.02)
+	require.InEpsilon(t, capacity/2, c.weight.Load(), 0.02)
 	c.adjustLimit(-1 << 30)
 	require.InEpsilon(t, capacity/4, fillCache(), 0.02)
 	c.adjustLimit(math.MaxInt64)
 	require.InEpsilon(t, capacity, fillCache(), 0.02)
+}
+
+func TestCacheReturnsEveryFieldOfAState(t *testing.T) {
+	c, state := newCache(1<<20, time.Hour), buildState(1)
+	*state.Marker = protocol.Marker{Size: 1, Checksum: 2, Seed: 3, Parts: []protocol.PartRun{{Count: 4}}, Attributes: "attributes"}
+	state.Marker.Holders[13], state.Values = protocol.Holder{Slot: 5, Boot: 6}, [...]string{"headers", "tags"}
+	for field, value := range reflect.ValueOf(*state.Marker).Fields() {
+		require.Equal(t, field.Name == "Deleted", value.IsZero(), "cachedState and this test must cover field=%s", field.Name)
+	}
+	c.insert("key", state, nil)
+	entry := c.find("key")
+	require.Equal(t, *state, entry.getState())
+
+	tagged := *state
+	tagged.ID.Metadata[protocol.RegisterTags], tagged.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(7, 8), "other tags"
+	c.validate("key", entry, &tagged)
+	c.validate("key", entry, state)
+	require.Equal(t, tagged, c.find("key").getState())
+	require.Equal(t, *state, entry.getState())
+	c.remove("key")
+	require.Zero(t, c.weight.Load())
+}
+
+func TestKeysThatAreReadAgainOutlastKeysThatAreNot(t *testing.T) {
+	const hotKeyCount = 2000
+	c, missCount := newCache(2*hotKeyCount*entryOverhead, time.Hour), 0
+	// Between two reads of a hot key come more other keys than an LRU cache would hold, except in the first round.
+	for step := range 20 * hotKeyCount {
+		if key := strconv.Itoa(step % hotKeyCount); c.find(key) == nil {
+			c.insert(key, buildState(1), nil)
+			missCount++
+		}
+		for index := range min(step/hotKeyCount, 3) {
+			c.insert("cold"+strconv.Itoa(3*step+index), buildState(1), nil)
+		}
+	}
+	require.Less(t, missCount, 10*hotKeyCount)
 }

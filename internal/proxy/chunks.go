@@ -22,14 +22,14 @@ func formatChunkKey(stripe transfer.StripeID, index protocol.Slot) string {
 }
 
 // RetainChunk implements transfer.ChunkStore.
-func (c *cache) RetainChunk(stripe transfer.StripeID, index protocol.Slot) *buffer.Shared {
-	entry, _ := c.entries.GetIfPresent(formatChunkKey(stripe, index))
-	return entry.retainBytes()
+func (c *cache) RetainChunk(stripe transfer.StripeID, index protocol.Slot) (chunk *buffer.Shared) {
+	c.visitSlot(formatChunkKey(stripe, index), func(shard *cacheShard, index int32) { chunk = shard.slots[index].bytes.Retain(1) })
+	return chunk
 }
 
 // InsertChunk implements transfer.ChunkStore.
 func (c *cache) InsertChunk(stripe transfer.StripeID, index protocol.Slot, chunk []byte) {
-	c.entries.Set(formatChunkKey(stripe, index), &cacheEntry{bytes: buffer.NewShared(chunk)})
+	c.insert(formatChunkKey(stripe, index), nil, buffer.NewShared(chunk))
 }
 
 // openCachedRange returns the bytes that request selects of the version known, if that is large and they are cached.
