@@ -12,8 +12,10 @@ import (
 
 const (
 	// minHeadroom is about two seconds of garbage at the peak load.
-	minHeadroom     = 64 << 20
-	cacheShardCount = 128
+	minHeadroom = 64 << 20
+	// A shard has about cacheShardBytes, which bounds the time for which repackBlocks locks it.
+	cacheShardBytes    = 8 << 20
+	minCacheShardCount = 16
 )
 
 // cache keeps committed states and the verified bytes of small objects and of chunks. It never answers
@@ -24,22 +26,24 @@ type cache struct {
 	expiry   time.Duration
 	started  time.Time
 	seed     maphash.Seed
-	shards   [cacheShardCount]cacheShard
+	shards   []cacheShard
 	// weight is the sum over the unlocked shards.
 	weight, limit atomic.Int64
 }
 
-// cacheEntry is an immutable copy of what the cache had for a key.
+// cacheEntry is an immutable copy of the state that cache had for key.
 type cacheEntry struct {
+	cache     *cache
+	key       string
 	id        protocol.StateID
 	marker    protocol.Marker
 	values    [protocol.RegisterCount]string
-	bytes     *buffer.Shared
 	validated time.Duration
 }
 
 func newCache(capacity int64, expiry time.Duration) *cache {
 	c := &cache{capacity: max(capacity, 0), expiry: expiry, started: time.Now(), seed: maphash.MakeSeed()}
+	c.shards = make([]cacheShard, max(minCacheShardCount, capacity/cacheShardBytes))
 	c.limit.Store(c.capacity)
 	return c
 }
@@ -55,7 +59,7 @@ func (c *cache) adjustLimit(headroom int64) int64 {
 
 func (c *cache) findShard(key string) (*cacheShard, uint64) {
 	hash := maphash.String(c.seed, key)
-	return &c.shards[hash%cacheShardCount], hash
+	return &c.shards[hash%uint64(len(c.shards))], hash
 }
 
 // changeShard calls change under the lock of shard.
@@ -72,13 +76,13 @@ func (c *cache) changeShard(shard *cacheShard, change func()) {
 // evictEntries takes each victim from the heavier of two random shards, which keeps the shards even.
 func (c *cache) evictEntries() {
 	for c.weight.Load() > c.limit.Load() {
-		shard, other := &c.shards[rand.IntN(cacheShardCount)], &c.shards[rand.IntN(cacheShardCount)]
+		shard, other := &c.shards[rand.IntN(len(c.shards))], &c.shards[rand.IntN(len(c.shards))]
 		if other.weight.Load() > shard.weight.Load() {
 			shard = other
 		}
 		c.changeShard(shard, func() {
 			if len(shard.indexes) != 0 {
-				shard.removeSlot(maphash.String(c.seed, shard.chooseVictim()))
+				shard.removeSlot(shard.chooseVictim())
 			}
 		})
 	}
@@ -97,17 +101,14 @@ func (c *cache) visitSlot(key string, visit func(shard *cacheShard, index int32)
 
 // find returns the entry of key, or nil.
 func (c *cache) find(key string) (entry *cacheEntry) {
-	// The allocation follows the lock, because it may have to assist a collection.
-	var found cacheEntry
-	isFound := false
+	now := time.Since(c.started)
 	c.visitSlot(key, func(shard *cacheShard, index int32) {
-		shard.copyEntry(index, &found)
-		isFound = true
+		if now-shard.states[index].validated <= c.expiry {
+			entry = &cacheEntry{cache: c, key: key}
+			shard.copyEntry(index, entry)
+		}
 	})
-	if !isFound || time.Since(c.started)-found.validated > c.expiry {
-		return nil
-	}
-	return new(found)
+	return entry
 }
 
 // getState returns the zero State for a nil entry.
@@ -118,12 +119,17 @@ func (e *cacheEntry) getState() protocol.State {
 	return protocol.State{ID: e.id, Marker: &e.marker, Values: e.values}
 }
 
-// retainBytes returns nil for a nil entry, for a large object, and once the bytes were recycled.
-func (e *cacheEntry) retainBytes() *buffer.Shared {
+// retainBytes returns nil for a nil entry, for a large object, and once the version has left the cache.
+func (e *cacheEntry) retainBytes() (bytes *buffer.Shared) {
 	if e == nil {
 		return nil
 	}
-	return e.bytes.Retain(1)
+	e.cache.visitSlot(e.key, func(shard *cacheShard, index int32) {
+		if shard.states[index].id.Version == e.id.Version {
+			bytes = shard.retainBytes(index)
+		}
+	})
+	return bytes
 }
 
 // validate records that an operation, which began with entry, returned the committed state without
@@ -151,7 +157,7 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 			shard.copyEntry(index, &current)
 			merged := current.getState()
 			merged.Merge(state)
-			shard.setState(index, &merged, now)
+			shard.writeSlot(index, key, &merged, nil, now)
 		}
 	})
 	c.evictEntries()
@@ -171,9 +177,7 @@ func (c *cache) insert(key string, state *protocol.State, bytes *buffer.Shared) 
 			return
 		}
 		shard.removeSlot(hash)
-		if index := shard.addSlot(hash, key, bytes); state != nil {
-			shard.setState(index, state, time.Since(c.started))
-		}
+		shard.addSlot(hash, key, state, bytes, time.Since(c.started))
 	})
 	c.evictEntries()
 }

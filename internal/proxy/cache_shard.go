@@ -9,11 +9,16 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
-const entryOverhead = 640
+const (
+	// entryOverhead estimates the memory of an entry apart from its key, strings and bytes.
+	entryOverhead = 480
+	// Up to maxBlockStoredBytes are copied into blocks, and out of them at each read. Larger ones are
+	// shared with the readers, and are too few to slow a collection.
+	maxBlockStoredBytes = 16 << 10
+)
 
-// cacheShard keeps its entries in arrays and links them by index, so that a collection marks three
-// objects per entry and follows no list. journal/go-heap.md has the gain.
+// cacheShard keeps its entries in arrays and links them by index, so that a small entry is no object
+// that a collection has to mark. journal/go-heap.md has the gain.
 //
 // Eviction is SIEVE: a hand moves from the oldest entry to the newest, and evicts the first one that
 // has not been read since the hand last passed.
@@ -21,8 +26,10 @@ type cacheShard struct {
 	mutex   sync.Mutex
 	indexes map[uint64]int32
 	// slots[0] is the head of the circular list. states is separate because it has no pointers.
-	slots  []cacheSlot
-	states []cachedState
+	slots   []cacheSlot
+	states  []cachedState
+	blocks  blockPool
+	scratch []byte
 	// firstFree starts a chain through cacheSlot.newer, which ends with 0.
 	hand, firstFree int32
 	// weight changes under mutex.
@@ -30,21 +37,24 @@ type cacheShard struct {
 }
 
 type cacheSlot struct {
-	// text is the key, followed by the attributes, the headers and the tags.
-	text  string
-	parts []protocol.PartRun
+	hash uint64
+	// chain has the key up to keyEnd, then the attributes, the headers and the tags up to textEnd, and
+	// then, with hasChainedBytes, the bytes.
+	chain                      blockChain
+	keyEnd, textEnd            int32
+	older, newer               int32
+	hasChainedBytes, isVisited bool
+	parts                      []protocol.PartRun
 	// bytes is recycled, not collected: on a hot cache it would be most of the process's garbage.
-	bytes        *buffer.Shared
-	older, newer int32
-	keyLength    int32
-	isVisited    bool
+	bytes *buffer.Shared
 }
 
 // cachedState is the rest of a live protocol.State. It is unused for a chunk.
 type cachedState struct {
-	id                        protocol.StateID
-	size                      int64
-	checksum, seed            uint64
+	id             protocol.StateID
+	size           int64
+	checksum, seed uint64
+	// attributesEnd and headersEnd count from cacheSlot.keyEnd.
 	attributesEnd, headersEnd int
 	// validated is the cache's age at the last read or write that returned this version.
 	validated time.Duration
@@ -52,20 +62,23 @@ type cachedState struct {
 }
 
 func (s *cacheSlot) getWeight() int64 {
-	return int64(entryOverhead + len(s.text) + 16*len(s.parts) + cap(s.bytes.GetBytes()))
+	return int64(entryOverhead + cacheBlockBytes*int(s.chain.getBlockCount()) + 16*len(s.parts) + cap(s.bytes.GetBytes()))
 }
 
 // findIndex returns 0 for a miss. It requires s.mutex, as do the other methods.
 func (s *cacheShard) findIndex(hash uint64, key string) int32 {
 	index := s.indexes[hash]
-	if index == 0 || s.slots[index].text[:s.slots[index].keyLength] != key {
+	if index == 0 {
+		return 0
+	}
+	if s.scratch = s.blocks.appendBytes(s.scratch[:0], s.slots[index].chain, 0, s.slots[index].keyEnd); string(s.scratch) != key {
 		return 0
 	}
 	return index
 }
 
-// addSlot adds the newest entry, without a state. No entry may have hash.
-func (s *cacheShard) addSlot(hash uint64, key string, bytes *buffer.Shared) int32 {
+// addSlot adds the newest entry, as cache.insert describes. No entry may have hash.
+func (s *cacheShard) addSlot(hash uint64, key string, state *protocol.State, bytes *buffer.Shared, now time.Duration) {
 	if s.indexes == nil {
 		s.indexes, s.slots, s.states = make(map[uint64]int32), make([]cacheSlot, 1), make([]cachedState, 1)
 	}
@@ -74,10 +87,15 @@ func (s *cacheShard) addSlot(hash uint64, key string, bytes *buffer.Shared) int3
 	}
 	index, newest := s.firstFree, s.slots[0].older
 	s.firstFree = s.slots[index].newer
-	s.slots[index] = cacheSlot{text: key, keyLength: int32(len(key)), bytes: bytes, older: newest}
+	s.slots[index] = cacheSlot{hash: hash, bytes: bytes, older: newest}
 	s.slots[newest].newer, s.slots[0].older, s.indexes[hash] = index, index, index
+	var chainedBytes []byte
+	if slot := &s.slots[index]; bytes != nil && len(bytes.GetBytes()) <= maxBlockStoredBytes {
+		defer bytes.Release()
+		slot.bytes, slot.hasChainedBytes, chainedBytes = nil, true, bytes.GetBytes()
+	}
 	s.weight.Add(s.slots[index].getWeight())
-	return index
+	s.writeSlot(index, key, state, chainedBytes, now)
 }
 
 // removeSlot removes the entry that has hash, if any.
@@ -93,32 +111,64 @@ func (s *cacheShard) removeSlot(hash uint64) {
 	s.slots[slot.older].newer, s.slots[slot.newer].older = slot.newer, slot.older
 	s.weight.Add(-slot.getWeight())
 	slot.bytes.Release()
+	s.blocks.freeChain(slot.chain)
 	delete(s.indexes, hash)
 	*slot, s.firstFree = cacheSlot{newer: s.firstFree}, index
+	if s.blocks.isSparse() {
+		s.repackBlocks()
+	}
 }
 
-// chooseVictim returns the key to evict. The shard must have an entry.
-func (s *cacheShard) chooseVictim() string {
+// repackBlocks returns memory when the limit has fallen, or larger entries have displaced small ones.
+func (s *cacheShard) repackBlocks() {
+	var packed blockPool
+	for index := range s.slots {
+		chain := &s.slots[index].chain
+		s.scratch = s.blocks.appendBytes(s.scratch[:0], *chain, 0, chain.length)
+		*chain = packed.storeBytes(s.scratch)
+	}
+	s.blocks = packed
+}
+
+// chooseVictim returns the hash of the entry to evict. The shard must have an entry.
+func (s *cacheShard) chooseVictim() uint64 {
 	for ; s.hand == 0 || s.slots[s.hand].isVisited; s.hand = s.slots[s.hand].newer {
 		s.slots[s.hand].isVisited = false
 	}
-	return s.slots[s.hand].text[:s.slots[s.hand].keyLength]
+	return s.slots[s.hand].hash
 }
 
-func (s *cacheShard) setState(index int32, state *protocol.State, validated time.Duration) {
-	slot, marker, headers := &s.slots[index], state.Marker, state.Values[protocol.RegisterHeaders]
-	previousWeight, attributesEnd := slot.getWeight(), int(slot.keyLength)+len(marker.Attributes)
-	slot.text, slot.parts = slot.text[:slot.keyLength]+marker.Attributes+headers+state.Values[protocol.RegisterTags], marker.Parts
-	s.states[index] = cachedState{state.ID, marker.Size, marker.Checksum, marker.Seed, attributesEnd, attributesEnd + len(headers), validated, marker.Holders}
+// writeSlot replaces the state, which is nil for a chunk, and appends newBytes to the chained bytes.
+func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, newBytes []byte, now time.Duration) {
+	slot, data := &s.slots[index], append(s.scratch[:0], key...)
+	previousWeight := slot.getWeight()
+	if state != nil {
+		marker, headers := state.Marker, state.Values[protocol.RegisterHeaders]
+		data, slot.parts = append(append(append(data, marker.Attributes...), headers...), state.Values[protocol.RegisterTags]...), marker.Parts
+		s.states[index] = cachedState{state.ID, marker.Size, marker.Checksum, marker.Seed, len(marker.Attributes), len(marker.Attributes) + len(headers), now, marker.Holders}
+	}
+	s.scratch = append(s.blocks.appendBytes(data, slot.chain, slot.textEnd, slot.chain.length), newBytes...)
+	s.blocks.freeChain(slot.chain)
+	slot.chain, slot.keyEnd, slot.textEnd = s.blocks.storeBytes(s.scratch), int32(len(key)), int32(len(data))
 	s.weight.Add(slot.getWeight() - previousWeight)
 }
 
 func (s *cacheShard) copyEntry(index int32, entry *cacheEntry) {
 	slot, state := &s.slots[index], &s.states[index]
-	entry.id, entry.bytes, entry.validated = state.id, slot.bytes, state.validated
-	entry.values[protocol.RegisterHeaders], entry.values[protocol.RegisterTags] = slot.text[state.attributesEnd:state.headersEnd], slot.text[state.headersEnd:]
+	s.scratch = s.blocks.appendBytes(s.scratch[:0], slot.chain, slot.keyEnd, slot.textEnd)
+	text := string(s.scratch)
+	entry.id, entry.validated = state.id, state.validated
+	entry.values[protocol.RegisterHeaders], entry.values[protocol.RegisterTags] = text[state.attributesEnd:state.headersEnd], text[state.headersEnd:]
 	entry.marker = protocol.Marker{
 		Size: state.size, Checksum: state.checksum, Seed: state.seed, Parts: slot.parts,
-		Attributes: slot.text[slot.keyLength:state.attributesEnd], Holders: state.holders,
+		Attributes: text[:state.attributesEnd], Holders: state.holders,
 	}
+}
+
+func (s *cacheShard) retainBytes(index int32) *buffer.Shared {
+	slot := &s.slots[index]
+	if !slot.hasChainedBytes {
+		return slot.bytes.Retain(1)
+	}
+	return buffer.WrapShared(s.blocks.appendBytes(buffer.Get(int(slot.chain.length - slot.textEnd))[:0], slot.chain, slot.textEnd, slot.chain.length))
 }

@@ -54,7 +54,8 @@ func TestCachedBytesStayIntactWhileEntriesAreReplacedAndEvicted(t *testing.T) {
 
 func TestReplacedAndRefusedEntriesReleaseTheirBytes(t *testing.T) {
 	c := newCache(1<<20, time.Hour)
-	first, second, stale := buffer.NewShared([]byte("1")), buffer.NewShared([]byte("2")), buffer.NewShared([]byte("0"))
+	large := make([]byte, maxBlockStoredBytes+1)
+	first, second, stale := buffer.NewShared(large), buffer.NewShared(large), buffer.NewShared(large)
 	c.insert("key", buildState(5), first)
 	c.insert("key", buildState(6), second)
 	c.insert("key", buildState(4), stale)
@@ -115,7 +116,7 @@ func TestCacheReturnsEveryFieldOfAState(t *testing.T) {
 
 func TestKeysThatAreReadAgainOutlastKeysThatAreNot(t *testing.T) {
 	const hotKeyCount = 2000
-	c, missCount := newCache(2*hotKeyCount*entryOverhead, time.Hour), 0
+	c, missCount := newCache(2*hotKeyCount*(entryOverhead+cacheBlockBytes), time.Hour), 0
 	// Between two reads of a hot key come more other keys than an LRU cache would hold, except in the first round.
 	for step := range 20 * hotKeyCount {
 		if key := strconv.Itoa(step % hotKeyCount); c.find(key) == nil {
@@ -127,4 +128,48 @@ func TestKeysThatAreReadAgainOutlastKeysThatAreNot(t *testing.T) {
 		}
 	}
 	require.Less(t, missCount, 10*hotKeyCount)
+}
+
+func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
+	const capacity = 64 << 20
+	c, random, content := newCache(capacity, time.Hour), rand.New(rand.NewPCG(1, 2)), make([]byte, 4*maxBlockStoredBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	states, bodies := make(map[string]protocol.State), make(map[string][]byte)
+	checkKey := func(key string) (isCached bool) {
+		entry := c.find(key)
+		if entry != nil {
+			body := entry.retainBytes()
+			require.Equal(t, states[key], entry.getState())
+			require.True(t, body != nil && bytes.Equal(bodies[key], body.GetBytes()), "key=%q", key)
+			body.Release()
+		}
+		return entry != nil
+	}
+	for step := range uint64(20_000) {
+		number := random.IntN(4000)
+		key := strings.Repeat("k", number%1100) + strconv.Itoa(number)
+		state, isCached := states[key]
+		if require.Equal(t, isCached, checkKey(key)); isCached && step%2 == 0 {
+			state.ID.Metadata[protocol.RegisterTags], state.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(step, 1), strings.Repeat("t", random.IntN(1500))
+			c.validate(key, c.find(key), &state)
+		} else {
+			stale, length := c.find(key), []int{0, maxBlockStoredBytes, random.IntN(maxBlockStoredBytes * 5 / 4)}[min(2, random.IntN(20))]
+			state, bodies[key] = *buildState(step + 1), content[random.IntN(maxBlockStoredBytes):][:length]
+			c.insert(key, &state, buffer.NewShared(bodies[key]))
+			require.Nil(t, stale.retainBytes(), "the bytes of another version")
+		}
+		states[key] = state
+	}
+	c.adjustLimit(-1 << 30)
+	cachedCount, blockBytes := 0, 0
+	for key := range states {
+		if checkKey(key) {
+			cachedCount++
+		}
+	}
+	for index := range c.shards {
+		blockBytes += len(c.shards[index].blocks.next) * cacheBlockBytes
+	}
+	require.Greater(t, cachedCount, 1000)
+	require.Less(t, blockBytes, capacity/4)
 }

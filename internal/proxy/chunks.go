@@ -23,7 +23,7 @@ func formatChunkKey(stripe transfer.StripeID, index protocol.Slot) string {
 
 // RetainChunk implements transfer.ChunkStore.
 func (c *cache) RetainChunk(stripe transfer.StripeID, index protocol.Slot) (chunk *buffer.Shared) {
-	c.visitSlot(formatChunkKey(stripe, index), func(shard *cacheShard, index int32) { chunk = shard.slots[index].bytes.Retain(1) })
+	c.visitSlot(formatChunkKey(stripe, index), func(shard *cacheShard, index int32) { chunk = shard.retainBytes(index) })
 	return chunk
 }
 

@@ -10,8 +10,11 @@ type Shared struct {
 }
 
 // NewShared returns a copy of data with one reference.
-func NewShared(data []byte) *Shared {
-	s := &Shared{data: append(Get(len(data))[:0], data...)}
+func NewShared(data []byte) *Shared { return WrapShared(append(Get(len(data))[:0], data...)) }
+
+// WrapShared takes ownership of data, and returns it with one reference.
+func WrapShared(data []byte) *Shared {
+	s := &Shared{data: data}
 	s.references.Store(1)
 	return s
 }
