@@ -149,6 +149,9 @@ func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 
 func TestAcceptLossRestoresTheQuorumOfTheSurvivors(t *testing.T) {
 	h := startHarness(t, 14)
+	h.repeatCount = 10_000 // No object then has a whole copy, which could survive.
+	h.putAllObjects()
+	h.waitForState(health.StateOK)
 	h.Kill(formatNames(0, 14)...)
 	h.removeDirectories(formatNames(0, 11)...)
 	h.Restart(formatNames(0, 14)...)

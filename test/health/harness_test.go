@@ -40,12 +40,14 @@ type harness struct {
 	client *s3.Client
 	// bodies holds the content of every acknowledged object.
 	bodies map[string][]byte
+	// repeatCount gives the size of new objects, in units of about 22 bytes.
+	repeatCount int
 }
 
 func startHarness(t *testing.T, nodeCount int) *harness {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--partitions", "8", "--proxies", "1", "--proxy-cache-size", "0"}})
-	h := &harness{cluster, t, cluster.NewS3Client(0), map[string][]byte{}}
+	h := &harness{cluster, t, cluster.NewS3Client(0), map[string][]byte{}, 1000}
 	_, err := h.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucket)})
 	require.NoError(t, err)
 	h.putAllObjects()
@@ -54,7 +56,7 @@ func startHarness(t *testing.T, nodeCount int) *harness {
 }
 
 func (h *harness) putObject(key string) error {
-	body := bytes.Repeat(fmt.Appendf(nil, "%s %d ", key, rand.Uint64()), 1000)
+	body := bytes.Repeat(fmt.Appendf(nil, "%s %d ", key, rand.Uint64()), h.repeatCount)
 	_, err := h.client.PutObject(h.t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(body)})
 	if delete(h.bodies, key); err == nil {
 		h.bodies[key] = body

@@ -208,7 +208,9 @@ func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ prot
 	reachable := protocol.FindIndexes(f.ListSources())
 	canDecode := reachable.Count() >= protocol.DataFragmentCount
 	if !f.HasHomeFragment(p.Slot) {
-		return p.Slot, canDecode || reachable.Contains(p.Slot)
+		// No report lists a whole copy, so only the attempt shows whether one has outlived the fragments.
+		mayHaveCopy := f.Target.Marker.AllowsCopy() && f.GetReplied() == protocol.AllSlots && f.HasHomeFragment(protocol.GetCopySlot(f.key))
+		return p.Slot, canDecode || reachable.Contains(p.Slot) || mayHaveCopy
 	}
 	if !canDecode || !r.repair.peers.needsHandoffs {
 		return 0, false
