@@ -33,7 +33,6 @@ type exchange struct {
 	visitState func(*protocol.KeyState)
 	// viewBuffer may back the marker and the values of reply.
 	viewBuffer engine.ViewBuffer
-	keys       buffer.StringArena
 }
 
 var exchanges sync.Pool
@@ -50,7 +49,7 @@ func (s *Server) newExchange(call rpc.Call, scheduling wire.Scheduling) *exchang
 
 func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) error {
 	e := s.newExchange(call, getScheduling(call, payload))
-	if err := wire.DecodeRequestWith(payload, &e.request, e.keys.CloneString); err != nil {
+	if err := wire.DecodeRequest(payload, &e.request); err != nil {
 		return err
 	}
 	if e.request.Assignment != nil && mayHold && s.tryHold(call, payload, &e.request) {

@@ -62,17 +62,12 @@ func EstimateRequestSize(request *protocol.Request) int {
 
 // DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.
 func DecodeRequest(payload []byte, request *protocol.Request) error {
-	return DecodeRequestWith(payload, request, func(key []byte) string { return string(key) })
-}
-
-// DecodeRequestWith is DecodeRequest with a function that copies the key.
-func DecodeRequestWith(payload []byte, request *protocol.Request, cloneKey func([]byte) string) error {
 	r := NewMessageReader(payload, MessageRequest)
 	*request = protocol.Request{}
 	request.Kind = protocol.RequestKind(r.ReadUint8())
 	request.Partition = protocol.PartitionID(r.ReadUvarint32())
 	request.Epoch = protocol.Epoch(r.ReadUvarint32())
-	request.Key = cloneKey(r.ReadBytes(MaxKeyLength))
+	request.Key = r.ReadString(MaxKeyLength)
 	switch request.Kind {
 	case protocol.RequestRead:
 		flags := r.ReadEnum("read_flags", readDescribes|readVerifies)
