@@ -72,12 +72,13 @@ func (r *Read) HasReceivedCopy() bool { return r.wholeCopy.wasReceived }
 
 // BuildCopyLand returns a one-way request that restores the copy of the result of a successful Read, or nil.
 // The caller adds the bytes and sends it to the slot Fragment.Index. It has the effect of a duplicate of
-// the writer's land.
+// the writer's land, and counts as a request of the Read.
 func (r *Read) BuildCopyLand() *Request {
 	version := r.result.ID.Version.ID
-	if !r.result.IsLive() || r.wholeCopy.lacking != version || mutation.IsDisabled("a read restores a whole copy") {
+	if !r.result.IsLive() || r.wholeCopy.lacking != version || r.sources.getBudget() == 0 || mutation.IsDisabled("a read restores a whole copy") {
 		return nil
 	}
+	r.sources.requestCount++
 	return &Request{
 		Kind: RequestLand, Partition: r.Partition, Epoch: r.Assignment.Epoch, Key: r.Key,
 		Fragment: Upload{Version: version, Index: r.wholeCopy.slot, HasCopy: true},

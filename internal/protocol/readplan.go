@@ -140,7 +140,8 @@ func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
 		needsBytes = needsBytes || r.lacksBytes(c, &c.described)
 	}
 	if r.options.Sink != nil && needsBytes && !(r.options.Conditional && mutation.IsDisabled("later first requests of a conditional read fetch")) {
-		if batch.fetching = AllSlots; r.reliesOnCopy() {
+		// Among several versions, the fragments that come with the votes keep the budget for a change of target.
+		if batch.fetching = AllSlots; r.reliesOnCopy() && len(r.candidates) <= 1 {
 			batch.fetching = 1 << r.wholeCopy.slot
 		}
 	}

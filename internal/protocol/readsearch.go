@@ -133,7 +133,8 @@ func (r *Read) planNewerVersion() (batch requestBatch) {
 		version := r.latest[slot].Version
 		index, isFound := r.findCandidate(version)
 		if (!isFound || r.candidates[index].describers == 0) && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
-			if batch.sources, batch.fetch = 1<<slot, (Fetch{Mode: FetchDurable}); r.options.Sink != nil {
+			// By now the slot may have a still newer version, or be back at its first one with a restored disk.
+			if batch.sources, batch.fetch = 1<<slot, (Fetch{Mode: FetchDurable, Version: r.first[slot].ID.Version.ID}); r.options.Sink != nil {
 				batch.fetching = AllSlots
 			}
 		}

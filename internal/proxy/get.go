@@ -217,6 +217,6 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 	}
 	p.restoreCopy(call, data.GetBytes())
 	p.cache.insert(key, state, data.Retain(1))
-	result.Bytes = data
+	result.Bytes, result.BackendRequests = data, call.read.GetRequestCount()
 	return nil
 }

@@ -66,7 +66,9 @@ func (r *clientRequest) restoreCopy(read *protocol.Read) {
 	if request == nil || r.received[request.Fragment.Version].Count() < dataFragmentCount {
 		return
 	}
-	c.counters.add("read: restored a whole copy")
+	if c.counters.add("read: restored a whole copy"); r.driver.countRequests() >= maxReadRequests {
+		c.fail(CheckBudget, "%v restores a whole copy after request_count=%d", r, r.driver.countRequests())
+	}
 	request.Fragment.Data = encodeUpload(&request.Fragment)
 	s := c.getServer(r.driver.getSourceNode(request.Fragment.Index))
 	call := &call{driver: r.driver, server: s, slot: request.Fragment.Index, request: *request, isResolved: true}

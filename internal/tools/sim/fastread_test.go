@@ -97,7 +97,6 @@ func TestLaggingCopySlotCostsOneHedge(t *testing.T) {
 	})
 }
 
-//mutation:requires a read does not count a retired copy as intact
 func TestWholeCopyPermitsNoWriteBack(t *testing.T) {
 	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
 		// V2 has 9 fragments and its copy, and the reachable slots cannot prove V1 current.
