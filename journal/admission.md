@@ -131,13 +131,16 @@ A fair queue helps only if the backlog is in it, not in run queues and sockets. 
 | **10 ms and 1,024; the flooding bucket is held to a rate** (chosen) | The table above |
 
 Holding a bucket below what the cluster could serve is not work-conserving, and with retries that can outlast the overload. Hence the
-terms of `isolation.go`: the main load is exempt, any other bucket keeps 1.25 times its earlier rate, a trickle in another bucket
+terms of `isolation.go`: only a bucket whose share has doubled is held, it keeps 1.25 times its earlier rate, a trickle in another bucket
 cannot take much from it, and its rate doubles each minute. A flood of more than four minutes thus slows the others again, without refusals.
 
 **Wrong guess: if throughput falls with the limit, the latency is not queueing, and the limit can be lifted.** A trace of a burst
 with retries showed refusals taking the proxy's CPU, the throughput falling for that reason, and the limit jumping to 16,384 in the middle
 of the overload. 12,000 operations and 2 s of latency followed, and 2 runs of 9 never recovered. The base latency now comes from times without
 a backlog. So if most servers begin to lag at once, a proxy is limited to 1,024 operations.
+
+Floods were first recognized by their refusals. Spread over two proxies, 3,000 connections never reached the minimum length, and the other
+bucket's p99 was 146 ms against 14 to 19. A flood is now recognized by the number of requests in the proxy.
 
 Refusals are paced, since a flood got 60,000 to 74,000 of them a second beside 13,000 answers. Allowing four per answer instead of two
 changed no recovery time (four runs each).

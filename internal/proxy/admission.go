@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 
 // operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
 var operationConfig = admission.Config{
-	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 640},
+	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 640, KeptLength: 640},
 	Capacity: maxCapacity, Timeout: 5 * time.Second,
 	Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
 }
@@ -44,8 +45,9 @@ type operationLimiter struct {
 	refusalRate       *rate.Limiter
 	uploads, listings *pacer
 
-	refusedTenant       atomic.Uint64
 	pendingRefusalCount atomic.Int64
+	// countedTenants has a tenant of each element of completionCounts.
+	countedTenants [rateCounterCount]atomic.Uint64
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
 	isAdjusting, hasRefused atomic.Bool
 	completionCounts        [rateCounterCount]atomic.Int64
@@ -63,7 +65,7 @@ func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload fu
 // acquire must be followed by release if it succeeds.
 func (l *operationLimiter) acquire(request admission.Request) error {
 	if l.Acquire(request) != nil {
-		return l.refuseOperation(request.Tenant)
+		return l.refuseOperation()
 	}
 	l.startAdjustments()
 	return nil
@@ -71,7 +73,9 @@ func (l *operationLimiter) acquire(request admission.Request) error {
 
 func (l *operationLimiter) release(request admission.Request) {
 	l.Release(request)
-	l.completionCounts[request.Tenant%rateCounterCount].Add(1)
+	if index := request.Tenant % rateCounterCount; l.completionCounts[index].Add(1) == 1 {
+		l.countedTenants[index].Store(uint64(request.Tenant))
+	}
 }
 
 // waitForTurn admits work that has its own limit, and that may wait for its client.
@@ -84,9 +88,8 @@ func (l *operationLimiter) waitForTurn(key string, priority admission.Priority, 
 	return err
 }
 
-func (l *operationLimiter) refuseOperation(tenant admission.Tenant) error {
+func (l *operationLimiter) refuseOperation() error {
 	if !l.hasRefused.Load() {
-		l.refusedTenant.Store(uint64(tenant))
 		l.hasRefused.Store(true)
 	}
 	return object.ErrOverloaded
@@ -142,13 +145,14 @@ func (l *operationLimiter) measureLoad() loadSample {
 	time.Sleep(adjustmentInterval)
 	sample := loadSample{
 		duration: time.Since(start), replyLatency: l.getReplyLatency(), used: l.GetUsed(), backlog: l.GetWaiterCount() + l.pendingRefusalCount.Load(),
-		hasRefused: l.hasRefused.Swap(false), refusedTenant: admission.Tenant(l.refusedTenant.Load()),
+		hasRefused: l.hasRefused.Swap(false),
 	}
 	sample.tileReadRate = sample.takeRate(&l.tileReadCount)
 	for index := range sample.rates {
 		sample.rates[index] = sample.takeRate(&l.completionCounts[index])
 		sample.throughput += sample.rates[index]
 	}
+	sample.busiestTenant = admission.Tenant(l.countedTenants[slices.Index(sample.rates[:], slices.Max(sample.rates[:]))].Load())
 	return sample
 }
 
@@ -162,7 +166,7 @@ func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
 		request.Priority = admission.PriorityWrite
 	}
 	if p.operations.ShouldShed(request) {
-		return p.operations.refuseOperation(request.Tenant)
+		return p.operations.refuseOperation()
 	}
 	return nil
 }

@@ -19,7 +19,9 @@ import (
 // modelCluster serves one operation per serviceTime, in order of arrival, and adds latency to each.
 type modelCluster struct {
 	serviceTime, latency time.Duration
-	limiter              *operationLimiter
+	// startDelay postpones the clients of runClosedLoop.
+	startDelay time.Duration
+	limiter    *operationLimiter
 
 	mutex                     sync.Mutex
 	busyEnd                   time.Time
@@ -54,7 +56,7 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 		var isStopped atomic.Bool
 		for range clientCount {
 			clients.Go(func() {
-				for !isStopped.Load() {
+				for time.Sleep(c.startDelay); !isStopped.Load(); {
 					_ = c.executeRead(0)
 				}
 			})
@@ -68,7 +70,7 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 }
 
 func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
-	c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond}
+	c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond, startDelay: time.Second}
 	runClosedLoop(t, c, 3000, func(t *testing.T) {
 		readOtherBucket := func(duration, maxLatency time.Duration) {
 			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
@@ -117,6 +119,19 @@ func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
 		offerLoad(time.Second, 3)
 		assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount())
 	})
+}
+
+func TestSteadyLoadOfABusyProxyIsNoFlood(t *testing.T) {
+	for name, earlierRate := range map[string]float64{"after a restart": 0, "after health checks": 5} {
+		var c isolationController
+		for range 100 {
+			c.adjustLimit(&loadSample{throughput: earlierRate, rates: [rateCounterCount]float64{1: earlierRate}, busiestTenant: 1}, earlierRate)
+		}
+		sample := &loadSample{used: 900, throughput: 50_000, rates: [rateCounterCount]float64{20_000, 15_000, 15_000}}
+		for range 1000 {
+			require.Zero(t, c.adjustLimit(sample, sample.throughput), name)
+		}
+	}
 }
 
 func TestShortQueueIsNeverShed(t *testing.T) {

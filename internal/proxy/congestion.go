@@ -27,11 +27,11 @@ type loadSample struct {
 	used                   int64
 	throughput             float64
 	// rates divides throughput by tenant.
-	rates [rateCounterCount]float64
+	rates         [rateCounterCount]float64
+	busiestTenant admission.Tenant
 	// backlog counts the requests that wait for admission or for their refusal.
-	backlog       int64
-	hasRefused    bool
-	refusedTenant admission.Tenant
+	backlog    int64
+	hasRefused bool
 
 	tileReadRate float64
 }

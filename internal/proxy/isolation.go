@@ -8,17 +8,19 @@ import (
 )
 
 // A fair queue keeps a flood from causing refusals, but a saturated cluster is slow for every bucket. The flooding
-// bucket is therefore held to the highest of three rates, unless it is the main load. journal/admission.md has the reasons.
+// bucket is therefore held to the highest of three rates. journal/admission.md has the reasons.
 const (
 	// minFloodShare is a fraction of the saturated throughput.
 	minFloodShare = 1.0 / 16
-	// Each operation of another bucket displaces at most maxDisplacement of the flood's.
+	// Each operation that other buckets had before, and still have, displaces at most maxDisplacement of the flood's.
 	maxDisplacement = 16
 	// usualRateFactor multiplies the rate that the bucket had before.
 	usualRateFactor = 1.25
 
-	// A bucket floods while it is refused and floodBacklog requests wait, and for isolationDuration afterwards.
-	floodBacklog      = 512
+	// The busiest bucket floods if its share has doubled and the proxy has had floodRequestCount requests throughout
+	// floodDuration, until fewer have waited for isolationDuration.
+	floodRequestCount = 384
+	floodDuration     = 300 * time.Millisecond
 	isolationDuration = time.Second
 	// rateCounterCount is the size of the hash table in which the rates of buckets are counted.
 	rateCounterCount = 256
@@ -26,61 +28,67 @@ const (
 
 // isolationController finds the limit on a flooding bucket's operations in progress that gives it its rate.
 type isolationController struct {
-	usualRates [rateCounterCount]float64
+	// usualRates and their sum cover the last seconds without a flood, and requestCount the last few samples.
+	usualRates                    [rateCounterCount]float64
+	usualThroughput, requestCount float64
+	busyDuration                  time.Duration
 
+	// The fields below describe the latest flood. It lasts while remaining is positive.
 	tenant                   admission.Tenant
-	remaining                time.Duration
+	elapsed, remaining       time.Duration
 	saturatedRate, otherRate float64
 	// limit is 0 while there is none.
 	limit float64
 }
 
 func (c *isolationController) adjustLimit(sample *loadSample, recentThroughput float64) int64 {
-	if c.remaining = max(c.remaining-adjustmentInterval, 0); sample.hasRefused && sample.backlog >= floodBacklog {
-		if c.remaining == 0 {
-			c.tenant, c.saturatedRate, c.otherRate = sample.refusedTenant, recentThroughput, 0
-		}
-		if c.tenant == sample.refusedTenant && (c.remaining > 0 || !c.isMainLoad(c.tenant)) {
-			c.remaining = isolationDuration
-		}
-	}
-	index := c.tenant % rateCounterCount
-	c.otherRate += (sample.throughput - sample.rates[index] - c.otherRate) / 4
-	c.updateUsualRates(sample, index)
-	permittedRate := max(minFloodShare*c.saturatedRate, c.saturatedRate-maxDisplacement*c.otherRate, usualRateFactor*c.usualRates[index])
-	switch {
-	case c.remaining == 0 || permittedRate > 0.9*c.saturatedRate:
+	if c.detectFlood(sample, recentThroughput); c.remaining == 0 {
+		c.updateUsualRates(sample)
 		c.limit = 0
+		return 0
+	}
+	rate, usualRate := sample.rates[c.tenant%rateCounterCount], c.usualRates[c.tenant%rateCounterCount]
+	c.otherRate += (sample.throughput - rate - c.otherRate) / 4
+	protectedRate := min(c.otherRate, 2*(c.usualThroughput-usualRate))
+	permittedRate := max(minFloodShare*c.saturatedRate, c.saturatedRate-maxDisplacement*protectedRate, usualRateFactor*usualRate)
+	// The rate doubles each minute, so a new load that fits is not refused for ever.
+	switch permittedRate *= math.Exp2(c.elapsed.Minutes()); {
+	case permittedRate >= 0.9*c.saturatedRate:
+		if c.limit = 0; c.elapsed >= isolationDuration/2 {
+			c.updateUsualRates(sample)
+		}
 	case c.limit == 0:
 		c.limit = saturatedCapacity / 4
 	default:
-		ratio := min(max(permittedRate/max(sample.rates[index], 1), 0.5), 1.5)
+		ratio := min(max(permittedRate/max(rate, 1), 0.5), 1.5)
 		c.limit = min(max(c.limit*ratio, 1), saturatedCapacity)
 	}
 	return int64(c.limit)
 }
 
-func (c *isolationController) updateUsualRates(sample *loadSample, isolatedIndex admission.Tenant) {
-	if usualRate := &c.usualRates[isolatedIndex]; c.remaining > 0 {
-		// The rate doubles each minute, so a new load that fits is not refused for ever.
-		*usualRate = min(max(*usualRate, minFloodShare*c.saturatedRate/usualRateFactor)*math.Exp2(adjustmentInterval.Minutes()), c.saturatedRate)
-	} else if sample.backlog == 0 && !sample.hasRefused {
-		smoothing := 32.0
-		if sample.hasBacklog() {
-			smoothing = 256 // This may be the start of a flood.
-		}
-		for index, rate := range sample.rates {
-			c.usualRates[index] += (rate - c.usualRates[index]) / smoothing
-		}
+func (c *isolationController) detectFlood(sample *loadSample, recentThroughput float64) {
+	c.elapsed, c.remaining = min(c.elapsed+adjustmentInterval, time.Hour), max(c.remaining-adjustmentInterval, 0)
+	c.requestCount += (float64(sample.used+sample.backlog) - c.requestCount) / 4
+	if c.busyDuration += adjustmentInterval; c.requestCount < floodRequestCount {
+		c.busyDuration = 0
+	}
+	index := sample.busiestTenant % rateCounterCount
+	hasShareDoubled := sample.rates[index]*c.usualThroughput > 2*c.usualRates[index]*sample.throughput
+	if c.remaining > 0 && sample.backlog >= floodRequestCount {
+		c.remaining = isolationDuration
+	} else if c.remaining == 0 && c.busyDuration >= floodDuration && hasShareDoubled {
+		c.tenant, c.saturatedRate, c.otherRate = sample.busiestTenant, recentThroughput, 0
+		c.elapsed, c.remaining = 0, isolationDuration
 	}
 }
 
-// isMainLoad reports whether tenant usually has most of the operations.
-func (c *isolationController) isMainLoad(tenant admission.Tenant) bool {
-	var total float64
-	for _, rate := range c.usualRates {
-		total += rate
+func (c *isolationController) updateUsualRates(sample *loadSample) {
+	if mayBeFlood := c.busyDuration > 0 && c.busyDuration < floodDuration; mayBeFlood {
+		return
 	}
-	rate := c.usualRates[tenant%rateCounterCount]
-	return rate > total/2 && rate > 2*minFloodShare*c.saturatedRate
+	const smoothing = 64
+	c.usualThroughput += (sample.throughput - c.usualThroughput) / smoothing
+	for index, rate := range sample.rates {
+		c.usualRates[index] += (rate - c.usualRates[index]) / smoothing
+	}
 }

@@ -166,7 +166,7 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 		f.delayedSince = now
 	}
 	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval && q.length >= q.policy.MinLength
-	if delay <= limit || !isStanding && !now.Before(f.sheddingEnd) {
+	if delay <= limit || q.length < q.policy.KeptLength || !isStanding && !now.Before(f.sheddingEnd) {
 		return false
 	}
 	f.sheddingEnd = now.Add(q.policy.Interval)

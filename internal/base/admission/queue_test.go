@@ -138,3 +138,15 @@ func TestStartedWorkAndShortQueuesAreNotShed(t *testing.T) {
 		require.Equal(t, 100, queue.GetLength())
 	}
 }
+
+func TestSheddingLeavesTheKeptLength(t *testing.T) {
+	policy := testPolicy
+	policy.KeptLength = 300
+	s := newServer(policy)
+	s.offerLoad(time.Second, map[flowID]int{{}: 20})
+	require.NotEmpty(t, s.refused)
+	s.offerLoad(time.Millisecond, nil)
+	s.offerLoad(time.Second, map[flowID]int{{}: 10})
+	require.Empty(t, s.refused)
+	require.Greater(t, s.maxDelay[flowID{}], dropFactor*policy.Target)
+}

@@ -76,7 +76,8 @@ type Policy struct {
 	// four times Target. That ends after an Interval without either.
 	Target, Interval time.Duration
 	// MinLength is the number of waiting requests, in all flows, below which no flow begins to be shed.
-	MinLength int
+	// Below KeptLength, shedding that has begun pauses.
+	MinLength, KeptLength int
 	// MaxLength, if not 0, bounds the waiting requests. The longest flow loses its oldest to a shorter flow.
 	MaxLength int
 }
