@@ -54,9 +54,7 @@ func (c *isolationController) adjustLimit(sample *loadSample, recentThroughput f
 	// The rate doubles each minute, so a new load that fits is not refused for ever.
 	switch permittedRate *= math.Exp2(c.elapsed.Minutes()); {
 	case permittedRate >= 0.9*c.saturatedRate:
-		if c.limit = 0; c.elapsed >= isolationDuration/2 {
-			c.updateUsualRates(sample)
-		}
+		c.limit = 0
 	case c.limit == 0:
 		c.limit = saturatedCapacity / 4
 	default:
@@ -83,7 +81,7 @@ func (c *isolationController) detectFlood(sample *loadSample, recentThroughput f
 }
 
 func (c *isolationController) updateUsualRates(sample *loadSample) {
-	if mayBeFlood := c.busyDuration > 0 && c.busyDuration < floodDuration; mayBeFlood {
+	if mayBeFlood := max(c.requestCount, float64(sample.used)) >= floodRequestCount && c.busyDuration < floodDuration; mayBeFlood {
 		return
 	}
 	const smoothing = 64
