@@ -103,15 +103,15 @@ func NewFetcher(config *Config) *Fetcher {
 	return f
 }
 
-// Close reports whether f was open.
-func (f *Fetcher) Close() (wasOpen bool) {
+// Close may be called more than once.
+func (f *Fetcher) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if wasOpen, f.closed = !f.closed, true; wasOpen {
+	if !f.closed {
+		f.closed = true
 		f.keepAlive.Stop()
 		f.Transport.CloseStream(f.Stream, f.Contacted)
 	}
-	return wasOpen
 }
 
 // SetHeader replaces Config.Header.
