@@ -44,7 +44,8 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 // readFragment returns the bytes of a small fragment, and opens a large one as a stream.
 func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (data []byte, err error) {
 	s, key := e.server, e.request.Key
-	if !mayBlock && e.call.GetFaults().IsDiskSlow() {
+	// A non-blocking read that misses the page cache starts the I/O anyway, so on a busy disk it would bypass the queue.
+	if !mayBlock && (s.workers.isDiskBusy.Load() || e.call.GetFaults().IsDiskSlow()) {
 		return nil, engine.ErrWouldBlock
 	}
 	if fragment.Size > wire.MaxInlineFragment && !fragment.HasCopy {

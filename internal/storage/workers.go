@@ -3,6 +3,7 @@ package storage
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/base/admission"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	maxWorkerCount = 64
+	maxWorkerCount    = 64
+	busyDiskTaskCount = 8
 	// defaultTimeout is when the transport fails an unanswered call.
 	defaultTimeout = timeout.RPCCall
 )
@@ -57,6 +59,8 @@ type workerPool struct {
 	// admitted has room for every running task.
 	admitted chan admittedTask
 	workers  sync.WaitGroup
+	// isDiskBusy says that busyDiskTaskCount interactive tasks are running.
+	isDiskBusy atomic.Bool
 
 	mutex sync.Mutex
 	queue *admission.Queue[admittedTask]
@@ -104,6 +108,7 @@ func (p *workerPool) dispatchAndUnlock() {
 			p.workers.Go(p.runTasks)
 		}
 	}
+	p.isDiskBusy.Store(p.runningCounts[admission.PriorityInteractive] >= busyDiskTaskCount)
 	dropped := p.dropped
 	p.dropped = nil
 	p.mutex.Unlock()
