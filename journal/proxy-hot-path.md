@@ -85,3 +85,24 @@ The prefetching of queues, call tables and receivers had never been timed by its
 
 The difference of 0.6-1.3% always has the same sign, but is below the 4% that this method resolves, so the code was removed. It was not measured
 near saturation. The server's prefetching for a batch of requests stays: it gained 13% [by itself](storage-hot-path.md).
+
+## Small removals add up
+
+Held replies, the prefetching, recycled head strings and the servers' aliased keys were each removed as within the noise. Afterwards, with a new
+engine and [whole copies](whole-copies.md) too, `tiles` at saturation cost 203-204 CPU-µs against 175-178 for 47b30e3 (222 in one disturbed run), 10 more in
+the proxies. The earlier comparisons had run far below saturation, where wake-ups hide cache misses. Two were repeated with 1,024 clients and both designs in one cluster:
+
+| Change | CPU time without it, relative to with it | Kept |
+|---|---|---|
+| Held replies with the receivers' prefetching. A long reply, such as a whole copy, now overtakes the held ones. | Proxy: +3.3%, +7.6%, +6.3% | Yes |
+| Request keys from an append-only arena (3546800), which has none of the risk of aliasing | Servers: +0.1%, +1.0%, +0.7%, +0.3% | No |
+
+The profile had charged 4 µs to the allocation of keys, so the second result was a surprise. The likely cost is the first touch of new memory, which an arena has too.
+The gap is not closed. With held replies, and with the fair queues and hedge budgets that were added meanwhile, three alternating runs gave:
+
+| CPU-µs, 1,024 clients, 32 cores | 47b30e3 | Then |
+|---|---|---|
+| `tiles` | 242, 188, 196 | 212, 218, 216 |
+| `contended` | 244, 192, 182 | 228, 233, 228 |
+
+The proxy's profile is flat: system calls take 28%, and no function of the project more than 1.2%. Its cache takes 2.5% with 20,000 keys.

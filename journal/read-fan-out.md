@@ -74,3 +74,8 @@ read waits and collects the others.
 It is kept: it helps where keys are hot and changing, and costs nothing elsewhere. Conditional reads and
 HEAD are not shared, since their results depend on the request. A reader that finds it joined a round
 for a large object reads again by itself, because a stream has one consumer.
+
+## After whole copies
+
+An uncached read now [starts with 5 requests](whole-copies.md) too. That lowered the mean so far that the sixth vote stayed on at saturation: 6.4
+requests per read on `tiles`, against 5.8 to 5.9 without it, with no difference in CPU beyond the noise. Its limit is now a mean of 6.
