@@ -136,15 +136,21 @@ func (c *Client) watchState(revision int64) error {
 		cancel()
 	}()
 	go c.serveRefreshRequests(ctx, cancel)
-	for response := range c.etcd.Watch(ctx, c.getWatchedPrefix(), clientv3.WithPrefix(), clientv3.WithRev(revision+1)) {
-		if err := response.Err(); err != nil {
-			return err
-		}
-		if err := c.applyEvents(response.Events); err != nil {
-			return err
+	responses := c.etcd.Watch(ctx, c.getWatchedPrefix(), clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	for {
+		// etcd's client does not close responses while its stream waits for a connection to send on.
+		select {
+		case <-ctx.Done():
+			return nil
+		case response, isOpen := <-responses:
+			if err := response.Err(); err != nil || !isOpen {
+				return err
+			}
+			if err := c.applyEvents(response.Events); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
 }
 
 func (c *Client) serveRefreshRequests(ctx context.Context, restartWatch func()) {
