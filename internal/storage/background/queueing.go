@@ -39,7 +39,8 @@ func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
 	return isDue
 }
 
-func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
+// recordProbe reports whether this probe has queued for longer than the target.
+func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) (isDelayed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsed := now.Sub(m.sampled)
@@ -49,6 +50,7 @@ func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
 	m.baseRoundTrip, m.sampled = min(m.baseRoundTrip+elapsed/baseDriftDivisor, roundTrip), now
 	// The bound on a sample keeps one long pause from counting as a lasting queue.
 	m.delay += (min(roundTrip-m.baseRoundTrip, 2*maxQueueingDelay) - m.delay) / delaySmoothing
+	return roundTrip-m.baseRoundTrip > targetQueueingDelay
 }
 
 // getSlowdown returns the factor, from 1 to maxSlowdown, by which repair should yield to clients.

@@ -46,7 +46,7 @@ type classPolicy struct {
 	scalesWithSlots bool
 	// backsOff delays the start of each task while most peers reply late.
 	backsOff bool
-	// minSlowdown is the slowdown without queueing. It is 0 for a class that never yields to clients.
+	// minSlowdown is the slowdown without queueing. It is 0 for a class that has none.
 	minSlowdown float64
 }
 
@@ -54,7 +54,7 @@ var policies = [classCount]classPolicy{
 	// Catch-up does not yield, because clients need its votes.
 	ClassCatchUp:       {maxTasks: 16, scalesWithSlots: true, backsOff: true},
 	ClassRepair:        {maxTasks: 8, scalesWithSlots: true, backsOff: true, minSlowdown: 1},
-	ClassTransfer:      {maxTasks: 64, minSlowdown: 1},
+	ClassTransfer:      {maxTasks: maxTransferWindow},
 	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
 	ClassPeriodicScrub: {maxTasks: 1, minSlowdown: 8},
 	ClassPeerDecode:    {maxTasks: 64},
@@ -65,7 +65,12 @@ var policies = [classCount]classPolicy{
 
 const (
 	// memoryPerTask makes the 64 tasks of a class share 32 MiB.
-	memoryPerTask    = 512 << 10
+	memoryPerTask = 512 << 10
+	// The capacity of ClassTransfer is a congestion window. Transfers fill a link within one round trip, which
+	// is too quick for the slowdown.
+	minTransferWindow = 2
+	maxTransferWindow = 64
+
 	slotsPerMultiple = 1024
 	maxMultiple      = 4
 	// minClientRate is the requests per second from which a server has clients whose latency counts.
@@ -93,8 +98,8 @@ type Scheduler struct {
 func NewScheduler(timing protocol.Timing, slotCount int) *Scheduler {
 	s := &Scheduler{rateLimit: newRateLimit(), timing: timing, started: time.Now(), sampled: time.Now(), congestion: congestionControl{timing: timing}}
 	for class, policy := range policies {
-		if s.semaphores[class].free = policy.maxTasks; policy.scalesWithSlots {
-			s.semaphores[class].free *= min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
+		if s.semaphores[class].capacity = policy.maxTasks; policy.scalesWithSlots {
+			s.semaphores[class].capacity *= min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
 		}
 	}
 	return s
@@ -206,7 +211,15 @@ func (s *Scheduler) GetOffset(node protocol.NodeID, partition protocol.Partition
 
 // RecordLoad takes the number of client requests that the server has answered. Calls must not overlap.
 func (s *Scheduler) RecordLoad(requestCount uint64) {
-	s.hasClients.Store(float64(requestCount-s.requestCount) > minClientRate*time.Since(s.sampled).Seconds())
+	hasClients := float64(requestCount-s.requestCount) > minClientRate*time.Since(s.sampled).Seconds()
+	s.semaphores[ClassTransfer].updateCapacity(func(window int, isLimiting bool) int {
+		if s.hasClients.Store(hasClients); !hasClients {
+			return maxTransferWindow
+		} else if !isLimiting {
+			return max(window/2, minTransferWindow) // An unused window has not been shown to be harmless.
+		}
+		return window
+	})
 	s.requestCount, s.sampled = requestCount, time.Now()
 }
 
@@ -215,9 +228,18 @@ func (s *Scheduler) RecordLoad(requestCount uint64) {
 func (s *Scheduler) RecordScan(isProbe bool, latencies []time.Duration) {
 	slices.Sort(latencies)
 	median, now := latencies[(len(latencies)-1)/2], time.Now()
-	if s.congestion.recordScan(median, now); isProbe {
-		s.queueing.recordProbe(median, now)
+	if s.congestion.recordScan(median, now); !isProbe {
+		return
 	}
+	isDelayed := s.queueing.recordProbe(median, now)
+	s.semaphores[ClassTransfer].updateCapacity(func(window int, isLimiting bool) int {
+		if isDelayed && s.hasClients.Load() {
+			return max(window*3/4, minTransferWindow)
+		} else if isLimiting {
+			return min(window+1, maxTransferWindow)
+		}
+		return window
+	})
 }
 
 // ClaimProbe reports whether the caller should probe its peers, to keep the slowdown current.

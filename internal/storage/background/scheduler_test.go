@@ -3,6 +3,7 @@ package background
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,7 +64,6 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 		expectedPause       time.Duration
 	}{
 		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
-		"transfer":         {ClassTransfer, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
 		"scrub":            {ClassScrub, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
 		"moderate queue":   {ClassRepair, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
 		"long step":        {ClassRepair, true, true, 13, queued, 3 * time.Second, time.Second},
@@ -92,6 +92,43 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 	}
 }
 
+func TestTransferWindowFollowsQueueing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestScheduler()
+		for second := range uint64(10) {
+			time.Sleep(time.Second)
+			s.RecordLoad((second + 1) * 2 * minClientRate)
+		}
+		var runningCount atomic.Int64
+		for range 2 * maxTransferWindow {
+			go func() {
+				for {
+					grant, err := s.Acquire(t.Context(), Task{Class: ClassTransfer})
+					if runningCount.Add(1); err != nil || waitForDelay(t.Context(), time.Millisecond) != nil {
+						return
+					}
+					runningCount.Add(-1)
+					grant.Release()
+				}
+			}()
+		}
+		requireRunning := func(expected int) {
+			time.Sleep(10 * time.Millisecond)
+			synctest.Wait()
+			require.EqualValues(t, expected, runningCount.Load())
+		}
+		requireRunning(minTransferWindow)
+		recordScans(s, true, 100, 0, 0)
+		requireRunning(maxTransferWindow)
+		recordScans(s, true, 1, 13, 10*time.Millisecond)
+		requireRunning(maxTransferWindow * 3 / 4)
+		recordScans(s, true, 100, 13, 10*time.Millisecond)
+		requireRunning(minTransferWindow)
+		s.RecordLoad(s.requestCount)
+		requireRunning(maxTransferWindow)
+	})
+}
+
 func TestCancelledWaitTakesNoCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestScheduler()
@@ -106,7 +143,7 @@ func TestCancelledWaitTakesNoCapacity(t *testing.T) {
 		grant.Release()
 		recordScans(s, false, 1, 13, time.Second)
 		requireTimeout()
-		require.Equal(t, policies[ClassRepair].maxTasks, s.semaphores[ClassRepair].free)
+		require.Zero(t, s.semaphores[ClassRepair].used)
 	})
 }
 
