@@ -63,9 +63,9 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 		latency, duration   time.Duration
 		expectedPause       time.Duration
 	}{
-		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
+		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown/4 - 1) * duration},
 		"scrub":            {ClassScrub, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
-		"moderate queue":   {ClassRepair, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
+		"moderate queue":   {ClassScrub, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
 		"long step":        {ClassRepair, true, true, 13, queued, 3 * time.Second, time.Second},
 		"expired estimate": {ClassRepair, true, true, 13, queued, 2 * estimateLifetime, 0},
 		"short queue":      {ClassRepair, true, true, 13, targetQueueingDelay, duration, 0},
@@ -99,8 +99,9 @@ func TestTransferWindowFollowsQueueing(t *testing.T) {
 			time.Sleep(time.Second)
 			s.RecordLoad((second + 1) * 2 * minClientRate)
 		}
+		policy := policies[ClassTransfer]
 		var runningCount atomic.Int64
-		for range 2 * maxTransferWindow {
+		for range 2 * policy.maxTasks {
 			go func() {
 				for {
 					grant, err := s.Acquire(t.Context(), Task{Class: ClassTransfer})
@@ -117,15 +118,15 @@ func TestTransferWindowFollowsQueueing(t *testing.T) {
 			synctest.Wait()
 			require.EqualValues(t, expected, runningCount.Load())
 		}
-		requireRunning(minTransferWindow)
+		requireRunning(policy.minTasks)
 		recordScans(s, true, 100, 0, 0)
-		requireRunning(maxTransferWindow)
+		requireRunning(policy.maxTasks)
 		recordScans(s, true, 1, 13, 10*time.Millisecond)
-		requireRunning(maxTransferWindow * 3 / 4)
+		requireRunning(policy.maxTasks * 3 / 4)
 		recordScans(s, true, 100, 13, 10*time.Millisecond)
-		requireRunning(minTransferWindow)
+		requireRunning(policy.minTasks)
 		s.RecordLoad(s.requestCount)
-		requireRunning(maxTransferWindow)
+		requireRunning(policy.maxTasks)
 	})
 }
 

@@ -53,6 +53,12 @@ func (s *prioritySemaphore) isExhausted() bool {
 	return s.used >= s.capacity
 }
 
+func (s *prioritySemaphore) getCapacity() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.capacity
+}
+
 func (s *prioritySemaphore) release(weight int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
