@@ -21,11 +21,9 @@ import (
 const (
 	// maxPieceLength gives the fragment of the largest object fewer than engine.MaxPieceCount pieces.
 	maxPieceLength = min(engine.MaxPieceBytes, wire.MaxSpanBytes)
-	// maxFetchedStripes is the number of stripes that a fetcher has in flight.
+	// maxFetchedStripes is the number of stripes in a span, and that a fetcher has in flight.
 	maxFetchedStripes = 4
-	// maxSpanLength is short, because ten times as much arrives at once on the link of the peer that decodes it.
-	maxSpanLength = wire.MaxInlineFragment
-	maxBatchBytes = 256 << 10
+	maxSpanLength     = maxFetchedStripes * wire.MaxInlineFragment
 	// maxBatchesPerStep bounds the unfinished fragments and their open streams.
 	maxBatchesPerStep = 32
 	// requestCost is what each fragment read is charged to the rate limit beyond its bytes, because that
@@ -62,7 +60,7 @@ func groupBatches(rebuilders []*rebuilder) (batches [][]*rebuilder) {
 			continue
 		}
 		size := r.layout.GetFragmentSize()
-		if batchBytes += size; len(batches) == 0 || batchBytes > maxBatchBytes {
+		if batchBytes += size; len(batches) == 0 || batchBytes > maxSpanLength {
 			batches, batchBytes = append(batches, nil), size
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], r)
@@ -92,7 +90,7 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 	for _, r := range batch {
 		length := int(min(r.layout.GetFragmentSize()-r.offset, maxPieceLength))
 		if task.MemoryBytes += 2 * length; !usesSpans {
-			task.MemoryBytes += protocol.SlotCount * min(length, maxFetchedStripes*erasure.MaxChunkLength)
+			task.MemoryBytes += protocol.SlotCount * min(length, maxSpanLength)
 		}
 	}
 	grant, err := s.scheduler.Acquire(s.ctx, task)
