@@ -25,9 +25,9 @@ const (
 // how much the round trips of probes exceed the shortest one. A probe uses no disk, and waits in the
 // same queues as the requests of clients. journal/fault-runs.md has the measurements.
 type queueingMeter struct {
-	mutex                     sync.Mutex
-	baseRoundTrip, delay      time.Duration
-	sampled, claimed, delayed time.Time
+	mutex                sync.Mutex
+	baseRoundTrip, delay time.Duration
+	sampled, claimed     time.Time
 }
 
 func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
@@ -39,8 +39,7 @@ func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
 	return isDue
 }
 
-// recordProbe reports whether this probe has queued for longer than the target.
-func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) (isDelayed bool) {
+func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsed := now.Sub(m.sampled)
@@ -50,17 +49,6 @@ func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) (isD
 	m.baseRoundTrip, m.sampled = min(m.baseRoundTrip+elapsed/baseDriftDivisor, roundTrip), now
 	// The bound on a sample keeps one long pause from counting as a lasting queue.
 	m.delay += (min(roundTrip-m.baseRoundTrip, 2*maxQueueingDelay) - m.delay) / delaySmoothing
-	if isDelayed = roundTrip-m.baseRoundTrip > targetQueueingDelay; isDelayed {
-		m.delayed = now
-	}
-	return isDelayed
-}
-
-// hasRoom reports whether no recent probe was delayed.
-func (m *queueingMeter) hasRoom(now time.Time) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return now.Sub(m.delayed) >= 4*probeInterval
 }
 
 // getSlowdown returns the factor, from 1 to maxSlowdown, by which repair should yield to clients.

@@ -39,29 +39,28 @@ const (
 const LastPriority = protocol.SlotCount
 
 type classPolicy struct {
-	// The window of a class bounds its running tasks, of which one with much memory counts as several.
-	// It shrinks from maxTasks to minTasks while the requests of clients queue.
-	minTasks, maxTasks int
-	// scalesWithSlots multiplies both on a server with thousands of slots, because such a task lasts a
+	// maxTasks bounds the running tasks, of which one with much memory counts as several.
+	maxTasks int
+	// scalesWithSlots multiplies maxTasks on a server with thousands of slots, because such a task lasts a
 	// few round trips however few keys its partition has (journal/fault-runs.md).
 	scalesWithSlots bool
 	// backsOff delays the start of each task while most peers reply late.
 	backsOff bool
-	// minSlowdown is the slowdown without queueing. It is 0 for a class that has none.
+	// minSlowdown is the slowdown without queueing. It is 0 for a class that never yields to clients.
 	minSlowdown float64
 }
 
 var policies = [classCount]classPolicy{
-	// Catch-up has no slowdown, because clients need its votes.
-	ClassCatchUp:       {minTasks: 2, maxTasks: 16, scalesWithSlots: true, backsOff: true},
-	ClassRepair:        {minTasks: 2, maxTasks: 8, scalesWithSlots: true, backsOff: true, minSlowdown: 1},
-	ClassTransfer:      {minTasks: 2, maxTasks: 64},
-	ClassScrub:         {minTasks: 1, maxTasks: 1, minSlowdown: 1},
-	ClassPeriodicScrub: {minTasks: 1, maxTasks: 1, minSlowdown: 8},
-	ClassPeerDecode:    {minTasks: 64, maxTasks: 64},
-	ClassPeerCopy:      {minTasks: 64, maxTasks: 64},
-	ClassPeerRead:      {minTasks: 4, maxTasks: 4},
-	ClassPeerScan:      {minTasks: 16, maxTasks: 16, scalesWithSlots: true},
+	// Catch-up does not yield, because clients need its votes.
+	ClassCatchUp:       {maxTasks: 16, scalesWithSlots: true, backsOff: true},
+	ClassRepair:        {maxTasks: 8, scalesWithSlots: true, backsOff: true, minSlowdown: 1},
+	ClassTransfer:      {maxTasks: 64, minSlowdown: 1},
+	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
+	ClassPeriodicScrub: {maxTasks: 1, minSlowdown: 8},
+	ClassPeerDecode:    {maxTasks: 64},
+	ClassPeerCopy:      {maxTasks: 64},
+	ClassPeerRead:      {maxTasks: 4},
+	ClassPeerScan:      {maxTasks: 16, scalesWithSlots: true},
 }
 
 const (
@@ -80,7 +79,6 @@ type Scheduler struct {
 	rateLimit
 	timing     protocol.Timing
 	started    time.Time
-	policies   [classCount]classPolicy
 	semaphores [classCount]prioritySemaphore
 
 	congestion congestionControl
@@ -95,10 +93,9 @@ type Scheduler struct {
 func NewScheduler(timing protocol.Timing, slotCount int) *Scheduler {
 	s := &Scheduler{rateLimit: newRateLimit(), timing: timing, started: time.Now(), sampled: time.Now(), congestion: congestionControl{timing: timing}}
 	for class, policy := range policies {
-		if multiple := min(max(slotCount/slotsPerMultiple, 1), maxMultiple); policy.scalesWithSlots {
-			policy.minTasks, policy.maxTasks = multiple*policy.minTasks, multiple*policy.maxTasks
+		if s.semaphores[class].free = policy.maxTasks; policy.scalesWithSlots {
+			s.semaphores[class].free *= min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
 		}
-		s.policies[class], s.semaphores[class].capacity = policy, policy.maxTasks
 	}
 	return s
 }
@@ -127,7 +124,7 @@ func (s *Scheduler) Acquire(ctx context.Context, task Task) (*Grant, error) {
 			return nil, err
 		}
 	}
-	policy, semaphore := &s.policies[task.Class], &s.semaphores[task.Class]
+	policy, semaphore := &policies[task.Class], &s.semaphores[task.Class]
 	weight := min(1+task.MemoryBytes/memoryPerTask, policy.maxTasks)
 	if err := semaphore.acquire(ctx, task.Priority, weight); err != nil {
 		return nil, err
@@ -161,16 +158,14 @@ func (g *Grant) ChargeBytes(ctx context.Context, byteCount int) error {
 }
 
 // Release returns at once. A task that yields keeps its capacity for the slowdown times its duration, but at
-// most one recovery interval longer. Unlike a window of 1, that lets no single long task block its class.
+// most one recovery interval longer. Unlike a lower capacity, that lets no single long task block its class.
 func (g *Grant) Release() {
 	s, class, weight := g.scheduler, g.task.Class, g.weight
 	g.weight = 0
 	release := func() { s.semaphores[class].release(weight) }
-	policy := &s.policies[class]
-	slowdown := policy.minSlowdown
+	slowdown := policies[class].minSlowdown
 	if slowdown > 0 {
-		// A window that has shrunk already supplies a part of the slowdown.
-		slowdown = max(slowdown, s.GetSlowdown()*float64(s.semaphores[class].getCapacity())/float64(policy.maxTasks))
+		slowdown = max(slowdown, s.GetSlowdown())
 	}
 	if slowdown > 1 {
 		time.AfterFunc(min(time.Duration(float64(g.GetDuration())*(slowdown-1)), s.timing.GetRecoveryInterval()), release)
@@ -211,20 +206,7 @@ func (s *Scheduler) GetOffset(node protocol.NodeID, partition protocol.Partition
 
 // RecordLoad takes the number of client requests that the server has answered. Calls must not overlap.
 func (s *Scheduler) RecordLoad(requestCount uint64) {
-	hasClients := float64(requestCount-s.requestCount) > minClientRate*time.Since(s.sampled).Seconds()
-	s.hasClients.Store(hasClients)
-	hasRoom := s.queueing.hasRoom(time.Now())
-	s.updateWindows(func(window int, isLimiting bool) int {
-		switch {
-		case !hasClients:
-			return math.MaxInt
-		case !isLimiting:
-			return window / 2 // An unused window has not been shown to be harmless.
-		case hasRoom:
-			return window + 1 // The running tasks may be waiting for a timeout, and cause no probe.
-		}
-		return window
-	})
+	s.hasClients.Store(float64(requestCount-s.requestCount) > minClientRate*time.Since(s.sampled).Seconds())
 	s.requestCount, s.sampled = requestCount, time.Now()
 }
 
@@ -233,27 +215,8 @@ func (s *Scheduler) RecordLoad(requestCount uint64) {
 func (s *Scheduler) RecordScan(isProbe bool, latencies []time.Duration) {
 	slices.Sort(latencies)
 	median, now := latencies[(len(latencies)-1)/2], time.Now()
-	if s.congestion.recordScan(median, now); !isProbe {
-		return
-	}
-	isDelayed, hasRoom := s.queueing.recordProbe(median, now), s.queueing.hasRoom(now)
-	s.updateWindows(func(window int, isLimiting bool) int {
-		switch {
-		case isDelayed && s.hasClients.Load():
-			return window * 3 / 4
-		case isLimiting && hasRoom:
-			return window + 1
-		}
-		return window
-	})
-}
-
-// updateWindows applies update to the window of each class, within its bounds.
-func (s *Scheduler) updateWindows(update func(window int, isLimiting bool) int) {
-	for class, policy := range s.policies {
-		s.semaphores[class].updateCapacity(func(window int, isLimiting bool) int {
-			return min(max(update(window, isLimiting), policy.minTasks), policy.maxTasks)
-		})
+	if s.congestion.recordScan(median, now); isProbe {
+		s.queueing.recordProbe(median, now)
 	}
 }
 

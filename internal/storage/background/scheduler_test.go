@@ -3,7 +3,6 @@ package background
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,9 +62,10 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 		latency, duration   time.Duration
 		expectedPause       time.Duration
 	}{
-		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown/4 - 1) * duration},
+		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
+		"transfer":         {ClassTransfer, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
 		"scrub":            {ClassScrub, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
-		"moderate queue":   {ClassScrub, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
+		"moderate queue":   {ClassRepair, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
 		"long step":        {ClassRepair, true, true, 13, queued, 3 * time.Second, time.Second},
 		"expired estimate": {ClassRepair, true, true, 13, queued, 2 * estimateLifetime, 0},
 		"short queue":      {ClassRepair, true, true, 13, targetQueueingDelay, duration, 0},
@@ -92,44 +92,6 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 	}
 }
 
-func TestTransferWindowFollowsQueueing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newTestScheduler()
-		for second := range uint64(10) {
-			time.Sleep(time.Second)
-			s.RecordLoad((second + 1) * 2 * minClientRate)
-		}
-		policy := policies[ClassTransfer]
-		var runningCount atomic.Int64
-		for range 2 * policy.maxTasks {
-			go func() {
-				for {
-					grant, err := s.Acquire(t.Context(), Task{Class: ClassTransfer})
-					if runningCount.Add(1); err != nil || waitForDelay(t.Context(), time.Millisecond) != nil {
-						return
-					}
-					runningCount.Add(-1)
-					grant.Release()
-				}
-			}()
-		}
-		requireRunning := func(expected int) {
-			time.Sleep(10 * time.Millisecond)
-			synctest.Wait()
-			require.EqualValues(t, expected, runningCount.Load())
-		}
-		requireRunning(policy.minTasks)
-		recordScans(s, true, 100, 0, 0)
-		requireRunning(policy.maxTasks)
-		recordScans(s, true, 1, 13, 10*time.Millisecond)
-		requireRunning(policy.maxTasks * 3 / 4)
-		recordScans(s, true, 100, 13, 10*time.Millisecond)
-		requireRunning(policy.minTasks)
-		s.RecordLoad(s.requestCount)
-		requireRunning(policy.maxTasks)
-	})
-}
-
 func TestCancelledWaitTakesNoCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestScheduler()
@@ -144,7 +106,7 @@ func TestCancelledWaitTakesNoCapacity(t *testing.T) {
 		grant.Release()
 		recordScans(s, false, 1, 13, time.Second)
 		requireTimeout()
-		require.Zero(t, s.semaphores[ClassRepair].used)
+		require.Equal(t, policies[ClassRepair].maxTasks, s.semaphores[ClassRepair].free)
 	})
 }
 

@@ -11,10 +11,9 @@ const fairTurnInterval = 16
 
 // prioritySemaphore is a weighted semaphore that admits the lowest priority value first.
 type prioritySemaphore struct {
-	mutex sync.Mutex
-	// A waiter that outweighs capacity runs alone.
-	capacity, used int
-	waiters        [LastPriority + 1][]waiter
+	mutex   sync.Mutex
+	free    int
+	waiters [LastPriority + 1][]waiter
 	// admissionCount drives the turns that keep the last priority from starving.
 	admissionCount int
 }
@@ -41,7 +40,7 @@ func (s *prioritySemaphore) acquire(ctx context.Context, priority, weight int) e
 	if index := slices.Index(s.waiters[priority], w); index >= 0 {
 		s.waiters[priority] = slices.Delete(s.waiters[priority], index, index+1)
 	} else {
-		s.used -= weight
+		s.free += weight
 	}
 	s.admitWaiters()
 	return ctx.Err()
@@ -50,34 +49,20 @@ func (s *prioritySemaphore) acquire(ctx context.Context, priority, weight int) e
 func (s *prioritySemaphore) isExhausted() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.used >= s.capacity
-}
-
-func (s *prioritySemaphore) getCapacity() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.capacity
+	return s.free == 0
 }
 
 func (s *prioritySemaphore) release(weight int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.used -= weight
-	s.admitWaiters()
-}
-
-// updateCapacity applies update, which is told whether the capacity is holding a waiter back.
-func (s *prioritySemaphore) updateCapacity(update func(capacity int, isLimiting bool) int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.capacity = update(s.capacity, s.selectQueue() != nil)
+	s.free += weight
 	s.admitWaiters()
 }
 
 // admitWaiters stops at a waiter that does not fit, so that lighter ones cannot starve it.
 func (s *prioritySemaphore) admitWaiters() {
-	for queue := s.selectQueue(); queue != nil && (s.used == 0 || s.used+(*queue)[0].weight <= s.capacity); queue = s.selectQueue() {
-		s.used += (*queue)[0].weight
+	for queue := s.selectQueue(); queue != nil && (*queue)[0].weight <= s.free; queue = s.selectQueue() {
+		s.free -= (*queue)[0].weight
 		s.admissionCount++
 		close((*queue)[0].admitted)
 		*queue = (*queue)[1:]

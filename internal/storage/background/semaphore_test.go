@@ -9,7 +9,7 @@ import (
 
 func TestPrioritySemaphoreAdmitsLeastRedundancyFirstWithoutStarvation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &prioritySemaphore{capacity: 1}
+		g := &prioritySemaphore{free: 1}
 		require.NoError(t, g.acquire(t.Context(), 0, 1))
 		priorities := []int{13, 12}
 		for range fairTurnInterval {

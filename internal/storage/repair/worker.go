@@ -126,7 +126,7 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 	}
 	defer grant.Release()
 	progress := step()
-	if progress.ExaminedKeys+progress.ScannedEntries > 0 {
+	if progress.ExaminedKeys > 0 {
 		s.refreshSlowdown()
 	}
 	return progress, nil
