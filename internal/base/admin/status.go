@@ -42,7 +42,7 @@ type RepairStatus struct {
 	RebuiltFragments int64 `json:"rebuilt_fragments"`
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
 	FetchedBytes     int64 `json:"fetched_bytes"`
-	// BytesPerSecond is the rate limit under the present client load, or 0 without pacing.
+	// BytesPerSecond is the rate of `repair throttle`, or 0 without a limit.
 	BytesPerSecond int64 `json:"bytes_per_second"`
 
 	Scrubbing        bool    `json:"scrubbing"`

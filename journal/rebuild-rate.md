@@ -1,0 +1,42 @@
+# Rebuilding at the rate of the hardware
+
+## Problem
+
+A wiped server rebuilt 2,200 to 3,400 small fragments a second without a throttle. Each fragment took ten requests, each with its own goroutine, timer and
+wake-up at the source. For large fragments the server received ten times what it stored, so its link allowed a tenth of the link's rate.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Batch the ten fetches, and decode at the destination | Not built alone. It leaves the factor of ten on one link. |
+| Peers decode through the streams of `internal/fetch` | Not built. It spreads the ten requests per fragment, and saves none. |
+| One stateless request for many spans, which its receiver reads, computes from a whole copy, or decodes with the same request to 9 others (bc071bf) | **Chosen.** It also serves moves and handoff fragments. |
+| Spans of one stripe instead of four (0c14497) | Removed. The guess was that bursts of 2.3 MB on the decoder's link set the clients' p99. On links of 500 Mbit/s, p99 was 93 and 88 ms against 87, 101 and 68, and the rebuild took 23 and 24 s against 22, 22 and 25. A timeline then showed outliers of 100 ms before the rebuild began, on a machine that was busy with other work. |
+| Skip the second inventory query of a rebuilt key | Not built. It would save 13 of about 33 lookups, but "complete" drops handoff fragments and needs recent evidence. |
+| Digests from four of the five sources of catch-up | Not built. Catch-up adopts 65,000 keys a second, and is a sixth of the time. |
+
+Spans have no retries, hedges or pins. Any failure hands the rest of that fragment to the fetcher, which already copes with damage in different stripes. A
+source stops reading after 1 s and answers with what it has, because a timeout would make it count as down.
+
+## Results
+
+`scripts/measure-repair`, with the whole cluster on one virtual machine of 8 cores, no clients and no throttle. Seconds to full redundancy, of which 5 are a fixed wait.
+Runs of the first and last column alternated.
+
+| | 47b30e3 | e679827, new engine | 5c9f890, scheduler | bc071bf, spans |
+|---|---|---|---|---|
+| Wipe, 200,000 objects of 2 KiB | 63.2, 67.8, 64.8 | 96.0 | 83.5 | 21.6, 22.7, 22.6 |
+| Of that, until the last vote | 10.7, 10.5, 10.4 | 9.9 | 8.1 | 8.0, 8.2, 8.3 |
+| Wipe, 7,000 objects of 2 MB | 17.5 | | | 12.0 |
+| The same on emulated links of 1 Gbit/s | At least 117 by arithmetic | | | 17.9 |
+| Drain, 400,000 objects of 2 KiB | 23, 22 | | | 18, 18, 18 |
+| Until the drained server has no key | 23, 22 | | | 21, 21, 21 |
+
+Batching, whole copies and decoding on peers came in one change, so their separate gains are unknown. The drop asks 14 holders about each key, where
+47b30e3 asked nobody. That was expected to dominate a drain. It overlaps the moves, and ends 3 s after the last.
+
+## Open
+
+- Sources were in the page cache. A source does not sort its reads by disk position, which would matter on hard disks.
+- No run had more than 400,000 keys. Each page of a scan passes over the hash table of its partition, which grows with the keys.
