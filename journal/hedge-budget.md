@@ -1,0 +1,68 @@
+# Server queues and the hedge budget
+
+## Problem
+
+With disks or a link as the limit, a burst of 3 s left the cluster overloaded after it had ended. The hedge delay was capped at 500 ms, so once queues
+were longer than that, every read asked 14 servers instead of 10. Servers executed reads that nobody waited for.
+
+Whole copies made it much worse, because a hedge turns one disk read into ten or more. At 67% of the disks' capacity, the cluster collapsed without any burst.
+
+Unless stated, a figure is from one run on a machine with 8 cores: 14 servers, one proxy without a cache, `slow-disk` with 640 reads/s or `slow-link` with 1 Gbit/s,
+and the load tripled for 3 s. "Before" is `cec2101`.
+
+## Design
+
+- **The timeout is relative.** A deadline on the server's clock would also cover the time in sockets. But its allowance for drift reaches 6 s after ten idle minutes, and would then expire a valid read. It was not built.
+- **A plain ratio is not enough.** With 4 lagging servers, over a quarter of the reads need ten disks for good. Such reads are therefore free, unless the median shows queues.
+- **The budget postpones a hedge and never denies it,** so the only new refusal follows a server's own shedding. A quarter of the simulator's seeds postpone the first hedge by up to 1 s. Seeds 1 to 12,000 pass.
+
+## Steps
+
+| Change | Result |
+|---|---|
+| Before: whole copies, 6,000 GETs/s | 83% and 92% of all GETs refused |
+| The budget alone (`d0ffea7`; half the rates, on a busy machine) | 79% refused, and no recovery for 10 s |
+| Shedding at the servers (`d5006e9`) | 8,000 to 9,400 answers/s during the burst, and no refusal 1 s later. The p99 stayed at 35 to 80 ms. |
+| The same with 200 KiB objects and two proxies | **11 and 2 answers/s** in the burst, of 900. Servers shed independently, so each read lacked some fragment. |
+| Target 200 ms instead of 50, with an interval of 0.5 or 1 s | 380 to 790 of those answers, but only 4,700 to 6,600 with whole copies, and up to 4 s to recover. Rejected. |
+| A backoff of 20 ms at the proxy instead | 520 to 910 answers/s in three runs |
+| No mark for one late copy; congestion lasts 2 s instead of 100 ms; overdue hedges wait longer while it lasts | p99 after the burst: 11 to 30 ms in nine of ten seconds |
+| A reserve of 256 disk reads instead of 2,000 | Not measured by itself. 2,000 reads are 220 ms of these disks, the height of the spikes that remained. |
+
+The wrong guess was that a budget for hedges bounds the extra load. Most of it came from avoiding servers that one hedge had marked.
+
+Against an injected link, the budget and the admission of a short range as a whole came together. Stripe by stripe, the proxy had started twice as many
+downloads as it finished. The median at 77% of the link rose to 11.6 s before and did not recover; now it is normal 5 s after the burst.
+
+## Slow disks
+
+Three disks got 100 ms of latency under 2 MB GETs. Before, the median was 64 to 126 ms. With a mark that only disk reads clear, it was 4 to 8 ms, but the p99 of some seconds
+was still 110 ms: a read that asks all 14 servers keeps the streams that open first. Once downloads avoid marked disks too (`6f9ac23`), the p99 is 104 ms in the first second and 5 to 10 ms afterwards.
+
+## Uploads beside reads
+
+64 clients uploaded through 1 Gbit/s while cached tiles were read.
+
+| Upload size | Median of tiles before | With uploads above 128 KiB on the bulk lane |
+|---|---|---|
+| 600 kB | 222 ms | 7 ms |
+| 100 kB | 48 ms | 53 ms |
+
+Any threshold leaves such a case. Choosing the lane by the backlog of the socket would remove it, and was not built.
+
+## Sweeps
+
+`scripts/sweep-bursts` gives the seconds until the p99 is normal, for bursts of 2, 3 and 6 times the base load. A dash means that no three normal seconds without a later refusal were seen.
+
+| Limit | Base 25% | 50% | 75% |
+|---|---|---|---|
+| Injected link | 0, 0, 2 | 0, 3, 5 | -, 6, - |
+| Real link of 1 Gbit/s, four machines | 0, 0, 2 | 0, 3, - | 6, 6, - |
+| Injected disks, with the larger reserve | 3, 0, 1 | 3, 1, 3 | 1, -, 5 |
+| Real disks, three machines with 1,000 operations/s and five servers each | 1, 0, - | -, 0, - | -, -, - |
+
+In the first two rows, every run had drained its backlog after 6 s. That time is the proxy's buffer memory and its queue, served with the spare quarter of the link.
+In the third, single seconds still have a p99 of 100 to 250 ms, and the sudden onset of the limit causes refusals for a second.
+
+The last row is a real failure, which the injected disks had hidden. A server first tries `preadv2` with `RWF_NOWAIT`. On a miss, Linux returns `EAGAIN` but
+starts the read, so a request that is shed afterwards has already loaded the disk. Since `9054da4`, a server skips that attempt for fragments while 8 reads are running.
