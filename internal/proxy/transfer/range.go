@@ -82,6 +82,9 @@ func (w *rangeWriter) fillQueue() error {
 		fetch := d.startFetch(stripe, start, int(end), d.Cache.acceptsRange(w.end-w.start))
 		w.queue, w.next = append(w.queue, fetch), stripe.ObjectOffset+end
 	}
+	if unusedCount := reservedCount - len(w.queue); unusedCount > 0 {
+		d.account.release(unusedCount * stripeMemory)
+	}
 	return nil
 }
 
