@@ -49,13 +49,15 @@ func (e *Encoder) Close() {
 }
 
 func (e *Encoder) reserveMemory(hasProgress bool) error {
-	pieceLength := int(min(e.layout.GetFragmentSize(), stripesPerPiece*int64(e.next.GetStoredLength())))
-	size := e.next.Length + protocol.SlotCount*pieceLength
+	// e.next may be the short last stripe of a part, which longer ones follow.
+	longest := e.layout.GetFirstStripe()
+	pieceLength := int(min(e.layout.GetFragmentSize(), stripesPerPiece*int64(longest.GetStoredLength())))
+	size := longest.Length + protocol.SlotCount*pieceLength
 	if err := e.account.reserve(size, hasProgress); err != nil {
 		return err
 	}
 	e.memory = buffer.Get(size)
-	fragmentBytes := size - e.next.Length
+	fragmentBytes := size - longest.Length
 	e.fragments, e.data = erasure.SplitChunks(e.memory[:fragmentBytes]), e.memory[fragmentBytes:]
 	return nil
 }
