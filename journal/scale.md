@@ -4,7 +4,7 @@
 
 Everything had been tuned with 14 servers, where each connection carries 46,000 requests/s and batching makes a message
 cost 2 µs. With 600 servers and 32 proxies a connection carries 90, and a server 2,700 in all. Each message then wakes a
-process, and each synced record has its own sync. [Scale](../docs/scale.md) describes the machines and the workload.
+process, and each synced record has its own sync. The [last section](#results-with-a-process-for-each-disk) describes the machines and the workload.
 Figures are single runs unless a row lists several.
 
 ## One machine
@@ -123,3 +123,69 @@ partly idle toward the end. That was not run without it.
 
 At commit 1ac5eaa, with at most 8 of the 32 cores used by other work, 1,000 nodes took 10,000 operations/s
 for 30 s with no refusal and no violation: 9,886 answers/s, 2,417 CPU-µs each, GET p50 23 ms and p99 141 ms.
+
+## Results with a process for each disk
+
+These preceded [one process per host](storage-host.md). The workload was `tiles` with a median size of 2 KiB.
+
+| | |
+|---|---|
+| Machines | 92 virtual machines with 4 AMD EPYC cores, 16 GiB and one ext4 disk. Their speeds differ by up to a factor of 2. |
+| Network | A single-threaded user-space tunnel on each machine, which uses its cores. TLS between all processes. |
+| Storage | 60 machines with 10 or 17 servers each, in racks of 12 or 13. `GOMAXPROCS=1`, `--commit-interval 10ms`, `SCHED_BATCH`. |
+| Proxies | 32 machines, each with a proxy (`GOMAXPROCS=2`) and a generator that sends to it and to one other |
+| Data | 20,000 keys under load, divided among the generators, and 192,000 that only repair and a final read touch |
+
+Percentiles are over the merged histories of all generators.
+
+### Throughput
+
+| Machines | Servers | Highest throughput | Per machine | TCP segments per operation | GET p99 at 400, 800 and 3,500 operations/s per proxy |
+|---|---|---|---|---|---|
+| 12 | 80 | 46,200/s | 100% | 2.6 | 13, 10, 34 ms |
+| 23 | 150 | 79,100/s | 89% | 3.6 | 10, 23, 76 ms |
+| 46 | 300 | 143,900/s | 81% | 6.0 | 56, 91, 150 ms |
+| 92 | 600 | 224,900/s | 64% | 11.3 | 17, 32, 187 ms |
+| 92 | 1,000 | 181,300/s | 51% | 15.5 | Not run, not run, 328 ms |
+
+The highest throughput is a 7 s closed loop with 1,024 clients per proxy, and the segments are what the storage machines
+sent in it, the tunnel's included. Within the 20 ms limit, 92 machines carry between 12,800 and 25,600 operations/s.
+
+**Packets keep the throughput from linear.** An operation is about 15 messages at any size, but the number of
+connections grows with proxies times servers, so fewer messages share a packet and a wake-up.
+
+| CPU-µs per operation at 112,000/s | 600 servers | 1,000 servers |
+|---|---|---|
+| Storage servers | 727 | 858 |
+| Proxies | 292 | 301 |
+| Generators | 86 | 88 |
+| Tunnel | 496 | 505 |
+| Kernel threads, interrupts and stolen time | 706 | 818 |
+
+The tunnel also sets the latency: a GET takes 5 ms at a ninth of that load, and at the full load the tunnel's thread is
+up to 75% busy while a quarter of the cores is idle. A physical network has not been measured.
+
+### 50 servers restart
+
+The servers get SIGKILL and start again 5 s later. "Disks" is a random 50, of which 10 return with an empty disk and 10
+with a copy that is 14 s old. Latencies cover objects with at least 10 servers up. Times count from the start of the
+processes, and redundancy is polled every 2 s.
+
+| Servers | Rate | Selection | Throttle | GET p99 before, then in each 5 s from the kill, ms | Requests per read before, at worst | Refusals | Voters | Redundant |
+|---|---|---|---|---|---|---|---|---|
+| 600 | 112,000 | 4 racks | 64 MiB/s | 187; 199, 203, 203, 184, 191 | 6.7, 7.0 | 0 | 8.7 s | 14 s |
+| 600 | 112,000 | Disks | 64 MiB/s | 180; 195, 195, 199, 199, 211 | 6.7, 7.1 | 1,154 | 10.9 s | 23 s |
+| 1,000 | 112,000 | 4 racks | 64 MiB/s | 927; 479, 540, 385, 315, 309 | 7.1, 7.4 | 0 | 8.9 s | 14 s |
+| 1,000 | 112,000 | Disks | 64 MiB/s | 328; 377, 348, 355, 385, 341 | 7.1, 7.5 | 104 | 10.0 s | 19 s |
+| 600 | 56,000 | Random | 64 MiB/s | 121; at most 163 | 6.0, 6.3 | 773 | 7.7 s | 17 s |
+| 600 | 12,800 | 4 racks | 64 MiB/s | 23; 24, 34, 50, 25, 23 | 5.7, 6.7 | 0 | 7.7 s | 15 s |
+| 600 | 12,800 | Disks | Off | 18; 17, 29, 42, 20, 16 | 5.7, 7.5 | 89 | 8.1 s | 21 s |
+| 600 | 12,800 | Disks | 64 MiB/s | 18; 18, 30, 47, 26, 19 | 5.7, 7.0 | 90 | 8.1 s | 19 s |
+| 600 | 12,800 | Disks | 4 MiB/s | 17; 18, 35, 44, 19, 17 | 5.8, 7.1 | 91 | 8.4 s | Over 31 s |
+
+Every refusal was permitted: it was a 503 for a key with 5 or 6 of its 14 servers down, during a request that overlapped
+their outage. No read took more than 27 backend requests. The throttle has no effect on latency at this data size,
+and the rise coincides with catch-up and the peers' probes. All these runs predate the [spreading of that work](../docs/recovery.md#pacing),
+with which voters take about 10 s. The rows below 112,000/s, except the last, and the membership
+runs used a build whose proxies did not yet batch by latency.
+

@@ -36,11 +36,10 @@ const (
 // channelID selects one boot of one Server of a Host. From wire version 2 on, it is the top of a call id.
 type channelID uint16
 
-const (
-	// dialedChannel stands for the Server that accepted the connection.
-	dialedChannel channelID = 0
-	channelShift            = 48
-)
+// dialedChannel stands for the Server that accepted the connection.
+const dialedChannel channelID = 0
+
+const channelShift = 48
 
 // From wire version 2 on, the 4 bits below the channelID are the milliseconds for which the reply to a
 // change may wait to share a write.

@@ -1,0 +1,69 @@
+# One process per host
+
+## Problem
+
+With 600 storage processes and 32 proxies, a connection carried 90 requests/s. Nearly every message cost a packet and a wake-up,
+and GET p99 was 200 ms at the peak. Empty processes with the same messages were no faster, so the topology had to change.
+[Scale](../docs/scale.md#separate-machines) has the machines and the final figures.
+
+## Sharing a connection
+
+| Option | Outcome |
+|---|---|
+| One address per host in the map | Not built: conversion changes the map, and clients of wire version 1 cannot name a disk |
+| A frame that opens a channel to a disk | Not built: it repeats the handshake's checks, and a superseded boot waits for a dial of its own address |
+| The hello lists the host's servers, and a dial remains the fallback | Chosen (0d2fb4a) |
+
+The channel is part of the call id, so frames keep their size. It names one boot, so a late frame never reaches the next one.
+Each disk keeps its own control client, admin port and outbound connections, which leaves nothing to share on a failure.
+
+The disks share the goroutine that reads a connection, so no handler may wait for a disk. A queue per disk would enforce that, at a
+wake-up per message. `TestStalledDiskNeverBlocksTheConnection` checks it instead, for everything but reads, which rely on `RWF_NOWAIT`.
+
+## Batching
+
+15 hosts with 10 disks and 6 proxies, 21,000 operations/s of `atlas`, 100,000 keys, one run of 6 s each. Segments are those of all
+machines, with acknowledgements and the tunnel's own.
+
+| Step | GET median, p99, ms | TCP segments per operation |
+|---|---|---|
+| Shared connections; requests wait only while reads take over 4 ms | 8.3, 38; again 7.8, 24 | 30 |
+| They wait from a latency of 0.5 ms | 7.1, 20; again 7.9, 25 | 26, 24 |
+| And replies to changes wait for the next write | 5.8, 18 | 19 |
+| That, waiting the whole latency instead of half | 8.8, 25 | 10 |
+| That, with reads preferring queued connections instead | 6.3, 21 | 18 |
+| That, with two spare votes instead | 5.8, 18 | 18 |
+
+The wrong guess was that requests were the packets to save. Half of the replies come from group commits, each disk commits by itself,
+and so they shared nothing. The server cannot tell a pacing client from a sequential one, so the client states the delay in its call id.
+
+**Waiting from 0.5 ms (6495411) lost on 14 servers.** On two 8-core machines, 8 closed-loop clients fell from 2,524 to 1,901 and from 4,411 to 2,857
+operations/s: a sweep then holds one operation, which shares nothing. With no wait below 1 ms (cb1367c), three alternating runs gave
+2,312 to 2,911 before and 2,522 to 2,891 after, and with 64 clients 7,043 to 7,529 and 7,049 to 7,930. A limit of 16 frames per wait replaced the
+exemption of clusters below 32 servers. A confirm now waits its full 20 ms, instead of until a shared timer; that was not measured alone.
+
+On 92 machines at 112,000/s, any proxy for any key, 300,000 keys, proxies just restarted, two alternating runs of 6 s:
+
+| Step | GET median, ms | GET p99, ms | Segments | Requests per read |
+|---|---|---|---|---|
+| Shared connections only | 18.4, 20.4 | 65, 84 | 41 | 6.1 |
+| **With the batching of cb1367c** | 13.8, 14.5 | 50, 61 | 31 | 6.1 |
+| And reads prefer connections with queued bytes | 13.1, 13.6 | 48, 52 | 31 | 6.1 |
+| And two spare votes | 12.4, 12.7 | 41, 48 | 32 | 6.6 |
+
+The last two rows were a patch that was not kept: a `Route` field with the slots whose link has queued bytes, which `chooseSlots` took first.
+It saved no packet, because at this latency every link is written in every sweep. Together they lower p99 by a fifth, but they also spread the
+description of a key over more servers, and what that costs in disk reads was not measured. Routing by group gains more: it halves both latencies.
+
+## Syncs
+
+In `dev --nodes 600` at 4,000 operations/s on a busy machine, `fdatasync` was 60% of the storage CPU. At the peak a disk gets 1,000 changes/s, too
+few for its own pacing. The disks of a process now share about 250 syncs/s per core, which is 9 ms for 10 disks on 4 cores. In a profile of the 15 hosts, writes and
+syncs were then 29%, handlers 23%, sockets 15% and the scheduler 12%. An interval of 25 ms lowered 660 CPU-µs to 479, but raised the median PUT
+from 31 to 53 ms. No run on those machines had the pacing off.
+
+## Open
+
+- GET p99 is 8 times higher in the second in which 5 hosts return. The cause was not isolated. One candidate is the handshakes: every
+  disk dials each peer at once, before the first hello lists the others.
+- Requests for one disk are rarely adjacent on a shared connection, so they lose the prefetching of their key states.
