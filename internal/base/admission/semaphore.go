@@ -11,7 +11,7 @@ const (
 	// 7/8 of the capacity or of a priority's share, and two 14/15. One that holds little finds room even if the
 	// others never release.
 	tenantFactor = 7
-	// Tenants are counted in a hash table without chaining. Those that collide have one share.
+	// Tenants are counted in a count-min sketch with two rows. One pair in a million collides in both, and has one share.
 	tenantCounterCount = 1024
 	// maxSweepInterval bounds how late a waiter learns of its deadline.
 	maxSweepInterval = 50 * time.Millisecond
@@ -50,15 +50,26 @@ type tenantLimit struct {
 // usage is the cost that the holders have of one capacity or share.
 type usage struct {
 	used     atomic.Int64
-	byTenant [tenantCounterCount]atomic.Int64
+	byTenant [2][tenantCounterCount]atomic.Int64
 }
 
-func (u *usage) getCounter(tenant Tenant) *atomic.Int64 {
-	return &u.byTenant[tenant%tenantCounterCount]
+func (u *usage) getCounters(tenant Tenant) (first, second *atomic.Int64) {
+	return &u.byTenant[0][tenant%tenantCounterCount], &u.byTenant[1][tenant/tenantCounterCount%tenantCounterCount]
+}
+
+func (u *usage) getTenantCost(tenant Tenant) int64 {
+	first, second := u.getCounters(tenant)
+	return min(first.Load(), second.Load())
+}
+
+func (u *usage) addTenantCost(tenant Tenant, cost int64) {
+	first, second := u.getCounters(tenant)
+	first.Add(cost)
+	second.Add(cost)
 }
 
 func (u *usage) hasRoom(tenant Tenant, limit int64) bool {
-	return u.getCounter(tenant).Load() < tenantFactor*(limit-u.used.Load())
+	return u.getTenantCost(tenant) < tenantFactor*(limit-u.used.Load())
 }
 
 // NewSemaphore returns a Semaphore of which nothing is held.
@@ -139,7 +150,7 @@ func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
-	if l := s.tenantLimit.Load(); l != nil && l.tenant == request.Tenant && s.total.getCounter(l.tenant).Load() >= l.limit {
+	if l := s.tenantLimit.Load(); l != nil && l.tenant == request.Tenant && s.total.getTenantCost(l.tenant) >= l.limit {
 		return false
 	}
 	capacity := s.capacity.Load()
@@ -163,10 +174,10 @@ func (s *Semaphore) takeCapacity(request *Request) bool {
 }
 
 func (s *Semaphore) addToShares(request *Request, cost int64) {
-	s.total.getCounter(request.Tenant).Add(cost)
+	s.total.addTenantCost(request.Tenant, cost)
 	if s.config.Shares[request.Priority] > 0 {
 		s.byPriority[request.Priority].used.Add(cost)
-		s.byPriority[request.Priority].getCounter(request.Tenant).Add(cost)
+		s.byPriority[request.Priority].addTenantCost(request.Tenant, cost)
 	}
 }
 

@@ -72,3 +72,9 @@ func BenchmarkUncontendedSemaphore(b *testing.B) {
 		}
 	}
 }
+
+func TestTenantsThatCollideInOneRowHaveSeparateShares(t *testing.T) {
+	s := NewSemaphore(Config{Capacity: 80})
+	require.Equal(t, 70, countAcquisitions(s, Request{Tenant: 1}))
+	require.True(t, s.TryAcquire(Request{Tenant: 1 + tenantCounterCount}))
+}
