@@ -31,8 +31,8 @@ and the load tripled for 3 s. "Before" is `cec2101`.
 
 The wrong guess was that a budget for hedges bounds the extra load. Most of it came from avoiding servers that one hedge had marked.
 
-Against an injected link, the budget and the admission of a short range as a whole came together. Stripe by stripe, the proxy had started twice as many
-downloads as it finished. The median at 77% of the link rose to 11.6 s before and did not recover; now it is normal 5 s after the burst.
+Against an injected link, the budget and the admission of a short range as a whole came together. Stripe by stripe, the proxy had started more
+downloads than it finished. The median at 77% of the link rose to 11.6 s before and did not recover; now it is normal 5 s after the burst.
 
 ## Slow disks
 
