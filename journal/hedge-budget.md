@@ -66,3 +66,7 @@ In the third, single seconds still have a p99 of 100 to 250 ms, and the sudden o
 
 The last row is a real failure, which the injected disks had hidden. A server first tries `preadv2` with `RWF_NOWAIT`. On a miss, Linux returns `EAGAIN` but
 starts the read, so a request that is shed afterwards has already loaded the disk. Since `9054da4`, a server skips that attempt for fragments while 8 reads are running.
+Two runs at 75% then drained within 1 s of the burst, but still fail the sweep: the p99 varies from 50 to 680 ms, and three later seconds had refusals or timeouts. It had reached
+290 ms before the burst too. The page cache was dropped every 20 ms, so some reads hit it.
+
+With the final reserve, injected disks on a busy 32-core machine gave 0, 0, 1 s at 25%; -, 4, 1 s at 50%; and 1, 1, 5 s at 75%.
