@@ -41,14 +41,12 @@ func startWriteback(file vfs.File, offset, length int64) {
 	}
 }
 
-// mapAnonymous returns zeroed memory outside the Go heap. Like make, it panics if there is none.
+// mapAnonymous returns zeroed, resident memory outside the Go heap. Like make, it panics if there is none.
 func mapAnonymous(size int) []byte {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
 	if err != nil {
 		panic(fmt.Sprintf("map byte_count=%d for a key table: %v", size, err))
 	}
-	// A kernel without huge pages refuses, which costs only speed.
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	return memory
 }
 

@@ -18,6 +18,8 @@ const (
 	minLoadPercent, resizedLoadPercent, maxLoadPercent = 50, 84, 93
 	// overflowSlotCount vacant slots follow the last entry after a resize.
 	overflowSlotCount = 16
+	// minMappedBytes keeps small tables in the Go heap, because the kernel limits the number of mappings.
+	minMappedBytes = 64 << 10
 	// slotsPerSummary slots share one element of keyTable.summaries.
 	slotsPerSummary = 32
 )
@@ -25,7 +27,6 @@ const (
 // keyTable holds an entry for every checkpointed key of one partition. It uses linear probing, with
 // the entries in fingerprint order, so that a miss ends as early as a hit and a resize is sequential.
 type keyTable struct {
-	arena *slotArena
 	// mutex guards the next four fields.
 	mutex sync.RWMutex
 	// slots always ends with a vacant slot. Only the first homeCount can be the home of a fingerprint.
@@ -48,9 +49,24 @@ func getHome(fingerprint uint32, homeCount int) int {
 	return int(uint64(fingerprint) * uint64(homeCount) >> 32)
 }
 
+func getSlotBytes(slots []tableEntry) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slots))), len(slots)*tableEntryBytes)
+}
+
+// allocateSlots keeps large tables outside the Go heap, where they would raise the garbage collector's
+// goal by a multiple of their size.
+func allocateSlots(count int) []tableEntry {
+	if count*tableEntryBytes < minMappedBytes {
+		return make([]tableEntry, count)
+	}
+	return unsafe.Slice((*tableEntry)(unsafe.Pointer(unsafe.SliceData(mapAnonymous(count*tableEntryBytes)))), count)
+}
+
 // setSlots frees the previous slots. It requires t.mutex, as do the functions below up to putEntry.
 func (t *keyTable) setSlots(slots []tableEntry, homeCount int) {
-	t.arena.freeSlots(t.slots)
+	if memory := getSlotBytes(t.slots); len(memory) >= minMappedBytes {
+		unmapAnonymous(memory)
+	}
 	t.slots, t.homeCount, t.summaries = slots, homeCount, make([]atomic.Uint64, (len(slots)+slotsPerSummary-1)/slotsPerSummary)
 	for index := range t.summaries {
 		t.summaries[index].Store(math.MaxUint64)
@@ -77,7 +93,7 @@ func (t *keyTable) resize() {
 			next = max(next, getHome(fingerprint, homeCount)) + 1
 		}
 	}
-	slots := t.arena.allocateSlots(max(next, homeCount) + overflowSlotCount)
+	slots := allocateSlots(max(next, homeCount) + overflowSlotCount)
 	next = 0
 	for index := range t.slots {
 		if e := &t.slots[index]; e.fingerprint != 0 {

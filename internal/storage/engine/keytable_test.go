@@ -15,7 +15,7 @@ import (
 )
 
 func TestKeyTableMatchesMap(t *testing.T) {
-	random, expected, table := rand.New(rand.NewPCG(1, 2)), make(map[Sequence]uint32), &keyTable{arena: new(slotArena)}
+	random, expected, table := rand.New(rand.NewPCG(1, 2)), make(map[Sequence]uint32), new(keyTable)
 	defer table.setSlots(nil, 0)
 	// The table grows out of the Go heap and shrinks again. Some fingerprints collide, at both ends.
 	for round := range 60_000 {
@@ -104,31 +104,4 @@ func TestKeysWithOneFingerprintStaySeparate(t *testing.T) {
 	restart()
 	require.Nil(t, getState(t, s, first).State.Marker)
 	requireVersion(t, s, second, 3, 300)
-}
-
-func TestArenaReusesAndUnmapsItsChunks(t *testing.T) {
-	random, arena := rand.New(rand.NewPCG(1, 2)), new(slotArena)
-	var tables [40][]tableEntry
-	replace := func(index, count int) {
-		slots, mark := arena.allocateSlots(count), tableEntry{fingerprint: uint32(index + 1)}
-		if previous := tables[index]; len(previous) != 0 {
-			require.True(t, previous[0] == mark && previous[len(previous)-1] == mark, "tables overlap")
-		}
-		if arena.freeSlots(tables[index]); count != 0 {
-			require.False(t, slices.ContainsFunc(slots, func(e tableEntry) bool { return e.fingerprint != 0 }))
-			slots[0], slots[count-1] = mark, mark
-		}
-		tables[index] = slots
-	}
-	for count := minArenaSlotCount / 2; count < chunkSlotCount/30; count += count / 8 {
-		for _, index := range random.Perm(len(tables)) {
-			replace(index, count)
-		}
-	}
-	require.Len(t, arena.chunks, 2)
-	replace(0, maxSharedSlotCount+1)
-	for index := range tables {
-		replace(index, 0)
-	}
-	require.Empty(t, arena.chunks)
 }

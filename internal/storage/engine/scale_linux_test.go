@@ -74,9 +74,6 @@ func BenchmarkLargeStore(b *testing.B) {
 
 	s := openStore(b, options)
 	d.target = s
-	for committed := s.states.getCommitted(); committed.end-committed.start >= s.options.snapshotLogBytes && s.states.snapshotBytes.Load() == 0; {
-		time.Sleep(100 * time.Millisecond)
-	}
 	position := s.GetPosition()
 	for change := range outageChangeCount {
 		d.waitForInFlight(b, 2000)

@@ -175,7 +175,7 @@ func (x *stateIndex) readTable(reader io.Reader, fileBytes int64) (hasMore bool,
 	for _, partition := range partitions {
 		x.addPartition(t, partition)
 	}
-	t.setSlots(x.arena.allocateSlots(int(header.SlotCount)), int(header.HomeCount))
+	t.setSlots(allocateSlots(int(header.SlotCount)), int(header.HomeCount))
 	t.count, t.replayStart = int(header.EntryCount), header.Position
 	_, err := io.ReadFull(reader, getSlotBytes(t.slots))
 	return true, err

@@ -24,7 +24,6 @@ type stateIndex struct {
 	digestKey protocol.DigestKey
 	// tables is indexed by the partition that the hash of a key selects.
 	tables   []atomic.Pointer[keyTable]
-	arena    slotArena
 	isClosed atomic.Bool
 
 	// publishMutex is held while the tables advance from one checkpoint to the next. It guards the next
@@ -60,7 +59,7 @@ func (x *stateIndex) findTable(key string) *keyTable {
 
 func (x *stateIndex) getTable(index int) *keyTable {
 	if x.tables[index].Load() == nil {
-		x.tables[index].CompareAndSwap(nil, &keyTable{arena: &x.arena})
+		x.tables[index].CompareAndSwap(nil, new(keyTable))
 	}
 	return x.tables[index].Load()
 }
