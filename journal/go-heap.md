@@ -49,3 +49,23 @@ which the runtime cleared in full because its first page had been used, so that 
 at its memory limit. Blocks of 16 MiB avoid that.
 
 Storage servers with a cache below 64 MiB keep the defaults, so that 1,000 of them fit one machine.
+
+## A cache of small tiles
+
+With tiles of 2 KiB, the default cache has about 270,000 entries, and GET p99 on `atlas` was 40 to 100 ms at a median of 3 ms. A collection
+marked for 60 to 130 ms with 200 to 480 ms of assists: an entry of the otter cache was ten objects, linked in lists.
+
+`go test ./internal/proxy -run - -bench FullCache -benchtime 5000000x` with `GODEBUG=gctrace=1`, three runs on a busy machine:
+
+| Cache | CPU of marking | Hits | Per read |
+|---|---|---|---|
+| otter (W-TinyLFU) | 495 to 570 ms | 65.4% | 2.5 µs |
+| Arrays and SIEVE, three objects per entry (`1849b1e`) | 270 to 300 ms | 66.2% | 2.7 µs |
+| The same with keys, metadata and bodies of up to 16 KiB in chains of 512-byte blocks (`aec8d74`) | 11 to 16 ms | 65.6% | 3.0 µs |
+
+**Wrong guess: objects without pointers are nearly free to mark.** Three of them per entry still cost more than half. Only pages that hold many entries help,
+at the price of a copy at each hit. Larger bodies are still shared with their readers.
+
+On 32 cores, with 500,000 keys at 80,000 operations/s for 22 s, GET p99 went from 28 and 52 ms to 10 and 21 ms at the same CPU per operation. In a third pair,
+other tenants of the host took the processors, and both had a p99 of 3 s. Marks now take 16 to 23 ms. They come more often, because a hit allocates
+a copy of its marker, and the peak resident size rose from 1,445 to 1,512 MiB. The cache was only just full when these runs ended.

@@ -36,7 +36,7 @@ CPU-µs of the whole process, times 14 servers, on a 4-core AMD EPYC virtual mac
 |---|---|---|
 | `tiles`, 20,000 keys | 54 | 47 |
 | `atlas`, 3 million keys, ten-way reads | 455 per operation, at two thirds of the rate | 102 |
-| `atlas-digests`, 3 million keys | | 95 to 103 |
+| `atlas-digests`, 3 million keys | | 91 to 95 |
 | `atlas-digests`, 300,000 keys | | 68 |
 | Loading one of 3 million keys | 1,520 | 180 to 280 |
 
@@ -46,8 +46,8 @@ The goal was 60. What remains is flat: state reads take 11% and their decoding 5
 |---|---|
 | New keys are sorted only when a listing needs them | Loading: 355 to 233 per key, one run on a busy machine |
 | The key tables sort last in Pebble | Each checkpoint's file had spanned them, so Pebble rewrote every key though none had changed: 4.5% of the profile with 1 million keys |
-| A busy state log keeps up to 150% of garbage instead of 50% | 83 to 86 became 79 to 84, and 34 MB/s written 31 (800,000 keys, three concurrent pairs) |
-| Tables share huge pages (`55d3439`) | 85 to 87 became 83 to 86 there, and nothing with 3 million keys. The guess that TLB misses caused the 11% was wrong, and the allocator was removed. |
+| A busy state log keeps up to 150% of garbage instead of 50% | 96 to 104 became 91 to 95, and 40 MB/s written 36 (3 million keys, three alternating runs) |
+| Tables share huge pages (`55d3439`) | 95 to 103 became 96 to 104. The guess that TLB misses caused the 11% was wrong, and the allocator was removed. |
 | A scan skips runs of 32 entries by their highest sequence | Not timed. A page otherwise reads the whole table, 18 MB at 47 million keys. |
 
 On real processes with 3 million keys, 80,000 operations/s of `atlas` were answered without a refusal, for 121 to 154 CPU-µs in the storage servers (three runs of 20 s, 32 cores).

@@ -281,11 +281,9 @@ func TestCompactionDoesNotCopyDamagedRecord(t *testing.T) {
 	damaged := getState(t, s, "key1").Fragments[0].Location
 	require.NoError(t, s.Close())
 	damageRecord(t, fileSystem, s, damaged)
-	s = openStore(t, newTestOptions(fileSystem))
-	s.mutex.Lock()
-	g := s.segments.byID[damaged.Segment]
-	s.mutex.Unlock()
-	require.ErrorIs(t, s.compactSegment(g), ErrCorrupt)
+	s = openStoppedStore(t, newTestOptions(fileSystem))
+	require.ErrorIs(t, s.compactSegment(s.segments.byID[damaged.Segment]), ErrCorrupt)
+	s.start()
 	require.NotEqual(t, damaged.Segment, getState(t, s, "key2").Fragments[0].Location.Segment)
 	require.Equal(t, []string{"key1"}, listDamagedKeys(t, s))
 	requireNoLeak(t, s)

@@ -44,6 +44,16 @@ func openStore(t testing.TB, options Options) *Store {
 	return s
 }
 
+// openStoppedStore lets a test do the work of a background goroutine, until it calls start.
+func openStoppedStore(t testing.TB, options Options) *Store {
+	t.Helper()
+	s, err := openStopped(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	s.checkFreeSpace()
+	return s
+}
+
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, testTimeout, time.Millisecond, description)

@@ -71,6 +71,8 @@ func (s *Store) runMaintenance() {
 
 // maintain does one round, which compacts at most one segment.
 func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
 	if s.getFailure() != nil {
 		return false, false
 	}

@@ -50,9 +50,7 @@ func writeKeysAndSnapshot(t *testing.T, s *Store) {
 // compactAllSegments opens a closed store, moves every live record and deletes the other segments, which
 // have the commit records.
 func compactAllSegments(t *testing.T, options Options, beforeCompaction func()) {
-	s, err := openStopped(options)
-	require.NoError(t, err)
-	s.checkFreeSpace()
+	s := openStoppedStore(t, options)
 	beforeCompaction()
 	for _, g := range s.segments.cloneIndex() {
 		require.NoError(t, s.compactSegment(g))

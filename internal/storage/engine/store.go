@@ -17,8 +17,8 @@ import (
 
 // Store is an open data directory.
 //
-// Lock order: applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
-// held during completions, and only diskMutex during I/O. Reading a cached key or a single-record fragment
+// Lock order: maintenanceMutex, applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
+// held during completions, and only maintenanceMutex and diskMutex during I/O. Reading a cached key or a single-record fragment
 // takes neither applyMutex nor mutex.
 type Store struct {
 	options  Options
@@ -52,9 +52,10 @@ type Store struct {
 	// completedState is the copy that the current completion receives.
 	completedState protocol.KeyState
 
-	// compacted is owned by the maintenance goroutine, and stateBatch by the checkpointer.
-	compacted  logWriter
-	stateBatch stateBatch
+	// maintenanceMutex is held for a round of maintenance, and guards compacted. The checkpointer owns stateBatch.
+	maintenanceMutex sync.Mutex
+	compacted        logWriter
+	stateBatch       stateBatch
 
 	activity activityMeter
 
