@@ -139,3 +139,91 @@ The cause is CPU starvation, and nothing was changed. In two writes, for example
 replies by the deadline. The memory reserve answers `SlowDown` at once, and the three original failures had `ServiceUnavailable`. They included a delete and a large PUT, which share no round.
 
 **Wrong guess:** that only the proxy without a cache is affected. The third original failure was on proxy 2. One stall fails all operations of its proxy, so refusals come in groups.
+
+## Third audit
+
+It followed the rewrite of membership, damage handling, health, the catalog, multipart uploads and the read planner, and was made by a model that
+wrote none of those. The second audit had passed while moves could lose data: its clusters had at most 20 servers, and it waited for repair between faults.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| With 5 servers down, `control resume --force` revived a revoked key and hid a newer bucket, although both proxies had the newer catalog | Reading, then real processes at 684da65 | A proxy uploads its copy to the restored control plane, and a forced resume waits for that |
+| A forced resume began a new series of the log, which older backups and disconnected proxies never found. The next restore revived every key that had been revoked since. | The same | A reader at the end of a series looks for the next. A poll now costs two reads instead of one. |
+| One flipped bit in each of five fragments, in different stripes, lost the object if those servers crashed before a checkpoint. The replay discarded whole records. | A documented limit, tried at e2059e8 | 23f56eb |
+| `node wait` hung for 23 minutes in `Membership` and `MembershipUnderFaults`. All 26 workers of a new server waited for a semaphore whose capacity had gone to cancelled waiters. | `-all-scenarios` at 6d3224f | d39b7df, found independently. Commands in tests now have a timeout. |
+| `scrub --wait` reported objects with fewer than 10 fragments just after an outage. It used the counts of an earlier repair pass. The objects were not examined, because the test had removed the cluster. | The soak at 6d3224f | 390c621, found independently, looks for such an object first. It did not recur. |
+| `scripts/run-on-host` could not start a control plane with host names: etcd binds only IP addresses | Following the docs | The script resolves the name |
+| `TestNoWriteToADeletedBucketIsAcknowledged` failed its own coverage check: the PUT won all 120 races | `-all-scenarios` on a slower machine | The PUTs span twice the measured deletion, which gave 54 and 66 |
+| `TestRefusalsBeyondFourLosses` expected a 503 where a whole copy rightly serves the object | `-all-scenarios` at f287292 | Its object is too large for a copy |
+| A client of the control plane could hang in `Close` while that was down: etcd's watch does not end while its stream waits to send | Two timeouts in about 100 runs of the package's tests, one with a stack dump | The loop also ends with its context. 80 of 80 runs passed, which alone proves little at that rate. |
+
+**Open.** A PUT that loses to DeleteBucket leaves an object that nobody can read and nothing collects. Two forced resumes from the same backup
+use the same series of the log, so entries of the first can follow those of the second; the manual asks for a new backup.
+
+### Runs
+
+Each soak had 60 servers on 8 cores, and none had a violation. Only the last two had the rounds with ten fragments.
+
+| Commit | New in it | Minutes of load | Requests | Refusals | Objects, all with 14 fragments |
+|---|---|---|---|---|---|
+| a9bd00a | | 30.7 | 1,419,113 | 23 | 19,030 |
+| a9bd00a | | 30.3 | 1,376,190 | 79 | 18,570 |
+| cd1454c | The state log, whole copies | 30.9 | 1,015,339 | 15 | 16,001 |
+| f8a3a9e | The scheduler of repair | 30.6 | 1,058,148 | 46 | 16,240 |
+| f287292 | Decoding by peers | 18.2 | 899,288 | 40 | 11,682 |
+| f287292 | | 18.3 | 868,953 | 73 | 11,266 |
+
+`-all-scenarios` passed at f8a3a9e with 410,203 requests. At f287292 it had no violation in 366,622, and `TestRefusalsBeyondFourLosses` failed as described above.
+
+The run on separate machines used cd1454c and `scripts/run-on-host`, with
+`bench --workload contended --keys 5000 --rate 400 --duration 300s --mix get=76,head=4,put=12,tag=19,delete=1 --allow-refusals` on three proxy machines.
+Two storage machines lost power, and later two were cut off, without a refusal. The 41,007 refusals fell into a split of the cluster, two
+isolations of a proxy, and three power losses of all ten storage machines, one of them during catch-up.
+
+These cases ran once on real processes, with throwaway code, and passed:
+
+| Case | Method |
+|---|---|
+| EIO on all reads, and EUCLEAN on those of segments, on 5 servers or on one beside 4 empty disks, with GETs and a scrub | `strace -e inject=pread64,preadv2:error=EIO -p PID` |
+| A flipped index bit on 5 servers after compaction; a missing segment on 5 in turn; a log record of unknown kind | Editing the files, before the index was replaced; the first two also at 6652ee5 |
+| 18 rounds under load with 1 MiB segments: a crash of all 14 servers, or of 5 with a flipped bit in the state log or a forced rebuild, and three more crashes during each of those starts | At 6652ee5. Every server listed a fragment of every cold object right after its start. |
+| A proxy 8 days ahead expires no upload | A build that collects every 3 s |
+| A DELETE on 4 slots, a reclaimed later tombstone, and a restart of all | A build that reclaims after 30 s |
+| Tags of anonymous readers and copies; half a PUT and 500 races across a bucket's deletion; scoped and expired keys; profiles; a restore | boto3 and plain HTTP |
+
+### Do the new tests see losses?
+
+Each rule was disabled in a binary with the build tag `mutation`.
+
+| Disabled rule | Fails | Passes |
+|---|---|---|
+| A former holder drops only resolved versions | `TestTenthFragment...`, `TestSoak` in its first round | `TestDrainedServer...` |
+| Former holders stay listed until the holders are clean | | `TestTenthFragment...`, `TestServersThatTimedOut...` |
+| A damaged fragment is kept | `TestFiveFragments...` | |
+| Parts are linked on all slots or on none | `TestCompletionKeeps...` | |
+| Timestamps come from the servers' clocks | `TestFailedDelete...`, 22 violations | |
+| A self-copy writes no version | `TestSelfCopy...`, 440 violations | |
+| An upload has one outcome | `TestExactlyOne...`, `TestCompletionThatIsRetried...` | |
+
+The passes were not traced. Probably a returning server gets its slot back, and the throttle delays a wrong drop as much as the repair. The simulator's scripts require both rules.
+
+**Wrong guess:** that random faults on one partition would reach the last fragment. The first soak passed three rounds with former holders that dropped
+everything, because four wipes and a throttled repair coincide in about one round of 30. The rounds with ten fragments were added for that.
+
+**Wrong guesses from reading.** A restored scrub generation could repeat an earlier one: its step is random. A wiped server with a corrected clock could stay
+fenced: it takes the next incarnation above the published one. A key of one bucket could make it public by CreateBucket with an ACL: that gets 409.
+
+### Changed tests from 3eece8d to 6652ee5
+
+| Test | Verdict |
+|---|---|
+| The `status` rule | Looser: every request of an upload that had two could answer 404. Each 404 now needs a request that can have ended the upload. |
+| The budget scripts with probes | Looser: they ran only with servers of version 1. All but three run with both versions again. Two of the three expect a refusal that version 2 avoids, and one waits for an intermediate state that it never reaches. |
+| `TestSpareFetchesLeaveBudgetForDeferredFetch`, and the mutants of the old planner's heuristics | Removed soundly: the fetch that the script waits for is no longer sent |
+| `TestSpentSlotsDoNotMakeAnotherTargetAttainable` | Accepts either of two versions, both linearizable, and still requires success |
+| The handover tests | Replaced by `TestTenthFragmentOnAFormerHolderSurvives`, which has more cases |
+| The simulator's refusals, durability and fault budget | Stricter: former holders count as sources, every drop must leave all tolerated losses, and moves are not limited |
+| `TestBitFlipIsDetected`, `TestCorruptFragmentIsOmittedAndMarked`, `TestAnonymousReads`, the date tests, `e2e` | As strict for the new design |
+| `loseFragments`, the write-back check by stripe, the check for spinning | As strict. A fragment of an upload's abandoned attempt no longer raises the tolerated losses, which is right because its drop may be decided. |
+| The engine's crash and damage tests | Stricter |
+| `TestRollingUpgradeUnderLoad` | Looser, with the design: a converted server is rolled back only on an empty store |
