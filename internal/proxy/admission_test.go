@@ -182,3 +182,16 @@ func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
 		})
 	}
 }
+
+func TestOperationsThatAwaitLaggingServersDoNotBlockALightLoad(t *testing.T) {
+	c := &modelCluster{serviceTime: 100 * time.Microsecond}
+	runClosedLoop(t, c, 0, func(t *testing.T) {
+		for range 4 * saturatedCapacity {
+			require.NoError(t, c.limiter.acquire(admission.Request{}))
+			defer c.limiter.release(admission.Request{})
+		}
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+			assert.NoError(t, c.executeRead(0))
+		}
+	})
+}
