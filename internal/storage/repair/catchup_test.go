@@ -153,6 +153,9 @@ func TestLostMarkersAreRestored(t *testing.T) {
 	const key = "b/tile"
 	c.putObject(key, 3000)
 	c.waitForRepair()
+	for _, s := range c.servers {
+		s.service.metrics.fetchedBytes.Store(0) // Repair may have had to complete the write.
+	}
 	affected := c.getHolders(key)[:5]
 	for _, s := range affected {
 		state, data := getState(t, s, key), readOnlyFragment(t, s, key)

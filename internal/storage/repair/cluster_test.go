@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -20,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/invariants"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
@@ -44,6 +47,10 @@ var testTiming = protocol.Timing{Deadline: time.Second, ReclaimAge: time.Hour}
 func TestMain(m *testing.M) {
 	if os.Getenv("ECSTORE_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	// The race detector does not scale with the processors, so more clusters would miss the deadlines of testTiming.
+	if invariants.Enabled {
+		_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 6))) // It accepts any integer.
 	}
 	os.Exit(m.Run())
 }
@@ -177,7 +184,9 @@ func startCluster(t *testing.T, partitionCount int, timing protocol.Timing) *tes
 
 // startClusterOfSize fills 14 racks round-robin.
 func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing) *testCluster {
-	t.Parallel()
+	if serverCount == protocol.SlotCount || !invariants.Enabled {
+		t.Parallel()
+	}
 	c := &testCluster{
 		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, serverCount+2),
 		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte),

@@ -181,10 +181,10 @@ func TestRebuildOfTheLargestObjectFitsThePieceLimit(t *testing.T) {
 }
 
 func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
-	c := startClusterWithoutRepair(t)
+	c := startCluster(t, 1, testTiming)
 	const key, index, rebuildCount = "b/tile", 3, 20
 	c.putObject(key, 20_000)
-	c.waitForRepair()
+	c.stopRepair()
 	holders, assignment := c.getHolders(key), &c.control.GetMap().Partitions[0]
 	rebuild := recovery.Rebuild{Key: key, State: getState(t, holders[0], key).State, Index: index}
 	var fetchCounts [protocol.SlotCount]atomic.Int64

@@ -36,9 +36,13 @@ func falsifySpans(call rpc.Call, payload []byte, isAffected func(wire.Span) bool
 	return false
 }
 
-// startClusterWithoutRepair has a deadline that no test outlasts, so nothing times out and no key comes of age.
-func startClusterWithoutRepair(t *testing.T) *testCluster {
-	return startCluster(t, 1, protocol.Timing{Deadline: time.Hour, ReclaimAge: 24 * time.Hour})
+// stopRepair waits for repair, and restarts all servers with a deadline that no test outlasts. Nothing then
+// times out, and no server begins its catch-up.
+func (c *testCluster) stopRepair() {
+	c.waitForRepair()
+	c.stop(c.servers...)
+	c.timing = protocol.Timing{Deadline: time.Hour, ReclaimAge: 24 * time.Hour}
+	c.start(c.servers...)
 }
 
 // rebuildSlot drops the fragments of slot, and requires that one step rebuilds the same bytes.
@@ -64,10 +68,11 @@ func (c *testCluster) rebuildSlot(slot protocol.Slot) {
 
 func TestRebuildReceivesEachByteOnceInFewRequests(t *testing.T) {
 	const tileCount = 200
-	c := startClusterWithoutRepair(t)
+	c := startCluster(t, 1, protocol.DefaultTiming)
 	c.putObjects("tile", tileCount)
 	c.putObject("b/huge", twoPieceSize)
 	c.putEachKind()
+	c.stopRepair()
 	// Slot 2 loses its whole copies, so some tiles are decoded from fragments for both slots.
 	for _, slot := range []protocol.Slot{2, 12} {
 		destination := c.getHolders("")[slot]
@@ -89,11 +94,11 @@ func TestRebuildReceivesEachByteOnceInFewRequests(t *testing.T) {
 }
 
 func TestWholeCopyIsTheOnlySourceOfATile(t *testing.T) {
-	c := startClusterWithoutRepair(t)
+	c := startCluster(t, 1, protocol.DefaultTiming)
 	const key = "b/tile"
 	holders := c.getHolders(key)
 	c.putObject(key, 20_000)
-	c.waitForRepair()
+	c.stopRepair()
 	c.rebuildSlot(13)
 	for _, s := range holders[:13] {
 		require.Zero(t, s.service.GetStatus().Repair.FetchedBytes)
@@ -101,9 +106,9 @@ func TestWholeCopyIsTheOnlySourceOfATile(t *testing.T) {
 }
 
 func TestRebuildContinuesFromStreamsAfterAWrongSpan(t *testing.T) {
-	c := startClusterWithoutRepair(t)
+	c := startCluster(t, 1, protocol.DefaultTiming)
 	c.putObject("b/huge", twoPieceSize)
-	c.waitForRepair()
+	c.stopRepair()
 	var wasFalsified atomic.Bool
 	for _, s := range c.servers {
 		s.setIntercept(func(call rpc.Call, payload []byte) bool {
