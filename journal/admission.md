@@ -154,3 +154,24 @@ moves to a third semaphore, or keeps its estimate.
 ### Bulk work
 
 Uploads paced at each read advanced in step and finished together: the viewers' p99 was 105 to 124 ms. Paced once per 4 MiB, it was 13 to 16 ms.
+
+### What it costs, and what is missed
+
+A quiet machine with 22 cores for the cluster, `tiles` with 8,000 keys, runs of 4 s. "Fixed" is de21e3f with the earlier limits put back.
+The machine became faster during the first four runs.
+
+| | Fixed | de21e3f |
+|---|---|---|
+| 1,024 clients, answers/s | 60,400, 73,900, 95,000 | 74,200, 93,800, 91,800 |
+| CPU-µs per operation | 296, 245, 180 | 240, 183, 188 |
+| 1.6 times that offered, 4,096 connections | 67,800, 88,500, 94,300; the rest refused | 71,000, 88,200, 90,700; **none refused**, the generator over 1 s late |
+| The same, 16,000 connections | | 50,400, 80,500, 78,100; median 503 in 27, 6, 56 ms |
+| GET p99 at 56,000/s, just after that overload | | 64, 15, 8 ms |
+| The same beside 3,000 flooding connections | | 47, 6, 14 ms |
+| The same beside 16 listers | | 24, 40, 49 ms |
+
+With 1,024 operations in progress, replies on this machine take 3 to 5 ms, so a target of 10 ms never applied. It is now 3 ms once the load
+is 1,400. On 8 cores, pacing cut the p99 beside 16 listers from 261, 336 and 295 ms to 89, 54 and 43, against 19 to 27 without them.
+
+Recovery from 75% of saturation stays slow with retries. Each second of backlog, in the proxy or in its clients, takes four to work off.
+The fixed limits of 4da7453 recovered in none of three such runs.

@@ -19,6 +19,9 @@ const (
 	congestionDuration = 200 * time.Millisecond
 	saturatedDelay     = 10 * time.Millisecond
 	saturatedCapacity  = 1024
+	// From a load of highLoad, highLoadDelay applies instead, because a quick cluster never reaches saturatedDelay.
+	highLoad      = 1400
+	highLoadDelay = 3 * time.Millisecond
 )
 
 // loadSample describes one adjustmentInterval. Rates are per second.
@@ -63,7 +66,11 @@ func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
 	if !sample.hasBacklog() {
 		c.baseLatency += (sample.replyLatency - c.baseLatency) / 16
 	}
-	if !sample.isDelayed(&c.baseLatency, saturatedDelay) || !sample.hasBacklog() {
+	target := saturatedDelay
+	if sample.used+sample.backlog >= highLoad {
+		target = highLoadDelay
+	}
+	if !sample.isDelayed(&c.baseLatency, target) || !sample.hasBacklog() {
 		c.capacity, c.delayedDuration = c.capacity+c.capacity/8, 0
 	} else if c.delayedDuration += adjustmentInterval; c.delayedDuration > congestionDuration || c.capacity < maxCapacity {
 		c.capacity = min(c.capacity, sample.used) * 3 / 4
