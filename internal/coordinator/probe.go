@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -80,7 +81,8 @@ func (n *Node) probeDiskIfDue(route *protocol.Route, now time.Duration) {
 	p := &diskProbe{n, protocol.StreamID(rand.Uint64() | 1)}
 	p.sendMessage(p.receiveFragment, wire.AppendRequest(p.buildHeader(), &protocol.Request{
 		Kind: protocol.RequestRead, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
-		Fetch: protocol.Fetch{Mode: protocol.FetchDurable, Stream: p.stream},
+		Fetch:       protocol.Fetch{Mode: protocol.FetchDurable, Stream: p.stream},
+		IsDiskProbe: n.cluster.GetMap().ClusterVersion >= format.Version2,
 	}))
 }
 

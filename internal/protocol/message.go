@@ -33,6 +33,8 @@ type Request struct {
 	Verify bool
 	// NeedsWallClock (Read, Land) asks for Reply.WallNanos.
 	NeedsWallClock bool
+	// IsDiskProbe (Read) says that the request only measures the latency of the disk, and belongs to no Operation.
+	IsDiskProbe bool
 	// AllowsDigest (Read with Describe and FetchNothing) permits Reply.Digest.
 	AllowsDigest bool
 

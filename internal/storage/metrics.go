@@ -16,13 +16,14 @@ type requestClass uint8
 const (
 	classWindow = requestClass(protocol.RequestConfirm) + 1 + iota
 	classList
+	classDiskProbe
 	classCount
 )
 
 var (
 	classNames = [classCount]string{
 		protocol.RequestRead: "read", protocol.RequestLand: "land", protocol.RequestCommit: "commit",
-		protocol.RequestConfirm: "confirm", classWindow: "window", classList: "list",
+		protocol.RequestConfirm: "confirm", classWindow: "window", classList: "list", classDiskProbe: "disk_probe",
 	}
 	requestsDescription = prometheus.NewDesc("ecstore_storage_requests_total", "Requests answered, by lane, kind and status.", []string{"lane", "kind", "status"}, nil)
 )

@@ -191,7 +191,11 @@ func (e *exchange) refuse(status protocol.Status) {
 
 // finish counts the request, sends the reply and recycles e.
 func (e *exchange) finish() {
-	e.server.metrics.countRequest(e.call.Lane(), requestClass(e.request.Kind), e.reply.Status)
+	class := requestClass(e.request.Kind)
+	if e.request.IsDiskProbe {
+		class = classDiskProbe
+	}
+	e.server.metrics.countRequest(e.call.Lane(), class, e.reply.Status)
 	if e.batch != nil {
 		e.batch.addReply(e.call, e)
 	} else {

@@ -20,6 +20,7 @@ const (
 	requestAllowsDigest
 	requestAcceptsCopy
 	requestHasCopy
+	requestIsProbe
 )
 
 // AppendRequest appends the fields of request that belong to its kind.
@@ -50,7 +51,8 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	}
 	buffer = appendFlagField(buffer, requestAllowsDigest, request.AllowsDigest)
 	buffer = appendFlagField(buffer, requestAcceptsCopy, request.Fetch.AcceptsCopy)
-	return appendFlagField(buffer, requestHasCopy, request.Fragment.HasCopy)
+	buffer = appendFlagField(buffer, requestHasCopy, request.Fragment.HasCopy)
+	return appendFlagField(buffer, requestIsProbe, request.IsDiskProbe)
 }
 
 // EstimateRequestSize exceeds the length that AppendRequest adds, unless a marker has many parts.
@@ -97,6 +99,7 @@ func DecodeRequest(payload []byte, request *protocol.Request) error {
 	if request.Fragment.HasCopy = r.takeField(requestHasCopy); request.Fragment.HasCopy {
 		r.checkCopy(&request.Fragment)
 	}
+	request.IsDiskProbe = r.takeField(requestIsProbe)
 	return r.Finish()
 }
 
