@@ -68,3 +68,15 @@ the membership rules had no damage, so only their combination showed it.
 - The write-back check wanted 10 whole fragments, where 10 chunks of each stripe suffice.
 - A fragment from an earlier attempt of an upload raised the tolerance, although its paused server had already decided to drop it.
 - Maps reached a server that was cut off from everybody, so no predecessor was ever truly isolated. A script showed that.
+
+## The first million seeds with whole copies
+
+At commit 8f27b64, `ecstore simulate --first-seed 20000001 --seeds 1000000 --max-failures 1000` sends 36 million client requests
+and takes 4 core-hours. No seed loses an acknowledged version or one of its tolerated losses, and none gives a wrong answer.
+Ten fail:
+
+| Seeds | Check | What happens |
+|---|---|---|
+| 20011663, 20117570 | `durability` | A read took a chunk of a whole copy as proof that a corrupt handoff fragment was intact, and committed a failed PUT with 9 fragments. Both pass with the rule that a whole copy verifies no handoff fragment. |
+| 20005007, 20151346, 20198756, 20447043, 20478648, 20737354, 20816041 | `refusal` | Open: a read or a header update gets a 503 that the check finds avoidable |
+| 20553291 | `budget` | Open: a read receives one fragment twice, within its 28 requests |

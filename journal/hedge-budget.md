@@ -70,3 +70,10 @@ Two runs at 75% then drained within 1 s of the burst, but still fail the sweep: 
 290 ms before the burst too. The page cache was dropped every 20 ms, so some reads hit it.
 
 With the final reserve, injected disks on a busy 32-core machine gave 0, 0, 1 s at 25%; -, 4, 1 s at 50%; and 1, 1, 5 s at 75%.
+
+## A probe looked like a request of a read
+
+The audit counts each read's requests at the servers, and on a busy machine found 15 where the proxy reported 14. The first guess, the
+land that restores a whole copy, was wrong. A disk probe duplicates a client's read, so the server could not tell it from one. Charging it to the
+28 would take a request from a read that may need it, although that read never sees the reply. Probes now carry a flag and have their own counter. In
+80 runs on contended cores, every read that coincided with a probe then had exactly the reported count.
