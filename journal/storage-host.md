@@ -64,6 +64,10 @@ from 31 to 53 ms. No run on those machines had the pacing off.
 
 ## Open
 
+- **The batching may cost 14 servers latency near saturation.** At 80,000 operations/s on tmpfs, on 32 cores shared with other work, four pairs of
+  4 s runs had a GET median of 5.7, 4.2, 5.8 and 10 ms before and 6.4, 27, 6.9 and 76 ms after. The p99 was 64, 13, 68 and 111 ms against 44, 188, 47
+  and 136, and the CPU 231 to 245 µs against 217 to 240. It needs a quiet machine.
+- Two earlier runs of `dev --nodes 600` at 40,000/s, under heavier outside load, answered only 12,200/s on disk and 14,700/s on tmpfs.
 - GET p99 is 8 times higher in the second in which 5 hosts return. The cause was not isolated. One candidate is the handshakes: every
   disk dials each peer at once, before the first hello lists the others.
 - Requests for one disk are rarely adjacent on a shared connection, so they lose the prefetching of their key states.
