@@ -1,7 +1,7 @@
 # Independent audit
 
 **Problem.** The simulator and the load generator's checker were written together with the protocol, and the count of
-backend requests came from the proxy itself. `internal/audit` was written from the stated promises and the documents, before
+backend requests came from the proxy itself. `test/audit` was written from the stated promises and the documents, before
 its author (a model) read either checker. [docs/audit.md](../docs/audit.md) describes it.
 
 ## Choices

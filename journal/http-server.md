@@ -7,7 +7,7 @@ front end can have about 30, system calls included. The first version, on net/ht
 
 ## Method
 
-`go test -run '^$' -bench Server ./internal/s3` starts the server as its own process (`GOMAXPROCS=2`, in-memory store,
+`go test -run '^$' -bench Server ./internal/proxy/s3` starts the server as its own process (`GOMAXPROCS=2`, in-memory store,
 metrics on), saturates it through 128 loopback connections with signed requests for 1,000 keys, checks every body, and
 reports the server's CPU time per request. Tiles are 20 KiB; a tagging document has two tags. Variants ran alternately on
 a 32-core AMD EPYC virtual machine that was busy with other work (load average 30 to 190), so compare figures only within

@@ -48,7 +48,7 @@ ends after 10 ms if earlier requests have already timed out on all the servers t
 
 ## Measurements
 
-Pages of 1,000 entries, from `go test ./internal/listing -run '^$' -bench Page -benchtime 30x` with
+Pages of 1,000 entries, from `go test ./internal/proxy/listing -run '^$' -bench Page -benchtime 30x` with
 `-nodes`, `-partitions`, `-keys` and `-deleted`. All servers and the proxy run in one process with in-memory
 disks, so CPU time is their sum, and includes index compaction and garbage collection after the load. The 32
 cores were oversubscribed three to six times by other work, so wall times are not comparable between rows. One run each.

@@ -8,7 +8,7 @@ spike, 5 s after the restart. With 50 of 600 servers it was 2.2 to 2.7 times the
 ## What the profile showed
 
 `perf record -a -g` of a whole cluster on 8 cores, with a quarter of the keys at 5,000 operations/s. For a second, code of
-`internal/repair` went from 0.1 to 2.2 cores, 3.3 CPU-seconds in all for 101,000 scan entries and 2,000 surveys.
+`internal/storage/repair` went from 0.1 to 2.2 cores, 3.3 CPU-seconds in all for 101,000 scan entries and 2,000 surveys.
 
 - All 128 partitions of all four servers began catch-up at the same instant, 16 steps at a time, and each source ran 16
   scans on 4 processors. Repair followed at once.

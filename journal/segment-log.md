@@ -8,7 +8,7 @@ acknowledged, most fragments are overwritten within seconds, and the same code m
 bounded memory and a quick restart.
 
 All figures come from a 32-core AMD EPYC virtual machine with ext4, while other work ran on it (load average 25 to 500).
-CPU times are inflated by that and latencies are noisy. Go benchmarks in `internal/store` produced them, with `-cpu 4`.
+CPU times are inflated by that and latencies are noisy. Go benchmarks in `internal/storage/engine` produced them, with `-cpu 4`.
 
 ## Where the fragment bytes go
 

@@ -84,7 +84,7 @@ The seeded schedules stop servers until only 10 indexes are certain, so these ra
 | Before 24cfdfd | 1,722 of 3,000 |
 | 24cfdfd | 1,640 of 3,000 |
 | By slot, three broadcasts 0.5 s apart | 7 of 50,000. In the three examined, a server that lagged for over 2 s failed a window, which spanned all three. |
-| By slot, each broadcast waits for the replies to the last | 0 of 200,000 (`go test ./internal/transfer -seeds 200000`) |
+| By slot, each broadcast waits for the replies to the last | 0 of 200,000 (`go test ./internal/proxy/transfer -seeds 200000`) |
 
 No version exceeded two requests for a slot. The price is a later abort: 1 s with five stopped servers, and four transport
 timeouts instead of one with five frozen ones. A healthy download sends the same 10 windows for each stripe.
