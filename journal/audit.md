@@ -2,7 +2,7 @@
 
 **Problem.** The simulator and the load generator's checker were written together with the protocol, and the count of
 backend requests came from the proxy itself. `test/audit` was written from the stated promises and the documents, before
-its author (a model) read either checker. [docs/audit.md](../docs/audit.md) describes it.
+its author (a model) read either checker. [docs/design/audit.md](../docs/design/audit.md) describes it.
 
 ## Choices
 
@@ -117,7 +117,7 @@ change, so it now does so only before the faults.
 | 4b36618 | 523,977 | 0 | 5,099 | 3,334 | 14 |
 
 The last 14 are GETs of `OneWayCuts`, in the phase in which each proxy loses 4 other servers. Two windows cover them, and the
-log names the inner one, so `docs/audit.md` counts them as beyond 4 faults.
+log names the inner one, so `docs/design/audit.md` counts them as beyond 4 faults.
 
 ## Refusals on a starved machine
 

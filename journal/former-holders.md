@@ -20,7 +20,7 @@ those that exceeded its budget.
 ## Decision
 
 1588334 keeps the old holder in the assignment, and has it drop one version at a time on the holders' evidence
-([docs/membership.md](../docs/membership.md)). Its parent has the handover. The rules came from a model with one key; what follows arose in building them.
+([docs/design/membership.md](../docs/design/membership.md)). Its parent has the handover. The rules came from a model with one key; what follows arose in building them.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -53,7 +53,7 @@ The script for this first passed without the rules: a server that has the marker
 |---|---|
 | A map of the same epoch sent a returned holder back to the start of its join | Seeds |
 | A step that waited to check its join again reported itself idle | Seeds |
-| A server that had lost its slot unaware advanced its cursors. That disk, restored after the slot came back, voted without the writes in between. | Listing the evidence for cursors in [docs/deletion.md](../docs/deletion.md) |
+| A server that had lost its slot unaware advanced its cursors. That disk, restored after the slot came back, voted without the writes in between. | Listing the evidence for cursors in [docs/design/deletion.md](../docs/design/deletion.md) |
 | One read that took its whole deadline made the commits of its batch expire, so catch-up never ended. The old code has this too. | 1 of 500,000 seeds at fb8121b |
 | After A → B → A → C, C inherited the abstentions of A's second catch-up, and counted as a fifth lost disk | 1 of those |
 | Repair took targets only from voters. When all holders of an unfinished, damaged version abstained, nobody verified it. | 4 of those, by their final states |

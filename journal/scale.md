@@ -185,7 +185,7 @@ processes, and redundancy is polled every 2 s.
 
 Every refusal was permitted: it was a 503 for a key with 5 or 6 of its 14 servers down, during a request that overlapped
 their outage. No read took more than 27 backend requests. The throttle has no effect on latency at this data size,
-and the rise coincides with catch-up and the peers' probes. All these runs predate the [spreading of that work](../docs/recovery.md#pacing),
+and the rise coincides with catch-up and the peers' probes. All these runs predate the [spreading of that work](../docs/design/recovery.md#pacing),
 with which voters take about 10 s. The rows below 112,000/s, except the last, and the membership
 runs used a build whose proxies did not yet batch by latency.
 

@@ -1,6 +1,6 @@
 // Package audit checks the promises of docs/guarantees.md from outside: it records what S3 clients
 // send and receive while a cluster fails, and checks the record. It shares no code with package bench,
-// so that a defect of one checker cannot hide in the other. See docs/audit.md.
+// so that a defect of one checker cannot hide in the other. See docs/design/audit.md.
 package audit
 
 import (

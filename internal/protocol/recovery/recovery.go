@@ -57,7 +57,7 @@ type BacklogSummary struct {
 }
 
 // Recovery is the background work of one server on one partition, during one boot: joining,
-// catch-up, repair, collection, and copying or dropping a slot. docs/recovery.md gives the rules.
+// catch-up, repair, collection, and copying or dropping a slot. docs/design/recovery.md gives the rules.
 type Recovery struct {
 	host      Host
 	timing    protocol.Timing

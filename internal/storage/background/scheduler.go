@@ -1,6 +1,6 @@
 // Package background decides when the background work of a storage server runs. Clients come first,
 // every class of work always progresses, and nothing is delayed while there is spare capacity.
-// docs/recovery.md describes the behaviour.
+// docs/design/recovery.md describes the behaviour.
 package background
 
 import (

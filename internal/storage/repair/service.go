@@ -1,6 +1,6 @@
 // Package repair runs the background work of a storage server: catch-up, repair, collection,
 // membership changes and scrub. Package recovery makes every decision; package background sets the pace; this package
-// supplies the disk, the network and the clock. docs/recovery.md describes the behaviour.
+// supplies the disk, the network and the clock. docs/design/recovery.md describes the behaviour.
 package repair
 
 import (
