@@ -122,6 +122,8 @@ type PutRequest struct {
 	MayBeSuperseded bool
 	// Part is set when the object is to be a source of Compose.
 	Part PartIdentity
+	// Condition, if not nil, is checked after Finish. MayBeSuperseded is then ignored.
+	Condition *Condition
 }
 
 // PartIdentity places an object in a later Compose. All sources of one Compose share UploadSeed.
@@ -156,6 +158,8 @@ type ComposeRequest struct {
 	Tags       string
 	// DateHeaders has the meaning that it has in PutRequest.
 	DateHeaders func(headers string, modification Modification) string
+	// Condition may be nil. If it fails, the record stays open for another Compose or a CancelCompose.
+	Condition *Condition
 }
 
 // GetRecordTags returns the tags that the object at a ComposeRequest.RecordKey was written with.
@@ -213,6 +217,8 @@ type Store interface {
 	UpdateMetadata(request MetadataRequest) (Info, error)
 	// Delete succeeds for a missing key too.
 	Delete(key string, client Client) error
+	// DeleteIf deletes the current object if it satisfies condition, whose Matches must not be nil.
+	DeleteIf(key string, condition Condition, client Client) error
 	// ReadClock returns the time on which the servers of key agree.
 	ReadClock(key string) (time.Time, error)
 	// GetClusterVersion returns the newest format that the strings of an Info may have.

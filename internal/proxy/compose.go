@@ -32,6 +32,9 @@ func (s sourceList) Attach(request *protocol.Request) {
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
+	if request.Condition != nil {
+		return errConditionUnsupported
+	}
 	if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"fmt"
+
+	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -20,3 +23,10 @@ func (p *Proxy) Delete(key string, client object.Client) error {
 	p.cache.remove(key)
 	return classifyError(err)
 }
+
+// DeleteIf implements object.Store.
+func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.Client) error {
+	return errConditionUnsupported
+}
+
+var errConditionUnsupported = fmt.Errorf("conditional writes: %w", format.ErrUpgradePending)

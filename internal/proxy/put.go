@@ -31,6 +31,9 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
+	if request.Condition != nil {
+		return object.Info{}, errConditionUnsupported
+	}
 	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
 	if part := request.Part; part.Number > 0 {
 		marker.Seed = part.UploadSeed

@@ -144,6 +144,9 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.checkCondition(request.Key, request.Condition); err != nil {
+		return object.Info{}, err
+	}
 	if _, found := s.records[request.Key]; !found {
 		s.keys.ReplaceOrInsert(request.Key)
 	}
@@ -152,6 +155,14 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 	}
 	s.records[request.Key] = record{info: info, data: data, part: request.Part}
 	return info, nil
+}
+
+// checkCondition requires s.mutex.
+func (s *Store) checkCondition(key string, condition *object.Condition) error {
+	if stored, found := s.records[key]; found {
+		return condition.Check(&stored.info)
+	}
+	return condition.Check(nil)
 }
 
 // Compose implements object.Store, and checks the preconditions of object.ComposeRequest.
@@ -172,7 +183,7 @@ func (s *Store) Compose(request object.ComposeRequest) error {
 		}
 		parts, previous = append(parts, stored.data), stored.part
 	}
-	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders}
+	put := object.PutRequest{Key: request.Key, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders, Condition: request.Condition}
 	put.Finish = func(uint64) (string, error) { return request.Attributes, nil }
 	return s.decideOutcome(request.RecordKey, outcome{attributes: request.Attributes}, func() error {
 		_, err := s.commitRecord(put, bytes.Join(parts, nil))
@@ -192,8 +203,11 @@ func (s *Store) decideOutcome(recordKey string, proposed outcome, apply func() e
 	defer s.outcomeMutex.Unlock()
 	switch chosen, isDecided := s.outcomes[recordKey]; {
 	case !isDecided:
-		s.outcomes[recordKey] = proposed
-		return apply()
+		err := apply()
+		if err == nil {
+			s.outcomes[recordKey] = proposed
+		}
+		return err
 	case chosen == proposed:
 		return nil
 	case chosen.isCanceled:
@@ -255,12 +269,22 @@ func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 }
 
 // Delete implements object.Store.
-func (s *Store) Delete(key string, _ object.Client) error {
-	if err := s.getInjectedError("Delete", key); err != nil {
+func (s *Store) Delete(key string, _ object.Client) error { return s.deleteRecord("Delete", key, nil) }
+
+// DeleteIf implements object.Store.
+func (s *Store) DeleteIf(key string, condition object.Condition, _ object.Client) error {
+	return s.deleteRecord("DeleteIf", key, &condition)
+}
+
+func (s *Store) deleteRecord(method, key string, condition *object.Condition) error {
+	if err := s.getInjectedError(method, key); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.checkCondition(key, condition); err != nil {
+		return err
+	}
 	delete(s.records, key)
 	s.keys.Delete(key)
 	return nil

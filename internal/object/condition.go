@@ -1,0 +1,32 @@
+package object
+
+import "ecstore/internal/protocol"
+
+// ErrPreconditionFailed means that the current object does not satisfy a Condition. The change has no effect.
+var ErrPreconditionFailed = protocol.ErrPreconditionFailed
+
+// Condition makes a change depend on the state that it replaces. The check and the change are one atomic
+// step. Below cluster version 2, a conditional change fails with format.ErrUpgradePending.
+type Condition struct {
+	// Matches reports whether the change may replace current. The key must then exist: otherwise the change fails
+	// with ErrNotFound. If Matches is nil, the key must be absent. It may be called several times, must not block,
+	// and must depend only on its argument. It must not depend on Info.Headers, nor on Info.Tags unless
+	// DependsOnTags is set.
+	Matches func(current Info) bool
+	// DependsOnTags also orders the change with the concurrent tag updates of the object.
+	DependsOnTags bool
+}
+
+// Check returns nil, ErrPreconditionFailed or ErrNotFound. current is nil for an absent key, and c for an
+// unconditional change.
+func (c *Condition) Check(current *Info) error {
+	switch {
+	case c == nil || current == nil && c.Matches == nil:
+		return nil
+	case current == nil:
+		return ErrNotFound
+	case c.Matches == nil || !c.Matches(*current):
+		return ErrPreconditionFailed
+	}
+	return nil
+}
