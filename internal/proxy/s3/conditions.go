@@ -55,6 +55,16 @@ func (c *conditions) addHeader(name, value string) {
 
 func appendMember(list, member string) string { return strings.TrimPrefix(list+","+member, ",") }
 
+// joinHeader returns the values of all headers with name as one list.
+func (r *request) joinHeader(name string) (list string) {
+	for _, header := range r.Headers {
+		if header.Name == name {
+			list = appendMember(list, header.Value)
+		}
+	}
+	return list
+}
+
 // evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a date.
 func (c conditions) evaluateVersion(v *version) int {
 	if c.match != "" {

@@ -18,10 +18,7 @@ import (
 
 // getObject serves GetObject and HeadObject.
 func (s *Server) getObject(r *request) error {
-	var preconditions conditions
-	for _, header := range r.Headers {
-		preconditions.addHeader(header.Name, header.Value)
-	}
+	preconditions := r.parseConditions()
 	result, err := s.readObject(r, object.GetRequest{
 		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
 	})
@@ -33,11 +30,8 @@ func (s *Server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	switch preconditions.evaluateVersion(&current) {
-	case http.StatusPreconditionFailed:
-		return errPreconditionFailed
-	case http.StatusNotModified:
-		return r.sendNotModified(&current)
+	if isAnswered, err := r.answerConditions(preconditions, &current); isAnswered {
+		return err
 	}
 	selected, err := r.selectRange(&current)
 	if err != nil {
@@ -49,6 +43,24 @@ func (s *Server) getObject(r *request) error {
 		r.TruncateHeaders(headerOffset)
 	}
 	return err
+}
+
+func (r *request) parseConditions() (preconditions conditions) {
+	for _, header := range r.Headers {
+		preconditions.addHeader(header.Name, header.Value)
+	}
+	return preconditions
+}
+
+// answerConditions ends a read with 304 or 412 unless v meets preconditions.
+func (r *request) answerConditions(preconditions conditions, v *version) (isAnswered bool, err error) {
+	switch preconditions.evaluateVersion(v) {
+	case http.StatusPreconditionFailed:
+		return true, errPreconditionFailed
+	case http.StatusNotModified:
+		return true, r.sendNotModified(v)
+	}
+	return false, nil
 }
 
 // getBodyPredicate returns the value of object.GetRequest.NeedsBody.
@@ -124,6 +136,10 @@ func (r *request) selectPart(v *version) (byteRange, error) {
 // addVersionHeaders adds the headers that 200, 206 and 304 have in common.
 func (r *request) addVersionHeaders(v *version) {
 	r.EndHeader(v.attributes.AppendETag(r.BeginHeader("ETag")))
+	r.addLastModified(v)
+}
+
+func (r *request) addLastModified(v *version) {
 	lastModified := v.headers.LastModified
 	// RFC 9110 section 8.8.2.1 forbids a date in the future, which a writer's clock can produce.
 	if lastModified.After(r.now) {
@@ -190,9 +206,8 @@ func (r *request) addRangeChecksum(attributes metadata.Attributes, crc uint64, s
 			r.AddHeader("x-amz-checksum-type", attributes.GetChecksumType())
 		}
 		return
-	case attributes.Checksum.Algorithm == checksum.None:
-		attributes.Checksum = checksum.FromCRC64NVME(crc)
 	}
+	attributes = addDefaultChecksum(attributes, crc)
 	r.addChecksumHeaders(&attributes)
 }
 

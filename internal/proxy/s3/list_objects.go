@@ -43,7 +43,11 @@ func (r *request) parseListing(markerName, limitName string) (l listing, err err
 
 // parseCount returns the value of a non-negative integer parameter.
 func (r *request) parseCount(name string, defaultValue int) (int, error) {
-	text := r.query.Get(name)
+	return parseCount(name, r.query.Get(name), defaultValue)
+}
+
+// parseCount parses text, the value of the parameter or header name.
+func parseCount(name, text string, defaultValue int) (int, error) {
 	if text == "" {
 		return defaultValue, nil
 	}

@@ -56,6 +56,7 @@ var operations = []*operation{
 	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
 	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging, action: policy.PutObject},
 	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject, action: policy.PutObject},
+	{name: "GetObjectAttributes", route: route{objectLevel, "GET", "attributes"}, handle: (*Server).getObjectAttributes, action: policy.GetObject},
 	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL, action: policy.GetObjectACL},
 	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL, action: policy.PutObject},
 

@@ -68,12 +68,7 @@ func (r *request) checkHeader(header httpserver.Header) error {
 		}
 	case "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since":
 		// HTTP makes a read ignore an invalid date or a list of dates. A copy would then overwrite its destination.
-		var dates string
-		for _, other := range r.Headers {
-			if other.Name == header.Name {
-				dates = appendMember(dates, other.Value)
-			}
-		}
+		dates := r.joinHeader(header.Name)
 		if _, isValid := parseDate(dates); !isValid {
 			return s3err.InvalidArgument.Errorf("%s %.64q is not one HTTP date", header.Name, dates)
 		}

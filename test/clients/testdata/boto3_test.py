@@ -1,5 +1,6 @@
 """Tests of a running cluster with boto3. boto3_test.go sets the environment and creates the bucket."""
 
+import base64
 import gzip
 import hashlib
 import io
@@ -136,6 +137,28 @@ class Boto3Test(unittest.TestCase):
         self.client.copy(self.target, BUCKET, self.key + ".copy")
         self.client.download_fileobj(BUCKET, self.key + ".copy", downloaded)
         self.assertTrue(body == downloaded.getvalue())
+
+    def test_object_attributes_verify_each_part(self) -> None:
+        body = generate_bytes(17 * MIB + 5)
+        self.client.upload_fileobj(io.BytesIO(body), BUCKET, self.key, ExtraArgs={"ChecksumAlgorithm": "SHA256"})
+        digests = [hashlib.sha256(body[offset : offset + 8 * MIB]).digest() for offset in range(0, len(body), 8 * MIB)]
+        names = ["ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"]
+        first = self.client.get_object_attributes(**self.target, ObjectAttributes=names, MaxParts=2)
+        head = self.client.head_object(**self.target)
+        self.assertEqual(
+            (head["ETag"].strip('"'), head["LastModified"], len(body), "STANDARD"),
+            (first["ETag"], first["LastModified"], first["ObjectSize"], first["StorageClass"]),
+        )
+        composite = base64.b64encode(hashlib.sha256(b"".join(digests)).digest()).decode()
+        self.assertEqual({"ChecksumSHA256": composite, "ChecksumType": "COMPOSITE"}, first["Checksum"])
+        marker = first["ObjectParts"]["NextPartNumberMarker"]
+        second = self.client.get_object_attributes(**self.target, ObjectAttributes=["ObjectParts"], PartNumberMarker=marker)
+        pages = first["ObjectParts"], second["ObjectParts"]
+        self.assertEqual([(3, True), (3, False)], [(page["TotalPartsCount"], page["IsTruncated"]) for page in pages])
+        self.assertEqual(
+            list(zip((1, 2, 3), (8 * MIB, 8 * MIB, MIB + 5), digests, strict=True)),
+            [(part["PartNumber"], part["Size"], base64.b64decode(part["ChecksumSHA256"])) for page in pages for part in page["Parts"]],
+        )
 
     def test_refused_multipart_upload_can_be_aborted(self) -> None:
         upload = self.target | {"UploadId": self.client.create_multipart_upload(**self.target)["UploadId"]}

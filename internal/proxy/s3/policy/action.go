@@ -8,6 +8,9 @@ const (
 	GetObject Action = 1 << iota
 	// GetObjectVersion takes the role of GetObject in a request with a versionId.
 	GetObjectVersion
+	// GetObjectAttributes is required in addition to GetObject, and GetObjectVersionAttributes to GetObjectVersion.
+	GetObjectAttributes
+	GetObjectVersionAttributes
 	GetObjectTagging
 	GetObjectACL
 	ListParts
@@ -35,7 +38,8 @@ const (
 
 // Sets of actions.
 const (
-	ObjectActions  = GetObject | GetObjectVersion | GetObjectTagging | GetObjectACL | ListParts | PutObject | DeleteObject
+	ObjectActions = GetObject | GetObjectVersion | GetObjectAttributes | GetObjectVersionAttributes |
+		GetObjectTagging | GetObjectACL | ListParts | PutObject | DeleteObject
 	ListingActions = ListBucket | ListVersions | ListUploads
 	// AuxiliaryActions have no subject and no effect. Clients require them to reach objects.
 	AuxiliaryActions = GetBucketLocation | ProbeBucket | RepeatCreateBucket | SubmitDeletions
@@ -46,5 +50,6 @@ const (
 // grantableActions maps the lower-case names that a policy may use.
 var grantableActions = map[string]Action{
 	"s3:getobject": GetObject, "s3:getobjectversion": GetObjectVersion, "s3:getobjecttagging": GetObjectTagging,
+	"s3:getobjectattributes": GetObjectAttributes, "s3:getobjectversionattributes": GetObjectVersionAttributes,
 	"s3:listbucket": ListBucket, "s3:listbucketversions": ListVersions, "s3:getbucketlocation": GetBucketLocation,
 }
