@@ -13,16 +13,21 @@ const roundTimeout = 20 * time.Minute
 // RunSeed simulates seed and returns its counters, with the first violation or nil. It writes every
 // event to trace unless that is nil. Tracing does not change the run.
 func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
+	c := newSeededCluster(seed, trace)
+	defer c.stopTasks()
+	c.runSchedule()
+	return c.counters, c.violation
+}
+
+func newSeededCluster(seed uint64, trace io.Writer) *cluster {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
 	config := drawConfig(random)
 	clients := drawClientConfig(random, &config)
 	c := newCluster(random, config, trace)
 	c.configureClients(clients)
-	defer c.stopTasks()
 	c.config.lacksHedgeBudget = seed%4 == 3
 	c.log("seed %d: %+v %+v", seed, c.config, clients)
-	c.runSchedule()
-	return c.counters, c.violation
+	return c
 }
 
 // faultSchedule is the state of the random faults of one run.
