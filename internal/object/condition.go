@@ -1,15 +1,22 @@
 package object
 
-import "ecstore/internal/protocol"
+import (
+	"fmt"
+
+	"ecstore/internal/protocol"
+)
 
 // ErrPreconditionFailed means that the current object does not satisfy a Condition. The change has no effect.
 var ErrPreconditionFailed = protocol.ErrPreconditionFailed
+
+// ErrKeyAbsent is the ErrNotFound of a Condition that requires its key to exist. The change has no effect.
+var ErrKeyAbsent = fmt.Errorf("the condition requires an existing key: %w", ErrNotFound)
 
 // Condition makes a change depend on the state that it replaces. The check and the change are one atomic
 // step. Below cluster version 2, a conditional change fails with format.ErrUpgradePending.
 type Condition struct {
 	// Matches reports whether the change may replace current. The key must then exist: otherwise the change fails
-	// with ErrNotFound. If Matches is nil, the key must be absent. It may be called several times, must not block,
+	// with ErrKeyAbsent. If Matches is nil, the key must be absent. It may be called several times, must not block,
 	// and must depend only on its argument. It must not depend on Info.Headers, nor on Info.Tags unless
 	// DependsOnTags is set.
 	Matches func(current Info) bool
@@ -17,14 +24,14 @@ type Condition struct {
 	DependsOnTags bool
 }
 
-// Check returns nil, ErrPreconditionFailed or ErrNotFound. current is nil for an absent key, and c for an
+// Check returns nil, ErrPreconditionFailed or ErrKeyAbsent. current is nil for an absent key, and c for an
 // unconditional change.
 func (c *Condition) Check(current *Info) error {
 	switch {
 	case c == nil || current == nil && c.Matches == nil:
 		return nil
 	case current == nil:
-		return ErrNotFound
+		return ErrKeyAbsent
 	case c.Matches == nil || !c.Matches(*current):
 		return ErrPreconditionFailed
 	}

@@ -71,7 +71,7 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("a", []byte("old"))
 	for _, header := range []string{
-		"If-None-Match: *", `If-Match: "x"`, "x-amz-server-side-encryption: AES256", "x-amz-storage-class: GLACIER",
+		`If-None-Match: "x"`, "x-amz-server-side-encryption: AES256", "x-amz-storage-class: GLACIER",
 		"x-amz-object-lock-mode: GOVERNANCE", "x-amz-acl: public-read", "x-amz-grant-read: id=x", "x-amz-write-offset-bytes: 3",
 		"x-amz-website-redirect-location: /b", "x-amz-checksum-unknown: AAAA", "Content-Range: bytes 0-2/9",
 	} {
@@ -80,7 +80,7 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	for _, target := range []string{"/tiles/a?retention", "/tiles/a?versionId=3", "/tiles/a?x-amz-storage-class=GLACIER", "/tiles?lifecycle", "/tiles?versioning"} {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", target, "new"))
 	}
-	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles/a", "", `If-Match: "x"`))
+	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles/a", "", "x-amz-if-match-size: 1"))
 	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles?website", ""))
 	f.requireError(400, "InvalidArgument", f.sendSigned("PUT", "/tiles/a?partNumber=1", "new"))
 	f.requireError(405, "MethodNotAllowed", f.sendSigned("PATCH", "/tiles/a", "new"))

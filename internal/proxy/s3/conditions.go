@@ -68,14 +68,14 @@ func (r *request) joinHeader(name string) (list string) {
 // evaluateVersion returns 200, 304 or 412, by RFC 9110 section 13.2.2. An entity tag overrides a date.
 func (c conditions) evaluateVersion(v *version) int {
 	if c.match != "" {
-		if !matchETag(c.match, v, false) {
+		if !matchETag(c.match, &v.attributes, false) {
 			return http.StatusPreconditionFailed
 		}
 	} else if isModified, isValid := checkModification(v, c.unmodifiedSince); isValid && isModified {
 		return http.StatusPreconditionFailed
 	}
 	if c.noneMatch != "" {
-		if matchETag(c.noneMatch, v, true) {
+		if matchETag(c.noneMatch, &v.attributes, true) {
 			return http.StatusNotModified
 		}
 	} else if isModified, isValid := checkModification(v, c.modifiedSince); isValid && !isModified {
@@ -84,11 +84,11 @@ func (c conditions) evaluateVersion(v *version) int {
 	return http.StatusOK
 }
 
-var errPreconditionFailed = s3err.PreconditionFailed.Errorf("a precondition of the request does not hold")
+var errPreconditionFailed = &s3err.Error{Code: s3err.PreconditionFailed, Message: "a precondition of the request does not hold"}
 
 // matchETag accepts entity tags without quotes too, as AWS does.
-func matchETag(candidates string, v *version, allowWeak bool) bool {
-	etag := v.attributes.AppendETag(make([]byte, 0, 48))
+func matchETag(candidates string, attributes *metadata.Attributes, allowWeak bool) bool {
+	etag := attributes.AppendETag(make([]byte, 0, 48))
 	for candidate := range strings.SplitSeq(candidates, ",") {
 		if candidate = strings.TrimSpace(candidate); allowWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")

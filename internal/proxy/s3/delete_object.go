@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
 )
@@ -16,10 +18,17 @@ const (
 )
 
 func (s *Server) deleteObject(r *request) error {
-	if err := s.config.Store.Delete(r.getStoreKey(), r); err != nil {
+	if err := s.deleteKey(r, r.key, r.condition); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusNoContent)
+}
+
+func (s *Server) deleteKey(r *request, key string, condition *object.Condition) error {
+	if condition != nil {
+		return s.config.Store.DeleteIf(r.bucket.FormatKey(key), *condition, r)
+	}
+	return s.config.Store.Delete(r.bucket.FormatKey(key), r)
 }
 
 type deleteDocument struct {
@@ -31,8 +40,9 @@ type deleteDocument struct {
 type deleteTarget struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
-	// Conditions collects ETag, LastModifiedTime and Size.
-	Conditions []xml.Name `xml:",any"`
+	ETag      []string
+	// Others collects LastModifiedTime and Size, the conditions of AWS's directory buckets.
+	Others []xml.Name `xml:",any"`
 }
 
 type deleteResult struct {
@@ -52,8 +62,11 @@ func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
 		if target.Key == "" {
 			return document, s3err.MalformedXML.Errorf("an Object has no Key")
 		}
-		if len(target.Conditions) > 0 {
-			return document, s3err.NotImplemented.Errorf("conditional deletes are not supported (element %.64q)", target.Conditions[0].Local)
+		if len(target.ETag) > 1 {
+			return document, s3err.MalformedXML.Errorf("an Object has %d ETag elements", len(target.ETag))
+		}
+		if len(target.Others) > 0 {
+			return document, s3err.NotImplemented.Errorf("element %.64q of an Object is not supported; the only condition is ETag", target.Others[0].Local)
 		}
 	}
 	return document, nil
@@ -106,5 +119,12 @@ func (s *Server) deleteTarget(r *request, target deleteTarget) error {
 	if !s.isAllowed(r.accessKey, r.bucket, policy.DeleteObject, target.Key) {
 		return errAccessDenied
 	}
-	return s.config.Store.Delete(r.bucket.FormatKey(target.Key), r)
+	if len(target.ETag) == 0 {
+		return s.deleteKey(r, target.Key, nil)
+	}
+	condition, err := newETagCondition("ETag", target.ETag[0])
+	if err = cmp.Or(err, s.admitCondition(r, target.Key)); err != nil {
+		return err
+	}
+	return s.deleteKey(r, target.Key, condition)
 }

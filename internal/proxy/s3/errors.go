@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
@@ -37,6 +38,10 @@ func classifyError(err error) *s3err.Error {
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
 	case errors.Is(err, object.ErrNotFound):
 		return &s3err.Error{Code: s3err.NoSuchKey, Message: "the key does not exist"}
+	case errors.Is(err, object.ErrPreconditionFailed):
+		return errPreconditionFailed
+	case errors.Is(err, format.ErrUpgradePending):
+		return &s3err.Error{Code: s3err.NotImplemented, Message: "the request is not supported until every process of the cluster has been upgraded"}
 	case errors.Is(err, object.ErrAbandoned):
 		return &s3err.Error{Code: s3err.RequestTimeout, Message: "the client closed its side of the connection, so the change was not made"}
 	case errors.Is(err, httpserver.ErrClientWrite):

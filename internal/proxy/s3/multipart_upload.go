@@ -122,10 +122,13 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.retainBucket(r.bucket); err != nil {
+		return err
+	}
 	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
 	if err == nil {
-		err = s.retainBucket(r.bucket)
+		err = s.confirmWrite(r.bucket, upload.Key)
 	}
 	if err != nil {
 		return err
@@ -143,7 +146,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 }
 
 func (r *request) parseCompletion() (multipart.Completion, error) {
-	completion := multipart.Completion{Client: r, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
+	completion := multipart.Completion{Client: r, Condition: r.condition, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
 	if text, found := r.Headers.Lookup("x-amz-mp-object-size"); found {
 		var isValid bool
 		if completion.ExpectedSize, isValid = parseOffset(text); !isValid {

@@ -27,7 +27,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: r.condition == nil})
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		defer background.Close()
 		body.md5Hash = background
 	}
-	put.Client, put.Body, put.Size, put.DateHeaders = r, body, body.size, metadata.DateHeaders
+	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r, r.condition, body, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil {
@@ -90,7 +90,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	}
 	info, err := s.config.Store.Put(put)
 	if err == nil {
-		err = s.retainBucket(r.bucket)
+		err = s.confirmWrite(r.bucket, put.Key)
 	}
 	return info, err
 }

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -41,6 +42,8 @@ type request struct {
 	bucket *catalog.Bucket
 	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.
 	canReadTags bool
+	// condition is nil unless the request is a conditional write.
+	condition *object.Condition
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
 

@@ -32,6 +32,8 @@ type operation struct {
 	handle func(*Server, *request) error
 	// action is the permission that the operation requires. Of several, one suffices.
 	action policy.Action
+	// conditions has the preconditions of a write.
+	conditions conditionHeaders
 	// isFrequent marks the operations of the peak load.
 	isFrequent bool
 	// index is the position in operations.
@@ -49,13 +51,13 @@ var (
 // operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
 	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
-	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, isFrequent: true},
+	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, isFrequent: true},
 	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObject, isFrequent: true},
 	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
-	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject},
+	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, conditions: acceptsIfMatch},
 	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
 	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging, action: policy.PutObject},
-	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject, action: policy.PutObject},
+	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
 	{name: "GetObjectAttributes", route: route{objectLevel, "GET", "attributes"}, handle: (*Server).getObjectAttributes, action: policy.GetObject},
 	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL, action: policy.GetObjectACL},
 	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL, action: policy.PutObject},
@@ -63,7 +65,7 @@ var operations = []*operation{
 	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload, action: policy.PutObject},
 	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart, action: policy.PutObject},
 	{name: "UploadPartCopy", route: route{objectLevel, "PUT", "uploadId+copy"}, handle: (*Server).uploadPartCopy, action: policy.PutObject},
-	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload, action: policy.PutObject},
+	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
 	{name: "AbortMultipartUpload", route: route{objectLevel, "DELETE", "uploadId"}, handle: (*Server).abortMultipartUpload, action: policy.PutObject},
 	{name: "ListParts", route: route{objectLevel, "GET", "uploadId"}, handle: (*Server).listParts, action: policy.ListParts},
 	{name: "ListMultipartUploads", route: route{bucketLevel, "GET", "uploads"}, handle: (*Server).listMultipartUploads, action: policy.ListUploads},

@@ -32,6 +32,9 @@ func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) 
 		if options.algorithm != checksum.None && info.Version != hashed.Version {
 			return "", object.ErrSuperseded
 		}
+		if err := r.condition.Check(&info); err != nil {
+			return "", err
+		}
 		current, err := source.checkVersion(&info)
 		if !options.replacesHeaders {
 			options.headers.Lines = current.headers.Lines

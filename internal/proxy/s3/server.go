@@ -160,9 +160,14 @@ func (s *Server) dispatch(r *request) error {
 	if err := cmp.Or(r.rejectUnsupported(), s.checkObjectACL(r, r.hasPublicReadHeader())); err != nil {
 		return err
 	}
-	// The store checks the client again before each commit, which suffices for the frequent operations.
-	if r.isWrite() && !r.operation.isFrequent && r.IsDisconnected() {
-		return object.ErrAbandoned
+	if r.isWrite() {
+		if err := s.parseWriteCondition(r); err != nil {
+			return err
+		}
+		// The store checks the client again before each commit, which suffices for the frequent operations.
+		if !r.operation.isFrequent && r.IsDisconnected() {
+			return object.ErrAbandoned
+		}
 	}
 	return r.operation.handle(s, r)
 }

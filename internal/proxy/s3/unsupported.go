@@ -62,10 +62,6 @@ func (r *request) checkHeader(header httpserver.Header) error {
 	isSupported := true
 	switch header.Name {
 	case "host", "authorization", "x-amz-date", "x-amz-content-sha256":
-	case "if-match", "if-none-match", "if-unmodified-since":
-		if r.isWrite() {
-			return s3err.NotImplemented.Errorf("conditional writes are not supported (header %s)", header.Name)
-		}
 	case "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since":
 		// HTTP makes a read ignore an invalid date or a list of dates. A copy would then overwrite its destination.
 		dates := r.joinHeader(header.Name)

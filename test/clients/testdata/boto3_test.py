@@ -97,7 +97,7 @@ class Boto3Test(unittest.TestCase):
         with self.assert_error("PreconditionFailed"):
             self.read_object(IfMatch='"other"')
         with self.assert_error("NotImplemented"):
-            self.client.put_object(**self.target, Body=b"next", IfNoneMatch="*")
+            self.client.put_object(**self.target, Body=b"next", IfNoneMatch=etag)
         self.assertEqual(body, self.read_object())
 
     def test_tags_and_metadata_change_without_data(self) -> None:

@@ -40,6 +40,8 @@ type Completion struct {
 	ExpectedChecksumType string
 	ExpectedSize         int64
 	Client               object.Client
+	// Condition, if not nil, applies to the object's key. The upload stays in progress if it fails.
+	Condition *object.Condition
 }
 
 // Complete joins the parts into the object and ends the upload. A repeated request never undoes a
@@ -70,7 +72,7 @@ func (u Upload) classifyFailure(store object.Store, err error) error {
 	}
 	// Parts are missing for another reason if a concurrent request has ended the upload.
 	switch _, recordError := u.GetRecord(store); {
-	case errors.Is(err, object.ErrNotFound), errors.Is(recordError, ErrNoSuchUpload):
+	case errors.Is(err, object.ErrNotFound) && !errors.Is(err, object.ErrKeyAbsent), errors.Is(recordError, ErrNoSuchUpload):
 		return ErrNoSuchUpload
 	case errors.Is(err, object.ErrSourceChanged):
 		return s3err.InvalidPart.Errorf("a part was replaced by other bytes during the request")
@@ -119,7 +121,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 		attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
 	}
 	request := object.ComposeRequest{
-		Key: u.Key, Client: completion.Client, RecordKey: u.formatRecordKey(),
+		Key: u.Key, Client: completion.Client, Condition: completion.Condition, RecordKey: u.formatRecordKey(),
 		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
 	}
 	for _, part := range parts {
