@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newBucketCommand())
 	root.AddCommand(newControlCommand())
 	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevCommand())

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +58,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return slices.SortedFunc(maps.Values(c.state.Load().catalog.Buckets), func(a, b *catalog.Bucket) int { return cmp.Compare(a.Name, b.Name) }), nil
+	return c.state.Load().catalog.ListBuckets(), nil
 }
 
 // ReadBucket returns the named bucket, or catalog.ErrNoSuchBucket.

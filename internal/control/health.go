@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/usage"
 	"ecstore/internal/placement"
 )
 
@@ -28,6 +29,8 @@ type HealthQuery struct {
 	// WithObstacle is for commands that wait.
 	WithObstacle   bool `json:"with_obstacle,omitempty"`
 	WithPartitions bool `json:"with_partitions,omitempty"`
+	// WithUsage replaces the rest of the answer by Usage.
+	WithUsage bool `json:"with_usage,omitempty"`
 }
 
 // HealthAnswer stems from probes that were sent after its query arrived.
@@ -43,6 +46,7 @@ type HealthAnswer struct {
 	Obstacle   string             `json:"obstacle,omitempty"`
 	Partitions []health.Partition `json:"partitions,omitempty"`
 	EncodedMap []byte             `json:"encoded_map,omitempty"`
+	Usage      *usage.Report      `json:"usage,omitempty"`
 }
 
 // ClusterStatus is the output of `ecstore status`.
@@ -66,6 +70,10 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		return nil, err
 	}
 	answer := &HealthAnswer{Status: ClusterStatus{ClusterID: m.ClusterID, MapVersion: m.Version}}
+	if query.WithUsage {
+		answer.Usage, err = o.collectUsage(ctx, prober, m)
+		return answer, err
+	}
 	status := &answer.Status
 	if status.Settings, err = o.readSettings(ctx); err != nil {
 		return nil, err

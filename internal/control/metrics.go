@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/usage"
 )
 
 // ServerStatus is the /status document of a member. Only the leader fills in more than HasQuorum.
@@ -53,6 +54,9 @@ func (s *Server) collectMetrics(samples chan<- prometheus.Metric) {
 	emit("joining_slots", nil, int64(status.JoiningSlots), "Slots whose new holder has not caught up; 0 on followers.")
 	emit("pending_moves", nil, int64(status.PendingMoves), "Planned moves in progress; 0 on followers.")
 	emit("replacement_suspended", nil, toInteger[status.ReplacementSuspended], "1 while too many servers are down for automatic replacement.")
+	if monitor := s.monitor.Load(); monitor != nil {
+		emitUsage(emit, monitor.usage.Load())
+	}
 	// Without a round of probes, a 0 would claim health that nobody has seen.
 	if status.Partitions == 0 {
 		return
@@ -67,5 +71,23 @@ func (s *Server) collectMetrics(samples chan<- prometheus.Metric) {
 	}
 	for _, condition := range health.Conditions {
 		emit("nodes", prometheus.Labels{"condition": string(condition)}, int64(status.NodesByCondition[condition]), "Storage servers by their condition.")
+	}
+}
+
+// emitUsage omits the buckets unless report covers every partition.
+func emitUsage(emit func(name string, labels prometheus.Labels, value int64, help string), report *usage.Report) {
+	if report == nil {
+		return
+	}
+	emit("uncounted_partitions", nil, int64(report.UncountedPartitions), "Partitions in which no voter has reported its usage.")
+	if report.UncountedPartitions > 0 {
+		return
+	}
+	for _, bucket := range report.Buckets {
+		labels := prometheus.Labels{"bucket": bucket.Name}
+		emit("bucket_objects", labels, bucket.Objects, "Objects in the bucket.")
+		emit("bucket_bytes", labels, bucket.Bytes, "Total size of the objects in the bucket, before erasure coding.")
+		emit("bucket_uploads", labels, bucket.Uploads, "Unfinished multipart uploads to the bucket.")
+		emit("bucket_upload_bytes", labels, bucket.UploadBytes, "Total size of the parts of those uploads.")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/usage"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
@@ -34,6 +35,8 @@ type monitor struct {
 	prober *prober
 	// latest is nil before the first round.
 	latest atomic.Pointer[observation]
+	// usage is nil unless the latest attempt to collect it has succeeded.
+	usage atomic.Pointer[usage.Report]
 	// observed receives a value after each round.
 	observed chan struct{}
 }

@@ -183,6 +183,7 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 	s.monitor.Store(m)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.run(ctx) })
+	tasks.Go(func() { m.refreshUsage(ctx) })
 	tasks.Go(func() { (&controller{database: m.database, monitor: m}).run(ctx) })
 	return func() {
 		s.monitor.Store(nil)

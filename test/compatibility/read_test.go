@@ -15,9 +15,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/usage"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster"
@@ -85,8 +87,10 @@ func TestClusterServesEveryObject(t *testing.T) {
 		}
 
 		upload := expected.OpenUpload
+		requireUsage(t, cluster, &expected, usage.Bucket{Uploads: 1, UploadBytes: int64(upload.Size)})
 		completeUpload(t, client, upload.Key, upload.ID, []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: &upload.PartETag}})
 		requireBody(t, client, upload.Key, generateBody(upload.Key, upload.Size))
+		requireUsage(t, cluster, &expected, usage.Bucket{Objects: 1, Bytes: int64(upload.Size)})
 		expected.DeletedKeys = append(expected.DeletedKeys, upload.Key)
 		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: aws.String(bucket), Key: &upload.Key})
 		require.NoError(t, err)
@@ -94,6 +98,7 @@ func TestClusterServesEveryObject(t *testing.T) {
 		// Without four servers the reads decode parity, which pins the coding matrix.
 		cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3")
 		requireObjects(t, client, &expected)
+		requireUsage(t, cluster, &expected, usage.Bucket{})
 	})
 }
 
@@ -109,6 +114,19 @@ func startArchivedCluster(t *testing.T, path string) *devclustertest.Cluster {
 			})
 		},
 	})
+}
+
+// requireUsage expects the objects of the manifest on top of total. It waits for the upgrade, and for the deletion of parts.
+func requireUsage(t *testing.T, cluster *devclustertest.Cluster, expected *manifest, total usage.Bucket) {
+	t.Helper()
+	for _, object := range expected.Objects {
+		total.Objects, total.Bytes = total.Objects+1, total.Bytes+int64(object.Size)
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := cluster.TryCommand("bucket", "list")
+		require.NoError(t, err)
+		require.Equal(t, total, cluster.GetUsage(bucket))
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {

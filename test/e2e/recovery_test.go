@@ -13,6 +13,7 @@ import (
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fault"
+	"ecstore/internal/control/usage"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -37,6 +38,16 @@ func (h *harness) requireRound(round int) {
 	for key := range recoveryKeyCount {
 		h.requireObject(fmt.Sprint(key), getRecoveryBody(round, key), "")
 	}
+}
+
+// requireRoundUsage requires that the bucket has the objects of one round, and no other.
+func (h *harness) requireRoundUsage() {
+	h.t.Helper()
+	expected := usage.Bucket{Objects: recoveryKeyCount}
+	for key := range recoveryKeyCount {
+		expected.Bytes += int64(len(getRecoveryBody(0, key)))
+	}
+	require.Equal(h.t, expected, h.GetUsage(bucket))
 }
 
 func formatServerNames(first, count int) (names []string) {
@@ -87,12 +98,14 @@ func TestWipedAndOldDisksAreRepaired(t *testing.T) {
 		require.NoError(t, os.CopyFS(h.GetProcess(name).DataDirectory, os.DirFS(filepath.Join(backups, name))))
 	}
 	h.Restart(all[:4]...)
+	h.requireRoundUsage()
 	h.requireRound(2)
 	h.waitUntilSettled(all...)
 	const catalogLogEntryCount = 1
 	require.EqualValues(t, recoveryKeyCount+catalogLogEntryCount, h.getStorageStatus(t, wiped[0]).Repair.RebuiltFragments)
 
 	h.Kill(all[4:8]...)
+	h.requireRoundUsage()
 	h.requireRound(2)
 	_, _, err := h.tryGet(0, "deleted", "")
 	require.Equal(t, http.StatusNotFound, getStatusCode(err))
@@ -120,6 +133,7 @@ func TestServersAreAddedDrainedAndReplaced(t *testing.T) {
 	h.RunCommand("node", "replace", "storage-1")
 	h.RunCommand("node", "drain", "storage-0")
 	h.putRound(2)
+	h.requireRoundUsage()
 	h.RunCommand("node", "wait")
 	h.waitUntilSettled(formatServerNames(2, 14)...)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -129,6 +143,7 @@ func TestServersAreAddedDrainedAndReplaced(t *testing.T) {
 	}, waitTimeout, 100*time.Millisecond)
 	h.Kill(append(formatServerNames(2, 4), "storage-0")...)
 	h.requireRound(2)
+	h.requireRoundUsage()
 }
 
 func TestRepairWaitsForSpace(t *testing.T) {

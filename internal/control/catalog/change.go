@@ -1,6 +1,10 @@
 package catalog
 
-import "maps"
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
 
 // Contents is the catalog after one change.
 type Contents struct {
@@ -25,6 +29,11 @@ func NewContents() Contents {
 // Clone returns a copy that shares only the immutable entries.
 func (c Contents) Clone() Contents {
 	return Contents{maps.Clone(c.Buckets), maps.Clone(c.AccessKeys), c.LogSequence}
+}
+
+// ListBuckets returns the buckets in the order of their names.
+func (c Contents) ListBuckets() []*Bucket {
+	return slices.SortedFunc(maps.Values(c.Buckets), func(a, b *Bucket) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added.

@@ -14,6 +14,9 @@ const (
 	MessageHealthReply
 	MessageAcceptLoss
 	MessageAcceptLossReply
+	// Package control/usage encodes these two.
+	MessageUsage
+	MessageUsageReply
 )
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.

@@ -46,7 +46,7 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 // requires s.mutex, as do the other functions of this file.
 func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) (isChanged bool) {
 	s.captureEntry(e)
-	before := e.summary
+	before, previousMarker := e.summary, e.state.State.Marker
 	e.shard.mutex.Lock()
 	retired, changed := e.state.Apply(mutation, s.retiredBuffer[:0])
 	if !changed {
@@ -81,6 +81,12 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 		}
 	}
 	s.retiredBuffer = retired
+	if marker := e.state.State.Marker; before.exists() && before.partition != partition {
+		s.replaceUsage(before.partition, e.key, previousMarker, nil)
+		s.replaceUsage(partition, e.key, nil, marker)
+	} else if marker != previousMarker {
+		s.replaceUsage(partition, e.key, previousMarker, marker)
+	}
 	s.recordChange(e, before)
 	s.markEntryDirty(e, growth)
 	return true

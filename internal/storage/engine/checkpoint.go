@@ -33,6 +33,7 @@ type dirtySet struct {
 	generation generation
 	entries    []*entry
 	partitions []*partitionState
+	usage      []*usageCounter
 	segments   []*segment
 	blobs      []*blob
 	releases   map[blobID]struct{}
@@ -219,6 +220,7 @@ func (s *Store) beginCheckpoint() {
 		c.value = appendPartition(c.value[:0], p)
 		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
 	}
+	c.putUsage(c.usage)
 	for _, g := range c.segments {
 		c.putCount(tableSegment, g.id, uint64(g.liveBytes))
 	}

@@ -28,6 +28,7 @@ func (s *Store) convertIndex(header *checkpointRecord) error {
 		return err
 	}
 	batch := indexBatch{clearedTables: []byte{formerTableBootCode, formerTableFeed, formerTableListable, formerTableUnlisted}}
+	batch.putUsage(s.dirty.usage)
 	header.states = &s.states.committed
 	batch.put([]byte{tableCheckpoint}, header.encode())
 	return s.index.write(&batch)
@@ -77,6 +78,7 @@ func (s *Store) newStateLoader() *stateLoader {
 }
 
 func (l *stateLoader) addState(key string, state *protocol.KeyState, summary keySummary) error {
+	l.store.replaceUsage(summary.partition, key, nil, state.State.Marker)
 	l.putEntry(&entry{key: key, hash: l.store.states.hashKey(key), state: *state, summary: summary})
 	if int64(len(l.states.data)) < l.store.options.SegmentBytes {
 		return nil

@@ -39,7 +39,7 @@ func newUnconvertedStore(t *testing.T) (*vfs.MemFS, *model) {
 	require.NoError(t, errors.Join(err, s.loadSegments(), s.loadTables()))
 	require.NoError(t, s.states.load(*header.states, s.keyCounts[FilterAll]))
 
-	batch := indexBatch{clearedTables: []byte{tableListable, tableUnlisted}}
+	batch := indexBatch{clearedTables: []byte{tableListable, tableUnlisted, tableUsage}}
 	for number := range modelKeyCount {
 		item, summary, err := s.readItem(formatModelKey(number))
 		if require.NoError(t, err); summary.exists() {

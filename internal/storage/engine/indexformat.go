@@ -17,6 +17,7 @@ const (
 	tablePartition  = 'p'
 	tableRelease    = 'r'
 	tableSegment    = 's'
+	tableUsage      = 't'
 	// A key is in one of two tables, without a value, so that a listing does not step over tombstones.
 	// They come last, so that a checkpoint without new keys overlaps none of their files.
 	tableListable = 'x'

@@ -102,23 +102,34 @@ func (i *KeyIterator) Seek(start string) {
 
 // Next returns the next key, or false at the end or after an error, which Close returns.
 func (i *KeyIterator) Next() (Item, bool) {
-	for i.err == nil {
-		key, isFound := i.findLeastKey()
-		if !isFound || i.err != nil {
-			break
-		}
-		item, summary, err := i.store.readItem(key)
-		i.lowerBound, i.err = key+"\x00", err
-		for _, iterator := range i.tables {
-			if iterator.Valid() && string(iterator.Key()[1:]) == key {
-				iterator.Next()
-			}
-		}
-		if err == nil && summary.exists() && (summary.isListable || !i.isListingOnly) {
+	for key, isFound := i.NextKey(); isFound; key, isFound = i.NextKey() {
+		if item, isVisible := i.ReadItem(key); isVisible {
 			return item, true
 		}
 	}
 	return Item{}, false
+}
+
+// NextKey is Next without the read of the state, so it can also return a key that Next skips.
+func (i *KeyIterator) NextKey() (string, bool) {
+	key, isFound := i.findLeastKey()
+	if !isFound || i.err != nil {
+		return "", false
+	}
+	i.lowerBound = key + "\x00"
+	for _, iterator := range i.tables {
+		if iterator.Valid() && string(iterator.Key()[1:]) == key {
+			iterator.Next()
+		}
+	}
+	return key, true
+}
+
+// ReadItem takes a result of NextKey. It returns false for a key that Next skips, and after an error.
+func (i *KeyIterator) ReadItem(key string) (Item, bool) {
+	item, summary, err := i.store.readItem(key)
+	i.err = err
+	return item, err == nil && summary.exists() && (summary.isListable || !i.isListingOnly)
 }
 
 func (i *KeyIterator) findLeastKey() (key string, isFound bool) {

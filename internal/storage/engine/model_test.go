@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -199,6 +200,7 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 	require.Equal(t, m.selectKeys(func(key string, summary keySummary) bool { return summary.isListable && key >= "bucket/1" }),
 		collectKeys(t, iterator, err))
 	for partition := range protocol.PartitionID(modelPartitionCount) {
+		m.requireUsage(t, s, partition)
 		stats := s.GetPartitionStats(partition)
 		for filter, count := range []int64{stats.KeyCount, stats.NeedsRepairCount, stats.ReclaimableCount} {
 			expected := m.selectKeys(func(key string, summary keySummary) bool {
@@ -210,6 +212,18 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 			require.Equal(t, count != 0, slices.Contains(s.ListPartitions(Filter(filter)), partition))
 		}
 	}
+}
+
+func (m *model) requireUsage(t testing.TB, s *Store, partition protocol.PartitionID) {
+	t.Helper()
+	expected, actual := map[string][2]int64{}, map[string][2]int64{}
+	for key, state := range m.states {
+		if prefix := strings.TrimRight(key, object.PartNamespace+"0123456789"); state.State.IsLive() && getModelPartition(key) == partition {
+			expected[prefix] = [2]int64{expected[prefix][0] + 1, expected[prefix][1] + state.State.Marker.Size}
+		}
+	}
+	s.VisitUsage(partition, func(prefix string, objectCount, byteCount int64) { actual[prefix] = [2]int64{objectCount, byteCount} })
+	require.Equal(t, expected, actual, "partition=%d", partition)
 }
 
 // requireNoLeak drops every key, and requires all disk space and all memory to be released.

@@ -201,6 +201,7 @@ func (s *Store) loadSegments() error {
 
 func (s *Store) loadTables() error {
 	return errors.Join(
+		s.loadUsage(),
 		s.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)

@@ -123,6 +123,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.Server.RegisterHandler(wire.MessageRecoveryScan, rpc.HandlerFunc(s.handleScan))
 	s.Server.RegisterHandler(wire.MessageSpanRequest, rpc.HandlerFunc(s.handleSpans))
 	s.Server.RegisterHandler(wire.MessageAcceptLoss, rpc.HandlerFunc(s.handleAcceptLoss))
+	s.Server.RegisterHandler(wire.MessageUsage, rpc.HandlerFunc(s.handleUsage))
 	s.Server.RegisterHandler(wire.MessageHealth, newHealthReporter(s))
 	s.Server.HoldJoiningRequests(s.Timing.GetJoinWait(), s.startAdoption)
 	s.recordHistory()

@@ -1,0 +1,96 @@
+package engine
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskformat"
+)
+
+// usageCounter counts the live markers of the keys in one partition that share their prefix, which
+// ends with the first slash. It is guarded by Store.mutex.
+type usageCounter struct {
+	partition              *partitionState
+	prefix                 string
+	objectCount, byteCount int64
+	generation             generation
+}
+
+// getObjectUsage returns the contribution of marker, which may be nil, to a usageCounter.
+func getObjectUsage(marker *protocol.Marker) (objectCount, byteCount int64) {
+	if marker == nil || marker.Deleted {
+		return 0, 0
+	}
+	return 1, marker.Size
+}
+
+// replaceUsage records that the marker of key has changed. It requires s.mutex, as do the next two functions.
+func (s *Store) replaceUsage(partition protocol.PartitionID, key string, before, after *protocol.Marker) {
+	countBefore, bytesBefore := getObjectUsage(before)
+	countAfter, bytesAfter := getObjectUsage(after)
+	if countBefore == countAfter && bytesBefore == bytesAfter {
+		return
+	}
+	counter := s.getPartition(partition).getUsageCounter(key[:strings.IndexByte(key, '/')+1])
+	counter.objectCount += countAfter - countBefore
+	counter.byteCount += bytesAfter - bytesBefore
+	if counter.generation != s.dirty.generation {
+		counter.generation, s.dirty.usage = s.dirty.generation, append(s.dirty.usage, counter)
+	}
+}
+
+func (p *partitionState) getUsageCounter(prefix string) *usageCounter {
+	counter := p.usage[prefix]
+	if counter == nil {
+		if p.usage == nil {
+			p.usage = make(map[string]*usageCounter)
+		}
+		counter = &usageCounter{partition: p, prefix: strings.Clone(prefix)}
+		p.usage[counter.prefix] = counter
+	}
+	return counter
+}
+
+// putUsage adds counters to the batch, and removes the empty ones from their partitions.
+func (b *indexBatch) putUsage(counters []*usageCounter) {
+	var key, value []byte
+	for _, counter := range counters {
+		key = append(binary.BigEndian.AppendUint32(append(key[:0], tableUsage), uint32(counter.partition.id)), counter.prefix...)
+		if value = value[:0]; counter.objectCount == 0 {
+			delete(counter.partition.usage, counter.prefix)
+		} else {
+			value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(counter.objectCount)), uint64(counter.byteCount))
+		}
+		b.put(key, value)
+	}
+}
+
+func (s *Store) loadUsage() error {
+	const partitionBytes = 4
+	return s.index.visitTable(tableUsage, func(key, value []byte) error {
+		reader := diskformat.NewReader(value)
+		if len(key) < partitionBytes {
+			reader.Fail("key_length=%d", len(key))
+		} else {
+			counter := s.getPartition(protocol.PartitionID(binary.BigEndian.Uint32(key))).getUsageCounter(string(key[partitionBytes:]))
+			counter.objectCount, counter.byteCount = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+		}
+		return finishDecoding(&reader, "usage counter")
+	})
+}
+
+// VisitUsage calls visit with the number and the total size of the objects in partition, for each prefix that
+// ends with the first slash of their keys. It does no I/O. visit must not block or call the store.
+func (s *Store) VisitUsage(partition protocol.PartitionID, visit func(prefix string, objectCount, byteCount int64)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if p := s.partitions[partition]; p != nil {
+		for prefix, counter := range p.usage {
+			if counter.objectCount > 0 {
+				visit(prefix, counter.objectCount, counter.byteCount)
+			}
+		}
+	}
+}
