@@ -190,10 +190,13 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 	for _, s := range c.servers {
 		for r, isOutdated := s.records[k.index], false; r != nil; r, isOutdated = r.previous, isOutdated || r.since < started {
 			for _, f := range r.Fragments {
+				if f.Version != version.ID {
+					continue
+				}
 				for stripe := range chunks {
 					corruptedAt, isCorrupted := c.corruptedAt[chunkID{f.Location.Offset, stripe}]
 					isIntact := !isOutdated && (!isCorrupted || corruptedAt >= started)
-					if f.Version == version.ID && (isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot)) {
+					if isIntact || isRecent && (!isOutdated || f.Landed.Boot == s.disk.findAt(started).boot) {
 						chunks[stripe].Add(f.Index)
 					}
 				}
