@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newBucketCommand())
 	root.AddCommand(newControlCommand())
+	root.AddCommand(newCopyCommand())
 	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())

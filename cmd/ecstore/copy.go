@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"ecstore/internal/tools/bucketcopy"
+)
+
+const copyProgressInterval = 30 * time.Second
+
+func newCopyCommand() *cobra.Command {
+	job := &bucketcopy.Job{}
+	command := &cobra.Command{
+		Use:   "copy SOURCE DESTINATION",
+		Short: "Copy a bucket or a Swift container with its metadata and tags",
+		Long: `Copy a bucket or a Swift container with its metadata and tags. A repeated run transfers only what differs.
+
+A location is http[s]://HOST[:PORT]/BUCKET[/PREFIX]. The source may also be swift:CONTAINER[/PREFIX].
+
+The destination's credentials are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_DEFAULT_REGION. An S3 source has
+the same variables with the prefix SOURCE_, and Swift has those of its own client, OS_* or ST_*.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, locations []string) error {
+			if job.Concurrency < 1 {
+				return fmt.Errorf("--concurrency is %d, and must be at least 1", job.Concurrency)
+			}
+			if err := openCopyLocations(command.Context(), job, locations[0], locations[1]); err != nil {
+				return err
+			}
+			return runCopyJob(command, job)
+		},
+	}
+	command.Flags().IntVar(&job.Concurrency, "concurrency", 64, "keys in progress at once")
+	command.Flags().BoolVar(&job.DeleteExtraKeys, "delete", false, "delete the destination's keys that the source lacks")
+	return command
+}
+
+func openCopyLocations(ctx context.Context, job *bucketcopy.Job, source, destination string) (err error) {
+	if job.Destination, err = openBucket(destination, ""); err != nil {
+		return err
+	}
+	if container, isSwift := strings.CutPrefix(source, "swift:"); isSwift {
+		job.Source, err = bucketcopy.OpenContainer(ctx, container)
+		return err
+	}
+	bucket, err := openBucket(source, "SOURCE_")
+	if err != nil {
+		return err
+	}
+	if bucket.Overlaps(job.Destination) {
+		return fmt.Errorf("%q and %q overlap", source, destination)
+	}
+	job.Source = bucket
+	return nil
+}
+
+func openBucket(location, variablePrefix string) (*bucketcopy.Bucket, error) {
+	getVariable := func(name string) string { return os.Getenv(variablePrefix + name) }
+	credentials := aws.Credentials{
+		AccessKeyID: getVariable("AWS_ACCESS_KEY_ID"), SecretAccessKey: getVariable("AWS_SECRET_ACCESS_KEY"), SessionToken: getVariable("AWS_SESSION_TOKEN"),
+	}
+	if !credentials.HasKeys() {
+		return nil, fmt.Errorf("set %[1]sAWS_ACCESS_KEY_ID and %[1]sAWS_SECRET_ACCESS_KEY for %q", variablePrefix, location)
+	}
+	return bucketcopy.OpenBucket(location, cmp.Or(getVariable("AWS_DEFAULT_REGION"), "us-east-1"), credentials)
+}
+
+func runCopyJob(command *cobra.Command, job *bucketcopy.Job) error {
+	job.ReportFailure = func(key string, err error) { fmt.Fprintf(command.ErrOrStderr(), "key %q: %q\n", key, err) }
+	result := make(chan error)
+	go func() { result <- job.Run(command.Context()) }()
+	for ticks := time.Tick(copyProgressInterval); ; {
+		select {
+		case <-ticks:
+			printCopySummary(command.ErrOrStderr(), job.GetSummary())
+		case err := <-result:
+			printCopySummary(command.OutOrStdout(), job.GetSummary())
+			return err
+		}
+	}
+}
+
+func printCopySummary(w io.Writer, s bucketcopy.Summary) {
+	fmt.Fprintf(w, "%d copied (%s), %d re-tagged, %d unchanged, %d deleted, %d failed\n",
+		s.Copied, humanize.IBytes(uint64(s.CopiedBytes)), s.Retagged, s.Unchanged, s.Deleted, s.Failed)
+}

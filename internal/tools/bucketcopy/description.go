@@ -1,0 +1,59 @@
+package bucketcopy
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+const (
+	metadataPrefix = "X-Amz-Meta-"
+	// sourceETagHeader holds the original's ETag in a copy whose own ETag differs from it.
+	sourceETagHeader = metadataPrefix + "Ecstore-Source-Etag"
+)
+
+var standardHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+
+// description is everything about an object but its bytes.
+type description struct {
+	size             int64
+	etag, sourceETag string
+	// md5 is nil if the ETag is not the MD5 of the bytes.
+	md5 []byte
+	// headers has the standard headers and the metadata, by their canonical S3 names.
+	headers, tags map[string]string
+}
+
+// parseDescription reads a response to GET or HEAD whose metadata names start with responseMetadataPrefix.
+func parseDescription(header http.Header, responseMetadataPrefix string) (description, error) {
+	size, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	if err != nil {
+		return description{}, fmt.Errorf("Content-Length of the response: %w", err)
+	}
+	d := description{size: size, etag: strings.Trim(header.Get("Etag"), `"`), headers: map[string]string{}}
+	if digest, err := hex.DecodeString(d.etag); err == nil && len(digest) == 16 {
+		d.md5 = digest
+	}
+	for _, name := range standardHeaders {
+		if value := header.Get(name); value != "" {
+			d.headers[name] = value
+		}
+	}
+	for name, values := range header {
+		if suffix, isMetadata := strings.CutPrefix(name, responseMetadataPrefix); isMetadata {
+			d.headers[metadataPrefix+suffix] = strings.Join(values, ",")
+		}
+	}
+	d.sourceETag = d.headers[sourceETagHeader]
+	delete(d.headers, sourceETagHeader)
+	return d, nil
+}
+
+// isCopyOf compares the bytes and the headers, but not the tags.
+func (d description) isCopyOf(original description) bool {
+	hasSameBytes := original.etag != "" && (d.etag == original.etag || d.sourceETag == original.etag)
+	return hasSameBytes && d.size == original.size && maps.Equal(d.headers, original.headers)
+}

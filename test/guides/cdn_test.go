@@ -1,0 +1,91 @@
+package guides
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/testport"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+// startCDN runs deploy/nginx/cdn.conf in front of the first proxy and of a port that refuses connections.
+func startCDN(t *testing.T, cluster *devclustertest.Cluster) (endpoint string) {
+	directory, port := t.TempDir(), testport.Reserve(t, 2)
+	site, err := os.ReadFile("../../deploy/nginx/cdn.conf")
+	require.NoError(t, err)
+	configuration := "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
+		configuration += fmt.Sprintf("%s_temp_path %s;\n", kind, filepath.Join(directory, kind))
+	}
+	configuration += strings.NewReplacer("/var/cache/nginx", directory, "listen 8080", fmt.Sprint("listen 127.0.0.1:", port),
+		"127.0.0.1:9000", strings.TrimPrefix(cluster.Endpoints[0], "http://"), "127.0.0.1:9001", fmt.Sprint("127.0.0.1:", port+1)).Replace(string(site)) + "}"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
+	endpoint = fmt.Sprint("http://127.0.0.1:", port)
+	startServer(t, endpoint, nil, "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
+	return endpoint
+}
+
+func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
+	endpoint := startCDN(t, cluster)
+	origin := createBucket(t, cluster.NewS3Client(0), "cdn")
+	_, err := origin.client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{Bucket: &origin.name, Policy: new(`{"Version": "2012-10-17", "Statement": [
+		{"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectTagging"], "Resource": "arn:aws:s3:::cdn/public/*"}]}`)})
+	require.NoError(t, err)
+	sendRequest := func(method, path string, header http.Header) (*http.Response, string) {
+		request, err := http.NewRequestWithContext(t.Context(), method, endpoint+"/cdn/"+path, nil)
+		require.NoError(t, err)
+		request.Header = header
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response, string(body)
+	}
+	waitForTile := func(path, expectedCacheStatus, expectedBody string) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			response, body := sendRequest(http.MethodGet, path, nil)
+			require.Equal(t, http.StatusOK, response.StatusCode, body)
+			require.NotContains(t, response.Header, "X-Ecstore-Tagging")
+			if response.Header.Get("X-Cache-Status") == expectedCacheStatus && body == expectedBody {
+				return
+			}
+			require.True(t, time.Now().Before(deadline), "the last response had the body %q and the header %v", body, response.Header)
+		}
+	}
+
+	origin.putObject("public/a//b+c.png", []byte("render 1"), s3.PutObjectInput{Tagging: new("render=1")})
+	for _, cacheStatus := range []string{"MISS", "HIT", "REVALIDATED"} {
+		waitForTile("public/a//b%2Bc.png", cacheStatus, "render 1")
+	}
+	origin.putObject("public/a//b+c.png", []byte("render 2"), s3.PutObjectInput{})
+	waitForTile("public/a//b%2Bc.png", "HIT", "render 2")
+
+	origin.putObject("public/layer.tif", []byte("0123456789"), s3.PutObjectInput{CacheControl: new("max-age=3600")})
+	response, body := sendRequest(http.MethodGet, "public/layer.tif", http.Header{"Range": {"bytes=0-3"}})
+	require.Equal(t, []any{http.StatusPartialContent, "0123"}, []any{response.StatusCode, body})
+	waitForTile("public/layer.tif", "MISS", "0123456789")
+
+	origin.putObject("private.png", []byte("secret"), s3.PutObjectInput{})
+	_, err = cluster.NewS3Client(0, func(options *s3.Options) { options.BaseEndpoint = &endpoint }).
+		GetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
+	require.ErrorContains(t, err, "AccessDenied")
+	presigned, err := s3.NewPresignClient(origin.client, s3.WithPresignClientFromClientOptions(func(options *s3.Options) { options.BaseEndpoint = &endpoint })).
+		PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
+	require.NoError(t, err)
+	waitForTile(strings.TrimPrefix(presigned.URL, endpoint+"/cdn/"), "HIT", "secret")
+	for _, method := range []string{http.MethodGet, http.MethodDelete} {
+		response, _ = sendRequest(method, "private.png", nil)
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	}
+}
