@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bufio"
+	"flag"
 	"fmt"
 	"io"
 	"math"
@@ -10,15 +11,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"ecstore/internal/base/heap"
 	"ecstore/internal/base/security"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -40,12 +46,25 @@ const (
 	coldFetchesPerTick    = 26
 	coldMessagesPerTick   = 3*coldOverwritesPerTick + 3*coldTagUpdatesPerTick + coldFetchesPerTick
 
-	peakServerCount    = 4
+	// The reads of the atlas workload, whose changes are those of tiles. Validations name the state that a proxy has cached.
+	atlasValidationsPerTick  = 24
+	atlasDigestsPerTick      = 14
+	atlasDescriptionsPerTick = 2
+	atlasFetchesPerTick      = 2
+	atlasMessagesPerTick     = messagesPerTick - readsPerTick + atlasValidationsPerTick + atlasDigestsPerTick + atlasDescriptionsPerTick + atlasFetchesPerTick
+	atlasFragmentBytes       = 480
+
 	peakPartitionCount = 128
 	peakFragmentBytes  = 2300
-	warmupTickCount    = 3000
 
 	serverDirectoryVariable = "ECSTORE_BENCHMARK_DIRECTORY"
+)
+
+var (
+	atlasKeyCount = flag.Int("atlas-keys", 3_000_000, "number of keys of BenchmarkAtlasMessages")
+	warmupTime    = flag.Duration("warmup", 3*time.Second, "load before the measurement of a benchmark")
+	// Servers that get the same messages at the same time share the noise of the machine.
+	serverExecutables = flag.String("servers", strings.Join(slices.Repeat(os.Args[:1], 4), ","), "builds of this test to compare, one for each server of a benchmark")
 )
 
 // TestMain runs a server of BenchmarkPeakMessages in a child process.
@@ -90,14 +109,19 @@ type peakDriver struct {
 	boots      []protocol.BootID
 	peers      [2][]*rpc.Peer
 	keys       []string
-	states     []atomic.Pointer[protocol.State]
+	states     []atomic.Pointer[protocol.StateID]
 	data       []byte
 	clock      uint64
 	inFlight   atomic.Int64
+	marker     protocol.Marker
+	// readLatencies has the microseconds of each server.
+	latencyMutex  sync.Mutex
+	readLatencies []*hdrhistogram.Histogram
 }
 
-func startPeakDriver(b *testing.B, keyCount int) *peakDriver {
-	d := &peakDriver{b: b, data: make([]byte, peakFragmentBytes), states: make([]atomic.Pointer[protocol.State], keyCount)}
+func startPeakDriver(b *testing.B, keyCount, fragmentBytes int) *peakDriver {
+	heap.Configure(8 << 30)
+	d := &peakDriver{b: b, data: make([]byte, fragmentBytes), states: make([]atomic.Pointer[protocol.StateID], keyCount)}
 	for index := range keyCount {
 		d.keys = append(d.keys, fmt.Sprintf("0123456789abcdef/tiles/17/%05d/%03d.jpg", index/1000, index%1000))
 	}
@@ -106,9 +130,9 @@ func startPeakDriver(b *testing.B, keyCount int) *peakDriver {
 	require.NoError(b, security.GenerateSecretFile(filepath.Join(root, "secret")))
 	credentials, err := security.LoadCredentials(filepath.Join(root, "secret"))
 	require.NoError(b, err)
-	for index := range peakServerCount {
-		command := exec.Command(os.Args[0])
-		command.Env, command.Stderr = append(os.Environ(), fmt.Sprintf("%s=%s/%d", serverDirectoryVariable, root, index)), os.Stderr
+	for index, executable := range strings.Split(*serverExecutables, ",") {
+		command := exec.Command(executable)
+		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=2", fmt.Sprintf("%s=%s/%d", serverDirectoryVariable, root, index)), os.Stderr
 		input, err := command.StdinPipe()
 		require.NoError(b, err)
 		output, err := command.StdoutPipe()
@@ -120,6 +144,11 @@ func startPeakDriver(b *testing.B, keyCount int) *peakDriver {
 		_, err = fmt.Fscan(bufio.NewReader(output), &address, &boot)
 		require.NoError(b, err)
 		addresses, d.boots, d.processIDs = append(addresses, address), append(d.boots, boot), append(d.processIDs, command.Process.Pid)
+		d.readLatencies = append(d.readLatencies, hdrhistogram.New(1, 600e6, 2))
+	}
+	d.marker = protocol.Marker{Size: 10 * int64(fragmentBytes), Attributes: "0123456789abcdef0123456789abcdef"}
+	for slot := range d.marker.Holders {
+		d.marker.Holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: d.boots[slot%len(d.boots)]}
 	}
 	for index := range d.peers {
 		for _, address := range addresses {
@@ -136,6 +165,7 @@ type peakOperation struct {
 	driver       *peakDriver
 	keyIndex     int
 	request      protocol.Request
+	started      time.Time
 	pendingCount atomic.Int32
 }
 
@@ -143,25 +173,30 @@ func (o *peakOperation) AppendTo(buffer []byte) []byte { return wire.AppendReque
 
 func (o *peakOperation) sendRequest(kind protocol.RequestKind) {
 	d := o.driver
-	o.request.Kind, o.request.Key, o.request.Partition = kind, d.keys[o.keyIndex], protocol.PartitionID(o.keyIndex%peakPartitionCount)
-	o.pendingCount.Store(peakServerCount)
-	for index, peer := range d.peers[o.keyIndex/peakPartitionCount%2] {
+	o.request.Kind, o.request.Key, o.request.Partition = kind, d.keys[o.keyIndex], protocol.PartitionID(object.GetPartitionIndex(d.keys[o.keyIndex], peakPartitionCount))
+	o.pendingCount.Store(int32(len(d.boots)))
+	for index, peer := range d.peers[o.keyIndex%2] {
 		o.request.Deadline = protocol.Instant{Boot: d.boots[index], Uptime: time.Hour}
 		var err error
 		if kind == protocol.RequestConfirm {
 			err = peer.Notify(rpc.LaneInteractive, o)
 		} else {
-			err = peer.Call(rpc.LaneInteractive, o, o, 0)
+			err = peer.Call(rpc.LaneInteractive, o, o, uint32(index))
 		}
 		if err != nil {
-			o.Receive(0, nil, err)
+			o.Receive(uint32(index), nil, err)
 		}
 	}
 }
 
-func (o *peakOperation) Receive(_ uint32, payload []byte, err error) {
+func (o *peakOperation) Receive(serverIndex uint32, payload []byte, err error) {
 	if err != nil || protocol.Status(payload[1]) != protocol.StatusOK {
 		o.driver.b.Errorf("request failed: error=%v reply=%x", err, payload)
+	}
+	if d := o.driver; o.request.Kind == protocol.RequestRead {
+		d.latencyMutex.Lock()
+		_ = d.readLatencies[serverIndex].RecordValue(time.Since(o.started).Microseconds())
+		d.latencyMutex.Unlock()
 	}
 	if o.pendingCount.Add(-1) != 0 {
 		return
@@ -171,7 +206,7 @@ func (o *peakOperation) Receive(_ uint32, payload []byte, err error) {
 		o.sendRequest(protocol.RequestCommit)
 		return
 	case protocol.RequestCommit:
-		o.driver.states[o.keyIndex].Store(new(o.request.State))
+		o.driver.states[o.keyIndex].Store(new(o.request.State.ID))
 		o.request.Confirmed, o.request.Complete = o.request.State.ID, true
 		o.sendRequest(protocol.RequestConfirm)
 	}
@@ -181,17 +216,13 @@ func (o *peakOperation) Receive(_ uint32, payload []byte, err error) {
 func (d *peakDriver) newOperation(keyIndex int) *peakOperation {
 	d.clock++
 	d.inFlight.Add(1)
-	return &peakOperation{driver: d, keyIndex: keyIndex}
+	return &peakOperation{driver: d, keyIndex: keyIndex, started: time.Now()}
 }
 
 func (d *peakDriver) startOverwrite(keyIndex int) {
 	o := d.newOperation(keyIndex)
 	version := protocol.Version{Timestamp: protocol.NewDataTimestamp(d.clock), ID: protocol.VersionID(fmt.Appendf(nil, "%016x", d.clock))}
-	marker := &protocol.Marker{Size: 10 * peakFragmentBytes, Attributes: "0123456789abcdef0123456789abcdef"}
-	for slot := range marker.Holders {
-		marker.Holders[slot] = protocol.Holder{Slot: protocol.Slot(slot), Boot: d.boots[0]}
-	}
-	o.request.State = protocol.State{ID: protocol.StateID{Version: version}, Marker: marker, Values: [2]string{"content-type:image/jpeg", "layer=satellite"}}
+	o.request.State = protocol.State{ID: protocol.StateID{Version: version}, Marker: &d.marker, Values: [2]string{"content-type:image/jpeg", "layer=satellite"}}
 	o.request.Fragment = protocol.Upload{Version: version.ID, Data: d.data}
 	o.sendRequest(protocol.RequestLand)
 }
@@ -203,7 +234,7 @@ func (d *peakDriver) drawKey(exponent float64) int {
 
 func (d *peakDriver) startTagUpdate(keyIndex int) {
 	o := d.newOperation(keyIndex)
-	o.request.State = *d.states[keyIndex].Load()
+	o.request.State.ID, o.request.State.Values[protocol.RegisterTags] = *d.states[keyIndex].Load(), "layer=terrain"
 	o.request.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(d.clock, 1)
 	o.sendRequest(protocol.RequestCommit)
 }
@@ -239,11 +270,36 @@ func (d *peakDriver) offerPeakTick() {
 	for index := range readsPerTick {
 		o := d.newOperation(d.drawKey(0.99))
 		if o.request.Describe = true; index%4 != 0 {
-			o.request.Known = d.states[o.keyIndex].Load().ID
+			o.request.Known = *d.states[o.keyIndex].Load()
 		} else if o.keyIndex = d.drawKey(0.6); index%8 == 0 {
 			o.request.Fetch = fetchDurable
 		}
 		o.sendRequest(protocol.RequestRead)
+	}
+}
+
+func (d *peakDriver) offerAtlasTick() {
+	for range overwritesPerTick {
+		d.startOverwrite(d.drawKey(0.5))
+	}
+	for range tagUpdatesPerTick {
+		d.startTagUpdate(d.drawKey(0.6))
+	}
+	for range atlasValidationsPerTick {
+		o := d.newOperation(d.drawKey(0.99))
+		o.request.Describe, o.request.Known = true, *d.states[o.keyIndex].Load()
+		o.sendRequest(protocol.RequestRead)
+	}
+	for range atlasDigestsPerTick {
+		o := d.newOperation(d.drawKey(0.6))
+		o.request.Describe, o.request.AllowsDigest = true, true
+		o.sendRequest(protocol.RequestRead)
+	}
+	for range atlasDescriptionsPerTick {
+		d.startRead(d.drawKey(0.6), protocol.Fetch{})
+	}
+	for range atlasFetchesPerTick {
+		d.startRead(d.drawKey(0.6), fetchDurable)
 	}
 }
 
@@ -263,27 +319,33 @@ func (d *peakDriver) offerTicks(tickCount int, offerTick func()) {
 	d.waitForInFlight(0)
 }
 
-func (d *peakDriver) getServerCPUTime() (total time.Duration) {
+func (d *peakDriver) getServerCPUTimes() (times []time.Duration) {
 	for _, processID := range d.processIDs {
 		var value unix.Timespec
 		// This is the clock ID that clock_getcpuclockid(3) returns.
 		require.NoError(d.b, unix.ClockGettime(int32(^processID<<3|2), &value))
-		total += time.Duration(value.Nano())
+		times = append(times, time.Duration(value.Nano()))
 	}
-	return total
+	return times
 }
 
 // BenchmarkPeakMessages reports the CPU time of server processes, each under the message rate that
 // it has at the peak. An iteration is one second: use -benchtime 10x.
 func BenchmarkPeakMessages(b *testing.B) {
-	d := startPeakDriver(b, 20_000)
+	d := startPeakDriver(b, 20_000, peakFragmentBytes)
 	runPeakMessages(b, d, d.offerPeakTick, messagesPerTick)
 }
 
 // BenchmarkColdMessages is the same for the cold workload, which needs 8 GB of disk.
 func BenchmarkColdMessages(b *testing.B) {
-	d := startPeakDriver(b, 480_000)
+	d := startPeakDriver(b, 480_000, peakFragmentBytes)
 	runPeakMessages(b, d, d.offerColdTick, coldMessagesPerTick)
+}
+
+// BenchmarkAtlasMessages is the same for the atlas workload, which needs 6 GB of disk for each server.
+func BenchmarkAtlasMessages(b *testing.B) {
+	d := startPeakDriver(b, *atlasKeyCount, atlasFragmentBytes)
+	runPeakMessages(b, d, d.offerAtlasTick, atlasMessagesPerTick)
 }
 
 func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageCount int) {
@@ -292,10 +354,18 @@ func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageC
 		d.startOverwrite(keyIndex)
 	}
 	d.waitForInFlight(0)
-	d.offerTicks(warmupTickCount, offerTick)
-	startTime := d.getServerCPUTime()
+	loadTimes := d.getServerCPUTimes()
+	d.offerTicks(int(*warmupTime/time.Millisecond), offerTick)
+	for _, latencies := range d.readLatencies {
+		latencies.Reset()
+	}
+	startTimes := d.getServerCPUTimes()
 	for b.Loop() {
 		d.offerTicks(1000, offerTick)
 	}
-	b.ReportMetric(float64(d.getServerCPUTime()-startTime)/float64(b.N*1000*tickMessageCount*peakServerCount), "server-ns/message")
+	for index, endTime := range d.getServerCPUTimes() {
+		b.ReportMetric(float64(endTime-startTimes[index])/float64(b.N*1000*tickMessageCount), fmt.Sprintf("server%d-ns/message", index))
+		b.ReportMetric(float64(loadTimes[index])/float64(len(d.keys)), fmt.Sprintf("server%d-ns/loaded-key", index))
+		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99)), fmt.Sprintf("server%d-read-p99-us", index))
+	}
 }
