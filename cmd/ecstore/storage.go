@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"runtime"
@@ -28,6 +29,7 @@ const syncsPerProcessor = 250
 type storageFlags struct {
 	cacheSize, segmentSize byteSize
 	commitInterval         time.Duration
+	maxKeyCount            int64
 }
 
 func newStorageCommand() *cobra.Command {
@@ -45,6 +47,13 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(&f.cacheSize, "cache-size", "memory for cached key records and index blocks")
 	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
+	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
+}
+
+// getMaxKeyCount divides memoryBytes among the disks. The key tables get what the cache leaves, and at least a quarter.
+func (f *storageFlags) getMaxKeyCount(memoryBytes int64, diskCount int) int64 {
+	shareBytes := memoryBytes / int64(diskCount)
+	return cmp.Or(f.maxKeyCount, max(shareBytes-int64(f.cacheSize), shareBytes/4)/int64(engine.TableBytesPerKey))
 }
 
 func (f *storageFlags) getHeapLimit(diskCount int) int64 {
@@ -61,7 +70,7 @@ func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.Host, diskCount int) error {
 	options := engine.Options{
 		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
-		MinCommitInterval: f.commitInterval, Logger: p.logger,
+		MinCommitInterval: f.commitInterval, MaxKeyCount: f.getMaxKeyCount(heap.GetMemoryBytes(), diskCount), Logger: p.logger,
 		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
 	}
 	return (&storageServer{process: p, options: options, host: host}).serveBoots(ctx)

@@ -67,7 +67,8 @@ func (s *Server) GetStatus() admin.StorageStatus {
 	stats := s.store.GetStats()
 	status := admin.StorageStatus{
 		IncompleteKeys: stats.NeedsRepairCount, LiveBytes: stats.LiveBytes, DiskBytes: stats.DiskBytes,
-		CapacityBytes: stats.CapacityBytes, AvailableBytes: stats.AvailableBytes, NearFull: stats.IsNearFull, Full: stats.IsFull,
+		CapacityBytes: stats.CapacityBytes, AvailableBytes: stats.AvailableBytes,
+		NearFull: stats.IsNearFull || stats.KeyCount+stats.KeyCount/10 >= stats.MaxKeyCount, Full: stats.IsFull || stats.KeyCount >= stats.MaxKeyCount,
 		WritesFailing: stats.AreWritesFailing, MissingBytes: stats.MissingBytes,
 	}
 	status.Partitions, status.VoterPartitions = s.partitions.getCounts()
@@ -92,6 +93,7 @@ func (s *Server) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "partitions", int64(held), "Partitions in which the server holds a slot.")
 	emit(gauge, "voter_partitions", int64(voting), "Partitions in which the server has caught up.")
 	emit(gauge, "keys", stats.KeyCount, "Key records, tombstones included.")
+	emit(gauge, "max_keys", stats.MaxKeyCount, "Key records at which the server refuses new objects.")
 	emit(gauge, "incomplete_keys", stats.NeedsRepairCount, "Keys not known to be complete on all slots, writes in flight included.")
 	emit(gauge, "live_bytes", stats.LiveBytes, "Bytes of referenced fragments.")
 	emit(gauge, "whole_copy_bytes", stats.CopyBytes, "The part of live_bytes in whole copies of small objects.")

@@ -85,6 +85,7 @@ func (s *Store) commitGroup(operations []*operation) {
 	err := s.waitForCheckpoint()
 	if err == nil {
 		s.prepareOperations(operations)
+		s.refuseExcessKeys(operations)
 		err = s.writeGroup(operations)
 	}
 	s.applyMutex.Lock()

@@ -6,8 +6,9 @@ import "errors"
 var (
 	// ErrOverloaded means that a bounded queue is full. The change was not made.
 	ErrOverloaded = errors.New("store is overloaded")
-	// ErrNoSpace refuses a fragment because the remaining space is needed for deletes and compaction.
-	ErrNoSpace = errors.New("the disk is full")
+	// ErrNoSpace refuses a fragment because the remaining space is needed for deletes and compaction, or a
+	// new key because of Options.MaxKeyCount.
+	ErrNoSpace = errors.New("the store is full")
 	// ErrClosed means that Close has been called.
 	ErrClosed = errors.New("store is closed")
 	// ErrInvalid means that an argument is malformed or exceeds a limit.

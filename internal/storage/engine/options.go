@@ -56,6 +56,8 @@ type Options struct {
 	// CacheBytes bounds the memory of cached key states, checkpoints and index blocks. The key tables
 	// take about 36 bytes per key in addition. Default: 256 MiB.
 	CacheBytes int64
+	// MaxKeyCount bounds the memory of the key tables: a change that adds a further key gets ErrNoSpace. Default: no limit.
+	MaxKeyCount int64
 	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Open limits it
 	// to 1/256 of the file system. Default: 32 MiB.
 	SegmentBytes int64
@@ -99,6 +101,7 @@ func (o *Options) setDefaults() {
 	o.PartitionCount = max(o.PartitionCount, 1)
 	o.snapshotLogBytes = cmp.Or(o.snapshotLogBytes, 512<<20)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
+	o.MaxKeyCount = cmp.Or(o.MaxKeyCount, 1<<sequenceBits)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
 	o.UploadTimeout = cmp.Or(o.UploadTimeout, timeout.UnfinishedFragment)
@@ -115,6 +118,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, blockBytes, MaxSegmentBytes)
 	case o.CacheBytes < minCacheBytes:
 		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
+	case o.MaxKeyCount < 0 || o.MaxKeyCount > 1<<sequenceBits:
+		return fmt.Errorf("%w: max_key_count=%d is outside [0, %d]", ErrInvalid, o.MaxKeyCount, int64(1<<sequenceBits))
 	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval) < 0:
 		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v min_commit_interval=%v max_commit_interval=%v",
 			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval)

@@ -8,6 +8,8 @@ import (
 // Stats is a snapshot of counters. Counts of events start at Open.
 type Stats struct {
 	KeyCount, NeedsRepairCount, ReclaimableCount int64
+	// MaxKeyCount is that of Options.
+	MaxKeyCount int64
 	// LiveBytes is the size of the log records that hold referenced fragments.
 	LiveBytes int64
 	// CopyBytes is the size of the fragments with HasCopy.
@@ -46,6 +48,7 @@ func (s *Store) GetStats() Stats {
 	c, disk := &s.counters, s.disk.Load()
 	cacheBytes, missCount := s.cache.getTotals()
 	stats := Stats{
+		MaxKeyCount:          s.options.MaxKeyCount,
 		CapacityBytes:        disk.capacityBytes,
 		AvailableBytes:       disk.availableBytes,
 		IsNearFull:           disk.isNearFull,
