@@ -144,7 +144,7 @@ func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
 		if d.buffer, err = d.target.TryReadFragment(d.buffer[:0], key, &fragment); err != nil {
 			d.buffer, err = d.target.ReadFragment(d.buffer, key, &fragment)
 		}
-		if err == nil && string(d.buffer) != string(d.data) {
+		if err == nil && string(d.buffer) != string(d.data[:fragment.Size]) {
 			err = errors.New("the fragment has the wrong bytes")
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -27,16 +28,35 @@ import (
 // outageChangeCount is one minute of the peak overwrites and tag updates of one server among 600.
 const outageChangeCount = 45_000
 
-var largeStoreDirectory = flag.String("large-store", "", "directory in which BenchmarkLargeStore keeps its store for later runs")
+// shareFragmentBytes is what an overwrite of a tile lands on average, whole copies included.
+const shareFragmentBytes = 3600
 
-func evictFromPageCache(b *testing.B, directory string) {
-	require.NoError(b, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+var (
+	largeStoreDirectory = flag.String("large-store", "", "directory in which BenchmarkLargeStore keeps its store for later runs")
+	agingChangeCount    = flag.Int("aging-changes", 0, "tag updates of random keys with which BenchmarkLargeStore begins")
+)
+
+func evictFromPageCache(directory string) error {
+	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		file, openErr := os.Open(path)
-		if err != nil || openErr != nil {
-			return errors.Join(err, openErr)
+		if err = errors.Join(err, openErr); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
-	}))
+	})
+}
+
+// getDeviceOperations returns the counters of the block device of directory. Writes include cache flushes.
+func getDeviceOperations(b *testing.B, directory string) (readCount, writeCount float64) {
+	var status unix.Stat_t
+	require.NoError(b, unix.Stat(directory, &status))
+	counters, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	require.NoError(b, err)
+	_, err = fmt.Sscan(string(counters), &readCount, new(int64), new(int64), new(int64), &writeCount)
+	require.NoError(b, err)
+	return readCount, writeCount
 }
 
 func getPeakResidentMiB(b *testing.B) float64 {
@@ -72,8 +92,16 @@ func BenchmarkLargeStore(b *testing.B) {
 	heap.Configure(448 << 20)
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0), "reset the peak resident size")
 
+	start := time.Now()
 	s := openStore(b, options)
+	b.ReportMetric(time.Since(start).Seconds(), "first-open-s")
 	d.target = s
+	for range *agingChangeCount {
+		d.waitForInFlight(b, 4000)
+		d.startTagUpdate(rand.IntN(b.N))
+	}
+	d.waitForInFlight(b, 0)
+	d.data = generateBytes(protocol.VersionID{}, 0, shareFragmentBytes)
 	position := s.GetPosition()
 	for change := range outageChangeCount {
 		d.waitForInFlight(b, 2000)
@@ -82,9 +110,9 @@ func BenchmarkLargeStore(b *testing.B) {
 	d.waitForInFlight(b, 0)
 	hasCrashed.Store(true)
 	require.ErrorIs(b, s.Close(), syscall.EIO)
-	evictFromPageCache(b, options.Directory)
+	require.NoError(b, evictFromPageCache(options.Directory))
 
-	start := time.Now()
+	start = time.Now()
 	s = openStore(b, Options{Directory: options.Directory, PartitionCount: loadPartitionCount})
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	b.ReportMetric(float64(s.GetRecovery().ReplayedRecordCount), "replayed-records")
@@ -109,9 +137,10 @@ func measureFeed(b *testing.B, s *Store, position Position) {
 	b.ReportMetric((endCPU - startCPU).Seconds(), "feed-CPU-s")
 }
 
-// measureShare offers the messages of one server among 600 at the peak, for uniformly random keys.
+// measureShare offers the messages of one server among 600 at the peak, for uniformly random keys. It
+// empties the page cache every second, because the key tables leave it almost no memory.
 func measureShare(b *testing.B, d *loadDriver) {
-	const seconds = 30
+	const warmupSeconds, seconds = 15, 45
 	var reads sync.WaitGroup
 	var mutex sync.Mutex
 	s, latency := d.target, hdrhistogram.New(1, 600e6, 2)
@@ -136,9 +165,21 @@ func measureShare(b *testing.B, d *loadDriver) {
 		{fetchRate, func(index int) { startRead(index, true) }}, {33, func(index int) { startRead(index, false) }},
 		{667, func(index int) { s.TryGetDigest(d.getKey(index)) }},
 	}
-	d.latency.Reset()
-	start, startStats := time.Now(), s.GetStats()
-	for tick := range seconds * 1000 {
+	var startStats Stats
+	var startReadCount, startWriteCount float64
+	start := time.Now()
+	for tick := range (warmupSeconds + seconds) * 1000 {
+		if tick%1000 == 0 {
+			reads.Go(func() { d.noteError(evictFromPageCache(s.options.Directory)) })
+		}
+		if tick == warmupSeconds*1000 {
+			reads.Wait()
+			d.waitForInFlight(b, 0)
+			latency.Reset()
+			d.latency.Reset()
+			start, startStats = time.Now().Add(-warmupSeconds*time.Second), s.GetStats()
+			startReadCount, startWriteCount = getDeviceOperations(b, s.options.Directory)
+		}
 		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
 		for _, stream := range streams {
 			if rand.Float64() < stream.rate/1000 {
@@ -149,7 +190,9 @@ func measureShare(b *testing.B, d *loadDriver) {
 	reads.Wait()
 	d.waitForInFlight(b, 0)
 	stats := s.GetStats()
-	b.ReportMetric(float64(stats.CacheMissCount-startStats.CacheMissCount)/seconds+fetchRate, "reads/s")
+	readCount, writeCount := getDeviceOperations(b, s.options.Directory)
+	b.ReportMetric((readCount-startReadCount)/seconds, "reads/s")
+	b.ReportMetric((writeCount-startWriteCount)/seconds, "writes/s")
 	b.ReportMetric(float64(stats.CommitCount-startStats.CommitCount)/seconds, "syncs/s")
 	b.ReportMetric(float64(latency.ValueAtQuantile(50)), "read-p50-us")
 	b.ReportMetric(float64(latency.ValueAtQuantile(99)), "read-p99-us")
