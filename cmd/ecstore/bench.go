@@ -128,7 +128,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, target *workload.Workload) {
 	flags.StringVar(&target.KeyPrefix, "key-prefix", target.KeyPrefix, `key prefix, distinct for each concurrent generator (default "WORKLOAD/")`)
 	flags.IntVar(&target.KeyCount, "keys", target.KeyCount, "number of keys")
 	flags.String("size", "", "object size, such as 1GiB, or log-normal sizes: median=16KiB,sigma=0.8,min=1KiB,max=256KiB")
-	flags.String("mix", "", "operation weights, such as get=80,put=12,tag=20,delete=1,head=4")
+	flags.String("mix", "", "operation weights, such as get=80,put=12,tag=20,delete=1,head=4; put-if and delete-if are a HEAD and a conditional change")
 	flags.Float64Var(&target.ReadSkew, "read-skew", target.ReadSkew, "Zipf exponent of GET and HEAD; 0 is uniform")
 	flags.Float64Var(&target.WriteSkew, "write-skew", target.WriteSkew, "Zipf exponent of PUT and DELETE")
 	flags.Float64Var(&target.TagSkew, "tag-skew", target.TagSkew, "Zipf exponent of tag updates")

@@ -115,6 +115,8 @@ func (c *Config) validate() error {
 		return errors.New("a group of generators cannot search for the capacity or inject faults, and only generator 0 has the history file")
 	case c.Group.IsEnabled() && c.Group.Validate() != nil:
 		return c.Group.Validate()
+	case c.Workload.Mix.IsConditional() && c.Cluster.API != clusterfile.APIS3:
+		return fmt.Errorf("put-if and delete-if need api=%q, got %q", clusterfile.APIS3, c.Cluster.API)
 	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):
 		return errors.New("an audit needs a cluster file that lists the storage servers")
 	}

@@ -156,8 +156,18 @@ func (r *runner) avoidImpairedEndpoints() {
 	}
 }
 
-// execute performs one request and records it. A zero scheduledTime means now.
+// execute performs one request and records it. A zero scheduledTime means now. A change
+// with If-Match follows a HEAD of its key. If that finds no object, a PUT becomes a create and a DELETE is omitted.
 func (r *runner) execute(session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) (history.Outcome, error) {
+	if request.Kind.HasBase() {
+		outcome, err := r.execute(session, workload.Request{Kind: history.Head, Key: request.Key}, sequence, scheduledTime)
+		if outcome == history.NotFound && request.Kind == history.PutIfMatch {
+			request.Kind = history.PutIfAbsent
+		} else if outcome != history.OK {
+			return outcome, err
+		}
+		scheduledTime = 0
+	}
 	var operation history.Operation
 	bodySize, err := session.Execute(request, r.affinity.chooseEndpoint(request.Key, sequence), &operation)
 	r.bodyBytes.Add(bodySize)
@@ -224,7 +234,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 func (r *runner) verifyPutETags() {
 	var puts []*history.Operation
 	for operation := range r.log.IterateFrom(r.verifiedCount) {
-		if operation.Kind == history.Put && operation.DataID != 0 {
+		if operation.Kind.IsPut() && operation.TagID != 0 {
 			puts = append(puts, operation)
 		}
 	}

@@ -59,7 +59,7 @@ func TestCorrectStorePasses(t *testing.T) {
 	require.Empty(t, result.Failures, "%+v", result)
 	require.Equal(t, 50+2000+50, result.Check.OperationCount)
 	require.EqualValues(t, 2000, result.Load.AnswerCount)
-	require.Len(t, result.Load.Operations, int(history.KindCount))
+	require.Len(t, result.Load.Operations, 5)
 	require.Positive(t, result.Load.Operations["get"].Outcomes["not_found"])
 	require.EqualValues(t, 10, result.Load.BackendRequests.Mean)
 
@@ -70,6 +70,26 @@ func TestCorrectStorePasses(t *testing.T) {
 	var decoded report.Report
 	require.NoError(t, json.Unmarshal(encoded.Bytes(), &decoded))
 	require.Equal(t, result.Load, decoded.Load)
+}
+
+func TestConditionalChangesAreChecked(t *testing.T) {
+	for _, defect := range []mockstore.Defect{"", mockstore.AmbiguousWrite, mockstore.IgnoredCondition, mockstore.FalseMismatch} {
+		config := newTestConfig(t, mockstore.New(defect))
+		// A rate that the store cannot follow keeps all connections busy, so that changes of a key overlap.
+		config.Rate, config.Duration, config.Workload.KeyCount = 200_000, 20*time.Millisecond, 8
+		var err error
+		config.Workload.Mix, err = workload.ParseMix("get=4,put=1,tag=1,delete=0.1,put-if=8,delete-if=1")
+		require.NoError(t, err)
+		result := runToCompletion(t, config)
+		isWrong := defect == mockstore.IgnoredCondition || defect == mockstore.FalseMismatch
+		require.Equal(t, isWrong, result.Check.CountsByRule[history.RuleCondition] > 0, "defect=%q %+v", defect, result.Check)
+		require.Equal(t, isWrong, result.Check.ViolationCount > 0, "defect=%q %+v", defect, result.Check)
+		require.Len(t, result.Load.Operations, int(history.KindCount))
+		for _, kind := range []string{"put-if", "delete-if", "create"} {
+			require.Positive(t, result.Load.Operations[kind].Outcomes["ok"], kind)
+		}
+		require.Positive(t, result.Load.Operations["put-if"].Outcomes["precondition_failed"])
+	}
 }
 
 func TestClosedLoopStreamsLargeObjects(t *testing.T) {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"crypto/md5"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 
@@ -38,7 +40,14 @@ type objectRequest struct {
 	host    string
 	path    []byte
 	writeID uint32
-	size    int64 // of a PUT's body
+	size    int64   // of a PUT's body
+	base    version // of If-Match
+}
+
+// version identifies an object version by its write ID and its ETag.
+type version struct {
+	writeID uint32
+	md5     [md5.Size]byte
 }
 
 // dialect encodes requests for one API. It is not safe for concurrent use.
@@ -52,7 +61,8 @@ type dialect interface {
 }
 
 var methods = [history.KindCount]string{history.Get: http.MethodGet, history.Put: http.MethodPut,
-	history.UpdateTags: http.MethodPut, history.Delete: http.MethodDelete, history.Head: http.MethodHead}
+	history.UpdateTags: http.MethodPut, history.Delete: http.MethodDelete, history.Head: http.MethodHead,
+	history.PutIfMatch: http.MethodPut, history.PutIfAbsent: http.MethodPut, history.DeleteIfMatch: http.MethodDelete}
 
 func (m *message) appendRequestLine(method string, path []byte, query, host string) {
 	m.append(method)
@@ -62,9 +72,16 @@ func (m *message) appendRequestLine(method string, path []byte, query, host stri
 
 // appendEntityHeaders appends the headers that are the same in every dialect.
 func (m *message) appendEntityHeaders(request *objectRequest) {
-	if request.Kind == history.Put {
+	if request.Kind.IsPut() {
 		m.appendNumber("Content-Length: ", request.size, "\r\n")
 		m.appendNumber("Content-Type: "+contentTypePrefix, int64(request.writeID), "\r\n")
+	}
+	if request.Kind.HasBase() {
+		m.append(`If-Match: "`)
+		*m = hex.AppendEncode(*m, request.base.md5[:])
+		m.append("\"\r\n")
+	} else if request.Kind == history.PutIfAbsent {
+		m.append("If-None-Match: *\r\n")
 	}
 	if request.RangeLength > 0 {
 		m.appendNumber("Range: bytes=", request.RangeOffset, "-")

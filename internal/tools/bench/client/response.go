@@ -44,14 +44,17 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 		operation.BackendRequests = uint8(min(count, math.MaxUint8))
 	}
 	switch status := s.header.StatusCode(); {
-	case status == http.StatusNotFound && operation.Kind != history.Put:
+	case status == http.StatusNotFound && operation.Kind != history.Put && operation.Kind != history.PutIfAbsent:
 		operation.Outcome = history.NotFound
+		return 0, s.readBody(io.Discard)
+	case status == http.StatusPreconditionFailed && (operation.Kind.HasBase() || operation.Kind == history.PutIfAbsent):
+		operation.Outcome = history.PreconditionFailed
 		return 0, s.readBody(io.Discard)
 	case status/100 != 2:
 		return 0, s.readStatusError()
 	case operation.Kind.IsRead():
 		return s.readObject(operation)
-	case operation.Kind == history.Put:
+	case operation.Kind.IsPut():
 		var valid bool
 		if operation.ETagHash, valid = s.hashETag(); !valid { // VerifyPutETag checks the value
 			return 0, newWrongAnswer("PUT returned ETag %q, which is not an MD5", s.header.Peek("ETag"))
@@ -97,6 +100,7 @@ func (s *Session) readVersionHeaders(operation *history.Operation) error {
 	if operation.ETagHash, valid = s.hashETag(); !valid {
 		return newWrongAnswer("ETag %q is not an MD5", s.header.Peek("ETag"))
 	}
+	s.lastRead = version{operation.DataID, s.digest}
 	tagHeader, valuePrefix := s.dialect.getTagHeader()
 	tags := s.header.Peek(tagHeader)
 	isECStore := s.client.cluster.System == SystemECStore
@@ -147,7 +151,7 @@ func (s *Session) hashETag() (uint32, bool) {
 // If the server acknowledged it with another ETag, the outcome becomes WrongAnswer.
 // Execute leaves this to the caller, so that MD5 takes no CPU time during the load.
 func VerifyPutETag(dataset *workload.Dataset, put *history.Operation) error {
-	content, bodyMD5 := dataset.GetContent(put.Key, put.DataID), md5.New()
+	content, bodyMD5 := dataset.GetContent(put.Key, put.TagID), md5.New()
 	for offset := int64(0); offset < content.Size; {
 		length, _ := bodyMD5.Write(content.GetSegment(offset))
 		offset += int64(length)

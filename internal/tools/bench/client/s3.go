@@ -69,7 +69,7 @@ func (d *s3Dialect) appendSignature(output *message, method, canonicalQuery stri
 	d.scratch.append(canonicalQuery, "\nhost:", request.host, "\nx-amz-content-sha256:"+unsignedPayload+"\nx-amz-date:", d.timestamp, "\n")
 	output.append("X-Amz-Content-Sha256: "+unsignedPayload+"\r\nX-Amz-Date: ", d.timestamp, "\r\n")
 	signedHeaders := "host;x-amz-content-sha256;x-amz-date"
-	if request.Kind == history.Put {
+	if request.Kind.IsPut() {
 		signedHeaders = "host;x-amz-content-sha256;x-amz-date;x-amz-tagging"
 		d.scratch.appendNumber("x-amz-tagging:"+tagName+"=", int64(request.writeID), "\n")
 		output.appendNumber("X-Amz-Tagging: "+tagName+"=", int64(request.writeID), "\r\n")

@@ -36,6 +36,7 @@ type Session struct {
 	segments   [][]byte
 	digest     [md5.Size]byte
 	verifier   bodyVerifier
+	lastRead   version
 	// responseParser is nil except from a response's first byte to its last.
 	*responseParser
 }
@@ -60,7 +61,7 @@ func (c *Client) NewSession(task *eventloop.Task) *Session {
 // Execute performs request once, on the endpoint at preferredEndpoint modulo
 // the endpoint count if that accepts a connection. It overwrites operation with
 // the result, and returns the body bytes moved and the cause of any outcome
-// other than OK and NotFound.
+// that is not an answer. An If-Match names the version that the session read last.
 func (s *Session) Execute(request workload.Request, preferredEndpoint uint64, operation *history.Operation) (int64, error) {
 	log := s.client.log
 	*operation = history.Operation{Start: log.Now(), Key: request.Key, Kind: request.Kind}
@@ -131,14 +132,18 @@ func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, op
 	dataset := s.client.dataset
 	path := message(s.request.path[:0])
 	path.append(endpoint.basePath, "/", dataset.Bucket, "/")
-	s.request = objectRequest{Request: request, host: endpoint.host, path: dataset.AppendKeyName(path, request.Key)}
-	if request.Kind == history.Put || request.Kind == history.UpdateTags {
+	s.request = objectRequest{Request: request, host: endpoint.host, path: dataset.AppendKeyName(path, request.Key), base: s.lastRead}
+	if request.Kind.IsPut() || request.Kind == history.UpdateTags {
 		operation.TagID = s.client.log.NewWriteID()
 		s.request.writeID = operation.TagID
 	}
 	if request.Kind == history.Put {
 		operation.DataID = operation.TagID
-		s.content = dataset.GetContent(request.Key, operation.DataID)
+	} else if request.Kind.HasBase() {
+		operation.DataID = s.lastRead.writeID
+	}
+	if request.Kind.IsPut() {
+		s.content = dataset.GetContent(request.Key, operation.TagID)
 		s.request.size = s.content.Size
 	}
 	s.dialect.appendObjectRequest(&s.message, &s.request)
@@ -146,7 +151,7 @@ func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, op
 
 func (s *Session) exchange(operation *history.Operation) (int64, error) {
 	var sendErr error
-	if operation.Kind == history.Put {
+	if operation.Kind.IsPut() {
 		sendErr = s.sendPut()
 	} else {
 		_, sendErr = s.connection.stream.Write(s.message)

@@ -27,6 +27,7 @@ const (
 	RuleTagVersion      Rule = "tag_version"      // tags were returned with a version they do not belong to
 	RuleFalseNotFound   Rule = "false_not_found"  // 404 although the object existed
 	RuleFalsePresence   Rule = "false_presence"   // a tag update succeeded although the object was absent
+	RuleCondition       Rule = "condition"        // a conditional change succeeded or got 412 against the state of the object
 	RuleFailedChange    Rule = "failed_change"    // a failed write replaced a change that started FailedChangeWindow later
 )
 
@@ -70,9 +71,10 @@ func (c *collector) addViolation(rule Rule, message string, evidence ...*Operati
 
 // Check verifies every key's operations against a linearizable object that
 // starts absent. It never reports a linearizable history, and it finds every
-// violation with one exception: on a key that is absent at times, it can miss
+// violation with these exceptions: on a key that is absent at times, it can miss
 // that an acknowledged tag update which no read observed had no object to
-// apply to, or that a failed delete which overlaps a 404 came too late. See journal/history-checker.md.
+// apply to, or that a failed delete which overlaps a 404 came too late. It
+// can also miss a wrong 412 or a wrong create that overlaps other changes. See journal/history-checker.md.
 func Check(log *Log) Result {
 	violations := &collector{result: Result{OperationCount: log.Len(), CountsByRule: map[Rule]int{}}}
 	groups := groupByKey(log)

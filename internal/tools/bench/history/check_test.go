@@ -16,6 +16,22 @@ func newPut(id uint32, start, end time.Duration) Operation {
 	return Operation{Kind: Put, DataID: id, TagID: id, ETagHash: id, Start: start, End: end}
 }
 
+func newConditional(kind Kind, baseID, id uint32, outcome Outcome, start, end time.Duration) Operation {
+	return Operation{Kind: kind, DataID: baseID, TagID: id, ETagHash: id, Outcome: outcome, Start: start, End: end}
+}
+
+func newSwap(baseID, id uint32, outcome Outcome, start, end time.Duration) Operation {
+	return newConditional(PutIfMatch, baseID, id, outcome, start, end)
+}
+
+func newCreate(id uint32, outcome Outcome, start, end time.Duration) Operation {
+	return newConditional(PutIfAbsent, 0, id, outcome, start, end)
+}
+
+func newDeleteIf(baseID uint32, outcome Outcome, start, end time.Duration) Operation {
+	return newConditional(DeleteIfMatch, baseID, 0, outcome, start, end)
+}
+
 func newTagUpdate(id uint32, start, end time.Duration) Operation {
 	return Operation{Kind: UpdateTags, TagID: id, Start: start, End: end}
 }
@@ -88,15 +104,36 @@ func TestCheck(t *testing.T) {
 		"404 after a DELETE that was not sent": {[]Operation{setOutcome(newDelete(2, 3), Unreachable), newNotFound(4, 5)}, RuleFalseNotFound},
 		"refused DELETE takes effect twice": {[]Operation{setOutcome(newDelete(2, 3), Refused), newNotFound(4, 5),
 			newPut(2, 6, 7), newNotFound(8, 9)}, RuleFalseNotFound},
-		"refused PUT replaces one within the window": {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+3, late+4), newGet(2, 2, late+5, late+6)}, ""},
-		"refused PUT replaces a later tag update":    {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, ""},
-		"refused PUT is read during a later one":     {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+4, late+9), newGet(1, 1, late+5, late+6), newGet(2, 2, late+7, late+20)}, ""},
-		"refused DELETE is read during a later PUT":  {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+9), newNotFound(late+7, late+20)}, ""},
-		"refused PUT replaces a later one":           {[]Operation{setOutcome(newPut(2, 2, 3), Timeout), newPut(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
-		"refused PUT replaces a later DELETE":        {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newDelete(late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
-		"refused tag update replaces a later one":    {[]Operation{setOutcome(newTagUpdate(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(1, 2, late+6, late+7)}, RuleFailedChange},
-		"refused DELETE removes a later PUT":         {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+5), newGet(3, 3, late+6, late+7), newNotFound(late+8, late+9)}, RuleFalseNotFound},
-		"tag update of a deleted object":             {[]Operation{newDelete(2, 3), newTagUpdate(2, 4, 5)}, RuleFalsePresence},
+		"refused PUT replaces one within the window":  {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+3, late+4), newGet(2, 2, late+5, late+6)}, ""},
+		"refused PUT replaces a later tag update":     {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, ""},
+		"refused PUT is read during a later one":      {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newPut(3, late+4, late+9), newGet(1, 1, late+5, late+6), newGet(2, 2, late+7, late+20)}, ""},
+		"refused DELETE is read during a later PUT":   {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+9), newNotFound(late+7, late+20)}, ""},
+		"refused DELETE precedes an acknowledged one": {[]Operation{setOutcome(newDelete(2, 3), Refused), newDelete(late+4, late+9), newNotFound(late+4, late+5), newPut(3, late+6, late+10), newNotFound(late+11, late+12)}, ""},
+		"refused PUT replaces a later one":            {[]Operation{setOutcome(newPut(2, 2, 3), Timeout), newPut(3, late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused PUT replaces a later DELETE":         {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newDelete(late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused tag update replaces a later one":     {[]Operation{setOutcome(newTagUpdate(2, 2, 3), Refused), newTagUpdate(3, late+4, late+5), newGet(1, 2, late+6, late+7)}, RuleFailedChange},
+		"refused DELETE removes a later PUT":          {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+5), newGet(3, 3, late+6, late+7), newNotFound(late+8, late+9)}, RuleFalseNotFound},
+		"tag update of a deleted object":              {[]Operation{newDelete(2, 3), newTagUpdate(2, 4, 5)}, RuleFalsePresence},
+
+		"one of two swaps wins":             {[]Operation{newSwap(1, 2, OK, 2, 5), newSwap(1, 3, PreconditionFailed, 2, 5), newGet(2, 2, 6, 7)}, ""},
+		"412 explained by a refused swap":   {[]Operation{newSwap(1, 2, Refused, 2, 3), newSwap(1, 3, PreconditionFailed, 4, 5)}, ""},
+		"create after each delete":          {[]Operation{newDeleteIf(1, OK, 2, 3), newCreate(2, OK, 4, 9), newDelete(4, 9), newCreate(3, OK, 4, 9)}, ""},
+		"refused PUT replaces a later swap": {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newSwap(1, 3, OK, late+4, late+5), newGet(2, 2, late+6, late+7)}, ""},
+		"two swaps win":                     {[]Operation{newSwap(1, 2, OK, 2, 5), newSwap(1, 3, OK, 2, 5)}, RuleCondition},
+		"swap and conditional delete win":   {[]Operation{newSwap(1, 2, OK, 2, 5), newDeleteIf(1, OK, 2, 5)}, RuleCondition},
+		"refused swap wins too":             {[]Operation{newSwap(1, 2, Refused, 2, 3), newSwap(1, 3, OK, 4, 5), newGet(2, 2, 6, 7)}, RuleCondition},
+		"swap overwrites an earlier PUT":    {[]Operation{newPut(2, 2, 3), newSwap(1, 3, OK, 4, 5)}, RuleDataOrder},
+		"swap overwrites a concurrent PUT":  {[]Operation{newSwap(1, 3, OK, 2, 6), newPut(2, 3, 4), newGet(3, 3, 7, 8)}, RuleDataOrder},
+		"conditional delete removes a PUT":  {[]Operation{newDeleteIf(1, OK, 2, 6), newPut(2, 3, 4), newNotFound(7, 8)}, RuleFalseNotFound},
+		"base is read after its swap":       {[]Operation{newSwap(1, 2, OK, 2, 3), newGet(1, 1, 4, 5)}, RuleCondition},
+		"swap takes effect despite 412":     {[]Operation{newSwap(1, 2, PreconditionFailed, 2, 3), newGet(2, 2, 4, 5)}, RuleUnwrittenValue},
+		"swap of an unknown version":        {[]Operation{newSwap(7, 2, OK, 2, 3)}, RuleCondition},
+		"412 without a change":              {[]Operation{newSwap(1, 2, PreconditionFailed, 2, 3)}, RuleCondition},
+		"412 before a read of the base":     {[]Operation{newPut(3, 2, 9), newDeleteIf(1, PreconditionFailed, 3, 4), newGet(1, 1, 5, 6)}, RuleCondition},
+		"404 for a swap":                    {[]Operation{newSwap(1, 2, NotFound, 2, 3)}, RuleFalseNotFound},
+		"create of an existing object":      {[]Operation{newCreate(2, OK, 2, 3)}, RuleCondition},
+		"two creates win":                   {[]Operation{newDelete(2, 3), newCreate(2, OK, 4, 7), newCreate(3, OK, 4, 7)}, RuleCondition},
+		"412 for a create of an absent key": {[]Operation{newDelete(2, 3), newCreate(2, PreconditionFailed, 4, 5)}, RuleCondition},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := Check(buildLog(append(test.operations, newPut(1, 0, 1))))
@@ -132,7 +169,8 @@ func TestSaveThenLoad(t *testing.T) {
 
 func FuzzDecodeLog(f *testing.F) {
 	var file bytes.Buffer
-	require.NoError(f, buildLog([]Operation{newPut(1, 0, 1), newTagUpdate(2, 2, 3), newGet(1, 2, 4, 5), newDelete(4, 8), newNotFound(6, 7)}).encode(&file, nil))
+	require.NoError(f, buildLog([]Operation{newPut(1, 0, 1), newTagUpdate(2, 2, 3), newGet(1, 2, 4, 5), newDelete(4, 8), newNotFound(6, 7),
+		newSwap(1, 3, OK, 2, 3), newDeleteIf(3, PreconditionFailed, 3, 4), newCreate(4, OK, 8, 9)}).encode(&file, nil))
 	f.Add(file.Bytes())
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if log, err := decodeLog(bufio.NewReader(bytes.NewReader(content)), nil); err == nil {

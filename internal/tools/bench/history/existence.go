@@ -24,6 +24,10 @@ type conditionSweep struct {
 	lastEnabled  time.Duration // when an enabler last took effect
 	lastDisabled time.Duration // when holds last changed to false
 	enablers     *btree.BTreeG[sweepEvent]
+	// overwrittenCount counts the enablers with isOverwritten. One of them can be the true cause of an
+	// observation that uses another enabler, so the other is recorded in exchangeable and still takes effect.
+	overwrittenCount int
+	exchangeable     map[int]bool
 }
 
 // eventType also orders the events of one instant.
@@ -42,6 +46,11 @@ type sweepEvent struct {
 	time, start, deadline time.Duration
 	eventType             eventType
 	index                 int
+	isOverwritten         bool
+}
+
+func isEarlierDeadline(a, b sweepEvent) bool {
+	return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.index, b.index)) < 0
 }
 
 // findUnsatisfied returns the observers that no order of the writes satisfies.
@@ -49,10 +58,8 @@ func (s *conditionSweep) findUnsatisfied(observers, enablers, disablers []zone) 
 	if len(observers) == 0 {
 		return nil
 	}
-	s.lastEnabled, s.lastDisabled = -1, -1
-	s.enablers = btree.NewG(8, func(a, b sweepEvent) bool {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.index, b.index)) < 0
-	})
+	s.lastEnabled, s.lastDisabled, s.exchangeable = -1, -1, map[int]bool{}
+	s.enablers = btree.NewG(8, isEarlierDeadline)
 	var unsatisfied []*Operation
 	for _, event := range s.buildEvents(observers, enablers, disablers) {
 		if !s.applyEvent(event) {
@@ -96,7 +103,7 @@ func (s *conditionSweep) newEndEvent(backward zone, endType eventType, index int
 	if version := s.versions.findContaining(deadline); version != nil {
 		deadline = version.minEnd
 	}
-	return sweepEvent{time: deadline, start: backward.maxStart, deadline: deadline, eventType: endType, index: index}
+	return sweepEvent{time: deadline, start: backward.maxStart, deadline: deadline, eventType: endType, index: index, isOverwritten: backward.isOverwritten}
 }
 
 // applyEvent returns false for an observer that cannot be satisfied.
@@ -104,14 +111,19 @@ func (s *conditionSweep) applyEvent(event sweepEvent) bool {
 	switch event.eventType {
 	case enablerStart:
 		s.enablers.ReplaceOrInsert(event)
+		if event.isOverwritten {
+			s.overwrittenCount++
+		}
 	case enablerEnd:
-		if _, unused := s.enablers.Delete(event); unused {
+		if _, unused := s.enablers.Delete(event); unused || s.exchangeable[event.index] {
 			s.enable(event.time)
 		}
 	case overwrittenEnablerEnd:
 		// It can still satisfy the observers that have started.
-		if _, unused := s.enablers.Delete(event); unused && !s.holds {
-			s.lastDisabled = event.time
+		if _, unused := s.enablers.Delete(event); unused {
+			if s.overwrittenCount--; !s.holds {
+				s.lastDisabled = event.time
+			}
 		}
 	case disablerEnd:
 		if event.start > s.lastEnabled {
@@ -123,8 +135,13 @@ func (s *conditionSweep) applyEvent(event sweepEvent) bool {
 		if s.holds || s.lastDisabled >= event.start {
 			return true
 		}
-		if _, found := s.enablers.DeleteMin(); !found {
+		switch used, found := s.enablers.DeleteMin(); {
+		case !found:
 			return false
+		case used.isOverwritten:
+			s.overwrittenCount--
+		case s.overwrittenCount > 0:
+			s.exchangeable[used.index] = true
 		}
 		s.enable(event.time)
 	}

@@ -30,7 +30,12 @@ func newOverwrites(intervals ...[]zone) overwrites {
 // findFirst returns the time by which a change had taken effect that is ordered after failed, with the
 // operation that proves it.
 func (o overwrites) findFirst(failed *Operation) (time.Duration, *Operation) {
-	index := sort.Search(len(o), func(index int) bool { return o[index].maxStart-FailedChangeWindow > failed.End })
+	return o.findFirstAfter(failed.End + FailedChangeWindow)
+}
+
+// findFirstAfter is findFirst for the changes that start after instant.
+func (o overwrites) findFirstAfter(instant time.Duration) (time.Duration, *Operation) {
+	index := sort.Search(len(o), func(index int) bool { return o[index].maxStart > instant })
 	if index == len(o) {
 		return never, nil
 	}
@@ -43,13 +48,17 @@ func (c *keyChecker) checkFailedChanges() (deletes []zone) {
 	if !c.hasFailedChange {
 		return c.deletes
 	}
-	var updates []zone
+	// A conditional change directly follows its base, so a failed change can still replace it.
+	var puts, updates []zone
 	for _, write := range c.writes {
-		if write.operation.Kind == UpdateTags {
-			updates = append(updates, zone{maxStart: write.operation.Start, minEnd: write.tagZone.minEnd, firstEnded: write.tagZone.firstEnded})
+		switch write.operation.Kind {
+		case Put:
+			puts = append(puts, newInterval(write.operation, write.dataZone))
+		case UpdateTags:
+			updates = append(updates, newInterval(write.operation, write.tagZone))
 		}
 	}
-	versions := newOverwrites(c.listPutIntervals(), c.deletes)
+	versions := newOverwrites(puts, c.deletes)
 	tags := newOverwrites(versions, updates)
 	for _, write := range c.writes {
 		later, observed := versions, write.dataZone

@@ -1,6 +1,11 @@
 package history
 
-// write is a Put or UpdateTags together with the operations that observed it.
+import (
+	"slices"
+	"time"
+)
+
+// write is any kind of PUT, or an UpdateTags, together with the operations that observed it.
 type write struct {
 	operation *Operation
 	// tagZone covers the write and the reads that returned its tags.
@@ -10,6 +15,8 @@ type write struct {
 	// reader, for an UpdateTags, is a read that returned its tags. It
 	// identifies the version that the update applied to.
 	reader *Operation
+	// successor is the change with If-Match that replaced the version.
+	successor *Operation
 }
 
 // keyChecker checks the operations of one key. Unique write IDs tell which
@@ -25,6 +32,10 @@ type keyChecker struct {
 	notFound []zone
 	// unobservedUpdates are acknowledged tag updates that no read returned.
 	unobservedUpdates []zone
+	// conditionalDeletes are the acknowledged ones, which deletes omits.
+	conditionalDeletes   []*Operation
+	chains               []chain
+	preconditionFailures []zone
 }
 
 func checkLinearizability(operations []*Operation, violations *collector) {
@@ -35,11 +46,14 @@ func checkLinearizability(operations []*Operation, violations *collector) {
 	for _, operation := range operations {
 		if operation.Outcome == NotFound {
 			checker.notFound = append(checker.notFound, newZone(operation))
+		} else if operation.Outcome == PreconditionFailed {
+			checker.preconditionFailures = append(checker.preconditionFailures, newZone(operation))
 		} else if operation.Kind.IsRead() && operation.Outcome == OK {
 			checker.addRead(operation)
 		}
 	}
 	checker.assignTagUpdates()
+	checker.linkChains()
 	checker.checkOrder()
 }
 
@@ -54,7 +68,11 @@ func (c *keyChecker) addWrite(operation *Operation) {
 	}
 	initial := newZone(operation)
 	c.hasFailedChange = c.hasFailedChange || operation.Outcome != OK
-	if operation.Kind == Delete {
+	if operation.Kind == DeleteIfMatch && operation.Outcome == OK {
+		c.conditionalDeletes = append(c.conditionalDeletes, operation)
+		return
+	}
+	if operation.Kind == Delete || operation.Kind == DeleteIfMatch {
 		c.deletes = append(c.deletes, initial)
 		return
 	}
@@ -62,17 +80,17 @@ func (c *keyChecker) addWrite(operation *Operation) {
 	c.writes = append(c.writes, write{operation: operation, tagZone: initial, dataZone: initial})
 }
 
-// findWrite returns the write with writeID if it started before read ended.
-func (c *keyChecker) findWrite(writeID uint32, read *Operation) *write {
-	if index, found := c.writesByID[writeID]; found && c.writes[index].operation.Start <= read.End {
+// findWrite returns the write with writeID if it had started at deadline.
+func (c *keyChecker) findWrite(writeID uint32, deadline time.Duration) *write {
+	if index, found := c.writesByID[writeID]; found && c.writes[index].operation.Start <= deadline {
 		return &c.writes[index]
 	}
 	return nil
 }
 
 func (c *keyChecker) addRead(read *Operation) {
-	put := c.findWrite(read.DataID, read)
-	if put == nil || put.operation.Kind != Put {
+	put := c.findWrite(read.DataID, read.End)
+	if put == nil || !put.operation.Kind.IsPut() {
 		c.addViolation(RuleUnwrittenValue, "no PUT of this key had sent the version that the read returned", read)
 		return
 	}
@@ -86,11 +104,11 @@ func (c *keyChecker) addRead(read *Operation) {
 }
 
 func (c *keyChecker) addTagRead(read *Operation, put *write) {
-	source := c.findWrite(read.TagID, read)
+	source := c.findWrite(read.TagID, read.End)
 	switch {
 	case source == nil:
 		c.addViolation(RuleUnwrittenValue, "no write to this key had sent the tags that the read returned", read)
-	case source.operation.Kind == Put && source != put:
+	case source.operation.Kind.IsPut() && source != put:
 		c.addViolation(RuleTagVersion, "the read returned the initial tags of another version", read, source.operation)
 	case source.reader != nil && source.reader.DataID != read.DataID:
 		c.addViolation(RuleTagVersion, "one tag update was returned with two versions", source.operation, source.reader, read)
@@ -124,17 +142,14 @@ func (c *keyChecker) assignTagUpdates() {
 	}
 }
 
-// checkOrder checks versions, then tags, then existence. Each stage is skipped
+// checkOrder checks versions, then tags, then existence, then 412s. Each stage is skipped
 // after a violation, which it would only report again under another rule.
 func (c *keyChecker) checkOrder() {
-	var puts, tagZones []zone
+	var tagZones []zone
 	for _, write := range c.writes {
 		tagZones = append(tagZones, write.tagZone)
-		if write.operation.Kind == Put {
-			puts = append(puts, write.dataZone)
-		}
 	}
-	versions := orderZones(append(puts[:len(puts):len(puts)], c.deletes...), c.newConflictReporter(RuleDataOrder,
+	versions := orderZones(append(c.listChainZones(), c.deletes...), c.newConflictReporter(RuleDataOrder,
 		"a version was observed before and after another write took effect"))
 	if c.failed {
 		return
@@ -142,7 +157,10 @@ func (c *keyChecker) checkOrder() {
 	orderZones(tagZones, c.newConflictReporter(RuleTagOrder,
 		"a tag set was observed before and after another write took effect"))
 	if !c.failed {
-		c.checkExistence(versions, puts)
+		c.checkExistence(versions)
+	}
+	if !c.failed {
+		c.checkMismatches()
 	}
 }
 
@@ -152,7 +170,7 @@ func (c *keyChecker) newConflictReporter(rule Rule, message string) func(forward
 	}
 }
 
-func (c *keyChecker) checkExistence(versions forwardZones, puts []zone) {
+func (c *keyChecker) checkExistence(versions forwardZones) {
 	var outsideVersions []zone
 	for _, notFound := range c.notFound {
 		if version := versions.findCovering(notFound); version != nil {
@@ -162,24 +180,37 @@ func (c *keyChecker) checkExistence(versions forwardZones, puts []zone) {
 			outsideVersions = append(outsideVersions, notFound)
 		}
 	}
-	absence := conditionSweep{versions: versions, holds: true}
-	for _, operation := range absence.findUnsatisfied(outsideVersions, c.checkFailedChanges(), puts) {
-		c.addViolation(RuleFalseNotFound, "404 after a PUT, with no DELETE that can explain it", operation)
+	absence, creates, deletes := conditionSweep{versions: versions, holds: true}, c.listCreates(), slices.Concat(c.checkFailedChanges(), c.listChainDeletes())
+	for _, operation := range absence.findUnsatisfied(append(outsideVersions, creates...), deletes, c.listChainZones()) {
+		if operation.Outcome == NotFound {
+			c.addViolation(RuleFalseNotFound, "404 after a PUT, with no DELETE that can explain it", operation)
+		} else {
+			c.addViolation(RuleCondition, "If-None-Match held after a PUT, with no DELETE that can explain it", operation)
+		}
+	}
+	if !c.failed {
+		c.checkCreates(creates, deletes)
+	}
+	var puts []zone
+	for _, chain := range c.chains {
+		puts = append(puts, newInterval(chain.first, chain.zone))
+	}
+	deletes = slices.Clone(c.deletes)
+	for _, deletion := range c.conditionalDeletes {
+		deletes = append(deletes, newZone(deletion))
 	}
 	presence := conditionSweep{versions: versions}
-	for _, operation := range presence.findUnsatisfied(c.unobservedUpdates, c.listPutIntervals(), c.deletes) {
-		c.addViolation(RuleFalsePresence, "a tag update succeeded, with no PUT that can explain it", operation)
+	for _, operation := range presence.findUnsatisfied(slices.Concat(c.unobservedUpdates, c.preconditionFailures), puts, deletes) {
+		if operation.Outcome == PreconditionFailed {
+			c.addViolation(RuleCondition, "412, with no PUT that can explain it", operation)
+		} else {
+			c.addViolation(RuleFalsePresence, "a tag update succeeded, with no PUT that can explain it", operation)
+		}
 	}
 }
 
-// listPutIntervals returns the interval in which each PUT took effect. It can
-// begin before the version's zone, because the first read may come much later.
-func (c *keyChecker) listPutIntervals() []zone {
-	var intervals []zone
-	for _, write := range c.writes {
-		if write.operation.Kind == Put {
-			intervals = append(intervals, zone{maxStart: write.operation.Start, minEnd: write.dataZone.minEnd, firstEnded: write.dataZone.firstEnded})
-		}
-	}
-	return intervals
+// newInterval returns the interval in which change took effect. It can begin
+// before observed, the change's zone, because the first read may come much later.
+func newInterval(change *Operation, observed zone) zone {
+	return zone{maxStart: change.Start, minEnd: observed.minEnd, firstEnded: observed.firstEnded}
 }

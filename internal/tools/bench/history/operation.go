@@ -17,15 +17,24 @@ const (
 	UpdateTags
 	Delete
 	Head
+	PutIfMatch
+	DeleteIfMatch
+	PutIfAbsent
 	KindCount
 )
 
 func (k Kind) String() string {
-	return [KindCount]string{"get", "put", "tag", "delete", "head"}[k]
+	return [KindCount]string{"get", "put", "tag", "delete", "head", "put-if", "delete-if", "create"}[k]
 }
 
 // IsRead reports whether operations of this kind leave the object unchanged.
 func (k Kind) IsRead() bool { return k == Get || k == Head }
+
+// IsPut reports whether operations of this kind write a version.
+func (k Kind) IsPut() bool { return k == Put || k == PutIfMatch || k == PutIfAbsent }
+
+// HasBase reports whether operations of this kind name a version in If-Match.
+func (k Kind) HasBase() bool { return k == PutIfMatch || k == DeleteIfMatch }
 
 // Outcome is the result of an operation as the client saw it.
 type Outcome uint8
@@ -43,16 +52,17 @@ const (
 	WrongAnswer // the response is invalid regardless of the other operations
 	Unreachable // no endpoint accepted a connection, so nothing was sent
 	Dropped     // no connection became free within the timeout, so nothing was sent
+	PreconditionFailed
 	OutcomeCount
 )
 
 func (o Outcome) String() string {
 	return [OutcomeCount]string{"ok", "not_found", "refused", "unexpected_status", "timeout",
-		"connection_lost", "wrong_answer", "unreachable", "dropped"}[o]
+		"connection_lost", "wrong_answer", "unreachable", "dropped", "precondition_failed"}[o]
 }
 
 // IsAnswer reports whether the store gave a definite, well-formed answer.
-func (o Outcome) IsAnswer() bool { return o == OK || o == NotFound }
+func (o Outcome) IsAnswer() bool { return o == OK || o == NotFound || o == PreconditionFailed }
 
 // IsRefusal reports whether the operation ended without a right or wrong answer.
 func (o Outcome) IsRefusal() bool { return !o.IsAnswer() && o != WrongAnswer }
@@ -66,10 +76,10 @@ type Operation struct {
 	// both on the Log's clock.
 	Start, End time.Duration
 	Key        uint32
-	// DataID is the write ID that a Put wrote or a read returned.
+	// DataID is the write ID that a Put wrote or a read returned, or the base of a kind that has one.
 	DataID uint32
-	// TagID is the write ID in the tags that a Put or UpdateTags wrote or a read
-	// returned. A Put has TagID == DataID. Zero means that the read reported no tags.
+	// TagID is the write ID in the tags that a change wrote or a read returned. Every kind
+	// of PUT gives its version the same ID. Zero means that the read reported no tags.
 	TagID uint32
 	// ETagHash is a hash of the MD5 that a Put sent or of the ETag that a read returned.
 	// Until client.VerifyPutETag, a Put has the hash of the ETag that it returned.

@@ -20,9 +20,13 @@ func (s objectState) applyOperation(operation *Operation) (valid bool, next obje
 	switch {
 	case operation.Outcome == NotFound:
 		return s.dataID == 0, s
-	case operation.Kind == Put:
-		return true, objectState{operation.DataID, operation.TagID}
-	case operation.Kind == Delete:
+	case operation.Outcome == PreconditionFailed:
+		return s.dataID != 0 && !s.meetsCondition(operation), s
+	case !s.meetsCondition(operation):
+		return operation.Outcome != OK, s
+	case operation.Kind.IsPut():
+		return true, objectState{operation.TagID, operation.TagID}
+	case operation.Kind == Delete, operation.Kind == DeleteIfMatch:
 		return true, objectState{}
 	case operation.Kind == UpdateTags && s.dataID == 0:
 		return operation.Outcome != OK, s
@@ -31,6 +35,10 @@ func (s objectState) applyOperation(operation *Operation) (valid bool, next obje
 	default:
 		return s == objectState{operation.DataID, operation.TagID}, s
 	}
+}
+
+func (s objectState) meetsCondition(operation *Operation) bool {
+	return operation.Kind != PutIfAbsent && !operation.Kind.HasBase() || s.dataID == operation.DataID
 }
 
 var objectModel = porcupine.Model{
@@ -57,7 +65,7 @@ var preload = newPut(preloadID, 0, 0)
 // One write in refusalPeriod is refused.
 func generateHistory(random *rand.Rand, kinds []Kind, length, spread, refusalPeriod int) []Operation {
 	state := objectState{preloadID, preloadID}
-	operations := make([]Operation, length)
+	operations, versionIDs := make([]Operation, length), []uint32{preloadID}
 	for index := range operations {
 		operation := &operations[index]
 		*operation = Operation{Kind: kinds[random.IntN(len(kinds))],
@@ -66,6 +74,8 @@ func generateHistory(random *rand.Rand, kinds []Kind, length, spread, refusalPer
 		switch {
 		case operation.Kind == Put:
 			operation.DataID, operation.TagID, operation.ETagHash = writeID, writeID, writeID
+		case operation.Kind == PutIfAbsent || operation.Kind.HasBase():
+			generateConditional(operation, state, writeID, versionIDs[max(len(versionIDs)-1-random.IntN(3)/2, 0)])
 		case operation.Kind != Delete && state.dataID == 0:
 			operation.Outcome = NotFound
 		case operation.Kind == UpdateTags:
@@ -79,12 +89,28 @@ func generateHistory(random *rand.Rand, kinds []Kind, length, spread, refusalPer
 				continue
 			}
 		}
-		_, state = state.applyOperation(operation)
+		if _, state = state.applyOperation(operation); state.dataID == writeID {
+			versionIDs = append(versionIDs, writeID)
+		}
 	}
 	return operations
 }
 
-// mutateHistory moves one operation in time, or gives one read other values.
+func generateConditional(operation *Operation, state objectState, writeID, baseID uint32) {
+	if operation.Kind.IsPut() {
+		operation.TagID, operation.ETagHash = writeID, writeID
+	}
+	if operation.Kind.HasBase() {
+		operation.DataID = baseID
+	}
+	if operation.Kind.HasBase() && state.dataID == 0 {
+		operation.Outcome = NotFound
+	} else if !state.meetsCondition(operation) {
+		operation.Outcome = PreconditionFailed
+	}
+}
+
+// mutateHistory moves one operation in time, gives one read other values, or inverts one condition.
 func mutateHistory(random *rand.Rand, operations []Operation) {
 	pickOperation := func() *Operation { return &operations[random.IntN(len(operations))] }
 	target := pickOperation()
@@ -93,6 +119,14 @@ func mutateHistory(random *rand.Rand, operations []Operation) {
 			tagID = dataID
 		}
 		*target = newGet(dataID, tagID, target.Start, target.End)
+		return
+	}
+	if (target.Kind == PutIfAbsent || target.Kind.HasBase()) && random.IntN(2) == 0 {
+		if target.Outcome == OK {
+			target.Outcome = PreconditionFailed
+		} else {
+			target.Outcome = OK
+		}
 		return
 	}
 	target.Start = pickOperation().Start
@@ -107,12 +141,22 @@ func hasUnobservedUpdate(operations []Operation) bool {
 	})
 }
 
+// isCheckIncomplete reports whether Check is documented to miss some violations in such a history.
+func isCheckIncomplete(operations []Operation, kinds []Kind) bool {
+	hasDeletes := slices.Contains(kinds, Delete) || slices.Contains(kinds, DeleteIfMatch)
+	return hasDeletes && hasUnobservedUpdate(operations) || slices.ContainsFunc(operations, func(operation Operation) bool {
+		return operation.Outcome == PreconditionFailed || operation.Kind == PutIfAbsent || operation.Kind == DeleteIfMatch
+	})
+}
+
 func TestCheckAgreesWithPorcupine(t *testing.T) {
 	for name, kinds := range map[string][]Kind{
 		"data":             {Put, Get, Get},
 		"tags":             {Put, UpdateTags, UpdateTags, Get, Get, Get},
 		"deletes":          {Put, Delete, Get, Get},
 		"tags and deletes": {Put, Put, Delete, UpdateTags, UpdateTags, Get, Get},
+		"swaps":            {Put, PutIfMatch, PutIfMatch, UpdateTags, Get, Get},
+		"conditions":       {Put, Delete, PutIfMatch, DeleteIfMatch, PutIfAbsent, PutIfAbsent, Get, Get},
 		"mostly writes":    {Put, Put, Delete, UpdateTags},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,20 +181,21 @@ func TestCheckAgreesWithPorcupine(t *testing.T) {
 				if !isLinearizable {
 					invalidCount++
 				}
-				if isAccepted && !isLinearizable && slices.Contains(kinds, Delete) && hasUnobservedUpdate(operations) {
+				if isAccepted && !isLinearizable && isCheckIncomplete(operations, kinds) {
 					missedCount++
 					continue
 				}
 				require.Equal(t, isLinearizable, isAccepted, "seed=%d operations=%v result=%v", seed, pointers, violations.result)
 			}
 			t.Logf("invalid_count=%d missed_count=%d", invalidCount, missedCount)
+			require.Less(t, missedCount, invalidCount/10)
 			require.Greater(t, invalidCount, *historyCount/50)
 			require.Less(t, invalidCount, *historyCount*9/10)
 		})
 	}
 }
 
-var hotKeyKinds = slices.Concat(slices.Repeat([]Kind{Get}, 80), slices.Repeat([]Kind{Put}, 12), slices.Repeat([]Kind{UpdateTags}, 20), []Kind{Delete})
+var hotKeyKinds = slices.Concat(slices.Repeat([]Kind{Get}, 80), slices.Repeat([]Kind{Put}, 12), slices.Repeat([]Kind{UpdateTags}, 20), []Kind{Delete, PutIfMatch, PutIfMatch, DeleteIfMatch, PutIfAbsent})
 
 func TestCheckFindsOneStaleReadOnHotKey(t *testing.T) {
 	const length, spread = 1_000_000, 300

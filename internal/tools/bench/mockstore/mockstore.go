@@ -21,18 +21,20 @@ type Defect string
 
 // The defects that a Store can have.
 const (
-	StaleData      Defect = "stale data"
-	StaleTags      Defect = "stale tags"
-	FlippedByte    Defect = "flipped byte"
-	MixedVersions  Defect = "mixed versions"
-	ShortBody      Defect = "short body"
-	ShiftedRange   Defect = "shifted range"
-	WrongETag      Defect = "wrong ETag"
-	WrongPutETag   Defect = "wrong ETag of a PUT"
-	FalseNotFound  Defect = "false 404"
-	MissingTags    Defect = "missing tags"
-	ExceededBudget Defect = "exceeded budget"
-	RefusedRead    Defect = "refused read"
+	StaleData        Defect = "stale data"
+	StaleTags        Defect = "stale tags"
+	FlippedByte      Defect = "flipped byte"
+	MixedVersions    Defect = "mixed versions"
+	ShortBody        Defect = "short body"
+	ShiftedRange     Defect = "shifted range"
+	WrongETag        Defect = "wrong ETag"
+	WrongPutETag     Defect = "wrong ETag of a PUT"
+	FalseNotFound    Defect = "false 404"
+	MissingTags      Defect = "missing tags"
+	ExceededBudget   Defect = "exceeded budget"
+	RefusedRead      Defect = "refused read"
+	IgnoredCondition Defect = "ignored condition"
+	FalseMismatch    Defect = "false 412"
 	// AmbiguousWrite applies a write and then answers 503, which breaks no promise.
 	AmbiguousWrite Defect = "ambiguous write"
 )
@@ -88,7 +90,11 @@ func (s *Store) handleRequest(request *fasthttp.RequestCtx) {
 		serveRead(request, stored, defect)
 		return
 	}
-	s.objects[string(request.Path())] = applyWrite(request, stored, uploaded)
+	if status := checkCondition(&request.Request.Header, stored.current, defect); status != http.StatusOK {
+		request.Error(http.StatusText(status), status)
+	} else {
+		s.objects[string(request.Path())] = applyWrite(request, stored, uploaded)
+	}
 	s.mutex.Unlock()
 	switch defect {
 	case AmbiguousWrite:
@@ -96,6 +102,17 @@ func (s *Store) handleRequest(request *fasthttp.RequestCtx) {
 	case WrongPutETag:
 		request.Response.Header.Set("ETag", strings.Repeat("0", hex.EncodedLen(md5.Size)))
 	}
+}
+
+func checkCondition(header *fasthttp.RequestHeader, current version, defect Defect) (status int) {
+	switch etag := string(header.Peek("If-Match")); {
+	case defect == IgnoredCondition:
+	case etag != "" && current.body == nil:
+		return http.StatusNotFound
+	case etag != "" && (etag != current.etag || defect == FalseMismatch), len(header.Peek("If-None-Match")) > 0 && current.body != nil:
+		return http.StatusPreconditionFailed
+	}
+	return http.StatusOK
 }
 
 func applyWrite(request *fasthttp.RequestCtx, stored object, uploaded version) object {

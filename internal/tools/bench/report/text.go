@@ -55,13 +55,23 @@ func (l *Load) writeLatencies(table io.Writer) {
 	fmt.Fprint(table, "operation\tcount\tfailed\tp50 ms\tp90\tp99\tp99.9\tmax\t\n")
 	for kind := range history.KindCount {
 		if statistics, found := l.Operations[kind.String()]; found {
-			failedCount := statistics.Count - statistics.Outcomes[history.OK.String()] - statistics.Outcomes[history.NotFound.String()]
+			failedCount := statistics.Count
+			for outcome := range history.OutcomeCount {
+				if outcome.IsAnswer() {
+					failedCount -= statistics.Outcomes[outcome.String()]
+				}
+			}
 			latency := statistics.Latency
 			fmt.Fprintf(table, "%s\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t\n", kind, statistics.Count, failedCount,
 				latency.P50, latency.P90, latency.P99, latency.P999, latency.Max)
 		}
 	}
 	fmt.Fprintln(table)
+	for kind := range history.KindCount {
+		if statistics := l.Operations[kind.String()]; statistics.Outcomes[history.PreconditionFailed.String()] > 0 {
+			fmt.Fprintf(table, "Answered with 412: %d of %d %s\n", statistics.Outcomes[history.PreconditionFailed.String()], statistics.Count, kind)
+		}
+	}
 	if l.RefusalLatency.Max > 0 {
 		fmt.Fprintf(table, "Time to a 503: p50 %.2f ms, p99 %.2f ms\n", l.RefusalLatency.P50, l.RefusalLatency.P99)
 	}

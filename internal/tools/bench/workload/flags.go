@@ -45,6 +45,7 @@ func ParseSizes(text string, sizes Sizes) (Sizes, error) {
 func ParseMix(text string) (Mix, error) {
 	var mix Mix
 	err := fields.Parse(text, fields.Setters{"get": fields.SetFloat(&mix.Get), "put": fields.SetFloat(&mix.Put),
-		"tag": fields.SetFloat(&mix.Tag), "delete": fields.SetFloat(&mix.Delete), "head": fields.SetFloat(&mix.Head)})
+		"tag": fields.SetFloat(&mix.Tag), "delete": fields.SetFloat(&mix.Delete), "head": fields.SetFloat(&mix.Head),
+		"put-if": fields.SetFloat(&mix.PutIf), "delete-if": fields.SetFloat(&mix.DeleteIf)})
 	return mix, err
 }

@@ -31,7 +31,8 @@ func NewSampler(workload *Workload) *Sampler {
 		workload: workload,
 		kinds:    newWeighted(workload.Mix.listWeights()),
 		keys: [history.KindCount]distribution{history.Get: reads, history.Head: reads, history.Put: writes,
-			history.Delete: writes, history.UpdateTags: newZipf(workload.KeyCount, workload.TagSkew)},
+			history.Delete: writes, history.PutIfMatch: writes, history.DeleteIfMatch: writes,
+			history.UpdateTags: newZipf(workload.KeyCount, workload.TagSkew)},
 		largeKeys: newZipf(workload.LargeKeyCount, workload.ReadSkew),
 	}
 }

@@ -43,7 +43,13 @@ type Mix struct {
 	Tag    float64 `json:"tag"`
 	Delete float64 `json:"delete"`
 	Head   float64 `json:"head"`
+	// PutIf and DeleteIf are a HEAD and then a change on the condition that its result is still current.
+	PutIf    float64 `json:"put_if,omitempty"`
+	DeleteIf float64 `json:"delete_if,omitempty"`
 }
+
+// IsConditional reports whether m has conditional changes.
+func (m Mix) IsConditional() bool { return m.PutIf > 0 || m.DeleteIf > 0 }
 
 // Workload is a dataset and the traffic on it. A skew is a Zipf exponent, and 0 is uniform.
 type Workload struct {
@@ -119,6 +125,8 @@ func (w *Workload) Validate() error {
 	require(areNonNegative(w.Sizes.Sigma, w.ReadSkew, w.WriteSkew, w.TagSkew),
 		"sigma=%g, read_skew=%g, write_skew=%g and tag_skew=%g must not be negative", w.Sizes.Sigma, w.ReadSkew, w.WriteSkew, w.TagSkew)
 	require(areNonNegative(w.Mix.listWeights()...) && w.Mix != Mix{}, "mix=%+v needs a positive weight and no negative one", w.Mix)
+	require(!w.Mix.IsConditional() || w.Sizes.Min >= headerSize,
+		"put-if and delete-if need a minimum size of %d, so that each version has its own ETag; got min=%d", headerSize, w.Sizes.Min)
 	return errors.Join(problems...)
 }
 
@@ -132,7 +140,9 @@ func areNonNegative(values ...float64) bool {
 }
 
 // listWeights returns the weights indexed by history.Kind.
-func (m Mix) listWeights() []float64 { return []float64{m.Get, m.Put, m.Tag, m.Delete, m.Head} }
+func (m Mix) listWeights() []float64 {
+	return []float64{m.Get, m.Put, m.Tag, m.Delete, m.Head, m.PutIf, m.DeleteIf}
+}
 
 // CountKeys returns the number of ordinary and large keys together.
 func (d *Dataset) CountKeys() int { return d.KeyCount + d.LargeKeyCount }

@@ -29,7 +29,7 @@ func TestSamplerFollowsMixAndSkew(t *testing.T) {
 			hottestKeyCounts[request.Kind]++
 		}
 	}
-	require.InDeltaSlice(t, []int{80_000, 12_000, 20_000, 0, 0}, kindCounts[:], 500)
+	require.InDeltaSlice(t, []int{80_000, 12_000, 20_000, 0, 0, 0, 0, 0}, kindCounts[:], 500)
 	// The sum of k^-0.99 for k from 1 to 20,000 is 10.99.
 	require.InEpsilon(t, 80_000/10.99, hottestKeyCounts[history.Get], 0.05)
 	require.Less(t, hottestKeyCounts[history.Put], 5)
