@@ -36,7 +36,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	}
 	e, size := r.event, wire.EstimateRequestSize(request)
 	e.cluster, e.scheduling = r.cluster, wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}
-	if e.request = request; request.Kind == protocol.RequestConfirm {
+	if e.request = request; request.Kind.IsOneWay() {
 		return node.Peer.Send(r.lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)

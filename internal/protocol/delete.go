@@ -71,6 +71,6 @@ func (d *Delete) advanceQuery() {
 	if d.position = d.choosePosition(d.getTime()); d.isQueryOnly {
 		d.end(nil)
 	} else {
-		d.startCommit(State{ID: StateID{Version: Version{d.position.Timestamp, d.version}}, Marker: tombstone})
+		d.startCommit(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
 	}
 }

@@ -25,8 +25,9 @@ type Fragment struct {
 	// HasCopy says that the stored bytes, which Size counts, are a whole copy that contains the fragment.
 	// It needs format 2.
 	HasCopy bool
-	// Timestamp is the data timestamp of the version, once a commit or a confirm has told it.
+	// Timestamp and Rank are those of the version, once a commit or a confirm has told them.
 	Timestamp DataTimestamp
+	Rank      uint64
 	// Landed is when the last piece arrived.
 	Landed   Instant
 	Size     int64
@@ -47,17 +48,24 @@ type KeyState struct {
 	JoinEpoch Epoch
 	// Fragments is in landing order, and excludes retired fragments.
 	Fragments []Fragment
+	// Consensus needs format 2.
+	Consensus *Consensus
 }
 
 // IsEmpty reports whether the record holds nothing worth storing.
-func (k *KeyState) IsEmpty() bool {
+func (k *KeyState) IsEmpty() bool { return k.Consensus == nil && k.hasOnlyConsensus() }
+
+func (k *KeyState) hasOnlyConsensus() bool {
 	return k.State.Marker == nil && len(k.Fragments) == 0 && k.Abstention == ReplicaVoter
 }
 
 // NeedsRepair reports whether repair has work on this key. Every unconfirmed state needs repair.
 func (k *KeyState) NeedsRepair() bool {
+	if k.Consensus.IsOpen() {
+		return true
+	}
 	if !k.Complete || k.Abstention != ReplicaVoter || !k.State.ID.Covers(&k.Confirmed) {
-		return !k.IsEmpty()
+		return !k.hasOnlyConsensus()
 	}
 	if k.State.IsLive() {
 		return len(k.Fragments) != 1
@@ -65,9 +73,10 @@ func (k *KeyState) NeedsRepair() bool {
 	return len(k.Fragments) != 0
 }
 
-// IsReclaimable reports whether the record is a tombstone that only waits for the reclaim age.
+// IsReclaimable reports whether the record is a tombstone, or a finished ballot of an absent key, that only waits
+// for the reclaim age.
 func (k *KeyState) IsReclaimable() bool {
-	return k.State.Marker != nil && k.State.Marker.Deleted && !k.NeedsRepair()
+	return !k.State.IsLive() && !k.IsEmpty() && !k.NeedsRepair()
 }
 
 // GetHeld returns the indexes of version among the Fragments that are not damaged.
@@ -105,7 +114,7 @@ func (f *Fragment) IsExpired(now Instant, timing Timing) bool {
 }
 
 // GetVersion returns the version of the fragment, with a zero timestamp if it is non-durable.
-func (f *Fragment) GetVersion() Version { return Version{f.Timestamp, f.Version} }
+func (f *Fragment) GetVersion() Version { return Version{f.Timestamp, f.Version, f.Rank} }
 
 // FindExpiredFragments returns the expired fragments of other versions than the marker's.
 func (k *KeyState) FindExpiredFragments(now Instant, timing Timing) (expired []Fragment) {
@@ -117,8 +126,13 @@ func (k *KeyState) FindExpiredFragments(now Instant, timing Timing) (expired []F
 	return expired
 }
 
-// GetReclaimTimestamp returns the least Partition.Reclaimed that can stand in for the record's tombstone.
-func (k *KeyState) GetReclaimTimestamp() DataTimestamp { return k.State.ID.getLatestTime() }
+// GetReclaimTimestamp returns the least Partition.Reclaimed that can stand in for the record's tombstone and promise.
+func (k *KeyState) GetReclaimTimestamp() DataTimestamp {
+	if k.Consensus != nil {
+		return k.State.ID.GetLatestTime().Max(k.Consensus.Promise.Round)
+	}
+	return k.State.ID.GetLatestTime()
+}
 
 // MutationKind selects what a Mutation does.
 type MutationKind uint8
@@ -139,6 +153,12 @@ const (
 	// MutationMarkDamaged sets IsDamaged in Fragment, unless a later landing has replaced it. It needs no
 	// fsync, because the next read or scrub finds the damage again.
 	MutationMarkDamaged
+	// MutationBallot merges Consensus, a prepare or an accept, unless the record has a higher promise.
+	MutationBallot
+	// MutationMergeConsensus merges Consensus, which another server has stored.
+	MutationMergeConsensus
+	// MutationDropConsensus removes the record's Consensus, if it still has the ballots of Consensus.
+	MutationDropConsensus
 )
 
 // Mutation is one change of a KeyState.
@@ -159,7 +179,8 @@ type Mutation struct {
 	KeepsLaterLanding bool
 	// IsLink says that the fragment of a MutationLand has the unverified bytes of parts. It only renews the
 	// landing of a stored one, damaged or not, which another attempt may have copied from verified bytes.
-	IsLink bool
+	IsLink    bool
+	Consensus *Consensus
 }
 
 // GetMutation returns the change that an admitted request asks of a server with the view p. For a
@@ -175,6 +196,10 @@ func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 		// In a newer epoch, p.Slot need not be the slot whose home fragment the sender has seen.
 		isSameEpoch := r.Epoch == p.Assignment.Epoch || mutation.IsDisabled("a confirm of a newer epoch completes nothing")
 		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete && isSameEpoch, Home: p.Slot}
+	case RequestBallot:
+		return Mutation{Kind: MutationBallot, Consensus: r.Consensus}
+	case RequestDiscard:
+		return Mutation{Kind: MutationDropFragment, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index}}
 	}
 	return Mutation{}
 }
@@ -216,6 +241,9 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 			k.State, k.Confirmed, k.Complete, k.JoinEpoch = State{}, StateID{}, false, 0
 		}
 	}
+	if k.Consensus != nil || m.Consensus != nil {
+		changed = k.applyConsensus(m) || changed
+	}
 	retired = k.retire(retired, k.isObsolete)
 	return retired, changed || len(retired) > retiredBefore
 }
@@ -233,7 +261,7 @@ func (k *KeyState) applyLand(m *Mutation, retired []Fragment) []Fragment {
 }
 
 func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, changed bool) {
-	if k.IsEmpty() {
+	if k.hasOnlyConsensus() && !k.Consensus.IsOpen() {
 		return retired, false
 	}
 	changed = k.Confirmed.Merge(&m.Confirmed)
@@ -280,8 +308,8 @@ func (k *KeyState) isObsolete(f *Fragment) bool {
 // recordTimestamp gives the fragments of version their data timestamp.
 func (k *KeyState) recordTimestamp(version Version) (changed bool) {
 	for i := range k.Fragments {
-		if f := &k.Fragments[i]; f.Version == version.ID && f.Timestamp != version.Timestamp {
-			f.Timestamp, changed = version.Timestamp, true
+		if f := &k.Fragments[i]; f.Version == version.ID && f.GetVersion() != version {
+			f.Timestamp, f.Rank, changed = version.Timestamp, version.Rank, true
 		}
 	}
 	return changed

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // RequestKind selects what a Request does.
 type RequestKind uint8
 
@@ -12,7 +14,14 @@ const (
 	RequestCommit
 	// RequestConfirm is one-way and says that a state reached CommitQuorum servers.
 	RequestConfirm
+	// RequestBallot is a prepare or an accept of a conditional change.
+	RequestBallot
+	// RequestDiscard is one-way, and removes a fragment whose writer knows that its version is never committed.
+	RequestDiscard
 )
+
+// IsOneWay reports whether a request of this kind gets no reply.
+func (k RequestKind) IsOneWay() bool { return k == RequestConfirm || k == RequestDiscard }
 
 // Request is a message about one key to one slot.
 type Request struct {
@@ -41,7 +50,8 @@ type Request struct {
 	// Fetch (Read, Commit) asks for fragments.
 	Fetch Fetch
 
-	// Fragment (Land) identifies the fragment and carries its bytes.
+	// Fragment (Land) identifies the fragment and carries its bytes. A Discard has only Version and Index,
+	// and a Ballot only the Version that its sender is landing.
 	Fragment Upload
 
 	// State (Commit) is the state to merge. It IsCommittable.
@@ -51,10 +61,15 @@ type Request struct {
 	Confirmed StateID
 	// Complete (Confirm) adds that all slots hold Confirmed, each with its home fragment.
 	Complete bool
+
+	// Consensus (Ballot) is a prepare, or an accept if Accepted equals Promise.
+	Consensus *Consensus
 }
 
 // NeedsDeadline reports whether servers refuse the request once its operation has ended.
-func (r *Request) NeedsDeadline() bool { return r.Kind == RequestCommit || r.Kind == RequestConfirm }
+func (r *Request) NeedsDeadline() bool {
+	return r.Kind == RequestCommit || r.Kind == RequestConfirm || r.Kind == RequestBallot
+}
 
 // FetchMode is the skip filter of a request. It names the one version to send, because a list of
 // versions to skip cannot keep up with a hot key.
@@ -162,7 +177,8 @@ type Reply struct {
 	State        State
 	Confirmed    StateID
 	ReplicaState ReplicaState
-	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition.
+	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition. In the reply to a land, or
+	// to a read without Describe, it is at least Floors.Write, and in that to a ballot at least Floors.Reclaim.
 	Reclaimed DataTimestamp
 	// WallNanos is the server's wall clock if the request had NeedsWallClock, and otherwise 0.
 	WallNanos uint64
@@ -181,6 +197,14 @@ type Reply struct {
 	LacksCopy bool
 	// Digest, unless it is zero, replaces State and Confirmed of a voter whose record IsSettled.
 	Digest Digest
+
+	// Consensus is that of the key in the reply to a ballot. The reply to a land may have its Promise, and that
+	// to a commit its Guarded.
+	Consensus *Consensus
+	// CreateFloor (Ballot) is Floors.Create.
+	CreateFloor DataTimestamp
+	// UnfinishedAge (Ballot) is the age of the oldest fragment of another unconfirmed write, or 0 if there is none.
+	UnfinishedAge time.Duration
 
 	// Fragments all belong to FragmentVersion.
 	FragmentVersion VersionID

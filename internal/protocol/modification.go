@@ -55,7 +55,7 @@ func (m Modification) AdvanceTo(date time.Time) Modification {
 func (k *KeyState) reportUnfinished(request *Request, reply *Reply) {
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
 		f := &k.Fragments[i]
-		isNewer := f.Timestamp.IsZero() || Version{f.Timestamp, f.Version}.Compare(k.State.ID.Version) > 0
+		isNewer := f.Timestamp.IsZero() || f.GetVersion().Compare(k.State.ID.Version) > 0
 		if isNewer && f.Version != request.Fragment.Version {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
@@ -70,11 +70,11 @@ func (r *Request) needsUnfinished() bool {
 // recordHeaderTime keeps the next version from reporting an earlier time than a header update of
 // reply's version. It only raises the next data timestamp, as a wall clock that is ahead does.
 func (v *votes) recordHeaderTime(reply *Reply) {
-	v.highest = v.highest.Max(reply.State.ID.getLatestTime())
+	v.highest = v.highest.Max(reply.State.ID.GetLatestTime())
 }
 
-// getLatestTime returns the latest time that clients may have been told for the key.
-func (id *StateID) getLatestTime() DataTimestamp {
+// GetLatestTime returns the latest time that clients may have been told for the key.
+func (id *StateID) GetLatestTime() DataTimestamp {
 	return id.Version.Timestamp.Max(DataTimestamp{id.Metadata[RegisterHeaders].metadataNanos})
 }
 
@@ -82,7 +82,7 @@ func (id *StateID) getLatestTime() DataTimestamp {
 // nothing, so neither it nor a concurrent header update need have seen the other. The inherited
 // timestamp spreads like that of an unfinished update.
 func (s *State) inheritHeaderTime(replaced *StateID) {
-	if !s.IsLive() && replaced.getLatestTime().Compare(s.ID.getLatestTime()) > 0 {
+	if !s.IsLive() && replaced.GetLatestTime().Compare(s.ID.GetLatestTime()) > 0 {
 		s.ID.Metadata[RegisterHeaders] = replaced.Metadata[RegisterHeaders]
 	}
 }

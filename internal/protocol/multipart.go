@@ -94,7 +94,7 @@ func (c *Completion) publishVersion() error {
 		return err
 	case current.IsZero():
 		return ErrSuperseded
-	case current.Compare(Version{c.position.Timestamp, c.Version}) < 0:
+	case current.Compare(Version{Timestamp: c.position.Timestamp, ID: c.Version}) < 0:
 		return ErrUncommitted
 	}
 	return nil
@@ -132,7 +132,7 @@ func (c *Completion) decidePosition() (*VersionPosition, error) {
 	if position != proposed {
 		if current, err := c.readCurrent(); err != nil {
 			return nil, err
-		} else if current.Compare(Version{position.Timestamp, c.Version}) > 0 {
+		} else if current.Compare(Version{Timestamp: position.Timestamp, ID: c.Version}) > 0 {
 			return nil, ErrSuperseded
 		}
 	}

@@ -23,6 +23,8 @@ type Partition struct {
 	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
 	// server's change feed.
 	ReclaimedSequence uint64
+	// Floors need format 2.
+	Floors Floors
 	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.
 	WasWitness bool
@@ -66,13 +68,19 @@ func (p *Partition) CheckEpoch(epoch Epoch) error {
 // must still be the server's view after it: otherwise the reply could pair a vote with a state from
 // before catch-up, an absent key with a Reclaimed from before its tombstone was reclaimed, or an
 // old epoch with a state from after the adoption of a new one.
-func (p *Partition) BeginReply(reply *Reply, requestEpoch Epoch, status Status, now Instant) {
+func (p *Partition) BeginReply(reply *Reply, request *Request, status Status, now Instant) {
 	*reply = Reply{Status: status, Clock: now, Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
 	if p == nil {
 		return
 	}
 	reply.Epoch, reply.ReplicaState, reply.Reclaimed = p.Assignment.Epoch, p.ReplicaState, p.Reclaimed
-	if requestEpoch < p.Assignment.Epoch {
+	switch {
+	case request.Kind == RequestBallot:
+		reply.Reclaimed, reply.CreateFloor = p.Reclaimed.Max(p.Floors.Reclaim), p.Floors.Create
+	case request.Kind == RequestLand, request.Kind == RequestRead && !request.Describe:
+		reply.Reclaimed = p.Reclaimed.Max(p.Floors.Write)
+	}
+	if request.Epoch < p.Assignment.Epoch {
 		reply.Assignment = &p.Assignment
 	}
 }

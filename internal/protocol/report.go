@@ -14,6 +14,9 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.Confirmed = k.Confirmed
 	reply.ReplicaState = max(reply.ReplicaState, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
+	if k.Consensus != nil {
+		k.reportConsensus(request, reply)
+	}
 	if request.Kind == RequestRead {
 		// A read verifies each chunk, and concludes from Held only where to fetch.
 		for i := range k.Fragments {

@@ -28,6 +28,8 @@ type ScanRequest struct {
 	Keys []string
 	// Changes are commits and confirms to execute first.
 	Changes []Request
+	// Floors are merged into the server's before it reports any key.
+	Floors Floors
 }
 
 // IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
@@ -45,6 +47,7 @@ type ScanEntry struct {
 	Inventory  []InventoryEntry
 	// JoinEpoch is reported only by a server without a slot.
 	JoinEpoch Epoch
+	Consensus *Consensus
 }
 
 // IsConfirmed reports whether the entry has a marker that its server vouches for as committed.
@@ -62,6 +65,7 @@ type ScanReply struct {
 	Rebuilding   bool
 	Position     Position
 	Reclaimed    DataTimestamp
+	Floors       Floors
 	// MissedTombstones says that the feed after the request's cursor may lack reclaimed tombstones.
 	MissedTombstones bool
 	// WasWitness is Partition.WasWitness.

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 
 	"ecstore/internal/base/mutation"
 )
@@ -14,17 +16,38 @@ type VersionID [16]byte
 type Version struct {
 	Timestamp DataTimestamp
 	ID        VersionID
+	// Rank is 0 unless a conditional change wrote the version. It then orders the version among those with its
+	// timestamp, in place of the prefix of ID.
+	Rank uint64
+}
+
+func (id VersionID) getPrefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func (v Version) getRank() uint64 { return cmp.Or(v.Rank, v.ID.getPrefix()) }
+
+// comparePosition is Compare without the tie between two candidates for the successor of one version.
+func (v Version) comparePosition(other Version) int {
+	return cmp.Or(v.Timestamp.Compare(other.Timestamp), cmp.Compare(v.getRank(), other.getRank()))
+}
+
+// buildSuccessor returns the version id at the position directly after v. Another version sorts between the two
+// only if it has their timestamp, and 64 random bits of its ID equal one of their ranks.
+func (v Version) buildSuccessor(id VersionID) Version {
+	if rank := v.getRank() + 1; rank != 0 {
+		return Version{v.Timestamp, id, rank}
+	}
+	return Version{DataTimestamp{v.Timestamp.dataNanos + 1}, id, 1}
 }
 
 // IsZero reports whether v stands for a key without a marker.
 func (v Version) IsZero() bool { return v.Timestamp.IsZero() }
 
-// Compare orders versions by data timestamp, and ties by ID.
+// Compare orders versions by data timestamp, then by rank, and ties by ID.
 func (v Version) Compare(other Version) int {
-	if order := v.Timestamp.Compare(other.Timestamp); order != 0 || v.ID == other.ID {
+	if order := v.Timestamp.Compare(other.Timestamp); order != 0 || v == other {
 		return order
 	}
-	return bytes.Compare(v.ID[:], other.ID[:])
+	return cmp.Or(v.comparePosition(other), bytes.Compare(v.ID[:], other.ID[:]))
 }
 
 // Register names one of the two metadata registers of a version.
@@ -103,7 +126,7 @@ type PartRun struct {
 
 // Marker is the immutable description of a version. Markers are shared by pointer.
 type Marker struct {
-	// Deleted makes the marker a tombstone, which has no other field and no fragments.
+	// Deleted makes the marker a tombstone, which has no fragments, and no other field but Ancestors.
 	Deleted bool
 	Size    int64
 	// Checksum is the CRC64NVME of the object.
@@ -116,7 +139,13 @@ type Marker struct {
 	Attributes string
 	// Holders is the slot list, by fragment index.
 	Holders [SlotCount]Holder
+	// Ancestors is empty unless a conditional change wrote the version. It then has the ID prefix of its base,
+	// followed by the ancestors of that, MaxAncestors at most. The prefix of a key without a marker is 0.
+	Ancestors []uint64
 }
+
+// MaxAncestors bounds Marker.Ancestors.
+const MaxAncestors = 4
 
 // State is a version with one value for each of its registers. The zero State is an absent key.
 type State struct {

@@ -14,7 +14,7 @@ var testMarkers = [...]*Marker{{Size: 0}, {Size: 1}, {Size: 2}, tombstone}
 // marker follows from the version, and each value from the version and its metadata timestamp.
 var stateGenerator = rapid.Custom(func(t *rapid.T) State {
 	index := rapid.IntRange(0, len(testMarkers)-1).Draw(t, "version")
-	state := State{ID: StateID{Version: Version{NewDataTimestamp(uint64(1 + index/2)), VersionID{byte(1 + index)}}}, Marker: testMarkers[index]}
+	state := State{ID: StateID{Version: Version{Timestamp: NewDataTimestamp(uint64(1 + index/2)), ID: VersionID{byte(1 + index)}}}, Marker: testMarkers[index]}
 	for register := range RegisterCount {
 		if state.IsLive() {
 			state.ID.Metadata[register] = NewMetadataTimestamp(rapid.Uint64Range(0, 3).Draw(t, "nanos"), rapid.Uint64Range(0, 1).Draw(t, "writer"))

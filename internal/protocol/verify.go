@@ -29,7 +29,7 @@ func (f *Fragment) isRecent(now Instant) bool {
 
 // isConfirmed reports whether f belongs to the confirmed version or an older one.
 func (k *KeyState) isConfirmed(f *Fragment) bool {
-	return !f.Timestamp.IsZero() && Version{f.Timestamp, f.Version}.Compare(k.Confirmed.Version) <= 0
+	return !f.Timestamp.IsZero() && f.GetVersion().Compare(k.Confirmed.Version) <= 0
 }
 
 // hasRecentCommit reports whether the marker is unconfirmed, and its writer has only just landed a

@@ -300,7 +300,7 @@ func (w *Write) commitVersion(isExhausted bool) {
 	switch position := w.options.Position; {
 	case position == nil:
 		w.startCommit(w.buildState(w.choosePosition(w.getTime())))
-	case w.excludesLaterTombstone(Version{position.Timestamp, w.options.Version}, w.unreclaimed):
+	case w.excludesLaterTombstone(Version{Timestamp: position.Timestamp, ID: w.options.Version}, w.unreclaimed):
 		w.startCommit(w.buildState(*position))
 	case isExhausted:
 		w.end(ErrSuperseded)
@@ -316,7 +316,7 @@ func (w *Write) buildState(position VersionPosition) State {
 			}
 		}
 	}
-	id := StateID{Version: Version{position.Timestamp, w.options.Version}}
+	id := StateID{Version: Version{Timestamp: position.Timestamp, ID: w.options.Version}}
 	if headers := &w.options.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		modification, rank := w.getModification(position)
 		if *headers = w.options.DateHeaders(*headers, modification); w.options.Position != nil {

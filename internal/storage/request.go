@@ -175,7 +175,7 @@ func (e *exchange) reportDigest() bool {
 
 func (e *exchange) beginReport() {
 	s := e.server
-	e.view.BeginReply(&e.reply, e.request.Epoch, protocol.StatusOK, s.Now())
+	e.view.BeginReply(&e.reply, &e.request, protocol.StatusOK, s.Now())
 	if e.request.NeedsWallClock {
 		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
 	}
@@ -185,7 +185,7 @@ func (e *exchange) beginReport() {
 func (e *exchange) endReport() { e.hasReport = e.server.GetPartition(e.request.Partition) == e.view }
 
 func (e *exchange) refuse(status protocol.Status) {
-	e.server.GetPartition(e.request.Partition).BeginReply(&e.reply, e.request.Epoch, status, e.server.Now())
+	e.server.GetPartition(e.request.Partition).BeginReply(&e.reply, &e.request, status, e.server.Now())
 	e.finish()
 }
 

@@ -53,11 +53,12 @@ func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
 func (r *Reader) readEpoch() protocol.Epoch   { return protocol.Epoch(r.ReadUvarint32()) }
 func (r *Reader) readNodeID() protocol.NodeID { return protocol.NodeID(r.ReadUvarint32()) }
 
-// The optional fields of a partition. None has a value.
+// The optional fields of a partition. Only the last has a value.
 const (
 	partitionWasWitness fieldTag = iota + 1
 	partitionIgnoresCursors
 	partitionHasRejoined
+	partitionFloors
 )
 
 // AppendPartition appends a server's view of a partition, as its disk keeps it. It must end a record.
@@ -65,7 +66,7 @@ func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
 	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
 	buffer = codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
 	buffer = appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
-	return appendFlagField(buffer, partitionHasRejoined, p.HasRejoined)
+	return appendFloorsField(appendFlagField(buffer, partitionHasRejoined, p.HasRejoined), partitionFloors, &p.Floors)
 }
 
 // ReadPartition reverses AppendPartition.
@@ -74,5 +75,6 @@ func (r *Reader) ReadPartition() *protocol.Partition {
 		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
 		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
 		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors), HasRejoined: r.takeField(partitionHasRejoined),
+		Floors: r.readFloorsField(partitionFloors),
 	}
 }

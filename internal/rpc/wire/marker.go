@@ -12,6 +12,8 @@ const (
 	markerAbsent = iota
 	markerTombstone
 	markerLive
+	// markerHasAncestors and the ancestors precede one of the two forms above.
+	markerHasAncestors
 )
 
 // maxObjectSize keeps every offset computation far from overflow.
@@ -21,6 +23,12 @@ const maxObjectSize = 1 << 56
 func appendMarker(buffer []byte, marker *protocol.Marker) []byte {
 	if marker == nil {
 		return append(buffer, markerAbsent)
+	}
+	if len(marker.Ancestors) > 0 {
+		buffer = append(buffer, markerHasAncestors, byte(len(marker.Ancestors)))
+		for _, ancestor := range marker.Ancestors {
+			buffer = codec.AppendUint64(buffer, ancestor)
+		}
 	}
 	if marker.Deleted {
 		return append(buffer, markerTombstone)
@@ -39,19 +47,25 @@ func appendMarker(buffer []byte, marker *protocol.Marker) []byte {
 // readMarker reverses appendMarker. The sizes of the parts of the result add up to its size. It
 // returns previous, which may be nil, instead of allocating an equal marker.
 func (r *Reader) readMarker(previous *protocol.Marker) *protocol.Marker {
+	var ancestors []uint64
+	if r.SkipByte(markerHasAncestors) {
+		for range r.ReadEnum("ancestor_count", protocol.MaxAncestors) {
+			ancestors = append(ancestors, r.ReadUint64())
+		}
+	}
 	switch r.ReadEnum("marker_form", markerLive) {
 	case markerAbsent:
 		return nil
 	case markerTombstone:
-		return &protocol.Marker{Deleted: true}
+		return &protocol.Marker{Deleted: true, Ancestors: ancestors}
 	}
-	marker := protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize))}
+	marker := protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize)), Ancestors: ancestors}
 	marker.Checksum, marker.Seed = r.ReadUint64(), r.ReadUint64()
 	marker.Parts = r.readParts(marker.Size)
 	attributes := r.ReadBytes(MaxValueLength)
 	r.readHolders(&marker.Holders)
 	if p := previous; p != nil && !p.Deleted && p.Size == marker.Size && p.Checksum == marker.Checksum && p.Seed == marker.Seed &&
-		slices.Equal(p.Parts, marker.Parts) && p.Attributes == string(attributes) && p.Holders == marker.Holders {
+		slices.Equal(p.Parts, marker.Parts) && p.Attributes == string(attributes) && p.Holders == marker.Holders && slices.Equal(p.Ancestors, ancestors) {
 		return previous
 	}
 	marker.Attributes = string(attributes)

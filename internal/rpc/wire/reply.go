@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
@@ -21,6 +23,7 @@ const (
 	replyWallNanos fieldTag = iota + 1
 	replyLacksCopy
 	replyDigest
+	replyConsensus
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
@@ -57,6 +60,10 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 	if digest := &reply.Digest; *digest != (protocol.Digest{}) {
 		buffer = codec.AppendUint64(append(buffer, byte(replyDigest)), digest.Key[0])
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, digest.Key[1]), digest.Sum)
+	}
+	if reply.Consensus != nil {
+		buffer = appendConsensus(append(buffer, byte(replyConsensus)), reply.Consensus)
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateFloor.Nanos()), uint64(reply.UnfinishedAge))
 	}
 	return buffer
 }
@@ -105,6 +112,9 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	}
 	if reply.LacksCopy = r.takeField(replyLacksCopy); r.takeField(replyDigest) {
 		reply.Digest = protocol.Digest{Key: protocol.DigestKey{r.ReadUint64(), r.ReadUint64()}, Sum: r.ReadUint64()}
+	}
+	if r.takeField(replyConsensus) {
+		reply.Consensus, reply.CreateFloor, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
 	return r.Finish()
 }

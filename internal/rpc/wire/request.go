@@ -42,6 +42,10 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	case protocol.RequestConfirm:
 		buffer = AppendStateID(AppendInstant(buffer, request.Deadline), &request.Confirmed)
 		buffer = codec.AppendBool(buffer, request.Complete)
+	case protocol.RequestBallot:
+		buffer = appendConsensus(AppendVersionID(AppendInstant(buffer, request.Deadline), request.Fragment.Version), request.Consensus)
+	case protocol.RequestDiscard:
+		buffer = append(AppendVersionID(buffer, request.Fragment.Version), byte(request.Fragment.Index))
 	}
 	if request.NeedsWallClock {
 		buffer = append(buffer, byte(requestNeedsWallClock))
@@ -59,6 +63,9 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 func EstimateRequestSize(request *protocol.Request) int {
 	const otherFieldsSize = 768
 	values := &request.State.Values
+	if c := request.Consensus; c != nil && c.Proposal != nil {
+		values = &c.Proposal.State.Values
+	}
 	return otherFieldsSize + len(request.Key) + len(request.Fragment.Data) + len(values[protocol.RegisterHeaders]) + len(values[protocol.RegisterTags])
 }
 
@@ -86,6 +93,10 @@ func DecodeRequest(payload []byte, request *protocol.Request) error {
 		}
 	case protocol.RequestConfirm:
 		request.Deadline, request.Confirmed, request.Complete = r.ReadInstant(), r.ReadStateID(), r.ReadBool()
+	case protocol.RequestBallot:
+		request.Deadline, request.Fragment.Version, request.Consensus = r.ReadInstant(), r.ReadVersionID(), r.readConsensus()
+	case protocol.RequestDiscard:
+		request.Fragment.Version, request.Fragment.Index = r.ReadVersionID(), r.ReadSlot()
 	default:
 		r.Fail("request_kind=%d is unknown", request.Kind)
 	}

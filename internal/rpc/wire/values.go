@@ -61,11 +61,12 @@ func (r *Reader) ReadInstant() protocol.Instant {
 	return protocol.Instant{Boot: protocol.BootID(r.ReadUint64()), Uptime: time.Duration(r.ReadUint64())}
 }
 
-// A StateID starts with one presence bit for the version and one for each register.
+// A StateID starts with one presence bit for the version, one for each register and one for the rank.
 const (
 	idHasVersion = 1 << iota
 	idHasFirstRegister
-	idAllFlags = idHasFirstRegister<<protocol.RegisterCount - 1
+	idHasRank  = idHasFirstRegister << protocol.RegisterCount
+	idAllFlags = idHasRank<<1 - 1
 )
 
 // AppendStateID appends the non-zero components of id.
@@ -75,6 +76,10 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	if id.Version != (protocol.Version{}) {
 		buffer[flagsOffset] |= idHasVersion
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
+		if id.Version.Rank != 0 {
+			buffer[flagsOffset] |= idHasRank
+			buffer = codec.AppendUint64(buffer, id.Version.Rank)
+		}
 	}
 	for register, timestamp := range id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos|writer != 0 {
@@ -90,6 +95,9 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 	flags := r.ReadEnum("state_id_flags", idAllFlags)
 	if flags&idHasVersion != 0 {
 		id.Version = protocol.Version{Timestamp: r.ReadDataTimestamp(), ID: r.ReadVersionID()}
+		if flags&idHasRank != 0 {
+			id.Version.Rank = r.ReadUint64()
+		}
 	}
 	for register := range id.Metadata {
 		if flags&(idHasFirstRegister<<register) != 0 {

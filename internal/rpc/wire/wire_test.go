@@ -21,6 +21,12 @@ var (
 		Parts:   []protocol.PartRun{{FirstNumber: 1, Count: 2, Size: 10}, {FirstNumber: 7, Count: 1, Size: 5}},
 		Holders: [protocol.SlotCount]protocol.Holder{0: {Slot: 0, Boot: 4}, 1: {Slot: 5, Boot: 9}, 2: {Slot: 2}, 13: {Slot: 0, Boot: 4}},
 	}}
+	successorID     = protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(50), ID: protocol.VersionID{3}, Rank: 8}}
+	sampleConsensus = &protocol.Consensus{
+		Promise: protocol.Ballot{Round: protocol.NewDataTimestamp(7), Nonce: 1}, Accepted: protocol.Ballot{Round: protocol.NewDataTimestamp(6), Nonce: 2},
+		Proposal: &protocol.Proposal{State: protocol.State{ID: successorID, Marker: &protocol.Marker{Deleted: true, Ancestors: []uint64{0, 5}}}, Base: olderID, IsCreate: true},
+		Guarded:  successorID.Version,
+	}
 	revalidation = protocol.Request{
 		Kind: protocol.RequestRead, Partition: 4095, Epoch: 2, Key: "tiles/1/2/3", Describe: true, Known: sampleID,
 		Fetch: protocol.Fetch{Mode: protocol.FetchDurable, Version: sampleID.Version.ID, Stream: 11},
@@ -52,11 +58,16 @@ var (
 
 	// A message with optional fields is still valid without them.
 	optionalFieldRequests = []protocol.Request{
+		{Kind: protocol.RequestBallot, Deadline: sampleClock, Fragment: protocol.Upload{Version: protocol.VersionID{3}}, Consensus: sampleConsensus},
+		{Kind: protocol.RequestDiscard, Fragment: protocol.Upload{Version: protocol.VersionID{3}, Index: 13}},
 		{Kind: protocol.RequestRead, Describe: true, NeedsWallClock: true, AllowsDigest: true},
 		{Kind: protocol.RequestRead, Fetch: protocol.Fetch{Mode: protocol.FetchDurable, AcceptsCopy: true}},
 		{Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 9, Data: make([]byte, 40), HasCopy: true}},
 	}
-	optionalFieldReplies = []protocol.Reply{{LacksCopy: true}, {WallNanos: 1, Digest: protocol.Digest{Key: protocol.DigestKey{2, 3}, Sum: 4}}}
+	optionalFieldReplies = []protocol.Reply{
+		{LacksCopy: true}, {WallNanos: 1, Digest: protocol.Digest{Key: protocol.DigestKey{2, 3}, Sum: 4}},
+		{State: protocol.State{ID: successorID}, Consensus: sampleConsensus, CreateFloor: protocol.NewDataTimestamp(5), UnfinishedAge: 3},
+	}
 )
 
 // messageCodec adapts the functions of one message type to the shared checks.
@@ -189,7 +200,7 @@ func TestSimilarReplyDecodesLikeAnyOther(t *testing.T) {
 
 // TestEveryMarkerFieldPreventsReuse fails for a new field that readMarker does not compare.
 func TestEveryMarkerFieldPreventsReuse(t *testing.T) {
-	marker := protocol.Marker{Size: 2, Checksum: 3, Seed: 4, Parts: []protocol.PartRun{{Count: 1, Size: 2}}, Attributes: "a", Holders: [14]protocol.Holder{{Boot: 5}}}
+	marker := protocol.Marker{Size: 2, Checksum: 3, Seed: 4, Parts: []protocol.PartRun{{Count: 1, Size: 2}}, Attributes: "a", Holders: [14]protocol.Holder{{Boot: 5}}, Ancestors: []uint64{6}}
 	readAfter := func(previous *protocol.Marker) *protocol.Marker {
 		return new(NewReader(appendMarker(nil, &marker))).readMarker(previous)
 	}

@@ -93,6 +93,11 @@ func (e *entry) updateCost() int64 {
 	if capacity := cap(e.state.Fragments); capacity > len(e.inlineFragments) {
 		size += capacity * int(unsafe.Sizeof(protocol.Fragment{}))
 	}
+	if c := e.state.Consensus; c != nil {
+		if size += int(unsafe.Sizeof(*c)); c.Proposal != nil {
+			size += int(unsafe.Sizeof(*c.Proposal)) + getStateBytes(&c.Proposal.State)
+		}
+	}
 	cost := heapFactor * int64(size)
 	growth := cost - e.cost
 	e.cost = cost

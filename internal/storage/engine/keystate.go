@@ -17,14 +17,19 @@ const (
 	stateIsDeleted
 	stateIsComplete
 	stateHasJoinEpoch
+	stateHasAncestors
+	stateHasConsensus
 )
 
 // damagedUptimeFlag is set in the landing uptime of a damaged fragment. A release without the flag
 // ignores it, because it uses no uptime of an earlier boot.
 const damagedUptimeFlag = 1 << 62
 
-// copyIndexFlag is set in the index of a fragment with HasCopy.
-const copyIndexFlag = 1 << 7
+// These flags are set in the index of a fragment with HasCopy, and of one that is followed by its rank.
+const (
+	copyIndexFlag = 1 << 7
+	rankIndexFlag = 1 << 6
+)
 
 // appendKeyState appends the value of a state record. The strings come
 // last, so that a decoder copies them in one piece.
@@ -32,10 +37,16 @@ func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, s
 	id, marker, attributes := &state.State.ID, state.State.Marker, ""
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(summary.partition)), uint64(summary.sequence))
 	flags := packFlag(marker != nil, stateHasMarker) | packFlag(marker != nil && marker.Deleted, stateIsDeleted) | packFlag(state.Complete, stateIsComplete) |
-		packFlag(state.JoinEpoch != 0, stateHasJoinEpoch)
+		packFlag(state.JoinEpoch != 0, stateHasJoinEpoch) | packFlag(marker != nil && len(marker.Ancestors) > 0, stateHasAncestors) | packFlag(state.Consensus != nil, stateHasConsensus)
 	buffer = diskformat.AppendConfirmed(diskformat.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
 	if state.JoinEpoch != 0 {
 		buffer = codec.AppendUvarint(buffer, uint64(state.JoinEpoch))
+	}
+	if flags&stateHasAncestors != 0 {
+		buffer = diskformat.AppendAncestors(buffer, marker.Ancestors)
+	}
+	if state.Consensus != nil {
+		buffer = diskformat.AppendConsensus(buffer, state.Consensus)
 	}
 	if state.State.IsLive() {
 		buffer, attributes = appendLiveMarker(buffer, boots, marker), marker.Attributes
@@ -43,7 +54,7 @@ func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, s
 	buffer = codec.AppendUvarint(buffer, uint64(len(state.Fragments)))
 	for index := range state.Fragments {
 		fragment := &state.Fragments[index]
-		isOtherVersion := id.Version != protocol.Version{Timestamp: fragment.Timestamp, ID: fragment.Version}
+		isOtherVersion := id.Version != fragment.GetVersion()
 		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
 			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
 		}
@@ -51,7 +62,11 @@ func appendKeyState(buffer []byte, boots *bootTable, state *protocol.KeyState, s
 		if fragment.IsDamaged {
 			uptime |= damagedUptimeFlag
 		}
-		buffer = codec.AppendUvarint(append(buffer, byte(fragment.Index)|packFlag(fragment.HasCopy, copyIndexFlag)), uptime)
+		hasRank := isOtherVersion && fragment.Rank != 0
+		if buffer = append(buffer, byte(fragment.Index)|packFlag(fragment.HasCopy, copyIndexFlag)|packFlag(hasRank, rankIndexFlag)); hasRank {
+			buffer = codec.AppendUint64(buffer, fragment.Rank)
+		}
+		buffer = codec.AppendUvarint(buffer, uptime)
 		buffer = appendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
 	}
 	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
@@ -108,6 +123,12 @@ func (b *ViewBuffer) decode(value []byte, table *bootTable) (keySummary, error) 
 			b.marker = new(protocol.Marker)
 		}
 		*b.marker, state.State.Marker = protocol.Marker{Deleted: flags&stateIsDeleted != 0}, b.marker
+		if flags&stateHasAncestors != 0 {
+			b.marker.Ancestors = reader.ReadAncestors()
+		}
+	}
+	if state.Consensus = nil; flags&stateHasConsensus != 0 {
+		state.Consensus = reader.ReadConsensus()
 	}
 	if state.State.IsLive() {
 		readLiveMarker(&reader, boots, b.marker)
@@ -148,13 +169,16 @@ func readLiveMarker(reader *diskformat.Reader, boots []protocol.BootID, marker *
 func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version protocol.Version, fragment *protocol.Fragment) {
 	boot, isOtherVersion := readBoot(reader, boots)
 	if isOtherVersion {
-		version.ID, version.Timestamp = reader.ReadVersionID(), reader.ReadDataTimestamp()
+		version = protocol.Version{ID: reader.ReadVersionID(), Timestamp: reader.ReadDataTimestamp()}
 	}
 	index := reader.ReadUint8()
-	if fragment.Index, fragment.HasCopy = protocol.Slot(index&^copyIndexFlag), index&copyIndexFlag != 0; fragment.Index >= protocol.SlotCount {
+	if fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag)), index&copyIndexFlag != 0; fragment.Index >= protocol.SlotCount {
 		reader.Fail("fragment_index=%d is not a slot", fragment.Index)
 	}
-	fragment.Version, fragment.Timestamp = version.ID, version.Timestamp
+	if index&rankIndexFlag != 0 {
+		version.Rank = reader.ReadUint64()
+	}
+	fragment.Version, fragment.Timestamp, fragment.Rank = version.ID, version.Timestamp, version.Rank
 	uptime := reader.ReadUvarint()
 	fragment.Landed, fragment.IsDamaged = protocol.Instant{Boot: boot, Uptime: time.Duration(uptime &^ damagedUptimeFlag)}, uptime&damagedUptimeFlag != 0
 	fragment.Size, fragment.Location = reader.ReadSize(), readLocation(reader)

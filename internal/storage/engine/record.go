@@ -177,6 +177,8 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 		}
 	case protocol.MutationMarkDamaged:
 		return diskformat.AppendInstant(appendFragmentID(buffer, &m.Fragment), m.Fragment.Landed)
+	case protocol.MutationBallot, protocol.MutationMergeConsensus, protocol.MutationDropConsensus:
+		return diskformat.AppendConsensus(buffer, m.Consensus)
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
@@ -203,6 +205,8 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 	case protocol.MutationMarkDamaged:
 		readFragmentID(reader, &m.Fragment)
 		m.Fragment.Landed = reader.ReadInstant()
+	case protocol.MutationBallot, protocol.MutationMergeConsensus, protocol.MutationDropConsensus:
+		m.Consensus = reader.ReadConsensus()
 	case protocol.MutationAbstain:
 		m.Abstention = reader.ReadReplicaState()
 	case protocol.MutationForget:

@@ -59,7 +59,7 @@ func (t *retiredTable) add(key string, durable protocol.Version, fragments []pro
 		if t.lastAdded-t.lastExpired == uint64(len(t.ring)) && !t.removeOldest(now) {
 			t.resize(max(minRetiredCapacity, 2*len(t.ring)))
 		}
-		if f := &fragments[index]; f.Timestamp.IsZero() || (protocol.Version{Timestamp: f.Timestamp, ID: f.Version}).Compare(durable) >= 0 {
+		if f := &fragments[index]; f.Timestamp.IsZero() || f.GetVersion().Compare(durable) >= 0 {
 			latest := &t.durableExpiries[f.Version[0]]
 			latest.Store(max(latest.Load(), int64(expiry)))
 		}

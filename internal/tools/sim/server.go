@@ -208,7 +208,7 @@ func (s *server) storePayload(k *key, fragment *protocol.Fragment, data []byte) 
 func (s *server) sendReply(call *call, status protocol.Status) {
 	request, k := &call.request, call.driver.key
 	reply := new(protocol.Reply)
-	s.disk.partition.BeginReply(reply, request.Epoch, status, s.getInstant())
+	s.disk.partition.BeginReply(reply, request, status, s.getInstant())
 	if state := &s.records[k.index].KeyState; status == protocol.StatusOK && !s.reportDigest(state, request, reply) {
 		state.Report(request, reply)
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {

@@ -10,6 +10,7 @@ const (
 	idHasVersion = 1 << iota
 	idHasHeaders
 	idHasTags
+	idHasRank
 )
 
 // The first byte of a marker.
@@ -17,14 +18,19 @@ const (
 	markerAbsent = iota
 	markerTombstone
 	markerLive
+	// markerHasAncestors and the ancestors precede one of the two forms above.
+	markerHasAncestors
 )
 
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	var zero protocol.MetadataTimestamp
 	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero)); hasVersion {
+	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0)); hasVersion {
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
+	}
+	if id.Version.Rank != 0 {
+		buffer = codec.AppendUint64(buffer, id.Version.Rank)
 	}
 	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags} {
 		if nanos, writer := timestamp.Parts(); timestamp != zero {
@@ -36,9 +42,12 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags)
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank)
 	if flags&idHasVersion != 0 {
 		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
+	}
+	if flags&idHasRank != 0 {
+		id.Version.Rank = r.ReadUint64()
 	}
 	if flags&idHasHeaders != 0 {
 		id.Metadata[protocol.RegisterHeaders] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
@@ -68,7 +77,10 @@ func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
 
 // AppendState appends state, whose marker and values may be absent.
 func AppendState(buffer []byte, state *protocol.State) []byte {
-	switch buffer = AppendStateID(buffer, &state.ID); {
+	if buffer = AppendStateID(buffer, &state.ID); state.Marker != nil && len(state.Marker.Ancestors) > 0 {
+		buffer = AppendAncestors(append(buffer, markerHasAncestors), state.Marker.Ancestors)
+	}
+	switch {
 	case state.Marker == nil:
 		buffer = append(buffer, markerAbsent)
 	case state.Marker.Deleted:
@@ -82,11 +94,16 @@ func AppendState(buffer []byte, state *protocol.State) []byte {
 // ReadState reverses AppendState. The result shares no memory with the buffer.
 func (r *Reader) ReadState() (state protocol.State) {
 	state.ID = r.ReadStateID()
+	var ancestors []uint64
+	if r.SkipByte(markerHasAncestors) {
+		ancestors = r.ReadAncestors()
+	}
 	switch r.ReadEnum("marker_form", markerLive) {
 	case markerTombstone:
-		state.Marker = &protocol.Marker{Deleted: true}
+		state.Marker = &protocol.Marker{Deleted: true, Ancestors: ancestors}
 	case markerLive:
 		state.Marker = r.readLiveMarker()
+		state.Marker.Ancestors = ancestors
 	}
 	state.Values[protocol.RegisterHeaders], state.Values[protocol.RegisterTags] = r.ReadString(MaxValueLength), r.ReadString(MaxValueLength)
 	return state

@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+)
+
+// This file has the acceptor's side of consensus. docs/design/conditional-writes.md gives the rules.
+
+// Ballot identifies one attempt to choose the next state of a key.
+type Ballot struct {
+	// Round is chosen like a data timestamp, so that Partition.Reclaimed can stand in for a forgotten promise.
+	Round DataTimestamp
+	Nonce uint64
+}
+
+// Compare orders ballots by round, and ties by nonce.
+func (b Ballot) Compare(other Ballot) int {
+	return cmp.Or(b.Round.Compare(other.Round), cmp.Compare(b.Nonce, other.Nonce))
+}
+
+// Proposal is a candidate for the state that directly follows Base. It is immutable.
+type Proposal struct {
+	// State is a successor of Base's version, or that version with new tags.
+	State State
+	Base  StateID
+	// IsCreate says that Base is not live. Any such base below State then stands for it.
+	IsCreate bool
+}
+
+// isResolvedBy reports whether the committed state id is the proposal, or has taken its place.
+func (p *Proposal) isResolvedBy(id *StateID) bool {
+	if p.IsCreate {
+		return id.Version.comparePosition(p.State.ID.Version) >= 0
+	}
+	return id.Version.Compare(p.Base.Version) > 0 || id.Covers(&p.State.ID)
+}
+
+// Consensus is what a server stores for the conditional changes of one key. It is immutable, and nil for a
+// key that has had none.
+type Consensus struct {
+	// Promise is the highest ballot that the server has seen, and Accepted the highest whose accept it has stored.
+	Promise, Accepted Ballot
+	// Proposal is that of Accepted. It is nil if that was empty, or is resolved.
+	Proposal *Proposal
+	// Guarded is the newest version whose metadata a condition has depended on.
+	Guarded Version
+}
+
+// IsOpen reports whether a ballot is unfinished. c may be nil.
+func (c *Consensus) IsOpen() bool { return c != nil && (c.Promise != c.Accepted || c.Proposal != nil) }
+
+// Merge returns the least Consensus that covers both, which is c itself if that covers other. Either may be nil.
+func (c *Consensus) Merge(other *Consensus) *Consensus {
+	if c == nil || other == nil {
+		return cmp.Or(c, other)
+	}
+	merged := *c
+	if other.Promise.Compare(c.Promise) > 0 {
+		merged.Promise = other.Promise
+	}
+	if order := other.Accepted.Compare(c.Accepted); order > 0 || order == 0 && other.Proposal == nil {
+		merged.Accepted, merged.Proposal = other.Accepted, other.Proposal
+	}
+	if other.Guarded.Compare(c.Guarded) > 0 {
+		merged.Guarded = other.Guarded
+	}
+	if merged == *c {
+		return c
+	}
+	return &merged
+}
+
+// applyConsensus follows every Mutation, and reports whether it changed k.Consensus.
+func (k *KeyState) applyConsensus(m *Mutation) (changed bool) {
+	before := k.Consensus
+	switch {
+	case m.Kind == MutationMergeConsensus, m.Kind == MutationBallot && (before == nil || m.Consensus.Promise.Compare(before.Promise) >= 0):
+		k.Consensus = before.Merge(m.Consensus)
+	case m.Kind == MutationDropConsensus && before != nil && before.Promise == m.Consensus.Promise && before.Accepted == m.Consensus.Accepted:
+		k.Consensus = nil
+	}
+	if c := k.Consensus; c != nil && c.Proposal != nil && c.Proposal.isResolvedBy(&k.Confirmed) {
+		k.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded}
+		return before == nil || *before != *k.Consensus
+	}
+	return k.Consensus != before
+}
+
+// reportConsensus gives reply as much of k.Consensus, which is not nil, as the sender of request needs.
+func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
+	switch c := k.Consensus; request.Kind {
+	case RequestBallot:
+		if reply.Consensus = c; c.Proposal != nil && c.Accepted == c.Promise {
+			// The request was an accept, or has been refused.
+			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted}
+		}
+		for i := range k.Fragments {
+			if f := &k.Fragments[i]; f.Version != request.Fragment.Version && (f.Timestamp.IsZero() || !k.isConfirmed(f)) {
+				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
+			}
+		}
+	case RequestLand:
+		if c.Promise.Round.Compare(k.State.ID.GetLatestTime()) > 0 {
+			reply.Consensus = &Consensus{Promise: c.Promise}
+		}
+	case RequestCommit:
+		if !c.Guarded.IsZero() {
+			reply.Consensus = &Consensus{Guarded: c.Guarded}
+		}
+	}
+}

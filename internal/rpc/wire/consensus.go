@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+)
+
+// The first byte of a consensus says which of its components follow.
+const (
+	consensusHasPromise = 1 << iota
+	consensusHasAccepted
+	consensusHasProposal
+	consensusIsCreate
+	consensusHasGuarded
+	consensusAllFlags = consensusHasGuarded<<1 - 1
+)
+
+func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
+	var zero protocol.Ballot
+	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero()))
+	for _, ballot := range [...]protocol.Ballot{c.Promise, c.Accepted} {
+		if ballot != zero {
+			buffer = codec.AppendUint64(AppendDataTimestamp(buffer, ballot.Round), ballot.Nonce)
+		}
+	}
+	if c.Proposal != nil {
+		buffer = AppendStateID(AppendState(buffer, &c.Proposal.State), &c.Proposal.Base)
+	}
+	if !c.Guarded.IsZero() {
+		buffer = AppendStateID(buffer, &protocol.StateID{Version: c.Guarded})
+	}
+	return buffer
+}
+
+func (r *Reader) readConsensus() *protocol.Consensus {
+	c, flags := new(protocol.Consensus), r.ReadEnum("consensus_flags", consensusAllFlags)
+	if flags&consensusHasPromise != 0 {
+		c.Promise = protocol.Ballot{Round: r.ReadDataTimestamp(), Nonce: r.ReadUint64()}
+	}
+	if flags&consensusHasAccepted != 0 {
+		c.Accepted = protocol.Ballot{Round: r.ReadDataTimestamp(), Nonce: r.ReadUint64()}
+	}
+	if flags&consensusHasProposal != 0 {
+		c.Proposal = &protocol.Proposal{State: r.ReadState(), Base: r.ReadStateID(), IsCreate: flags&consensusIsCreate != 0}
+		if state := &c.Proposal.State; state.Marker == nil || state.ID.Version.IsZero() {
+			r.Fail("proposal lacks a marker or a data timestamp")
+		}
+	}
+	if flags&consensusHasGuarded != 0 {
+		if c.Guarded = r.ReadStateID().Version; c.Guarded.IsZero() {
+			r.Fail("guarded version has no data timestamp")
+		}
+	}
+	return c
+}
+
+// appendFloorsField appends floors as an optional field.
+func appendFloorsField(buffer []byte, tag fieldTag, floors *protocol.Floors) []byte {
+	if *floors == (protocol.Floors{}) {
+		return buffer
+	}
+	buffer = AppendDataTimestamp(append(buffer, byte(tag)), floors.Reclaim)
+	return AppendDataTimestamp(AppendDataTimestamp(buffer, floors.Create), floors.Write)
+}
+
+func (r *Reader) readFloorsField(tag fieldTag) protocol.Floors {
+	if !r.takeField(tag) {
+		return protocol.Floors{}
+	}
+	return protocol.Floors{Reclaim: r.ReadDataTimestamp(), Create: r.ReadDataTimestamp(), Write: r.ReadDataTimestamp()}
+}
