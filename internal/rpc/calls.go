@@ -1,5 +1,7 @@
 package rpc
 
+import "time"
+
 // Below its reply delay, a call id has a generation and a slot index of fieldBits each.
 const (
 	fieldBits = replyDelayShift / 2
@@ -18,6 +20,8 @@ type pendingCall struct {
 	generation uint32
 	// startTick is the connection's watchdog tick count when the call was accepted.
 	startTick int
+	// earliestStart is a readClock value from before that.
+	earliestStart time.Duration
 }
 
 // callTable maps call ids to pending calls. An id is a slot's generation and
@@ -73,7 +77,7 @@ func (t *callTable) releaseSlot(index uint32) pendingCall {
 	call := t.slots[index]
 	t.slots[index].receiver, t.slots[index].token = nil, t.freeIndex
 	t.freeIndex, t.callCount = index, t.callCount-1
-	call.channel.endCallLocked()
+	call.channel.callCount--
 	return call
 }
 

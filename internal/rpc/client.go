@@ -45,6 +45,8 @@ type ClientConfig struct {
 	CallTimeout time.Duration
 	// IdleTimeout closes an unused connection. Default: 60 s.
 	IdleTimeout time.Duration
+	// SharedDialTimeout is how long after the start of a dial those of the same machine wait for it. Default: 100 ms.
+	SharedDialTimeout time.Duration
 }
 
 // Client owns the outbound connections of a process. It is safe for concurrent use.
@@ -58,6 +60,8 @@ type Client struct {
 	mutex       sync.RWMutex
 	peers       map[peerKey]*Peer
 	connections map[*clientConnection]struct{}
+	// dials holds the dial in progress that others of its machine and lane wait for.
+	dials map[dialKey]*pendingDial
 	// incarnations holds the newest known incarnation of each server.
 	incarnations map[uint32]uint64
 	hasWatchdog  bool
@@ -67,6 +71,17 @@ type Client struct {
 type peerKey struct {
 	id      uint32
 	address string
+}
+
+type dialKey struct {
+	hostName string
+	lane     Lane
+}
+
+type pendingDial struct {
+	// done is closed after the handshake or its failure. expiry is a readClock value.
+	done   chan struct{}
+	expiry time.Duration
 }
 
 // NewClient returns a Client without connections.
@@ -79,11 +94,13 @@ func NewClient(config ClientConfig) *Client {
 	config.StallTimeout = cmp.Or(config.StallTimeout, timeout.RPCStall)
 	config.CallTimeout = cmp.Or(config.CallTimeout, timeout.RPCCall)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, timeout.RPCIdle)
+	config.SharedDialTimeout = cmp.Or(config.SharedDialTimeout, 100*time.Millisecond)
 	stop := make(chan struct{})
 	return &Client{
 		config:       config,
 		flushers:     flusherPool{stop: stop},
 		stop:         stop,
+		dials:        map[dialKey]*pendingDial{},
 		incarnations: map[uint32]uint64{},
 		peers:        map[peerKey]*Peer{},
 		connections:  map[*clientConnection]struct{}{},
@@ -151,8 +168,9 @@ func (c *Client) startConnectionLocked(peer *Peer, lane Lane) *clientChannel {
 	connection.initializeLink(lane, c.config.StallTimeout)
 	connection.dialed = connection.addChannelLocked(peer)
 	c.connections[connection] = struct{}{}
+	connect := c.planDialLocked(connection)
 	c.goroutines.Go(func() {
-		connection.runConnection()
+		connection.runConnection(connect)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.connections, connection)
@@ -162,6 +180,30 @@ func (c *Client) startConnectionLocked(peer *Peer, lane Lane) *clientChannel {
 		c.goroutines.Go(c.runWatchdog)
 	}
 	return connection.dialed
+}
+
+// planDialLocked returns the function that connects connection, or merges it into another.
+func (c *Client) planDialLocked(connection *clientConnection) func() error {
+	key, now := dialKey{connection.dialed.peer.hostName, connection.lane}, readClock()
+	if earlier := c.dials[key]; earlier != nil && now < earlier.expiry {
+		return func() error {
+			if err := c.shareDial(connection, earlier); err != nil {
+				return err
+			}
+			return connection.connectSocket()
+		}
+	}
+	dial := &pendingDial{make(chan struct{}), now + c.config.SharedDialTimeout}
+	c.dials[key] = dial
+	return func() error {
+		err := connection.connectSocket()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if close(dial.done); c.dials[key] == dial {
+			delete(c.dials, key)
+		}
+		return err
+	}
 }
 
 // runWatchdog enforces the timeouts while any connection exists. They are

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"ecstore/internal/base/buffer"
 )
@@ -22,8 +23,8 @@ type clientChannel struct {
 	incarnation uint64
 	blocker     blocker
 	callCount   int
-	// busySince is the readClock value since which callCount has been positive, or 0.
-	busySince atomic.Int64
+	// waitingSince is the readClock value of the last reply or the first outstanding call, whichever is later.
+	waitingSince time.Duration
 	// failure is set if the channel was closed without its connection.
 	failure atomic.Pointer[error]
 }
@@ -72,12 +73,13 @@ func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver,
 	kind, callID := kindNotification, uint64(0)
 	if receiver != nil {
 		if c.callCount++; c.callCount == 1 {
-			now := readClock()
-			if c.busySince.Store(int64(now)); connection.calls.countCalls() == 0 {
-				connection.restartSilenceLocked(now)
+			if c.waitingSince = readClock(); connection.calls.countCalls() == 0 {
+				connection.restartSilenceLocked(c.waitingSince)
 			}
 		}
-		kind, callID = kindRequest, connection.calls.addCall(pendingCall{receiver: receiver, channel: c, token: token, startTick: connection.tick})
+		kind, callID = kindRequest, connection.calls.addCall(pendingCall{
+			receiver: receiver, channel: c, token: token, startTick: connection.tick, earliestStart: connection.silentSince,
+		})
 		if connection.flusher != nil && connection.lane == LaneInteractive {
 			callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
 		}
@@ -86,12 +88,6 @@ func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver,
 		buffer.Put(draft.data)
 	} else {
 		connection.enqueueLocked(draft.finishFrame(kind, c.id.tagCallID(callID)))
-	}
-}
-
-func (c *clientChannel) endCallLocked() {
-	if c.callCount--; c.callCount == 0 {
-		c.busySince.Store(0)
 	}
 }
 
@@ -127,9 +123,22 @@ func (c *Client) dropRoute(connection *clientConnection, id channelID) {
 	c.closeChannelsLocked(connection, errServerClosed, func(channel *clientChannel) bool { return channel.id == id })
 }
 
-// shareConnectionLocked returns a channel to peer on an established connection, or nil. The route must
-// have the peer's host name and port, so that a copy of the server at another address stays unused.
+// shareConnectionLocked returns a channel to peer on an established connection, or nil.
 func (c *Client) shareConnectionLocked(peer *Peer, lane Lane) *clientChannel {
+	connection, known := c.findRouteLocked(peer, lane)
+	if connection == nil {
+		return nil
+	}
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	channel := connection.addChannelLocked(peer)
+	channel.bindRouteLocked(known)
+	return channel
+}
+
+// findRouteLocked returns an established connection that reaches peer, or nil. The route must
+// have the peer's host name and port, so that a copy of the server at another address stays unused.
+func (c *Client) findRouteLocked(peer *Peer, lane Lane) (*clientConnection, route) {
 	for connection := range c.connections {
 		if !connection.isShareable(peer, lane) {
 			continue
@@ -137,13 +146,25 @@ func (c *Client) shareConnectionLocked(peer *Peer, lane Lane) *clientChannel {
 		for _, known := range connection.routes {
 			if known.NodeID == peer.id && known.Port == peer.port && !isSuperseded(known.Incarnation, c.incarnations[peer.id]) {
 				c.observeIncarnationLocked(peer.id, known.Incarnation)
-				connection.mutex.Lock()
-				defer connection.mutex.Unlock()
-				channel := connection.addChannelLocked(peer)
-				channel.bindRouteLocked(known)
-				return channel
+				return connection, known
 			}
 		}
+	}
+	return nil, route{}
+}
+
+// shareDial waits for earlier, a dial of the same machine, and returns errMerged if a connection then reaches the
+// peer of connection. That saves all handshakes with a Host but one.
+func (c *Client) shareDial(connection *clientConnection, earlier *pendingDial) error {
+	select {
+	case <-earlier.done:
+	case <-time.After(earlier.expiry - readClock()):
+	case <-connection.lifetime.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if established, known := c.findRouteLocked(connection.dialed.peer, connection.lane); established != nil && established.absorbConnection(connection, known) {
+		return errMerged
 	}
 	return nil
 }

@@ -48,7 +48,9 @@ type clientConnection struct {
 	channels []*clientChannel
 	// silentSince is the readClock value of the last received byte or the
 	// first outstanding call, whichever is later.
-	silentSince atomic.Int64
+	silentSince time.Duration
+	// answeredCallTime is the highest pendingCall.earliestStart of the calls with a reply.
+	answeredCallTime time.Duration
 	// tick counts watchdog periods; the other two are values of it.
 	tick            int
 	silentSinceTick int
@@ -56,15 +58,14 @@ type clientConnection struct {
 }
 
 func (c *clientConnection) restartSilenceLocked(now time.Duration) {
-	c.silentSince.Store(int64(now))
-	c.silentSinceTick = c.tick
+	c.silentSince, c.silentSinceTick = now, c.tick
 }
 
 // runConnection connects, delivers replies until the link closes, and then
 // fails the remaining calls.
-func (c *clientConnection) runConnection() {
+func (c *clientConnection) runConnection(connect func() error) {
 	dialStart := readClock()
-	if err := c.connectSocket(); err == errMerged {
+	if err := connect(); err == errMerged {
 		return
 	} else if err != nil {
 		c.redialTime.Store(int64(dialStart + dialBackoff))

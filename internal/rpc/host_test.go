@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
 )
 
 // testHost runs Servers that prefix each reply with their node id and incarnation, and never answer "stall".
@@ -127,4 +130,62 @@ func TestSharedConnectionFencesEachServer(t *testing.T) {
 	require.ErrorIs(t, awaitCall(t, host.peers[1], "ping"), ErrSuperseded)
 	require.EqualValues(t, 2, awaitValue(t, host.superseded))
 	host.requireReply(0, 1)
+}
+
+func TestStalledServerOfAnAnsweringHostIsSilent(t *testing.T) {
+	const stallTime = 20 * time.Millisecond
+	host := startTestHost(t, 2, ClientConfig{})
+	host.requireReply(0, 1)
+	host.requireReply(1, 1)
+	startCall(t, host.peers[0], "stall")
+	time.Sleep(stallTime)
+	host.requireReply(1, 1)
+	beforeReply := time.Now()
+	host.requireReply(1, 1)
+	require.GreaterOrEqual(t, host.peers[0].GetOldestCallAge(LaneInteractive, beforeReply), stallTime)
+
+	host.requireReply(0, 1)
+	require.Zero(t, host.peers[0].GetOldestCallAge(LaneInteractive, beforeReply))
+}
+
+// countingListener counts the connections that it accepts.
+type countingListener struct {
+	net.Listener
+	acceptCount *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.acceptCount.Add(1)
+	}
+	return connection, err
+}
+
+func TestConcurrentCallsToOneHostShareADial(t *testing.T) {
+	const serverCount = 8
+	host := startTestHost(t, 0, ClientConfig{SharedDialTimeout: time.Minute})
+	host.servers = make([]*Server, serverCount)
+	var acceptCount atomic.Int64
+	for id := range serverCount {
+		listener := countingListener{listenOnLoopback(t), &acceptCount}
+		host.startServer(id, 1, listener)
+		host.peers = append(host.peers, host.client.GetPeer(uint32(id), listener.Addr().String()))
+	}
+	require.Eventually(t, func() bool { return len(host.listRoutes(format.Latest)) == serverCount }, time.Minute, time.Millisecond)
+	var calls []<-chan callOutcome
+	for _, peer := range host.peers {
+		calls = append(calls, startCall(t, peer, "ping"))
+	}
+	for id, call := range calls {
+		require.Equal(t, callOutcome{payload: fmt.Sprintf("%d/1 ping", id)}, awaitValue(t, call))
+	}
+	require.EqualValues(t, 1, acceptCount.Load())
+}
+
+func TestStalledDialDoesNotBlockOtherServersOfItsMachine(t *testing.T) {
+	host := startTestHost(t, 1, ClientConfig{StallTimeout: time.Hour})
+	stalled := startCall(t, host.client.GetPeer(9, listenOnLoopback(t).Addr().String()), "ping")
+	host.requireReply(0, 1)
+	require.Empty(t, stalled)
 }

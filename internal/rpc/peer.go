@@ -41,19 +41,21 @@ func (p *Peer) Notify(lane Lane, encoder Encoder) error {
 	return p.Send(lane, encoder, 0, nil, 0)
 }
 
-// GetOldestCallAge returns how long lane has had outstanding calls without
-// receiving any byte from the server's Host, or 0 if it has none. now must come from time.Now.
+// GetOldestCallAge returns how long lane has had outstanding calls without a reply, or 0 if it has none. While
+// the server's Host sends other bytes, the age ends at the latest call that it has answered: on a saturated link the
+// reply may still be on its way. now must come from time.Now.
 func (p *Peer) GetOldestCallAge(lane Lane, now time.Time) time.Duration {
 	channel := p.channels[lane].Load()
 	if channel == nil {
 		return 0
 	}
-	since := time.Duration(channel.busySince.Load())
-	if since == 0 {
+	connection := channel.connection
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if channel.callCount == 0 {
 		return 0
 	}
-	since = max(since, time.Duration(channel.connection.silentSince.Load()))
-	return max(0, now.Sub(clockOrigin)-since)
+	return max(0, now.Sub(clockOrigin)-max(channel.waitingSince, connection.silentSince), connection.answeredCallTime-channel.waitingSince)
 }
 
 // Exchange is a blocking Call for code outside the hot path. It returns a copy

@@ -59,15 +59,18 @@ func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply
 func (c *clientConnection) takeCalls(replies []receivedReply) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasReceived := len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
+	now, hasReceived := readClock(), len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
 		if call := c.calls.findCall(replies[index].callID); call == nil || !call.channel.blocker.shouldDropInbound() {
+			if call != nil {
+				call.channel.waitingSince, c.answeredCallTime = now, max(c.answeredCallTime, call.earliestStart)
+			}
 			replies[index].call, hasReceived = c.calls.takeCall(replies[index].callID), true
 		}
 	}
 	if hasReceived {
 		c.lastUseTick = c.tick
-		c.restartSilenceLocked(readClock())
+		c.restartSilenceLocked(now)
 	}
 }
 
