@@ -109,16 +109,17 @@ func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, aft
 		if len(page.Records) == limit {
 			return page, nil
 		}
+		var r stateRecord
+		readItem := func() (Item, keySummary, error) { return s.readItem(next.key) }
 		if next.stored.fingerprint != 0 {
-			var r stateRecord
 			if err := s.states.log.readRecord(&r, &next.stored, &memory, true); err != nil && s.states.getCommitted().start != feed.logStart {
 				return page, nil // Compaction may have moved the record, and the next page finds it.
 			} else if err != nil {
 				return Page{}, fmt.Errorf("scan partition=%d: %w", partition, s.handleStateError(err))
 			}
-			next.key = r.key
+			readItem = func() (Item, keySummary, error) { return s.decodeItem(&r, &next.stored) }
 		}
-		item, summary, err := s.readItem(next.key)
+		item, summary, err := readItem()
 		if err != nil {
 			return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
 		}

@@ -151,18 +151,38 @@ func (s *Store) readState(key string, candidates []tableEntry, view *ViewBuffer,
 		if err := s.states.log.readRecord(&r, &candidates[index], memory, mayBlock); err != nil {
 			return storedState{}, err
 		}
-		if r.key != key {
-			continue
+		if r.key == key {
+			return s.decodeState(&r, &candidates[index], view)
 		}
-		summary, err := view.decode(r.value, s.states.log.boots)
-		if address := candidates[index].fragment; err == nil && address != getFragmentAddress(&view.state) {
-			location := &view.state.Fragments[0].Location
-			location.Segment, location.Offset = s.segments.findID(address.counter), address.offset
-		}
-		return storedState{summary, r.getLiveBytes()}, err
 	}
 	view.state = protocol.KeyState{Fragments: view.state.Fragments[:0]}
 	return storedState{}, nil
+}
+
+// decodeState decodes r, the record of stored, into view.
+func (s *Store) decodeState(r *stateRecord, stored *tableEntry, view *ViewBuffer) (storedState, error) {
+	summary, err := view.decode(r.value, s.states.log.boots)
+	if address := stored.fragment; err == nil && address != getFragmentAddress(&view.state) {
+		location := &view.state.Fragments[0].Location
+		location.Segment, location.Offset = s.segments.findID(address.counter), address.offset
+	}
+	return storedState{summary, r.getLiveBytes()}, err
+}
+
+// decodeItem is readItem for the key of r, the record of stored. It saves the read if that is still current.
+func (s *Store) decodeItem(r *stateRecord, stored *tableEntry) (Item, keySummary, error) {
+	var storage [2]tableEntry
+	shard, hash := s.findShard(r.key)
+	shard.mutex.Lock()
+	isCurrent := shard.table.find(hash, r.key) == nil && slices.Contains(s.states.appendCandidates(storage[:0], hash, r.key), *stored)
+	shard.mutex.Unlock()
+	if isCurrent {
+		var view ViewBuffer
+		if state, err := s.decodeState(r, stored, &view); err == nil {
+			return Item{Key: strings.Clone(r.key), Partition: state.summary.partition, Sequence: state.summary.sequence, State: view.state}, state.summary, nil
+		}
+	}
+	return s.readItem(r.key)
 }
 
 // handleStateError reports a corrupt or undecodable state record, and returns the error for the caller.
