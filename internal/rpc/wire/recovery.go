@@ -40,10 +40,14 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 	if request.Assignment.Epoch == 0 {
 		r.Fail("scan has epoch=0")
 	}
-	for range r.ReadCount("key_count", protocol.MaxScanEntries) {
+	keyCount := r.ReadCount("key_count", protocol.MaxScanEntries)
+	request.Keys = slices.Grow(request.Keys, keyCount)
+	for range keyCount {
 		request.Keys = append(request.Keys, r.ReadString(MaxKeyLength))
 	}
-	for range r.ReadCount("change_count", protocol.MaxScanEntries) {
+	changeCount := r.ReadCount("change_count", protocol.MaxScanEntries)
+	request.Changes = slices.Grow(request.Changes, changeCount)
+	for range changeCount {
 		var change protocol.Request
 		if err := DecodeRequest(r.ReadBytes(math.MaxInt32), &change); err != nil {
 			r.Fail("change: %v", err)

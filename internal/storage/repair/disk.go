@@ -92,15 +92,15 @@ func (w *worker) listRecords(filter engine.Filter, after uint64, limit int) (rec
 	return records, more, nil
 }
 
-func (w *worker) Execute(requests []protocol.Request) error {
-	group := changeGroup{observe: w.observeChange}
+func (w *worker) submitRequests(requests []protocol.Request) *changeGroup {
+	group := &changeGroup{observe: w.observeChange}
 	for i := range requests {
 		group.pending.Add(1)
-		if status := w.service.Server.SubmitChange(&requests[i], &group); status != protocol.StatusOK {
+		if status := w.service.Server.SubmitChange(&requests[i], group); status != protocol.StatusOK {
 			group.Complete(nil, fmt.Errorf("local change of key %q was refused with status=%d", requests[i].Key, status))
 		}
 	}
-	return group.wait()
+	return group
 }
 
 // Apply submits a second change of a key only once the first is durable, because a failed change

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/control/health"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
@@ -86,13 +87,15 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 		}
 	}
 	isOpen := func(slot health.SlotReport) bool { return slot.LacksFragments || slot.UnsettledKeyCount > 0 }
+	var polled []*health.SlotReport
+	for index := range slots {
+		polled = append(polled, &slots[index])
+	}
 	for interval := minSettlePollInterval; ; interval *= 2 {
-		for index := range slots {
-			if isOpen(slots[index]) && time.Now().Before(deadline) {
-				r.examineBacklog(&slots[index], requestSequence, deadline)
-			}
-		}
-		if !slices.ContainsFunc(slots, isOpen) || time.Until(deadline) < interval || !r.waitFor(nil, interval) {
+		polled = slices.DeleteFunc(polled, func(slot *health.SlotReport) bool {
+			return !isOpen(*slot) || time.Now().After(deadline) || !r.examineBacklog(slot, requestSequence, deadline)
+		})
+		if len(polled) == 0 || time.Until(deadline) < interval || !r.waitFor(nil, interval) {
 			break
 		}
 	}
@@ -108,18 +111,25 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 }
 
 // examineBacklog clears the fields of slot that the backlog disproves. A read error disproves nothing.
-func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence uint64, deadline time.Time) {
+// It reports whether the slot waits only for writes in flight, so that another look may clear more.
+func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence uint64, deadline time.Time) (awaitsConfirms bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	w := r.getWorker(slot.Partition)
-	slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline)
-	if oldest, _, err := w.ListBacklog(0, 1); err == nil && !slot.LacksFragments && (len(oldest) == 0 || oldest[0].Sequence > requestSequence) {
-		slot.UnsettledKeyCount = 0
+	w := r.getWorker(slot.Partition).newHost(background.UrgencyReport)
+	defer w.processor.Release()
+	if slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline); slot.LacksFragments {
+		return false
 	}
+	oldest, _, err := w.ListBacklog(0, 1)
+	if err == nil && (len(oldest) == 0 || oldest[0].Sequence > requestSequence) {
+		slot.UnsettledKeyCount = 0
+		return false
+	}
+	return err == nil && oldest[0].Sequence > w.FindSequence(settleTimeout)
 }
 
 // mayHaveDefect advances the partition's cursor to the first defective record, or until deadline.
-func (r *healthReporter) mayHaveDefect(w *worker, deadline time.Time) bool {
+func (r *healthReporter) mayHaveDefect(w taskHost, deadline time.Time) bool {
 	view, cursor := w.GetPartition(), r.cursors[w.id]
 	if cursor.epoch != view.Assignment.Epoch {
 		cursor = defectCursor{epoch: view.Assignment.Epoch}

@@ -8,6 +8,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/storage/background"
 )
 
 func TestReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
@@ -39,10 +40,10 @@ func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
 		_, err := c.tryPut("key", []byte("refused"), object.PartIdentity{})
 		require.Error(t, err)
 	})
-	require.NoError(t, recovery.AcceptLoss(c.servers[0].service.getWorker(0), 2))
+	require.NoError(t, recovery.AcceptLoss(c.servers[0].service.getWorker(0).newHost(background.UrgencyRepair), 2))
 	require.Equal(t, protocol.ReplicaEmpty, getState(t, c.servers[0], "key").Abstention, "an order for another epoch took effect")
 	for _, server := range c.servers {
-		require.NoError(t, recovery.AcceptLoss(server.service.getWorker(0), 1))
+		require.NoError(t, recovery.AcceptLoss(server.service.getWorker(0).newHost(background.UrgencyRepair), 1))
 	}
 	c.putObject("key", 200)
 	c.checkObjects()

@@ -6,6 +6,7 @@ import (
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 )
 
 // handleAcceptLoss answers wire.MessageAcceptLoss, which only `ecstore repair accept-loss` sends.
@@ -16,7 +17,7 @@ func (s *Service) handleAcceptLoss(call rpc.Call, payload []byte) {
 	}
 	s.startTask(func() {
 		if err == nil {
-			err = recovery.AcceptLoss(s.getWorker(partition), epoch)
+			err = recovery.AcceptLoss(s.getWorker(partition).newHost(background.UrgencyRepair), epoch)
 			s.Server.GetLogger().Warn("an operator has accepted a loss", "partition", partition, "epoch", epoch, "error", err)
 		}
 		call.Reply(rpc.Bytes(wire.AppendAcceptLossReply(nil, err)))

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
@@ -189,7 +190,7 @@ func (s *Service) adoptMap() (isAdopted bool) {
 		view := s.Server.GetPartition(id)
 		_, isHolder := assignment.FindSlot(s.Node)
 		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination) && view.Adopt(s.Node, assignment) != view {
-			writes.Go(func() error { return recovery.AdoptAssignment(s.getWorker(id), assignment) })
+			writes.Go(func() error { return s.adoptAssignment(id, assignment) })
 		} else if view != nil && !view.IsHolder && s.store.GetPartitionStats(id).KeyCount > 0 {
 			s.getWorker(id).wake() // Its drop may have waited for the cluster version.
 		}
@@ -208,10 +209,14 @@ func (s *Service) adoptMap() (isAdopted bool) {
 	return true
 }
 
+func (s *Service) adoptAssignment(id protocol.PartitionID, assignment *protocol.Assignment) error {
+	return recovery.AdoptAssignment(s.getWorker(id).newHost(background.UrgencyRepair), assignment)
+}
+
 // startAdoption adopts, in the background, the assignment that a request has carried.
 func (s *Service) startAdoption(id protocol.PartitionID, assignment *protocol.Assignment) {
 	s.startTask(func() {
-		if err := recovery.AdoptAssignment(s.getWorker(id), assignment); err != nil {
+		if err := s.adoptAssignment(id, assignment); err != nil {
 			s.recordFailure(fmt.Sprintf("adoption of epoch %d", assignment.Epoch), err)
 		}
 	})

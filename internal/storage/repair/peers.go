@@ -18,6 +18,9 @@ import (
 // typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
 const typicalEntryBytes = 512
 
+// maxProbeReplyBytes is the size up to which decoding a reply costs less than waiting for a processor.
+const maxProbeReplyBytes = 2048
+
 // handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine if it can block.
 func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	request, err := wire.DecodeScanRequest(payload)
@@ -34,17 +37,22 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})
 		return
 	}
-	w := s.getWorker(request.Partition)
-	if view := w.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
-		sendReply(recovery.AnswerScan(w, request))
+	host := s.getWorker(request.Partition).newHost(background.UrgencyCatchUp)
+	if request.Phase == protocol.ScanKeys {
+		host.processor.Urgency = background.UrgencyRepair
+	}
+	answerScan := func(context.Context) {
+		defer host.processor.Release()
+		sendReply(recovery.AnswerScan(host, request))
+	}
+	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
+		answerScan(s.ctx)
 		return
 	}
 	// The timeout of a scan begins only after its sender's own part, so one that is late may still count.
-	s.servePeer(background.Task{Class: background.ClassPeerScan}, s.Timing.Deadline,
-		func(context.Context) { sendReply(recovery.AnswerScan(w, request)) },
-		func() {
-			sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
-		})
+	s.servePeer(background.Task{Class: background.ClassPeerScan}, s.Timing.Deadline, answerScan, func() {
+		sendReply(&protocol.ScanReply{Status: protocol.StatusOverloaded, Assignment: request.Assignment})
+	})
 }
 
 // servePeer does not block. It calls serve as task, with a context that ends after timeout, or else refuse.
@@ -78,18 +86,18 @@ func (s *Service) refreshSlowdown() {
 			node := view.Assignment.Nodes[(view.Slot+1+offset)%protocol.SlotCount]
 			probes = append(probes, recovery.ScanCall{Node: node, Request: protocol.ScanRequest{Partition: id, Assignment: view.Assignment}})
 		}
-		s.startTask(func() { s.getWorker(id).Scan(probes, nil) })
+		s.startTask(func() { s.getWorker(id).newHost(background.UrgencyRepair).Scan(probes, nil) })
 		return
 	}
 }
 
 // Scan implements recovery.Host.
-func (w *worker) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
-	s := w.service
+func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
+	s := h.service
 	outcomes := make(chan scanOutcome, len(calls))
 	start, outstanding := time.Now(), make([]*coordinator.Node, len(calls))
 	receiver := rpc.ReceiverFunc(func(index uint32, payload []byte, err error) {
-		outcomes <- scanOutcome{index, decodeScanReply(payload, err), time.Since(start)}
+		outcomes <- scanOutcome{index, append(buffer.Get(len(payload))[:0], payload...), err, time.Since(start)}
 	})
 	outstandingCount := 0
 	for i := range calls {
@@ -103,18 +111,32 @@ func (w *worker) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	}
 	for i := range calls {
 		if calls[i].Node == s.Node {
-			calls[i].Reply = recovery.AnswerScan(w, &calls[i].Request)
+			calls[i].Reply = recovery.AnswerScan(h, &calls[i].Request)
 		}
 	}
 	// The timeout begins here, so that a slow local disk cannot make the peers look silent.
 	timeout := time.After(s.Timing.GetReplyTimeout())
+	var received []scanOutcome
 	latencies := make([]time.Duration, 0, protocol.SlotCount)
+	decodeReplies := func() {
+		for _, outcome := range received {
+			if len(outcome.payload) > maxProbeReplyBytes {
+				h.processor.Acquire()
+			}
+			if calls[outcome.index].Reply = decodeScanReply(outcome.payload, outcome.err); calls[outcome.index].Reply != nil {
+				latencies = append(latencies, outcome.latency)
+			}
+			buffer.Put(outcome.payload)
+		}
+		received = received[:0]
+	}
 	for outstandingCount > 0 && (isSufficient == nil || !isSufficient()) {
+		h.processor.Release()
 		select {
 		case outcome := <-outcomes:
-			calls[outcome.index].Reply, outstanding[outcome.index] = outcome.reply, nil
-			if outstandingCount--; outcome.reply != nil {
-				latencies = append(latencies, outcome.latency)
+			received, outstanding[outcome.index] = append(received, outcome), nil
+			if outstandingCount--; isSufficient != nil {
+				decodeReplies()
 			}
 		case <-timeout:
 			for _, node := range outstanding {
@@ -127,15 +149,16 @@ func (w *worker) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 			return
 		}
 	}
-	if len(latencies) > 0 {
+	if decodeReplies(); len(latencies) > 0 {
 		s.scheduler.RecordScan(calls[0].Request.IsProbe(), latencies)
 	}
 }
 
-// scanOutcome is the result of the call with the given index.
+// scanOutcome is the result of the call with the given index. payload is from package buffer.
 type scanOutcome struct {
 	index   uint32
-	reply   *protocol.ScanReply
+	payload []byte
+	err     error
 	latency time.Duration
 }
 

@@ -15,12 +15,13 @@ import (
 // inventoryQueryCost is what one queried key is charged to the rate limit: about its bytes from every slot.
 const inventoryQueryCost = protocol.SlotCount * 256
 
-// worker steps the recovery.Recovery of one partition, and is its recovery.Host. It has a goroutine
-// only while the Recovery is not idle.
+// worker steps the recovery.Recovery of one partition. It has a goroutine only while the Recovery is not idle.
 type worker struct {
 	service  *Service
 	id       protocol.PartitionID
 	recovery *recovery.Recovery
+	// stepHost is the Host of recovery.
+	stepHost taskHost
 	changed  chan struct{}
 	// updateMutex serializes UpdatePartition.
 	updateMutex sync.Mutex
@@ -41,7 +42,8 @@ func (s *Service) getWorker(id protocol.PartitionID) *worker {
 		return w
 	}
 	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: recovery.Progress{Rebuilding: true}}
-	w.recovery = recovery.NewRecovery(w, s.Timing, id)
+	w.stepHost = w.newHost(background.UrgencyRepair)
+	w.recovery = recovery.NewRecovery(w.stepHost, s.Timing, id)
 	s.workers[id].CompareAndSwap(nil, w)
 	return s.workers[id].Load()
 }
@@ -101,9 +103,13 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 		case <-w.changed:
 		default:
 		}
+		defer w.stepHost.processor.Release()
 		return w.recovery.Step()
 	}
 	s, view := w.service, w.GetPartition()
+	if w.stepHost.processor.Urgency = background.UrgencyRepair; view != nil && view.IsHolder && !view.IsVoter() {
+		w.stepHost.processor.Urgency = background.UrgencyCatchUp
+	}
 	if view.AwaitsJoin() {
 		return step(), nil
 	}

@@ -1,0 +1,63 @@
+package background
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// The Go scheduler has no priorities, and polls the network only every 10 ms while all its processors are busy.
+// The background work of all disks of a process therefore shares a few of them (journal/restart-latency.md).
+const (
+	processorShareDivisor = 4
+	// maxPermitHold is about the CPU time of a full page. A task that takes longer is waiting for its disk.
+	maxPermitHold = 4 * time.Millisecond
+)
+
+var getProcessorPermits = sync.OnceValue(func() *prioritySemaphore {
+	return &prioritySemaphore{free: max(runtime.GOMAXPROCS(0)/processorShareDivisor, 1)}
+})
+
+// Urgency orders the tasks that wait for a processor.
+type Urgency uint8
+
+const (
+	// UrgencyReport is for answers with a short timeout.
+	UrgencyReport Urgency = iota
+	// UrgencyCatchUp is for work that a vote depends on.
+	UrgencyCatchUp
+	// UrgencyRepair is for all other work.
+	UrgencyRepair Urgency = LastPriority
+)
+
+// Processor is the permission of one goroutine to compute. It is held from Acquire until Release, or for
+// maxPermitHold. The goroutine then continues without it, so a stalled disk delays no other.
+type Processor struct {
+	Urgency   Urgency
+	scheduler *Scheduler
+	permits   *prioritySemaphore
+	// expiry is nil after Release.
+	expiry *time.Timer
+}
+
+// NewProcessor returns a Processor that is not held.
+func (s *Scheduler) NewProcessor(urgency Urgency) *Processor {
+	return &Processor{Urgency: urgency, scheduler: s, permits: getProcessorPermits()}
+}
+
+// Acquire waits for a permit, unless the server has no clients or Release has not followed the previous call.
+func (p *Processor) Acquire() {
+	if p.expiry == nil && p.scheduler.hasClients.Load() {
+		_ = p.permits.acquire(context.Background(), int(p.Urgency), 1) // It fails only when its context ends.
+		p.expiry = time.AfterFunc(maxPermitHold, func() { p.permits.release(1) })
+	}
+}
+
+// Release must precede a wait for another goroutine or server. It does nothing if p is not held.
+func (p *Processor) Release() {
+	if p.expiry != nil && p.expiry.Stop() {
+		p.permits.release(1)
+	}
+	p.expiry = nil
+}

@@ -1,0 +1,69 @@
+package repair
+
+import (
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/storage/background"
+)
+
+// taskHost is the recovery.Host of one goroutine. It acquires its processor to read keys, keeps it for the
+// computation that follows, and releases it before each wait.
+type taskHost struct {
+	*worker
+	processor *background.Processor
+}
+
+// newHost must be followed by a Release of the processor if the task reads keys.
+func (w *worker) newHost(urgency background.Urgency) taskHost {
+	return taskHost{w, w.service.scheduler.NewProcessor(urgency)}
+}
+
+func (h taskHost) GetKey(key string) (protocol.KeyState, error) {
+	h.processor.Acquire()
+	return h.worker.GetKey(key)
+}
+
+func (h taskHost) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
+	h.processor.Acquire()
+	return h.worker.ListChanges(after, limit)
+}
+
+func (h taskHost) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
+	h.processor.Acquire()
+	return h.worker.ListBacklog(after, limit)
+}
+
+func (h taskHost) Execute(requests []protocol.Request) error {
+	if len(requests) == 0 {
+		return nil
+	}
+	h.processor.Acquire()
+	group := h.submitRequests(requests)
+	h.processor.Release()
+	return group.wait()
+}
+
+func (h taskHost) Barrier() error {
+	h.processor.Release()
+	return h.worker.Barrier()
+}
+
+func (h taskHost) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
+	h.processor.Release()
+	return h.worker.Apply(epoch, changes)
+}
+
+func (h taskHost) UpdatePartition(update func(*protocol.Partition) *protocol.Partition) error {
+	h.processor.Release()
+	return h.worker.UpdatePartition(update)
+}
+
+func (h taskHost) RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read) {
+	h.processor.Release()
+	h.worker.RunReads(assignment, keys, reads)
+}
+
+func (h taskHost) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
+	h.processor.Release()
+	h.worker.RebuildFragments(assignment, rebuilds)
+}
