@@ -27,6 +27,9 @@ const (
 	// ClassScrub and ClassPeriodicScrub verify fragments, with and without an operator's request.
 	ClassScrub
 	ClassPeriodicScrub
+	// ClassExpiryScan looks for expired objects, and ClassExpiry deletes one.
+	ClassExpiryScan
+	ClassExpiry
 	// The other classes serve a peer, which sets their pace. ClassPeerRead is the disk reads of the two before it.
 	ClassPeerDecode
 	ClassPeerCopy
@@ -48,6 +51,8 @@ type classPolicy struct {
 	backsOff bool
 	// minSlowdown is the slowdown without queueing. It is 0 for a class that never yields to clients.
 	minSlowdown float64
+	// clientSlowdown is the slowdown without queueing while the server has clients.
+	clientSlowdown float64
 }
 
 var policies = [classCount]classPolicy{
@@ -57,6 +62,8 @@ var policies = [classCount]classPolicy{
 	ClassTransfer:      {maxTasks: 64, minSlowdown: 1},
 	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
 	ClassPeriodicScrub: {maxTasks: 1, minSlowdown: 8},
+	ClassExpiryScan:    {maxTasks: 1, minSlowdown: 2, clientSlowdown: 16},
+	ClassExpiry:        {maxTasks: 4, backsOff: true, minSlowdown: 1, clientSlowdown: 16},
 	ClassPeerDecode:    {maxTasks: 64},
 	ClassPeerCopy:      {maxTasks: 64},
 	ClassPeerRead:      {maxTasks: 4},
@@ -166,6 +173,9 @@ func (g *Grant) Release() {
 	slowdown := policies[class].minSlowdown
 	if slowdown > 0 {
 		slowdown = max(slowdown, s.GetSlowdown())
+	}
+	if s.hasClients.Load() {
+		slowdown = max(slowdown, policies[class].clientSlowdown*s.GetSlowdown())
 	}
 	if slowdown > 1 {
 		time.AfterFunc(min(time.Duration(float64(g.GetDuration())*(slowdown-1)), s.timing.GetRecoveryInterval()), release)
