@@ -47,7 +47,7 @@ func newProxyCommand() *cobra.Command {
 	flags.StringVar(&options.s3.Region, "region", s3.DefaultRegion, "region that clients sign for")
 	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
-	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted")
+	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted, unless a lifecycle rule selects it")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }
@@ -80,7 +80,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	server := s3.NewServer(config)
 	p.control.ReportReachability(p.name, cluster.FindUnreachable)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
-	go multipart.RunCollector(ctx, config.Store, f.uploadExpiry, slog.Default())
+	go multipart.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -56,7 +55,7 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 		return err
 	}
 	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for batch := range slices.Chunk(putEntries(s.catalog), catalogBatchSize) {
+	for _, batch := range splitOperations(putEntries(s.catalog)) {
 		if err := o.commitIfUninitialized(ctx, batch); err != nil {
 			return err
 		}

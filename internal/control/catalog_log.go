@@ -60,6 +60,20 @@ func appendEntryOperations[T any](operations []clientv3.Op, prefix string, entri
 	return operations
 }
 
+// splitOperations returns batches that each fit in one etcd request.
+func splitOperations(operations []clientv3.Op) (batches [][]clientv3.Op) {
+	for len(operations) > 0 {
+		count, byteCount := 1, len(operations[0].ValueBytes())
+		for ; count < min(len(operations), catalogBatchSize); count++ {
+			if byteCount += len(operations[count].ValueBytes()); byteCount > maxValueSize/2 {
+				break
+			}
+		}
+		batches, operations = append(batches, operations[:count:count]), operations[count:]
+	}
+	return batches
+}
+
 // readState returns the part of the state that the read operations select, at one revision.
 func (d database) readState(ctx context.Context, reads ...clientv3.Op) (*state, error) {
 	response, err := d.commit(ctx, nil, append(reads, clientv3.OpGet(catalogRevisionKey))...)

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -45,6 +44,7 @@ func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored
 		return err
 	} else if err != nil {
 		slog.Warn("abandoning the rest of the catalog's log: repeat later revocations and changes of buckets", "error", err)
+		removeLifecycles(contents)
 		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
 		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
 	}
@@ -54,13 +54,25 @@ func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored
 	return d.replaceContents(ctx, restored, contents, completion...)
 }
 
+// removeLifecycles keeps a rule that an abandoned change may have removed from deleting objects.
+func removeLifecycles(contents catalog.Contents) {
+	for name, bucket := range contents.Buckets {
+		if bucket.Lifecycle != "" {
+			slog.Warn("removing lifecycle rules that may be outdated", "bucket", name, "rules", bucket.Lifecycle)
+			changed := *bucket
+			changed.Lifecycle, changed.ConfigurationVersion = "", bucket.ConfigurationVersion+1
+			contents.Buckets[name] = &changed
+		}
+	}
+}
+
 // replaceContents stores contents in batches, and then commits completion. It stops without an error as
 // soon as another process has changed the catalog since restored was read.
 func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, completion ...clientv3.Op) error {
 	keepDifferences(contents.Buckets, restored.catalog.Buckets)
 	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
 	revision := restored.catalogRevision
-	for _, batch := range append(slices.Collect(slices.Chunk(putEntries(contents), catalogBatchSize)), completion) {
+	for _, batch := range append(splitOperations(putEntries(contents)), completion) {
 		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, revision)}, append(batch, touchCatalog())...)
 		if err != nil || !response.Succeeded {
 			return err

@@ -127,7 +127,15 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 
 // watchState applies the changes after revision. It returns when the state must be loaded again.
 func (c *Client) watchState(revision int64) error {
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(c.lifetime))
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	go c.serveRefreshRequests(ctx, cancel)
+	return c.watchPrefix(ctx, c.getWatchedPrefix(), revision, c.applyEvents)
+}
+
+// watchPrefix passes the events after revision to apply, until it fails, ctx ends or the connection is lost.
+func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64, apply func([]*clientv3.Event) error) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	// etcd's client resumes a watch by revision after a reconnection. A restored control plane
 	// starts again from revision 1, where such a watch would wait silently.
@@ -135,8 +143,7 @@ func (c *Client) watchState(revision int64) error {
 		c.etcd.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
 		cancel()
 	}()
-	go c.serveRefreshRequests(ctx, cancel)
-	responses := c.etcd.Watch(ctx, c.getWatchedPrefix(), clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	responses := c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 	for {
 		// etcd's client does not close responses while its stream waits for a connection to send on.
 		select {
@@ -146,7 +153,7 @@ func (c *Client) watchState(revision int64) error {
 			if err := response.Err(); err != nil || !isOpen {
 				return err
 			}
-			if err := c.applyEvents(response.Events); err != nil {
+			if err := apply(response.Events); err != nil {
 				return err
 			}
 		}

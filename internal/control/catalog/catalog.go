@@ -33,7 +33,9 @@ type Bucket struct {
 	PublicRead bool   `json:"public_read,omitempty"`
 	// Tags has the form of x-amz-tagging.
 	Tags string `json:"tags,omitempty"`
-	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead and Tags.
+	// Lifecycle is the result of lifecycle.Configuration.Encode, or empty. It needs cluster version 2.
+	Lifecycle string `json:"lifecycle,omitempty"`
+	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags and Lifecycle.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`

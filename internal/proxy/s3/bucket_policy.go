@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/cors"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
@@ -12,9 +13,10 @@ import (
 
 // bucketRules is the parsed form of a bucket's documents.
 type bucketRules struct {
-	source *catalog.Bucket
-	policy *policy.Policy
-	cors   *cors.Configuration
+	source    *catalog.Bucket
+	policy    *policy.Policy
+	cors      *cors.Configuration
+	lifecycle *lifecycle.Configuration
 }
 
 // getRules parses the documents once per change of bucket. A document that does not parse, which
@@ -23,7 +25,7 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 	if cached, found := s.rules.Load(bucket.Name); found && cached.(*bucketRules).source == bucket {
 		return cached.(*bucketRules)
 	}
-	rules := &bucketRules{source: bucket, policy: &policy.Policy{}, cors: &cors.Configuration{}}
+	rules := &bucketRules{source: bucket, policy: &policy.Policy{}, cors: &cors.Configuration{}, lifecycle: &lifecycle.Configuration{}}
 	if parsed, err := policy.Parse(bucket.Name, bucket.Policy); err == nil {
 		rules.policy = parsed
 	} else if bucket.Policy != "" {
@@ -33,6 +35,11 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 		rules.cors = parsed
 	} else if bucket.CORS != "" {
 		s.config.Logger.Error("stored CORS configuration is invalid", "bucket", bucket.Name, "error", err)
+	}
+	if parsed, err := lifecycle.Parse(bucket.Lifecycle); err == nil {
+		rules.lifecycle = parsed
+	} else if bucket.Lifecycle != "" {
+		s.config.Logger.Error("stored lifecycle configuration is invalid", "bucket", bucket.Name, "error", err)
 	}
 	s.rules.Store(bucket.Name, rules)
 	return rules

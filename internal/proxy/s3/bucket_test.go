@@ -77,7 +77,7 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	} {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles/a", "new", header))
 	}
-	for _, target := range []string{"/tiles/a?retention", "/tiles/a?versionId=3", "/tiles/a?x-amz-storage-class=GLACIER", "/tiles?lifecycle", "/tiles?versioning"} {
+	for _, target := range []string{"/tiles/a?retention", "/tiles/a?versionId=3", "/tiles/a?x-amz-storage-class=GLACIER", "/tiles?replication", "/tiles?versioning"} {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", target, "new"))
 	}
 	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles/a", "", "x-amz-if-match-size: 1"))

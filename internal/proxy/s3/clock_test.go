@@ -59,9 +59,10 @@ func TestFastClockLeavesNoFutureDate(t *testing.T) {
 func TestFastClockExpiresNoUpload(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
-	newClusterFixture(t, cluster, time.Now).createUpload("a", "", "").putPart(1, []byte("data"))
+	f := newClusterFixture(t, cluster, time.Now)
+	f.createUpload("a", "", "").putPart(1, []byte("data"))
 	requireDeletions := func(expectedCount int, expectedError error) {
-		deletedCount, err := multipart.CollectUploads(t.Context(), newProxy(cluster, getTimeNextYear), multipart.DefaultExpiry)
+		deletedCount, err := multipart.CollectUploads(t.Context(), newProxy(cluster, getTimeNextYear), &multipart.Expiry{Catalog: f.catalog, Default: multipart.DefaultExpiry})
 		require.ErrorIs(t, err, expectedError)
 		require.Equal(t, expectedCount, deletedCount)
 	}

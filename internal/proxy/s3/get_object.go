@@ -38,6 +38,7 @@ func (s *Server) getObject(r *request) error {
 		return err
 	}
 	headerOffset := r.MarkHeaders()
+	s.addExpirationHeader(r, &current)
 	if err = r.sendObject(&result, &current, selected); err != nil {
 		// An error document must not carry the object's validators, encoding or cache lifetime.
 		r.TruncateHeaders(headerOffset)

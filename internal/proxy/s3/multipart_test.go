@@ -165,7 +165,7 @@ func TestAbortAndCollectUploads(t *testing.T) {
 
 	// An unreachable record is no proof that its parts are garbage.
 	f.injectError("Get", object.ErrUnavailable)
-	_, err := multipart.CollectUploads(t.Context(), f.store, time.Hour)
+	_, err := multipart.CollectUploads(t.Context(), f.store, &multipart.Expiry{Catalog: f.catalog, Default: time.Hour})
 	require.ErrorIs(t, err, object.ErrUnavailable)
 	require.Equal(t, 3, f.store.CountKeys())
 
@@ -174,7 +174,7 @@ func TestAbortAndCollectUploads(t *testing.T) {
 		expiry                       time.Duration
 		deletedCount, remainingCount int
 	}{{time.Hour, 1, 2}, {time.Nanosecond, 2, 0}} {
-		deletedCount, err := multipart.CollectUploads(t.Context(), f.store, step.expiry)
+		deletedCount, err := multipart.CollectUploads(t.Context(), f.store, &multipart.Expiry{Catalog: f.catalog, Default: step.expiry})
 		require.NoError(t, err)
 		require.Equal(t, []int{step.deletedCount, step.remainingCount}, []int{deletedCount, f.store.CountKeys()})
 	}

@@ -31,6 +31,10 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	if r.bucket.Lifecycle != "" {
+		decodedTags, _ := metadata.DecodeTags(tags) // extractRegisters has encoded them.
+		s.addExpirationHeader(r, &version{size: info.Size, headers: headers, tags: decodedTags})
+	}
 	return r.sendStored(&info)
 }
 

@@ -28,20 +28,21 @@ const (
 	completionPollInterval = 20 * time.Millisecond
 )
 
-// DefaultExpiry is the recommended expiry for CollectUploads.
-const DefaultExpiry = 7 * 24 * time.Hour
-
-// CollectUploads aborts the uploads that were created more than expiry ago, by the servers' clocks, and deletes
+// CollectUploads aborts the uploads that have reached their expiry, by the servers' clocks, and deletes
 // the parts of uploads that have ended. It returns the number of keys that it deleted, and the
 // first error; a key that fails does not stop it. Several processes may run it at the same time.
-func CollectUploads(ctx context.Context, store object.Store, expiry time.Duration) (deletedCount int, err error) {
+func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (deletedCount int, err error) {
 	recordCount, recordError := deleteKeys(ctx, store, object.UploadNamespace, func(upload Upload, record object.Info) (bool, error) {
 		headers, err := metadata.DecodeHeaders(record.Headers)
 		if err != nil {
 			return false, err
 		}
 		now, err := store.ReadClock(upload.Key)
-		return err == nil && now.Sub(headers.LastModified) > expiry, err
+		if err != nil {
+			return false, err
+		}
+		abortTime, err := expiry.getAbortTime(ctx, upload.Key, headers.LastModified)
+		return err == nil && now.After(abortTime), err
 	})
 	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload, _ object.Info) (bool, error) {
 		_, err := upload.GetRecord(store)
@@ -142,7 +143,7 @@ func scanKeys(ctx context.Context, store object.Store, prefix string, visit func
 
 // RunCollector calls CollectUploads about once per collectionInterval until ctx ends. The interval
 // is randomized, so that proxies that start together do not scan together.
-func RunCollector(ctx context.Context, store object.Store, expiry time.Duration, logger *slog.Logger) {
+func RunCollector(ctx context.Context, store object.Store, expiry *Expiry, logger *slog.Logger) {
 	for {
 		select {
 		case <-ctx.Done():

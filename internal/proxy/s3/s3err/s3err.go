@@ -62,6 +62,7 @@ var (
 	NoSuchBucketPolicy                   = Code{"NoSuchBucketPolicy", 404}
 	NoSuchCORSConfiguration              = Code{"NoSuchCORSConfiguration", 404}
 	NoSuchKey                            = Code{"NoSuchKey", 404}
+	NoSuchLifecycleConfiguration         = Code{"NoSuchLifecycleConfiguration", 404}
 	NoSuchTagSet                         = Code{"NoSuchTagSet", 404}
 	NoSuchUpload                         = Code{"NoSuchUpload", 404}
 	NotImplemented                       = Code{"NotImplemented", 501}

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/catalog"
+)
+
+// WatchLifecycles calls announce with the name of each bucket that has lifecycle rules: at the start, after
+// each change of such a bucket, and again after a reconnection. It returns when ctx ends, and needs no WithCatalog.
+func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName string)) {
+	announceEntry := func(entry *mvccpb.KeyValue) {
+		if bucket, err := decodeJSON[catalog.Bucket](entry.Key, entry.Value); err == nil && bucket.Lifecycle != "" {
+			announce(bucket.Name)
+		}
+	}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		response, err := c.readKeys(ctx, bucketPrefix, clientv3.WithPrefix())
+		if err == nil {
+			delay = minRetryDelay
+			for _, entry := range response.Kvs {
+				announceEntry(entry)
+			}
+			err = c.watchPrefix(ctx, bucketPrefix, response.Header.Revision, func(events []*clientv3.Event) error {
+				for _, event := range events {
+					announceEntry(event.Kv)
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			slog.Debug("not following the lifecycle rules", "error", err) // synchronize warns of the same cause.
+		}
+		if !sleep(ctx, delay/2+rand.N(delay)) {
+			return
+		}
+	}
+}
+
+// ReadCurrentBucket returns the named bucket with every change that has completed before the call, or
+// catalog.ErrNoSuchBucket. It fails after a restore, until the changes since the backup are replayed.
+func (d database) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
+	s, err := d.readState(ctx, clientv3.OpGet(bucketPrefix+name), clientv3.OpGet(restoredSequenceKey))
+	switch {
+	case err != nil:
+		return nil, err
+	case s.isReplayPending:
+		return nil, errReplayPending
+	case s.catalog.Buckets[name] == nil:
+		return nil, catalog.ErrNoSuchBucket
+	}
+	return s.catalog.Buckets[name], nil
+}

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/catalog"
+)
+
+func TestRestoreRevivesNoLifecycleRule(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 14)
+	ctx, cancel := context.WithCancel(t.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	removed, kept := catalog.Bucket{Name: "removed", Lifecycle: "old rules"}, catalog.Bucket{Name: "kept"}
+	require.NoError(t, c.InsertBucket(ctx, removed))
+	require.NoError(t, c.InsertBucket(ctx, kept))
+	var announced sync.Map
+	requireAnnouncement := func(name string) {
+		waitUntil(t, "the announcement of "+name, func() bool { return announced.CompareAndDelete(name, true) })
+	}
+	server := c.connect(t.TempDir(), false)
+	watcher.Go(func() { server.WatchLifecycles(ctx, func(name string) { announced.Store(name, true) }) })
+	requireAnnouncement("removed")
+	require.False(t, announced.CompareAndDelete("kept", true))
+
+	proxy, backup := c.connect(t.TempDir(), true), c.takeBackup()
+	require.NoError(t, proxy.UpdateBucket(ctx, &removed, func(bucket *catalog.Bucket) { bucket.Lifecycle = "" }))
+	require.NoError(t, proxy.UpdateBucket(ctx, &kept, func(bucket *catalog.Bucket) { bucket.Lifecycle = "new rules" }))
+	requireAnnouncement("kept")
+	require.NoError(t, proxy.Close())
+	requireRules := func(name, expected string) {
+		bucket, err := c.ReadCurrentBucket(ctx, name)
+		require.NoError(t, err)
+		require.Equal(t, expected, bucket.Lifecycle)
+	}
+
+	c.restoreBackup(backup)
+	_, err := c.ReadCurrentBucket(ctx, "removed")
+	require.ErrorIs(t, err, errReplayPending)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	requireRules("removed", "")
+	requireRules("kept", "new rules")
+	requireAnnouncement("kept")
+
+	c.restoreBackup(backup)
+	c.isUnavailable.Store(true)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	requireRules("removed", "")
+}
+
+func TestLargeBucketsAreSplitIntoSeveralRequests(t *testing.T) {
+	operations := make([]clientv3.Op, catalogBatchSize+4)
+	for index := range 3 {
+		operations[index] = clientv3.OpPut("key", strings.Repeat("x", maxValueSize/4))
+	}
+	var lengths []int
+	for _, batch := range splitOperations(operations) {
+		lengths = append(lengths, len(batch))
+	}
+	require.Equal(t, []int{2, catalogBatchSize, 2}, lengths)
+}

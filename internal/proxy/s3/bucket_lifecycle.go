@@ -1,0 +1,65 @@
+package s3
+
+import (
+	"net/http"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/lifecycle"
+	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/uri"
+)
+
+// No rule has a transition, so AWS's default is the only value of this header.
+const (
+	transitionSizeHeader  = "x-amz-transition-default-minimum-object-size"
+	defaultTransitionSize = "all_storage_classes_128K"
+)
+
+func (s *Server) putBucketLifecycle(r *request) error {
+	if err := s.config.Catalog.GetClusterVersion().Require(format.Version2, "a lifecycle configuration"); err != nil {
+		return s3err.NotImplemented.Errorf("%v", err)
+	}
+	if value := r.Headers.Get(transitionSizeHeader); value != "" && value != defaultTransitionSize {
+		return s3err.NotImplemented.Errorf("header %s with value %.64q is not supported", transitionSizeHeader, value)
+	}
+	body, err := r.readBody(lifecycle.MaxSize)
+	if err != nil {
+		return err
+	}
+	configuration, err := lifecycle.Parse(string(body))
+	if err != nil {
+		return err
+	}
+	document, err := configuration.Encode()
+	if err != nil {
+		return err
+	}
+	r.AddHeader(transitionSizeHeader, defaultTransitionSize)
+	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.Lifecycle = document })
+}
+
+func (s *Server) getBucketLifecycle(r *request) error {
+	if r.bucket.Lifecycle == "" {
+		return s3err.NoSuchLifecycleConfiguration.Errorf("bucket %q has no lifecycle configuration", r.bucketName)
+	}
+	r.AddHeader(transitionSizeHeader, defaultTransitionSize)
+	return r.sendDocument("LifecycleConfiguration", s.getRules(r.bucket).lifecycle)
+}
+
+func (s *Server) deleteBucketLifecycle(r *request) error {
+	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Lifecycle = "" })
+}
+
+// addExpirationHeader requires the permission to read tags, because the rule can reveal them.
+func (s *Server) addExpirationHeader(r *request, v *version) {
+	if r.bucket.Lifecycle == "" || !s.isAllowed(r.accessKey, r.bucket, policy.GetObjectTagging, r.key) {
+		return
+	}
+	object := lifecycle.Object{Key: r.key, Size: v.size, TagQuery: v.tags.Query, Written: v.headers.LastModified}
+	if expiry, rule := s.getRules(r.bucket).lifecycle.FindExpiration(&object); rule != nil {
+		value := expiry.AppendFormat(append(r.BeginHeader("x-amz-expiration"), `expiry-date="`...), http.TimeFormat)
+		r.EndHeader(append(uri.AppendEscaped(append(value, `", rule-id="`...), rule.ID), '"'))
+	}
+}

@@ -1,0 +1,51 @@
+package multipart
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/lifecycle"
+)
+
+// DefaultExpiry is the recommended value of Expiry.Default.
+const DefaultExpiry = 7 * 24 * time.Hour
+
+var errNoLease = errors.New("the lifecycle rules may be outdated without the control plane")
+
+// Expiry decides when an unfinished upload is aborted. It is for one goroutine.
+type Expiry struct {
+	Catalog catalog.Catalog
+	// Default is the maximum age of an upload that no lifecycle rule selects.
+	Default time.Duration
+
+	// rules is the parsed form of document.
+	document string
+	rules    *lifecycle.Configuration
+}
+
+// getAbortTime takes the store key of the object.
+func (e *Expiry) getAbortTime(ctx context.Context, storeKey string, initiated time.Time) (time.Time, error) {
+	if !e.Catalog.HasLease() {
+		return time.Time{}, errNoLease
+	}
+	bucketName, key, _ := catalog.ParseKey(storeKey)
+	bucket, err := e.Catalog.GetBucket(ctx, bucketName)
+	if errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && (bucket.Lifecycle == "" || bucket.FormatKey(key) != storeKey) {
+		return initiated.Add(e.Default), nil
+	} else if err != nil {
+		return time.Time{}, err
+	}
+	if bucket.Lifecycle != e.document {
+		rules, err := lifecycle.Parse(bucket.Lifecycle)
+		if err != nil {
+			return time.Time{}, err
+		}
+		e.document, e.rules = bucket.Lifecycle, rules
+	}
+	if abortTime, isFound := e.rules.FindAbortTime(key, initiated); isFound {
+		return abortTime, nil
+	}
+	return initiated.Add(e.Default), nil
+}
