@@ -40,6 +40,8 @@ type process struct {
 	// faults is nil without --fault-file.
 	faults  *fault.Injector
 	control *control.Client
+	// beforeListen is nil except for a disk of a storage host.
+	beforeListen func()
 
 	handlers atomic.Pointer[adminHandlers]
 }
@@ -176,6 +178,9 @@ func (p *process) setAdminHandlers(checkReady func() error, getStatus func() any
 }
 
 func (p *process) listen() (net.Listener, error) {
+	if p.beforeListen != nil {
+		p.beforeListen()
+	}
 	listener, err := net.Listen("tcp", p.listenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)

@@ -36,6 +36,7 @@ type storageHost struct {
 	transport *rpc.Host
 	running   map[clusterfile.Disk]runningDisk
 	diskCount atomic.Int64
+	barrier   startBarrier
 	tasks     sync.WaitGroup
 }
 
@@ -142,8 +143,11 @@ func (h *storageHost) serveDisk(ctx context.Context, disk clusterfile.Disk, logg
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("directory %s is in use by another server: %w", disk.Directory, err)
 	}
+	waitForOthers, withdraw := h.barrier.addDisk()
+	defer withdraw()
 	p := &process{
-		name: disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
+		beforeListen: waitForOthers,
+		name:         disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
 		credentials: h.shared.credentials, controlEndpoints: h.shared.controlEndpoints, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
 	}
 	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error {
