@@ -367,5 +367,6 @@ func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageC
 		b.ReportMetric(float64(endTime-startTimes[index])/float64(b.N*1000*tickMessageCount), fmt.Sprintf("server%d-ns/message", index))
 		b.ReportMetric(float64(loadTimes[index])/float64(len(d.keys)), fmt.Sprintf("server%d-ns/loaded-key", index))
 		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99)), fmt.Sprintf("server%d-read-p99-us", index))
+		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99.9)), fmt.Sprintf("server%d-read-p99.9-us", index))
 	}
 }

@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"sync"
 	"time"
 
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
@@ -29,7 +29,7 @@ type pendingChange struct {
 	key             string
 }
 
-var pendingChanges = sync.Pool{New: func() any { return new(pendingChange) }}
+var pendingChanges = new(prefetch.Pool[pendingChange])
 
 // submitChange admits a change and orders it in the store as one step with respect to
 // PublishPartition and Barrier. It reports whether the store will complete the call.
@@ -42,7 +42,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 	}
 	var completion engine.Completion
 	if !call.IsOneWay() {
-		c := pendingChanges.Get().(*pendingChange)
+		c := pendingChanges.Get()
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]

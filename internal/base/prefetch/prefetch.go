@@ -26,6 +26,11 @@ func OwnValue[T any](pointer *T) {
 	OwnRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
 }
 
+// OwnInterface is OwnRange for the dynamic value of an interface.
+func OwnInterface(value any, byteCount uintptr) {
+	OwnRange((*[2]uintptr)(unsafe.Pointer(&value))[1], byteCount)
+}
+
 // LoadValue prefetches *pointer, which may be nil.
 func LoadValue[T any](pointer *T) {
 	LoadRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))

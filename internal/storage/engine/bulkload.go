@@ -58,7 +58,7 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 		o.mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
 		o.encoded, operations = o.encode(o.encoded), append(operations, o)
 	}
-	if err := s.appendGroup(operations); err != nil {
+	if err := s.appendGroup(nil, operations); err != nil {
 		return err
 	}
 	for _, o := range operations {

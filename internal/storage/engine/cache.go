@@ -46,6 +46,8 @@ type entry struct {
 	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
 	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
 	pinCount atomic.Int32
+	// queuedBatch is the latest batch with an operation of the entry. It is guarded by operationQueue.mutex.
+	queuedBatch uint64
 	// addresses is what state points to, for prefetching without a lock.
 	addresses stateAddresses
 

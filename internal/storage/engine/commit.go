@@ -19,7 +19,7 @@ const (
 // runCommitter is the only goroutine that appends to the log and calls deferred completions.
 func (s *Store) runCommitter() {
 	pacer := &s.pacer
-	var operations []*operation
+	var batch queuedBatch
 	for {
 		status := s.waitForOperations()
 		if status.isEmpty {
@@ -31,20 +31,24 @@ func (s *Store) runCommitter() {
 		if status.byteCount < eagerQueueBytes {
 			time.Sleep(max(pacer.getNextStart(), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
-		operations = s.queue.take(operations)
+		batch = s.queue.take(batch)
 		start, urgentCount := s.getUptime(), 0
-		for _, o := range operations {
+		for _, o := range batch.operations {
 			if !o.isLazy && o.kind != 0 {
 				urgentCount++
 			}
 		}
 		pacer.observe(start, urgentCount, s.segments.pinnedCount.Swap(0))
-		for remaining := operations; len(remaining) != 0; {
-			length := getGroupLength(remaining)
-			s.commitGroup(remaining[:length])
-			remaining = remaining[length:]
+		for remaining := batch; !remaining.isEmpty(); {
+			length := getGroupLength(remaining.operations)
+			group := remaining
+			if group.operations = remaining.operations[:length]; length != len(remaining.operations) {
+				group.number--
+			}
+			s.commitGroup(group)
+			remaining.appliedRecords, remaining.operations = nil, remaining.operations[length:]
 		}
-		clear(operations)
+		clear(batch.operations)
 	}
 }
 
@@ -81,12 +85,13 @@ func getGroupLength(operations []*operation) int {
 	return len(operations)
 }
 
-func (s *Store) commitGroup(operations []*operation) {
-	err := s.waitForCheckpoint()
+// commitGroup takes a part of a batch, with the number of the latest batch that is complete with it.
+func (s *Store) commitGroup(group queuedBatch) {
+	operations, err := group.operations, s.waitForCheckpoint()
 	if err == nil {
 		s.prepareOperations(operations)
 		s.refuseExcessKeys(operations)
-		err = s.writeGroup(operations)
+		err = s.writeGroup(group.appliedRecords, operations)
 	}
 	s.applyMutex.Lock()
 	flushers, shouldSeal := s.applyGroup(operations, err)
@@ -94,6 +99,8 @@ func (s *Store) commitGroup(operations []*operation) {
 		s.sealSegment(&s.log)
 	}
 	s.applyMutex.Unlock()
+	// This precedes the replies, which cause the confirms.
+	s.queue.appliedBatch.Store(group.number)
 	for _, flusher := range flushers {
 		flusher.Flush()
 	}
@@ -122,8 +129,11 @@ func (s *Store) waitForCheckpoint() error {
 	return nil
 }
 
-func (s *Store) writeGroup(operations []*operation) error {
+func (s *Store) writeGroup(appliedRecords []byte, operations []*operation) error {
 	recordCount := 0
+	for range splitEncodings(appliedRecords) {
+		recordCount++
+	}
 	for _, o := range operations {
 		if o.needsRecord() {
 			recordCount++
@@ -133,7 +143,7 @@ func (s *Store) writeGroup(operations []*operation) error {
 		return nil
 	}
 	start := s.getUptime()
-	err := s.appendGroup(operations)
+	err := s.appendGroup(appliedRecords, operations)
 	if s.isCommitFailing.Store(err != nil); err != nil {
 		return err
 	}

@@ -138,7 +138,7 @@ func buildSampleGroup(segmentID uint64) []byte {
 	for _, sample := range newSampleRecords() {
 		operations = append(operations, &operation{record: sample, encoded: sample.encode(nil)})
 	}
-	return (&logWriter{active: &segment{id: segmentID}}).buildGroup(operations)
+	return (&logWriter{active: &segment{id: segmentID}}).buildGroup(nil, operations)
 }
 
 // FuzzGroup gives arbitrary records a valid group header.

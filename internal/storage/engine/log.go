@@ -10,7 +10,14 @@ import (
 	"ecstore/internal/protocol"
 )
 
-const writebackChunkBytes = 512 << 10
+const (
+	writebackChunkBytes = 512 << 10
+	// A group of up to maxExtendingGroupBytes that grows its file is followed by zeros: 1/extensionDivisor of
+	// the file, up to writebackChunkBytes. The next groups then overwrite allocated blocks, so that their syncs
+	// write no metadata. Larger groups would pay more for the bytes than they save.
+	maxExtendingGroupBytes = 64 << 10
+	extensionDivisor       = 8
+)
 
 // logWriter appends groups to segments. Each has one goroutine.
 type logWriter struct {
@@ -24,12 +31,12 @@ type logWriter struct {
 	buffer   []byte
 }
 
-// appendGroup writes and syncs the records of operations, and sets their locations.
-func (s *Store) appendGroup(operations []*operation) error {
+// appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
+func (s *Store) appendGroup(appliedRecords []byte, operations []*operation) error {
 	if err := s.ensureSegment(&s.log); err != nil {
 		return err
 	}
-	group := s.log.buildGroup(operations)
+	group := s.log.buildGroup(appliedRecords, operations)
 	if err := s.writeToSegment(&s.log, group); err != nil {
 		return err
 	}
@@ -39,9 +46,11 @@ func (s *Store) appendGroup(operations []*operation) error {
 
 // writeToSegment writes and syncs a result of finishGroup.
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
-	err := writeAndSync(w.file, group, int64(w.offset))
+	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
+	w.buffer = data[:len(group)]
+	err := writeAndSync(w.file, data, int64(w.offset))
 	s.mutex.Lock()
-	if growth := int64(w.offset) + int64(len(group)) - w.active.fileBytes; growth > 0 {
+	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
 		s.space.fileBytes += growth
 	}
@@ -59,6 +68,16 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	return nil
 }
 
+// getExtensionBytes returns the length of the zeros that follow the next group of w.
+func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
+	end, disk := int64(w.offset)+int64(groupBytes), s.disk.Load()
+	// Only the writer changes fileBytes of an active segment.
+	if w != &s.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk == nil || disk.isLow {
+		return 0
+	}
+	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (blockBytes - 1)
+}
+
 // writeAndSync starts the writeback of each chunk of data while it copies the next one.
 func writeAndSync(file vfs.File, data []byte, offset int64) error {
 	for ; ; offset += writebackChunkBytes {
@@ -73,10 +92,13 @@ func writeAndSync(file vfs.File, data []byte, offset int64) error {
 	}
 }
 
-func (w *logWriter) buildGroup(operations []*operation) []byte {
+func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) []byte {
 	group := w.beginGroup()
-	for _, o := range operations {
-		if o.needsRecord() {
+	for encoded := range splitEncodings(appliedRecords) {
+		group, _ = w.appendRecord(group, encoded)
+	}
+	for index, o := range operations {
+		if prefetchRecords(operations[index:]); o.needsRecord() {
 			group, o.location = w.appendRecord(group, o.encoded)
 		}
 	}

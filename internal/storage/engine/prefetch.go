@@ -92,13 +92,26 @@ func (a *stateAddresses) prefetchState(needsValues bool) {
 // prefetchDistance is how many operations the committer prefetches ahead, per pointer.
 const prefetchDistance = 3
 
+// completionPrefetchBytes covers the Completion of a client's request.
+const completionPrefetchBytes = 192
+
+// prefetchRecords prepares for copying the records that follow that of operations[0].
+func prefetchRecords(operations []*operation) {
+	if len(operations) > 2*prefetchDistance {
+		encoded := operations[2*prefetchDistance].encoded
+		prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(encoded))), uintptr(min(len(encoded), maxPrefetchedRecordBytes)))
+	}
+}
+
 // prefetchOperations prepares for applying the operations that follow operations[0].
 func prefetchOperations(operations []*operation) {
 	if len(operations) > 3*prefetchDistance {
 		prefetch.OwnValue(operations[3*prefetchDistance])
 	}
 	if len(operations) > 2*prefetchDistance {
-		prefetch.OwnValue(operations[2*prefetchDistance].entry)
+		o := operations[2*prefetchDistance]
+		prefetch.OwnValue(o.entry)
+		prefetch.OwnInterface(o.completion, completionPrefetchBytes)
 	}
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {

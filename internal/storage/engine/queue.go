@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
 
@@ -14,6 +17,8 @@ const (
 	operationOverheadBytes = 1 << 10
 	// eagerQueueBytes starts a group without waiting, because waiting would save no fsync.
 	eagerQueueBytes = 1 << 20
+	// maxPrefetchedRecordBytes leaves the rest of a larger record to the hardware prefetcher.
+	maxPrefetchedRecordBytes = 768
 )
 
 // operation is one submitted change on its way through the log. With kind 0 it has no record: it is
@@ -43,21 +48,16 @@ type operation struct {
 func (o *operation) needsRecord() bool { return o.kind != 0 && o.err == nil }
 
 // operationPools holds operations by the capacity of their buffer, 512 bytes << index.
-var operationPools = func() *[14]sync.Pool {
-	pools := new([14]sync.Pool)
-	for index := range pools {
-		pools[index].New = func() any { return new(operation) }
-	}
-	return pools
-}()
+var operationPools [14]prefetch.Pool[operation]
 
 // newOperation returns an operation whose buffer fits a record with payloadBytes of variable content.
 func newOperation(payloadBytes int) *operation {
 	sizeClass := min(bits.Len(uint(payloadBytes+ReadOverheadBytes)>>9), len(operationPools)-1)
-	o := operationPools[sizeClass].Get().(*operation)
+	o := operationPools[sizeClass].Get()
 	if o.encoded == nil {
 		o.encoded, o.sizeClass = make([]byte, 0, 512<<sizeClass), sizeClass
 	}
+	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(o.encoded))), uintptr(min(payloadBytes+ReadOverheadBytes, maxPrefetchedRecordBytes)))
 	return o
 }
 
@@ -78,15 +78,32 @@ func (s *Store) releaseOperation(o *operation) {
 	operationPools[o.sizeClass].Put(o)
 }
 
+// queuedBatch is what the committer takes from the queue at once.
+type queuedBatch struct {
+	// number counts the batches from 1.
+	number uint64
+	// appliedRecords has the encodings of changes that need nothing but their record. They precede
+	// operations in the log.
+	appliedRecords []byte
+	operations     []*operation
+}
+
+func (b *queuedBatch) isEmpty() bool { return len(b.operations) == 0 && len(b.appliedRecords) == 0 }
+
 // operationQueue orders operations. Its order is that of the log.
 type operationQueue struct {
 	// wakeup signals the committer when the queue stops being empty, or stops being all lazy.
 	wakeup signal
 
-	mutex      sync.Mutex
-	operations []*operation
-	isUrgent   bool
-	isClosed   bool
+	// appliedBatch is the number of the latest batch that the committer has applied.
+	appliedBatch atomic.Uint64
+
+	mutex sync.Mutex
+	queuedBatch
+	// unpinnedBatch is entry.queuedBatch for the operations that had no entry when they were queued.
+	unpinnedBatch uint64
+	isUrgent      bool
+	isClosed      bool
 	// byteCount includes the operations that the committer has taken and not yet completed.
 	byteCount int64
 }
@@ -102,14 +119,37 @@ func (q *operationQueue) push(o *operation, byteLimit int64) error {
 	if q.byteCount+o.queuedBytes > byteLimit {
 		return fmt.Errorf("%w: queued_bytes=%d, limit=%d", ErrOverloaded, q.byteCount, byteLimit)
 	}
-	q.byteCount += o.queuedBytes
+	if o.entry != nil {
+		o.entry.queuedBatch = q.number
+	} else if o.hasKeyState() {
+		q.unpinnedBatch = q.number
+	}
+	q.charge(o.queuedBytes, o.isLazy)
 	q.operations = append(q.operations, o)
-	isUrgent := q.isUrgent || !o.isLazy || q.byteCount >= eagerQueueBytes
-	if len(q.operations) == 1 || isUrgent != q.isUrgent {
+	return nil
+}
+
+// tryPushApplied queues the record of a change of e that was applied after the batch appliedBatch. It
+// returns false if the log order could differ from that, because another change of e is in a later batch.
+func (q *operationQueue) tryPushApplied(r *record, e *entry, appliedBatch uint64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed || max(e.queuedBatch, q.unpinnedBatch) > appliedBatch || len(q.appliedRecords) >= eagerQueueBytes {
+		return false
+	}
+	extended := r.appendTo(q.appliedRecords)
+	q.charge(int64(len(extended)-len(q.appliedRecords)), true)
+	q.appliedRecords = extended
+	return true
+}
+
+// charge precedes an addition to the batch. It requires q.mutex.
+func (q *operationQueue) charge(byteCount int64, isLazy bool) {
+	q.byteCount += byteCount
+	if isUrgent := q.isUrgent || !isLazy || q.byteCount >= eagerQueueBytes; q.isEmpty() || isUrgent != q.isUrgent {
 		q.isUrgent = isUrgent
 		q.wakeup.notify()
 	}
-	return nil
 }
 
 type queueStatus struct {
@@ -120,16 +160,17 @@ type queueStatus struct {
 func (q *operationQueue) getStatus() queueStatus {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return queueStatus{len(q.operations) == 0, q.isUrgent, q.isClosed, q.byteCount}
+	return queueStatus{q.isEmpty(), q.isUrgent, q.isClosed, q.byteCount}
 }
 
-// take returns the queued operations, and reuses the capacity of spare.
-func (q *operationQueue) take(spare []*operation) []*operation {
+// take returns the queued batch, and reuses the capacity of spare.
+func (q *operationQueue) take(spare queuedBatch) queuedBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	operations := q.operations
-	q.operations, q.isUrgent = spare[:0], false
-	return operations
+	batch := q.queuedBatch
+	q.queuedBatch, q.isUrgent = queuedBatch{batch.number + 1, spare.appliedRecords[:0], spare.operations[:0]}, false
+	q.byteCount -= int64(len(batch.appliedRecords))
+	return batch
 }
 
 func (q *operationQueue) discharge(byteCount int64) {

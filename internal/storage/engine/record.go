@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"iter"
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
@@ -76,12 +77,20 @@ func (r *record) hasKeyState() bool {
 	return r.kind != 0 && r.kind != recordNamed
 }
 
-// encode overwrites buffer with the encoding of r, and makes r.key and r.data alias it. The
-// checksum is not yet bound to a location.
+// encode overwrites destination with the encoding of r, and makes r.key and r.data alias it.
 func (r *record) encode(destination []byte) []byte {
-	destination = append(destination[:0], make([]byte, recordHeaderBytes)...)
+	destination = r.appendTo(destination[:0])
+	_, lengthBytes := binary.Uvarint(destination[recordHeaderBytes+1:])
+	r.key = buffer.AliasString(destination[recordHeaderBytes+1+lengthBytes:][:len(r.key)])
+	r.data = destination[len(destination)-len(r.data):]
+	return destination
+}
+
+// appendTo appends the encoding of r, whose checksum is not yet bound to a location.
+func (r *record) appendTo(destination []byte) []byte {
+	start := len(destination)
+	destination = append(destination, make([]byte, recordHeaderBytes)...)
 	destination = codec.AppendString(append(destination, byte(r.kind)), r.key)
-	keyEnd := len(destination)
 	destination = codec.AppendUvarint(destination, uint64(r.partition))
 	switch r.kind {
 	case recordMutation:
@@ -90,10 +99,9 @@ func (r *record) encode(destination []byte) []byte {
 		destination = r.appendLand(destination)
 	}
 	destination = append(destination, r.data...)
-	r.key = buffer.AliasString(destination[keyEnd-len(r.key) : keyEnd])
-	r.data = destination[len(destination)-len(r.data):]
-	binary.LittleEndian.PutUint32(destination[4:], uint32(len(destination)))
-	binary.LittleEndian.PutUint32(destination, crc32.Checksum(destination[4:], castagnoli))
+	encoded := destination[start:]
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoli))
 	return destination
 }
 
@@ -252,6 +260,15 @@ func getLocationMask(location protocol.Location) uint32 {
 }
 
 func getRecordLength(encoded []byte) uint32 { return binary.LittleEndian.Uint32(encoded[4:]) }
+
+// splitEncodings yields the records of a buffer that record.appendTo has filled.
+func splitEncodings(records []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(records) != 0 && yield(records[:getRecordLength(records)]) {
+			records = records[getRecordLength(records):]
+		}
+	}
+}
 
 func bindChecksum(encoded []byte, location protocol.Location) {
 	binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)^getLocationMask(location))

@@ -117,7 +117,7 @@ func newStore(options Options, root directory) *Store {
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
 		pacer:   commitPacer{minInterval: options.SharedCommitInterval, maxInterval: options.MaxCommitInterval},
-		queue:   operationQueue{wakeup: newSignal()},
+		queue:   operationQueue{wakeup: newSignal(), queuedBatch: queuedBatch{number: 1}},
 
 		applied:    appliedPosition{isSealed: true},
 		partitions: make(map[protocol.PartitionID]*partitionState),

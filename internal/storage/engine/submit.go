@@ -45,8 +45,7 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	switch {
 	case e == nil:
 	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load():
-		isAnswered = true
-		s.applyConfirm(e, partition, mutation)
+		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
 		if completion != nil {
 			e.copyState(state)
 		}
@@ -109,13 +108,14 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 }
 
 // applyConfirm applies a confirm on arrival, because reads of an unconfirmed state cost more requests.
-// Its operation applies it again like a duplicated message: that covers a commit that it has
-// overtaken here, and keeps the result equal to that of a replay.
-func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) {
-	now := s.getUptime()
+// If it may have overtaken a change of its key, the result is false, and the caller must queue an operation.
+// That applies it again like a duplicated message, which keeps the state equal to that of a replay.
+func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *protocol.Mutation) (isQueued bool) {
+	now, appliedBatch := s.getUptime(), s.queue.appliedBatch.Load()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.applyMutation(e, partition, confirm, now)
+	s.mutex.Unlock()
+	return s.getFailure() == nil && s.queue.tryPushApplied(&record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}, e, appliedBatch)
 }
 
 func (e *entry) copyState(destination *protocol.KeyState) {
