@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -193,7 +192,7 @@ func (s *Store) beginCheckpoint() {
 	s.mutex.Lock()
 	allowanceBytes := s.getStateAllowance()
 	s.mutex.Unlock()
-	if err := c.states.copyOldestRecords(s.states, allowanceBytes); err != nil {
+	if err := c.states.copyOldestRecords(s.states, allowanceBytes, s.beginTimeSlice()); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
 	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state
@@ -252,7 +251,7 @@ func (s *Store) finishCheckpoint() error {
 	if err := s.index.write(&c.indexBatch); err != nil {
 		return err
 	}
-	if err := c.states.publish(); err != nil {
+	if err := c.states.publish(s.beginTimeSlice()); err != nil {
 		s.logFailure("cannot delete a file of the state log", err)
 	}
 	s.mutex.Lock()
@@ -265,7 +264,7 @@ func (s *Store) finishCheckpoint() error {
 		s.evictBlob(b)
 	}
 	s.mutex.Unlock()
-	visitInChunks(c.entries, func(chunk []*entry) {
+	s.visitInChunks(c.entries, func(chunk []*entry) {
 		s.releaseEntries(chunk, c.generation)
 		// The next checkpoint will probably need the memory for as many other keys.
 		if c.memoryBytes >= c.dueMemoryBytes {
@@ -285,7 +284,7 @@ func (s *Store) measureIndex() {
 }
 
 func (s *Store) captureEntries() {
-	visitInChunks(s.unfinished.entries, func(chunk []*entry) {
+	s.visitInChunks(s.unfinished.entries, func(chunk []*entry) {
 		for _, e := range chunk {
 			e.addresses.prefetchState(true)
 		}
@@ -309,16 +308,13 @@ func (s *Store) releaseEntries(entries []*entry, durable generation) {
 	}
 }
 
-func visitInChunks(entries []*entry, visit func(chunk []*entry)) {
-	// Requests would otherwise wait out a whole time slice. Each yield may wake another thread.
-	const entriesPerYield = 16 * entriesPerLock
-	for slice := range slices.Chunk(entries, entriesPerYield) {
-		for chunk := range slices.Chunk(slice, entriesPerLock) {
-			for _, e := range chunk {
-				prefetch.OwnValue(e)
-			}
-			visit(chunk)
+func (s *Store) visitInChunks(entries []*entry, visit func(chunk []*entry)) {
+	slice := s.beginTimeSlice()
+	for chunk := range slices.Chunk(entries, entriesPerLock) {
+		for _, e := range chunk {
+			prefetch.OwnValue(e)
 		}
-		runtime.Gosched()
+		visit(chunk)
+		slice.advance(len(chunk))
 	}
 }

@@ -116,7 +116,7 @@ func (s *Store) compactSegment(g *segment) error {
 	if isActive {
 		return s.requestSeal()
 	}
-	c := compaction{store: s, copiesRetired: s.disk.Load().isLow}
+	c := compaction{store: s, slice: s.beginTimeSlice(), copiesRetired: s.disk.Load().isLow}
 	err := errors.Join(c.copyLiveRecords(g), c.flush())
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err

@@ -93,7 +93,7 @@ func (l *stateLoader) flush() error {
 	if err := l.store.index.write(&l.indexBatch); err != nil {
 		return err
 	}
-	err := l.states.publish()
+	err := l.states.publish(timeSlice{})
 	l.indexBatch = indexBatch{}
 	l.states.reset(l.store.states)
 	return err

@@ -19,6 +19,7 @@ var noPredecessor = logPosition{segment: math.MaxUint64}
 // it is durable with the next checkpoint, and the original stays until then.
 type compaction struct {
 	store *Store
+	slice timeSlice
 	// group holds the copies that are not yet written, and moves their locations.
 	group []byte
 	moves []recordMove
@@ -56,6 +57,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 			if err := c.copyIfLive(location, encoded); err != nil {
 				return err
 			}
+			c.slice.advance(1)
 		}
 		offset = header.getEnd()
 	}
@@ -134,6 +136,7 @@ func (c *compaction) flush() error {
 			return err
 		}
 		s.counters.compactedBytes.Add(int64(o.location.Length))
+		c.slice.advance(1)
 	}
 	if int64(w.offset) >= s.options.SegmentBytes {
 		s.sealSegment(w)

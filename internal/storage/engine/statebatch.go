@@ -89,7 +89,7 @@ func (s *Store) getStateAllowance() int64 {
 // copyOldestRecords resets b, and fills it with the live ones among the oldest records. It must
 // precede the start of the checkpoint, because a copy includes the fragment moves made so far.
 // After an error the batch is valid, with the copies up to there.
-func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64) error {
+func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64, slice timeSlice) error {
 	limit := min(x.committed.end, x.committed.start+minCompactionBytes+compactionFactor*int64(len(b.data)-b.copiedBytes))
 	b.reset(x)
 	reader := stateReader{log: &x.log, position: b.next.start, memory: b.readMemory}
@@ -110,6 +110,7 @@ func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64) erro
 			}
 		}
 		b.next.start, b.copiedBytes, b.copyCount, b.readMemory = reader.position, len(b.data), len(b.updates), reader.memory
+		slice.advance(1)
 	}
 	return nil
 }
@@ -133,7 +134,7 @@ func (b *stateBatch) write() error {
 }
 
 // publish applies a committed batch to the tables. An error concerns only the removal of old files.
-func (b *stateBatch) publish() error {
+func (b *stateBatch) publish(slice timeSlice) error {
 	const lookahead = 8
 	x := b.index
 	x.publishMutex.Lock()
@@ -151,6 +152,7 @@ func (b *stateBatch) publish() error {
 			u.table.putEntry(&u.entry, u.replaced)
 			x.addPartition(u.table, u.partition)
 		}
+		slice.advance(1)
 	}
 	x.committed = b.next
 	x.publishMutex.Unlock()
