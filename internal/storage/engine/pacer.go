@@ -2,13 +2,14 @@ package engine
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
 	// per second, so that only a server short of CPU adds much latency. Below minPacedRate the load
-	// causes none. readsPerChange fragment reads count as one change.
+	// causes none, and above fullLoadRate groups stop growing. readsPerChange fragment reads count as one change.
 	readsPerChange = 2
 	fullLoadRate   = 40_000
 	minPacedRate   = 5_000
@@ -24,6 +25,17 @@ const (
 	maxSyncSample = 50 * time.Millisecond
 	// slowSyncWindow is long, because pacing itself makes the syncs fast again.
 	slowSyncWindow = 10 * time.Second
+
+	// While small reads take more than fastReadDuration on average, they queue for the disk. The interval is
+	// then slowReadFactor times the excess, up to slowReadLimit times its other maximum.
+	fastReadDuration = time.Millisecond
+	slowReadFactor   = 32
+	slowReadLimit    = 4
+	readSampleCount  = 256
+	slowReadWindow   = time.Minute
+
+	// maxSampleBytes excludes the reads and groups that are slow because of their size.
+	maxSampleBytes = 64 << 10
 )
 
 // commitPacer spaces group commits under load, because an fsync costs more CPU than 50 records, and
@@ -36,6 +48,18 @@ type commitPacer struct {
 	lastCount int
 	// meanSync is an exponential moving average. diskInterval follows it up at once, and down slowly.
 	meanSync, diskInterval time.Duration
+	// meanRead and readInterval are the same for reads. Any goroutine may update meanRead.
+	meanRead     atomic.Int64
+	readInterval time.Duration
+	// lastMeanRead is meanRead at the previous group. Without a read since then, readInterval only decays.
+	lastMeanRead int64
+}
+
+// observeRead takes the time of a read that may have waited for the disk. A race loses one sample.
+func (p *commitPacer) observeRead(duration time.Duration, byteCount int) {
+	if mean := p.meanRead.Load(); byteCount <= maxSampleBytes {
+		p.meanRead.Store(mean + (int64(min(duration, maxSyncSample))-mean)/readSampleCount)
+	}
 }
 
 func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
@@ -44,13 +68,16 @@ func (p *commitPacer) observe(start time.Duration, changeCount int, readCount in
 	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
 	p.rate = p.rate*decay + load/rateWindow.Seconds()
 	p.diskInterval = time.Duration(float64(p.diskInterval) * math.Exp(-float64(start-p.lastStart)/float64(slowSyncWindow)))
+	p.readInterval = time.Duration(float64(p.readInterval) * math.Exp(-float64(start-p.lastStart)/float64(slowReadWindow)))
+	if mean := p.meanRead.Load(); mean != p.lastMeanRead {
+		p.lastMeanRead = mean
+		p.readInterval = min(slowReadLimit*p.maxInterval, max(p.readInterval, slowReadFactor*(time.Duration(mean)-fastReadDuration)))
+	}
 	p.lastStart, p.lastCount = start, changeCount
 }
 
 // observeSync takes the time of writing and syncing one group.
 func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
-	// A larger group is slow because of its size.
-	const maxSampleBytes = 64 << 10
 	if byteCount <= maxSampleBytes {
 		p.meanSync += (min(duration, maxSyncSample) - p.meanSync) / syncSampleCount
 		p.diskInterval = min(p.maxInterval, max(p.diskInterval, slowSyncFactor*(p.meanSync-fastSyncDuration)))
@@ -59,12 +86,13 @@ func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
 
 // getNextStart returns the earliest start of the next group. A single sequential writer never waits.
 func (p *commitPacer) getNextStart() time.Duration {
-	interval := max(p.diskInterval, min(p.minInterval, p.maxInterval))
+	interval := max(p.diskInterval, p.readInterval, min(p.minInterval, p.maxInterval))
 	switch {
 	case p.lastCount <= 1:
 		return p.lastStart
 	case p.rate < minPacedRate:
 		return p.lastStart + interval
 	}
-	return p.lastStart + max(interval, time.Duration(float64(p.maxInterval)*math.Pow(min(1, p.rate/fullLoadRate), 3)))
+	load := p.rate / fullLoadRate
+	return p.lastStart + max(interval, time.Duration(float64(p.maxInterval)*min(load*load*load, 1/load)))
 }

@@ -113,7 +113,9 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
+	start := s.getUptime()
 	count, err := file.ReadAt(buffer, offset)
+	s.pacer.observeRead(s.getUptime()-start, len(buffer))
 	if count == len(buffer) {
 		return nil
 	}

@@ -44,7 +44,7 @@ type Store struct {
 	uploads  uploadTable
 	queue    operationQueue
 
-	// Owned by the committer.
+	// Owned by the committer, except for commitPacer.observeRead.
 	log       logWriter
 	pacer     commitPacer
 	lazyTimer *time.Timer
