@@ -74,9 +74,9 @@ type ListRequest struct {
 	Limit int
 	// Partitions holds those in which the sender believes the server to have a slot.
 	Partitions []PartitionEpoch
-	// KnownPrefixes holds common prefixes, in ascending order, that the sender knows to exist. The reply says nothing
-	// about their keys.
-	KnownPrefixes []string
+	// SkippedPrefixes holds common prefixes, in ascending order. Of their keys, the reply covers only ExampleKeys,
+	// which do not count against Limit.
+	SkippedPrefixes, ExampleKeys []string
 }
 
 // PartitionEpoch is a partition with the epoch that the sender knows.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"strings"
 
 	"ecstore/internal/protocol"
@@ -47,6 +48,7 @@ func (c *scan) run() {
 	keys, err := c.server.store.NewListingIterator(c.request.Start)
 	if err == nil {
 		c.collectEntries(keys, views)
+		c.addExampleKeys(keys, views)
 		err = keys.Close()
 	}
 	for _, requested := range c.request.Partitions {
@@ -62,7 +64,7 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 	replyBytes := 0
 	c.reply.Entries = make([]protocol.ListEntry, 0, min(c.request.Limit, maxPreallocatedEntries))
 	for recordCount := 1; ; recordCount++ {
-		if !c.skipKnownPrefixes(keys) {
+		if !c.skipPrefixes(keys) {
 			return
 		}
 		item, exists := keys.Next()
@@ -74,7 +76,7 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 		if views[item.Partition] != nil {
 			entry := item.State.GetListEntry(item.Key)
 			c.reply.Entries = append(c.reply.Entries, entry)
-			replyBytes += scanEntryOverhead + len(entry.Key) + len(entry.Attributes) + len(entry.Headers)
+			replyBytes += estimateEntryBytes(&entry)
 			if prefix, isFolded := c.request.FindCommonPrefix(item.Key); isFolded && entry.IsFinal() {
 				if next = protocol.GetPrefixEnd(prefix); next == "" {
 					return
@@ -91,15 +93,39 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 	}
 }
 
-// skipKnownPrefixes moves keys to the next key outside the request's KnownPrefixes, and reports whether there can be one.
-func (c *scan) skipKnownPrefixes(keys *engine.KeyIterator) bool {
-	for known := &c.request.KnownPrefixes; len(*known) > 0; *known = (*known)[1:] {
+func estimateEntryBytes(entry *protocol.ListEntry) int {
+	return scanEntryOverhead + len(entry.Key) + len(entry.Attributes) + len(entry.Headers)
+}
+
+// addExampleKeys inserts the entries of the request's ExampleKeys, and lowers the end of the reply if they do not fit.
+func (c *scan) addExampleKeys(keys *engine.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
+	reply, exampleBytes := &c.reply, 0
+	for _, key := range c.request.ExampleKeys {
+		if key < c.request.Start || !reply.End.Includes(key) {
+			continue
+		}
+		index, isReported := slices.BinarySearchFunc(reply.Entries, key, func(entry protocol.ListEntry, key string) int { return strings.Compare(entry.Key, key) })
+		if item, isListed := keys.ReadItem(key); isListed && !isReported && views[item.Partition] != nil {
+			reply.Entries = slices.Insert(reply.Entries, index, item.State.GetListEntry(key))
+			if exampleBytes += estimateEntryBytes(&reply.Entries[index]); exampleBytes > maxListReplyBytes {
+				reply.Entries, reply.End = reply.Entries[:index+1], protocol.GetKeyEnd(key)
+			}
+		}
+	}
+	if len(reply.Entries) > wire.MaxListEntries {
+		reply.Entries, reply.End = reply.Entries[:wire.MaxListEntries], protocol.Bound(reply.Entries[wire.MaxListEntries].Key)
+	}
+}
+
+// skipPrefixes moves keys to the next key outside the request's SkippedPrefixes, and reports whether there can be one.
+func (c *scan) skipPrefixes(keys *engine.KeyIterator) bool {
+	for skipped := &c.request.SkippedPrefixes; len(*skipped) > 0; *skipped = (*skipped)[1:] {
 		key, exists := keys.PeekKey()
-		if !exists || key < (*known)[0] {
+		if !exists || key < (*skipped)[0] {
 			return exists
 		}
-		if strings.HasPrefix(key, (*known)[0]) {
-			end := protocol.GetPrefixEnd((*known)[0])
+		if strings.HasPrefix(key, (*skipped)[0]) {
+			end := protocol.GetPrefixEnd((*skipped)[0])
 			if end == "" {
 				return false
 			}

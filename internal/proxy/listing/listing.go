@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,18 +74,18 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	keys.Delimiter = keys.Delimiter[:min(len(keys.Delimiter), object.MaxKeyLength+1)]
 	startAfter := request.StartAfter[:min(len(request.StartAfter), object.MaxKeyLength+1)]
 	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
-	var knownPrefixes []string
+	var examples []example
 	hasSampled := false
 	for amplification := 1; hasKeys && len(entries) < count; amplification = min(amplification*amplificationStep, maxAmplification) {
 		if ctx.Err() != nil {
 			return entries, protocol.ErrDeadline
 		}
-		if !hasSampled && slices.ContainsFunc(entries, func(entry object.ListEntry) bool { return entry.IsPrefix }) {
-			if knownPrefixes, hasSampled = l.findLargePrefixes(ctx, keys, count-len(entries)), true; knownPrefixes != nil {
+		if !hasSampled && l.expectsLargePrefixes(ctx, keys, entries) {
+			if examples, hasSampled = l.sampleExamples(ctx, keys, count-len(entries)), true; examples != nil {
 				amplification = 1
 			}
 		}
-		items, end, err := l.runRound(ctx, keys, knownPrefixes, count-len(entries), amplification)
+		items, end, err := l.runRound(ctx, keys, examples, count-len(entries), amplification)
 		if errors.Is(err, errStaleAssignment) {
 			continue
 		} else if err != nil {
@@ -96,7 +95,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 		if err != nil {
 			return entries, err
 		}
-		entries, knownPrefixes = insertPrefixes(appendFolded(entries, present, &keys), knownPrefixes, end)
+		entries, examples, end = checkExamples(appendFolded(entries, present, &keys), examples, end)
 		hasKeys = keys.Advance(end) && (len(entries) == 0 || keys.SkipEntry(entries[len(entries)-1].Key))
 	}
 	return entries, nil

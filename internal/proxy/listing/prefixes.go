@@ -10,48 +10,63 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
 )
 
 const (
 	// sampledServerCount servers name the large common prefixes. A prefix that all of them lack is on few
 	// servers, and so is cheap in an ordinary round.
 	sampledServerCount = 4
+	// smallSampleSize entries of each show whether the range has such prefixes.
+	smallSampleSize = 8
 	// minServersForSample is the cluster size from which a sample costs less than it saves.
 	minServersForSample = 3 * protocol.SlotCount
 )
 
-// findLargePrefixes returns common prefixes among the next limit entries of keys, in order, each proven by a read of one
-// of its keys. Nearly every server has a key in such a prefix, and can now skip it. A failure only shortens the result.
-func (l *Lister) findLargePrefixes(ctx context.Context, keys protocol.KeyRange, limit int) (prefixes []string) {
+// example is a key that was live on a sampled server, with its common prefix. Nearly every server has a key in a large
+// prefix. If a round finds the example present, they need not report any other.
+type example struct {
+	prefix, key string
+}
+
+// expectsLargePrefixes reports whether a sample is likely to pay, judging by the page so far or by a small sample.
+func (l *Lister) expectsLargePrefixes(ctx context.Context, keys protocol.KeyRange, entries []object.ListEntry) bool {
+	return slices.ContainsFunc(entries, func(entry object.ListEntry) bool { return entry.IsPrefix }) ||
+		len(entries) == 0 && l.sampleExamples(ctx, keys, smallSampleSize) != nil
+}
+
+// sampleExamples returns examples for common prefixes among the next limit entries of keys, in order. A failure only
+// shortens the result.
+func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, limit int) (examples []example) {
+	clusterMap := l.cluster.GetMap()
+	if keys.Delimiter == "" || len(clusterMap.Nodes) < minServersForSample || clusterMap.ClusterVersion < format.Version2 {
+		return nil
+	}
 	r := l.newRound(keys)
-	if len(r.holdings) < minServersForSample || l.cluster.GetMap().ClusterVersion < format.Version2 {
+	if len(r.holdings) < minServersForSample {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.cluster.GetTiming().GetReplyTimeout())
 	defer cancel()
-	for _, id := range r.servers[len(r.servers)-sampledServerCount:] {
-		r.sendRequest(id, limit)
+	// Servers that are far apart in the order are on different hosts.
+	for index := range sampledServerCount {
+		r.sendRequest(r.servers[len(r.servers)-1-index*len(r.servers)/(2*sampledServerCount)], limit)
 	}
-	// examples maps each sampled entry of the page to a key in it, or to "" if it is no common prefix.
-	examples := map[string]string{}
+	// sampled maps each entry of the page to a key in it, or to "" if it is no common prefix.
+	sampled := map[string]string{}
 	for _, entry := range r.collectSample(ctx) {
 		if prefix, isFolded := keys.FindCommonPrefix(entry.Key); !isFolded {
-			examples[entry.Key] = ""
+			sampled[entry.Key] = ""
 		} else if entry.IsFinal() {
-			examples[prefix] = entry.Key
+			sampled[prefix] = entry.Key
 		}
 	}
-	var items []protocol.ListItem
-	for _, name := range slices.Sorted(maps.Keys(examples))[:min(len(examples), limit)] {
-		if examples[name] != "" {
-			items = append(items, protocol.ListItem{Key: examples[name]})
+	for _, name := range slices.Sorted(maps.Keys(sampled))[:min(len(sampled), limit, wire.MaxListEntries)] {
+		if sampled[name] != "" {
+			examples = append(examples, example{name, sampled[name]})
 		}
 	}
-	present, _ := l.resolveItems(ctx, items) // A prefix without a result is left to the rounds.
-	for _, entry := range appendFolded(nil, present, &keys) {
-		prefixes = append(prefixes, entry.Key)
-	}
-	return prefixes
+	return examples
 }
 
 // collectSample waits for one reply, and then as long again for the others.
@@ -73,12 +88,18 @@ func (r *round) collectSample(ctx context.Context) (entries []protocol.ListEntry
 	return entries
 }
 
-// insertPrefixes adds the prefixes below end to entries, in order, and returns the others.
-func insertPrefixes(entries []object.ListEntry, prefixes []string, end protocol.Bound) ([]object.ListEntry, []string) {
-	for ; len(prefixes) > 0 && end.Includes(prefixes[0]); prefixes = prefixes[1:] {
-		entries = append(entries, object.ListEntry{Key: prefixes[0], IsPrefix: true})
+// checkExamples takes the entries up to the end of a round. The round has not covered a prefix whose example it did not
+// find present, so checkExamples cuts entries and end before the first. It keeps the examples for the next round.
+func checkExamples(entries []object.ListEntry, examples []example, roundEnd protocol.Bound) (_ []object.ListEntry, remaining []example, end protocol.Bound) {
+	entryCount, end := len(entries), roundEnd
+	for _, next := range examples {
+		index, isPresent := slices.BinarySearchFunc(entries, next.prefix, func(entry object.ListEntry, key string) int { return strings.Compare(entry.Key, key) })
+		switch {
+		case !end.Includes(next.prefix) && (isPresent || !roundEnd.Includes(next.prefix)):
+			remaining = append(remaining, next)
+		case end.Includes(next.prefix) && !isPresent:
+			entryCount, end = index, protocol.Bound(next.prefix)
+		}
 	}
-	slices.SortFunc(entries, func(a, b object.ListEntry) int { return strings.Compare(a.Key, b.Key) })
-	// A server may report a known prefix all the same, if it reaches that from a key that is no longer listed.
-	return slices.CompactFunc(entries, func(a, b object.ListEntry) bool { return a.Key == b.Key }), prefixes
+	return entries[:entryCount], remaining, end
 }

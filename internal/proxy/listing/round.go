@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,13 +35,15 @@ var errStaleAssignment = errors.New("the round used an outdated assignment")
 // round is at most one request to each server that holds a slot of partitions.
 type round struct {
 	*protocol.ListRound
-	lister        *Lister
-	keys          protocol.KeyRange
-	partitions    []protocol.PartitionID
-	assignments   []protocol.Assignment
-	knownPrefixes []string
-	holdings      map[protocol.NodeID][]protocol.PartitionEpoch
-	// servers holds the keys of holdings in random order, the slow ones first, and spares those not yet asked.
+	lister      *Lister
+	keys        protocol.KeyRange
+	partitions  []protocol.PartitionID
+	assignments []protocol.Assignment
+	// skippedPrefixes and exampleKeys, which is by server, are those of the requests.
+	skippedPrefixes []string
+	exampleKeys     map[protocol.NodeID][]string
+	holdings        map[protocol.NodeID][]protocol.PartitionEpoch
+	// servers holds the keys of holdings with the hosts in random order, the slow ones first, and spares those not yet asked.
 	servers, spares []protocol.NodeID
 	// expectedCount is the number of entries that the page needs from the round.
 	expectedCount, amplification int
@@ -72,23 +75,32 @@ func (l *Lister) newRound(keys protocol.KeyRange) *round {
 	}
 	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
 	r.results = make(chan result, len(r.holdings))
-	var healthy []protocol.NodeID
+	// The disks of a host rarely share a partition, so whole hosts leave more servers spare.
+	hosts := map[string][]protocol.NodeID{}
 	for id := range r.holdings {
-		if node := l.cluster.GetNode(id); node == nil || node.IsSlow() {
+		if node, entry := l.cluster.GetNode(id), clusterMap.GetNode(id); node == nil || entry == nil || node.IsSlow() {
 			r.servers = append(r.servers, id)
 		} else {
-			healthy = append(healthy, id)
+			name := entry.GetHost()
+			hosts[name] = append(hosts[name], id)
 		}
 	}
+	healthy := slices.Collect(maps.Values(hosts))
 	rand.Shuffle(len(healthy), func(i, j int) { healthy[i], healthy[j] = healthy[j], healthy[i] })
-	r.servers = append(r.servers, healthy...)
+	r.servers = append(r.servers, slices.Concat(healthy...)...)
 	return r
 }
 
-// runRound returns up to limit items, which account for the keys up to end that are outside knownPrefixes.
-func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, knownPrefixes []string, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
+// runRound returns up to limit items, which account for the keys up to end, except in the prefixes of examples.
+func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples []example, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
 	r := l.newRound(keys)
-	r.knownPrefixes, r.expectedCount, r.amplification = knownPrefixes, max(limit-len(knownPrefixes), 1), amplification
+	r.expectedCount, r.amplification, r.exampleKeys = max(limit-len(examples), 1), amplification, map[protocol.NodeID][]string{}
+	for _, next := range examples {
+		r.skippedPrefixes = append(r.skippedPrefixes, next.prefix)
+		for _, id := range r.assignments[l.cluster.GetMap().GetPartition(next.key)].Nodes {
+			r.exampleKeys[id] = append(r.exampleKeys[id], next.key)
+		}
+	}
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
 	if err != nil && ctx.Err() != nil {
@@ -144,7 +156,9 @@ func (r *round) getServerLimit(id protocol.NodeID) int {
 }
 
 func (r *round) sendRequest(id protocol.NodeID, limit int) {
-	request := protocol.ListRequest{KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], KnownPrefixes: r.knownPrefixes}
+	request := protocol.ListRequest{
+		KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], SkippedPrefixes: r.skippedPrefixes, ExampleKeys: r.exampleKeys[id],
+	}
 	cluster := r.lister.cluster
 	header := cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
 	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &listEncoder{header, request}, r, uint32(id)) == nil {

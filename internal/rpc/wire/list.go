@@ -8,10 +8,13 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// MaxListEntries bounds ListRequest.Limit.
+// MaxListEntries bounds ListRequest.Limit, and the entries of a reply.
 const MaxListEntries = 4096
 
-const tagKnownPrefixes fieldTag = 1
+const (
+	tagSkippedPrefixes fieldTag = iota + 1
+	tagExampleKeys
+)
 
 // AppendListRequest appends request.
 func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
@@ -21,13 +24,37 @@ func AppendListRequest(buffer []byte, request *protocol.ListRequest) []byte {
 	for _, requested := range request.Partitions {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(requested.Partition)), uint64(requested.Epoch))
 	}
-	if len(request.KnownPrefixes) > 0 {
-		buffer = codec.AppendUvarint(append(buffer, byte(tagKnownPrefixes)), uint64(len(request.KnownPrefixes)))
-		for _, prefix := range request.KnownPrefixes {
-			buffer = codec.AppendString(buffer, prefix[len(request.Prefix):])
-		}
+	buffer = appendSuffixes(buffer, tagSkippedPrefixes, request.Prefix, request.SkippedPrefixes)
+	return appendSuffixes(buffer, tagExampleKeys, request.Prefix, request.ExampleKeys)
+}
+
+// appendSuffixes appends keys, which begin with prefix, as an optional field.
+func appendSuffixes(buffer []byte, tag fieldTag, prefix string, keys []string) []byte {
+	if len(keys) > 0 {
+		buffer = codec.AppendUvarint(append(buffer, byte(tag)), uint64(len(keys)))
+	}
+	for _, key := range keys {
+		buffer = codec.AppendString(buffer, key[len(prefix):])
 	}
 	return buffer
+}
+
+// readSuffixes reverses appendSuffixes. The keys share their allocations.
+func (r *Reader) readSuffixes(tag fieldTag, prefix string) []string {
+	if !r.takeField(tag) {
+		return nil
+	}
+	var text strings.Builder
+	keys := make([]string, r.ReadCount("key_count", MaxListEntries))
+	for i := range keys {
+		start := text.Len()
+		text.WriteString(prefix)
+		text.Write(r.ReadBytes(MaxKeyLength))
+		if keys[i] = text.String()[start:]; i > 0 && keys[i] <= keys[i-1] {
+			r.Fail("key=%q is out of order", keys[i])
+		}
+	}
+	return keys
 }
 
 // DecodeListRequest overwrites request, which shares no memory with payload.
@@ -39,12 +66,7 @@ func DecodeListRequest(payload []byte, request *protocol.ListRequest) error {
 	for i := range request.Partitions {
 		request.Partitions[i] = protocol.PartitionEpoch{Partition: protocol.PartitionID(r.ReadUvarint32()), Epoch: protocol.Epoch(r.ReadUvarint32())}
 	}
-	if request.KnownPrefixes = nil; r.takeField(tagKnownPrefixes) {
-		request.KnownPrefixes = make([]string, r.ReadCount("known_prefix_count", MaxListEntries))
-		for i := range request.KnownPrefixes {
-			request.KnownPrefixes[i] = request.Prefix + string(r.ReadBytes(MaxKeyLength))
-		}
-	}
+	request.SkippedPrefixes, request.ExampleKeys = r.readSuffixes(tagSkippedPrefixes, request.Prefix), r.readSuffixes(tagExampleKeys, request.Prefix)
 	if request.Limit == 0 || !strings.HasPrefix(request.Start, request.Prefix) {
 		r.Fail("list_limit=%d is 0, or start=%q is outside prefix=%q", request.Limit, request.Start, request.Prefix)
 	}

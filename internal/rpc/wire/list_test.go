@@ -16,7 +16,7 @@ func decodeSampleListReply(payload []byte, reply *protocol.ListReply) error {
 
 func FuzzListRequest(f *testing.F) {
 	adaptCodec(AppendListRequest, DecodeListRequest).fuzz(f,
-		protocol.ListRequest{KeyRange: sampleRange, Limit: 9, KnownPrefixes: []string{"b/2/", "b/3/"}, Partitions: []protocol.PartitionEpoch{{Partition: 300, Epoch: 2}}})
+		protocol.ListRequest{KeyRange: sampleRange, Limit: 9, SkippedPrefixes: []string{"b/2/", "b/3/"}, ExampleKeys: []string{"b/3/7"}, Partitions: []protocol.PartitionEpoch{{Partition: 300, Epoch: 2}}})
 }
 
 func FuzzListReply(f *testing.F) {

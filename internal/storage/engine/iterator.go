@@ -43,6 +43,7 @@ type KeyIterator struct {
 	unindexed []*btree.BTreeG[string]
 	// lowerBound is the least key that Next may return.
 	lowerBound string
+	seekKey    []byte
 	err        error
 }
 
@@ -87,10 +88,10 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 
 // Seek makes the next key the least one at or after start.
 func (i *KeyIterator) Seek(start string) {
-	indexKey := appendStateKey(nil, 0, start)
+	indexKey := appendStateKey(i.seekKey[:0], 0, start)
 	// An iterator is at its least key at or after lowerBound, so a short forward seek may not move it.
-	isForward := i.lowerBound != "" && string(indexKey[1:]) >= i.lowerBound
-	i.lowerBound = string(indexKey[1:])
+	isForward := i.lowerBound != "" && start >= i.lowerBound
+	i.lowerBound, i.seekKey = start, indexKey
 	for _, iterator := range i.tables {
 		if i.err = errors.Join(i.err, iterator.getError()); i.err == nil {
 			if indexKey[0] = iterator.table; !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
@@ -125,8 +126,11 @@ func (i *KeyIterator) NextKey() (string, bool) {
 	return key, true
 }
 
-// ReadItem takes a result of NextKey. It returns false for a key that Next skips, and after an error.
+// ReadItem takes any key. It returns false for a key that Next skips, and after an error.
 func (i *KeyIterator) ReadItem(key string) (Item, bool) {
+	if i.err != nil {
+		return Item{}, false
+	}
 	item, summary, err := i.store.readItem(key)
 	i.err = err
 	return item, err == nil && summary.exists() && (summary.isListable || !i.isListingOnly)
