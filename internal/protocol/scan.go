@@ -72,11 +72,18 @@ type ScanReply struct {
 	WasWitness bool
 	// IsClean says that the server needs no former holder in this epoch.
 	IsClean bool
+	// Readiness is nil except in the reply to a probe.
+	Readiness *Readiness
 
 	Entries []ScanEntry
 	// More says that the scan continues at Next.
 	More bool
 	Next ScanResume
+}
+
+// Readiness lists, in ascending order, the partitions in which a server holds a slot and is not ready. It may be a moment old.
+type Readiness struct {
+	NonVoting, Rebuilding []PartitionID
 }
 
 // ScanResume is the point at which a scan continues.

@@ -59,11 +59,12 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 	return request, r.Finish()
 }
 
-// The optional fields of a scan reply. The last has one epoch for each entry, and the others no value.
+// The optional fields of a scan reply. The third has one epoch for each entry, and the first two no value.
 const (
 	scanReplyWasWitness fieldTag = iota + 1
 	scanReplyIsClean
 	scanReplyJoinEpochs
+	scanReplyReadiness
 )
 
 // AppendScanReply appends reply. A refusal ends after its assignment.
@@ -86,7 +87,25 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 			buffer = codec.AppendUvarint(buffer, uint64(reply.Entries[i].JoinEpoch))
 		}
 	}
+	if readiness := reply.Readiness; readiness != nil {
+		buffer = appendPartitionIDs(appendPartitionIDs(append(buffer, byte(scanReplyReadiness)), readiness.NonVoting), readiness.Rebuilding)
+	}
 	return buffer
+}
+
+func appendPartitionIDs(buffer []byte, ids []protocol.PartitionID) []byte {
+	buffer = codec.AppendUvarint(buffer, uint64(len(ids)))
+	for _, id := range ids {
+		buffer = codec.AppendUvarint(buffer, uint64(id))
+	}
+	return buffer
+}
+
+func (r *Reader) readPartitionIDs() (ids []protocol.PartitionID) {
+	for range r.ReadCount("partition_count", math.MaxInt32) {
+		ids = append(ids, protocol.PartitionID(r.ReadUvarint32()))
+	}
+	return ids
 }
 
 // DecodeScanReply reverses AppendScanReply. The result shares no memory with payload.
@@ -110,6 +129,9 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 		for i := range reply.Entries {
 			reply.Entries[i].JoinEpoch = r.readEpoch()
 		}
+	}
+	if r.takeField(scanReplyReadiness) {
+		reply.Readiness = &protocol.Readiness{NonVoting: r.readPartitionIDs(), Rebuilding: r.readPartitionIDs()}
 	}
 	return reply, r.Finish()
 }

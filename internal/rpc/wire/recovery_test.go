@@ -27,6 +27,7 @@ func FuzzScanReply(f *testing.F) {
 	messageCodec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
 		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
 		&protocol.ScanReply{Assignment: movedAssignment, WasWitness: true, IsClean: true, Entries: []protocol.ScanEntry{{}, {JoinEpoch: 3}}},
+		&protocol.ScanReply{Assignment: movedAssignment, Readiness: &protocol.Readiness{NonVoting: []protocol.PartitionID{2, 300}}},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
 			Reclaimed: protocol.NewDataTimestamp(9), MissedTombstones: true, More: true, Next: sampleResume,
