@@ -51,7 +51,7 @@ type repairPass struct {
 	probeSequence uint64
 	skippedAged   bool
 
-	hasQueried                       bool
+	hasQueried, hasRebuilds          bool
 	deferredRebuilds, failedRebuilds bool
 	recent                           map[protocol.VersionID]time.Duration
 	summary                          BacklogSummary
@@ -183,14 +183,15 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 	r.progress.Wait, r.progress.Idle = interval, !pass.hasRecords && !s.isWaiting
 }
 
-// isOnStandby reports whether the pass found only keys that other servers examine first.
+// isOnStandby reports whether the pass found only keys that other servers examine first, or that wait for a server.
 func (r *Recovery) isOnStandby(p *protocol.Partition) bool {
 	pass, rank := &r.repair.pass, r.getTurn(p)
 	if pass.hasProbed {
 		rank = r.getRank(p)
 	}
-	hasWork := pass.hasQueried || pass.deferredRebuilds || pass.failedRebuilds || pass.summary.AbstainingKeys > 0
-	return pass.hasRecords && !hasWork && rank >= degradedRanks
+	hasOwnWork := pass.hasRebuilds || pass.deferredRebuilds || pass.failedRebuilds || pass.summary.AbstainingKeys > 0
+	waitsForServer := pass.hasProbed && r.repair.peers.ready != protocol.AllSlots && !r.repair.peers.needsHandoffs
+	return pass.hasRecords && !hasOwnWork && (waitsForServer || !pass.hasQueried && rank >= degradedRanks)
 }
 
 // probePeers refreshes the view of the peers, unless it is recent.
@@ -198,6 +199,10 @@ func (r *Recovery) probePeers(p *protocol.Partition) error {
 	s := &r.repair
 	if r.host.Now().Uptime >= s.nextProbe || s.peers.epoch != p.Assignment.Epoch {
 		probes := newProbes(peerSet{protocol.AllSlots &^ (1 << p.Slot), p.Assignment.GetFormerHolders()}.listNodes(&p.Assignment))
+		for i := range probes {
+			// After a change of holder, a probe also spreads the epoch.
+			probes[i].IsHint = p.Assignment.Joining == 0 && p.Assignment.History == nil
+		}
 		if err := r.scanNodes(p, probes, nil); err != nil {
 			return err
 		}
@@ -346,7 +351,7 @@ func (r *Recovery) isDue(p *protocol.Partition, record *protocol.Record, needs r
 	s, pass := &r.repair, &r.repair.pass
 	isNew := pass.isRetry || record.Sequence > s.examinedAged
 	if isNew && (needs.needsRebuild || needs.hasExpiredFragments && s.peers.voters == protocol.AllSlots) {
-		s.isSupplied = s.isSupplied && !needs.needsRebuild
+		s.isSupplied, pass.hasRebuilds = s.isSupplied && !needs.needsRebuild, pass.hasRebuilds || needs.needsRebuild
 		return true
 	}
 	if record.Sequence > pass.sharedSequence || record.State.Marker == nil && record.Confirmed.Version.IsZero() {

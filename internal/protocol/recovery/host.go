@@ -83,6 +83,9 @@ type Host interface {
 type ScanCall struct {
 	Node    protocol.NodeID
 	Request protocol.ScanRequest
+	// IsHint marks a probe whose reply only decides when work is done. The Host may make one up from a recent
+	// protocol.Readiness of the server, with only Assignment, ReplicaState and Rebuilding.
+	IsHint bool
 	// Reply stays nil if none arrives.
 	Reply *protocol.ScanReply
 }

@@ -18,8 +18,8 @@ import (
 // typicalEntryBytes covers an encoded protocol.ScanEntry, unless its key or metadata is unusually large.
 const typicalEntryBytes = 512
 
-// maxProbeReplyBytes is the size up to which decoding a reply costs less than waiting for a processor.
-const maxProbeReplyBytes = 2048
+// minPacedReplyBytes is the size up to which decoding a reply costs less than waiting for a processor.
+const minPacedReplyBytes = 2048
 
 // handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine if it can block.
 func (s *Service) handleScan(call rpc.Call, payload []byte) {
@@ -43,7 +43,11 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	}
 	answerScan := func(context.Context) {
 		defer host.processor.Release()
-		sendReply(recovery.AnswerScan(host, request))
+		reply := recovery.AnswerScan(host, request)
+		if request.IsProbe() {
+			reply.Readiness = host.getOwnReadiness()
+		}
+		sendReply(reply)
 	}
 	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
 		answerScan(s.ctx)
@@ -104,7 +108,11 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 		if calls[i].Node == s.Node {
 			continue
 		}
-		if node, err := s.findPeer(calls[i].Node); err == nil && node.Peer.Call(rpc.LaneRepair, (*scanEncoder)(&calls[i].Request), receiver, uint32(i)) == nil {
+		node, err := s.findPeer(calls[i].Node)
+		if err == nil && calls[i].IsHint {
+			calls[i].Reply = s.recallProbeReply(calls[i].Node, &calls[i].Request)
+		}
+		if err == nil && calls[i].Reply == nil && node.Peer.Call(rpc.LaneRepair, (*scanEncoder)(&calls[i].Request), receiver, uint32(i)) == nil {
 			outstanding[i] = node
 			outstandingCount++
 		}
@@ -120,11 +128,14 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	latencies := make([]time.Duration, 0, protocol.SlotCount)
 	decodeReplies := func() {
 		for _, outcome := range received {
-			if len(outcome.payload) > maxProbeReplyBytes {
+			if len(outcome.payload) > minPacedReplyBytes && !calls[0].Request.IsProbe() {
 				h.processor.Acquire()
 			}
-			if calls[outcome.index].Reply = decodeScanReply(outcome.payload, outcome.err); calls[outcome.index].Reply != nil {
-				latencies = append(latencies, outcome.latency)
+			call := &calls[outcome.index]
+			if call.Reply = decodeScanReply(outcome.payload, outcome.err); call.Reply != nil {
+				if latencies = append(latencies, outcome.latency); call.Reply.Readiness != nil {
+					s.readiness.putSample(call.Node, call.Reply.Readiness)
+				}
 			}
 			buffer.Put(outcome.payload)
 		}
@@ -149,7 +160,8 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 			return
 		}
 	}
-	if decodeReplies(); len(latencies) > 0 {
+	// Hints go mostly to the servers that are not ready, so their latencies are not typical.
+	if decodeReplies(); len(latencies) > 0 && !calls[0].IsHint {
 		s.scheduler.RecordScan(calls[0].Request.IsProbe(), latencies)
 	}
 }

@@ -86,6 +86,7 @@ type Service struct {
 	history      recovery.ChangeHistory
 
 	peerRequests *semaphore.Weighted
+	readiness    readinessCache
 
 	// reportsDue and scrubDue wake the goroutines that report to the control plane and scrub.
 	reportsDue, scrubDue chan struct{}
