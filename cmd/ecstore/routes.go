@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 )
@@ -32,12 +34,15 @@ func printRoutes(ctx context.Context, s *operatorSession, bucketNames []string) 
 		}
 		table.KeyPrefixes[name] = bucket.FormatKey("")
 	}
-	return s.printResult(table, func(w io.Writer) {
-		for _, name := range bucketNames {
-			fmt.Fprintf(w, "bucket:%s %s\n", name, table.KeyPrefixes[name])
-		}
-		for partition, group := range table.PartitionGroups {
-			fmt.Fprintf(w, "%d group-%d\n", partition, group)
-		}
-	})
+	return s.printResult(table, table.writeText)
+}
+
+// writeText writes a map file of HAProxy.
+func (t routingTable) writeText(w io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(t.KeyPrefixes)) {
+		fmt.Fprintf(w, "bucket:%s %s\n", name, t.KeyPrefixes[name])
+	}
+	for partition, group := range t.PartitionGroups {
+		fmt.Fprintf(w, "%d group-%d\n", partition, group)
+	}
 }
