@@ -15,6 +15,7 @@ import (
 
 var (
 	nodeCountFlag      = flag.Int("nodes", 14, "servers of BenchmarkPage")
+	disksPerHostFlag   = flag.Int("disks-per-host", 1, "servers on each host")
 	partitionCountFlag = flag.Int("partitions", 128, "partitions of BenchmarkPage")
 	keyCountFlag       = flag.Int("keys", 10_000, "live keys of BenchmarkPage")
 	deletedCountFlag   = flag.Int("deleted", 10_000, "keys that BenchmarkPage writes and then deletes")

@@ -30,7 +30,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, nodeCount, partitionCount int) *fixture {
-	f := &fixture{Cluster: storagetest.StartCluster(t, nodeCount, partitionCount), t: t, model: map[string]object.Info{}}
+	f := &fixture{Cluster: storagetest.StartHosts(t, nodeCount, *disksPerHostFlag, partitionCount), t: t, model: map[string]object.Info{}}
 	// The deadline is long, so that a busy machine causes no short page.
 	cluster := f.NewCoordinator(protocol.Timing{Deadline: time.Minute, ReclaimAge: time.Hour})
 	f.proxy = proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})

@@ -49,11 +49,19 @@ type Node struct {
 
 // StartCluster starts nodeCount servers that are voters in all their partitions.
 func StartCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
+	return StartHosts(t, nodeCount, 1, partitionCount)
+}
+
+// StartHosts is StartCluster with a map that puts disksPerHost servers on each host, if that is more than 1.
+func StartHosts(t testing.TB, nodeCount, disksPerHost, partitionCount int) *Cluster {
 	c := &Cluster{t: t, credentials: security.GenerateCredentials()}
 	entries := make([]placement.Node, nodeCount)
 	for i := range entries {
 		// Start replaces the address.
 		entries[i] = placement.Node{Name: fmt.Sprintf("storage-%d", i), Address: fmt.Sprintf("127.0.0.1:%d", i+1), AdminAddress: fmt.Sprintf("127.0.0.2:%d", i+1)}
+		if disksPerHost > 1 {
+			entries[i].Host = fmt.Sprintf("host-%d", i/disksPerHost)
+		}
 	}
 	clusterMap, err := placement.BuildMap(entries, partitionCount)
 	require.NoError(t, err)
