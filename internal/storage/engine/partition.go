@@ -15,8 +15,9 @@ type partitionState struct {
 	generation   generation
 	// changes holds, in no order, the entries whose latest change the key tables may lack.
 	changes []recentChange
-	// usage is indexed by usageCounter.prefix.
-	usage map[string]*usageCounter
+	// usage is indexed by usageCounter.prefix. recentUsage, if not nil, saves the cache misses of a lookup.
+	usage       map[string]*usageCounter
+	recentUsage *usageCounter
 }
 
 // recentChange repeats a part of the summary of entry, so that a scan reads consecutive memory.

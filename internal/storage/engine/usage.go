@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"strings"
+	"unique"
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
@@ -12,8 +13,9 @@ import (
 // usageCounter counts the live markers of the keys in one partition that share their prefix, which
 // ends with the first slash. It is guarded by Store.mutex.
 type usageCounter struct {
-	partition              *partitionState
-	prefix                 string
+	partition *partitionState
+	// prefix is shared by the partitions, which keeps it in the CPU cache.
+	prefix                 unique.Handle[string]
 	objectCount, byteCount int64
 	generation             generation
 }
@@ -42,14 +44,18 @@ func (s *Store) replaceUsage(partition protocol.PartitionID, key string, before,
 }
 
 func (p *partitionState) getUsageCounter(prefix string) *usageCounter {
+	if p.recentUsage != nil && p.recentUsage.prefix.Value() == prefix {
+		return p.recentUsage
+	}
 	counter := p.usage[prefix]
 	if counter == nil {
 		if p.usage == nil {
 			p.usage = make(map[string]*usageCounter)
 		}
-		counter = &usageCounter{partition: p, prefix: strings.Clone(prefix)}
-		p.usage[counter.prefix] = counter
+		counter = &usageCounter{partition: p, prefix: unique.Make(prefix)}
+		p.usage[counter.prefix.Value()] = counter
 	}
+	p.recentUsage = counter
 	return counter
 }
 
@@ -57,9 +63,10 @@ func (p *partitionState) getUsageCounter(prefix string) *usageCounter {
 func (b *indexBatch) putUsage(counters []*usageCounter) {
 	var key, value []byte
 	for _, counter := range counters {
-		key = append(binary.BigEndian.AppendUint32(append(key[:0], tableUsage), uint32(counter.partition.id)), counter.prefix...)
+		key = append(binary.BigEndian.AppendUint32(append(key[:0], tableUsage), uint32(counter.partition.id)), counter.prefix.Value()...)
 		if value = value[:0]; counter.objectCount == 0 {
-			delete(counter.partition.usage, counter.prefix)
+			delete(counter.partition.usage, counter.prefix.Value())
+			counter.partition.recentUsage = nil
 		} else {
 			value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(counter.objectCount)), uint64(counter.byteCount))
 		}
