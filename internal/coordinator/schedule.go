@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -13,6 +14,8 @@ type schedule struct {
 	hedgeDelay time.Duration
 	// latestHedge ends the postponement of the first hedge. It is 0 until that is due.
 	latestHedge time.Duration
+	// wake is 0 unless the Operation has called WakeAfter.
+	wake time.Duration
 	// armed is when the timer fires, or 0.
 	armed time.Duration
 	// hasTimedOut says that the first reply timeout has fired.
@@ -22,7 +25,12 @@ type schedule struct {
 	hasHedged, isCharged, isShed bool
 }
 
-func (s *schedule) getNextEvent() time.Duration { return min(s.hedge, s.replyTimeout, s.deadline) }
+func (s *schedule) getNextEvent() time.Duration {
+	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline))
+}
+
+// WakeAfter implements protocol.Sender.
+func (r *Run) WakeAfter(delay time.Duration) { r.schedule.wake = r.now + delay }
 
 // adjustTimer ends every event.
 func (r *Run) adjustTimer() {
@@ -72,6 +80,9 @@ func (r *Run) handleTimer() {
 	case r.now >= s.replyTimeout:
 		s.replyTimeout, s.hasTimedOut = r.cluster.config.Timing.RepeatReplyTimeout(r.now, s.deadline), true
 		r.operation.HandleTimer(protocol.TimerReplyTimeout)
+	case s.wake != 0 && r.now >= s.wake:
+		s.wake = 0
+		r.operation.HandleTimer(protocol.TimerWake)
 	case r.now >= s.hedge:
 		r.handleHedgeTimer()
 	}

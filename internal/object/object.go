@@ -164,7 +164,7 @@ type ComposeRequest struct {
 
 // GetRecordTags returns the tags that the object at a ComposeRequest.RecordKey was written with.
 func GetRecordTags(record Info) string {
-	_, tags := protocol.SplitProposal(record.Tags)
+	_, tags := protocol.SplitOutcome(record.Tags)
 	return tags
 }
 

@@ -3,6 +3,8 @@ package protocol
 import (
 	"cmp"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // This file has the acceptor's side of consensus. docs/design/conditional-writes.md gives the rules.
@@ -80,7 +82,8 @@ func (k *KeyState) applyConsensus(m *Mutation) (changed bool) {
 	case m.Kind == MutationDropConsensus && before != nil && before.Promise == m.Consensus.Promise && before.Accepted == m.Consensus.Accepted:
 		k.Consensus = nil
 	}
-	if c := k.Consensus; c != nil && c.Proposal != nil && c.Proposal.isResolvedBy(&k.Confirmed) {
+	if c := k.Consensus; c != nil && c.Proposal != nil && (c.Proposal.isResolvedBy(&k.Confirmed) ||
+		mutation.IsDisabled("a proposal stays under an unconfirmed marker") && c.Proposal.isResolvedBy(&k.State.ID)) {
 		k.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded}
 		return before == nil || *before != *k.Consensus
 	}
@@ -96,7 +99,7 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted}
 		}
 		for i := range k.Fragments {
-			if f := &k.Fragments[i]; f.Version != request.Fragment.Version && (f.Timestamp.IsZero() || !k.isConfirmed(f)) {
+			if f := &k.Fragments[i]; k.isUnfinished(f, request) {
 				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
 			}
 		}

@@ -4,3 +4,52 @@ import "errors"
 
 // ErrPreconditionFailed fails a conditional change, which has no effect, because of the key's current object.
 var ErrPreconditionFailed = errors.New("the current object does not satisfy the condition")
+
+// The refusals of conditional changes. After any error but ErrUndecided, the change never takes effect.
+const (
+	ErrContended Refusal = "concurrent requests outbid every ballot"
+	ErrUndecided Refusal = "the conditional change was proposed, and its outcome is unknown"
+	// ErrGuarded is the result of an Update that is committed, but may not be acknowledged before ResolveGuard.
+	ErrGuarded Refusal = "a concurrent conditional change depends on the replaced metadata"
+)
+
+// Condition decides whether a change may replace a state. It needs cluster version 2.
+type Condition struct {
+	// Check returns nil if the change may replace current, which need not be live. Its error fails the change.
+	// wallNanos is the servers' time. It may be called several times, and must not block.
+	Check func(current *State, wallNanos uint64) error
+	// DependsOnMetadata must be set if Check reads current.Values. Every acknowledged Update of the replaced
+	// version then precedes the check.
+	DependsOnMetadata bool
+}
+
+// Change is a Write or a ConditionalChange.
+type Change interface {
+	Operation
+	// Result returns the state that a successful Change committed.
+	Result() *State
+}
+
+// NewWrite returns the Operation for options, with or without a Condition.
+func NewWrite(route Route, options WriteOptions) Change {
+	if options.Condition != nil {
+		return NewConditionalChange(route, options)
+	}
+	write := new(Write)
+	write.Init(route, options)
+	return write
+}
+
+// ResolveGuard follows an Update that has committed updated and failed with ErrGuarded. It returns nil if no
+// change that was checked against the replaced metadata has taken effect or ever will.
+func ResolveGuard(executor Executor, key string, updated *State) error {
+	var resolution *ConditionalChange
+	err := executor.Execute(key, func(route Route) Operation {
+		resolution = NewResolution(route, ResolutionOptions{Origin: executor.GetOrigin(), Nonce: executor.GenerateNonce()})
+		return resolution
+	})
+	if err == nil && resolution.Result().ID.Version != updated.ID.Version {
+		return ErrGuarded
+	}
+	return err
+}

@@ -219,6 +219,16 @@ func (f *KeyInventory) IsAbandoned(version VersionID) bool {
 			newest = entry.State.ID.Version
 		}
 	}
+	// A proposal can become a marker. A base or a confirmed state above all markers may have replaced that of version.
+	for _, entry := range f.entries {
+		if c := entry.Consensus; c != nil && c.Proposal != nil && !mutation.IsDisabled("the fragments of a proposal are not collected") &&
+			(c.Proposal.State.ID.Version.ID == version || c.Proposal.Base.Version.Compare(newest) > 0) {
+			return false
+		}
+	}
+	if f.confirmed.Version.Compare(newest) > 0 && slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool { return entry.Consensus != nil }) {
+		return false
+	}
 	return f.findReporters(newest) == AllSlots || !newest.IsZero() && f.confirmed.Version == newest
 }
 
@@ -248,4 +258,19 @@ func (f *KeyInventory) MayForget(slot Slot, state *State) bool {
 	}
 	// An unconfirmed older state may be committed only together with this marker.
 	return f.confirmed.Covers(&f.Target.ID)
+}
+
+// IsDecided reports whether version, or a newer one, is confirmed, and nothing that the 14 voters have can still make
+// an absent key live below createFloor.
+func (f *KeyInventory) IsDecided(version Version, createFloor DataTimestamp) bool {
+	if f.voters != AllSlots || f.confirmed.Version.Compare(version) < 0 {
+		return false
+	}
+	isLive := f.Target.IsLive() && f.IsTargetCommitted()
+	return !slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool {
+		if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Timestamp.Compare(createFloor) <= 0 {
+			return true
+		}
+		return !isLive && (len(entry.Inventory) > 0 || entry.State.ID.Version.Compare(f.confirmed.Version) > 0)
+	})
 }

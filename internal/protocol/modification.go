@@ -54,12 +54,14 @@ func (m Modification) AdvanceTo(date time.Time) Modification {
 // replace the marker.
 func (k *KeyState) reportUnfinished(request *Request, reply *Reply) {
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		f := &k.Fragments[i]
-		isNewer := f.Timestamp.IsZero() || f.GetVersion().Compare(k.State.ID.Version) > 0
-		if isNewer && f.Version != request.Fragment.Version {
+		if f := &k.Fragments[i]; k.isUnfinished(f, request) {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
 	}
+}
+
+func (k *KeyState) isUnfinished(f *Fragment, request *Request) bool {
+	return f.Version != request.Fragment.Version && (f.Timestamp.IsZero() || f.GetVersion().Compare(k.State.ID.Version) > 0)
 }
 
 // needsUnfinished reports whether the reply to r decides a Modification.
@@ -70,10 +72,14 @@ func (r *Request) needsUnfinished() bool {
 // recordHeaderTime keeps the next version from reporting an earlier time than a header update of
 // reply's version. It only raises the next data timestamp, as a wall clock that is ahead does.
 func (v *votes) recordHeaderTime(reply *Reply) {
-	v.highest = v.highest.Max(reply.State.ID.GetLatestTime())
+	if v.highest = v.highest.Max(reply.State.ID.GetLatestTime()); reply.Consensus != nil {
+		// That bounds the date of a conditional write in progress.
+		v.highest = v.highest.Max(reply.Consensus.Promise.Round)
+	}
 }
 
-// GetLatestTime returns the latest time that clients may have been told for the key.
+// GetLatestTime returns the latest time that clients may have been told for the key. Unlike the data timestamp,
+// it is not earlier than the write of a conditional version.
 func (id *StateID) GetLatestTime() DataTimestamp {
 	return id.Version.Timestamp.Max(DataTimestamp{id.Metadata[RegisterHeaders].metadataNanos})
 }
@@ -123,11 +129,34 @@ func (w *Write) getModification(position VersionPosition) (_ Modification, rank 
 	if w.isOverlapped() || highest > timestamp {
 		date, rank = date-min(date, second), 1
 	}
+	modification := buildModification(date, timestamp, highest)
+	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
+}
+
+// buildModification dates a version with timestamp. No older version has reported a time after highest.
+func buildModification(date, timestamp, highest uint64) Modification {
+	const second = uint64(time.Second)
 	modification := Modification{Time: time.Unix(0, int64(date))}
 	if date/second < timestamp/second || highest/second >= timestamp/second {
 		modification.AmbiguousSeconds = uint8(min(max(timestamp, highest)/second-date/second+1, alwaysAmbiguous))
 	}
-	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
+	return modification
+}
+
+// getModification dates version by the time of its ballot, which every write that lands after the promises exceeds.
+// A write that the promises show may sort after version with an earlier timestamp, so the date precedes that.
+func (c *ConditionalChange) getModification(version Version, latest DataTimestamp) Modification {
+	const second = uint64(time.Second)
+	date := c.wallNanos
+	if age := uint64(c.promises.unfinishedAge); age != 0 {
+		date -= min(date, age+second)
+	}
+	for _, other := range &c.promises.versions {
+		if other.Compare(version) > 0 {
+			date = min(date, other.Timestamp.dataNanos-min(other.Timestamp.dataNanos, second))
+		}
+	}
+	return buildModification(date, c.wallNanos, latest.dataNanos)
 }
 
 // limitDate returns the date of a change with the given timestamp and time. The timestamp is later if the key
@@ -139,10 +168,11 @@ func (o *Origin) limitDate(timestampNanos, wallNanos uint64) uint64 {
 	return timestampNanos
 }
 
-// observeCommitReply notes a reply, among those that decide u, that shows another write.
+// observeCommitReply notes a reply, among those that decide u, that shows another write or a guard.
 func (u *Update) observeCommitReply(tag Tag, reply *Reply) {
 	if !u.done && tag == tagCommit && reply.Status == StatusOK {
 		u.isOverlapped = u.isOverlapped || len(reply.Inventory) > 0 || reply.State.ID.Version != u.state.ID.Version
+		u.isGuarded = u.isGuarded || reply.Consensus != nil && reply.Consensus.Guarded.Compare(u.state.ID.Version) >= 0
 	}
 }
 

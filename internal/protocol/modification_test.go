@@ -132,6 +132,7 @@ func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
 	}
 }
 
+func (q *requestQueue) WakeAfter(time.Duration)      {}
 func (q *requestQueue) BindSource(Slot, NodeID) bool { return false }
 
 func (q *requestQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }

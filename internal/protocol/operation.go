@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"time"
 
 	"ecstore/internal/base/mutation"
 )
@@ -34,7 +35,7 @@ type Tag uint8
 type Sender interface {
 	// Send transmits request, which it must not retain, and must not call back into the Operation.
 	// If it returns true, the driver later calls HandleReply or HandleError with the same slot and
-	// tag at most once, except for a confirm. It returns false if nothing was sent.
+	// tag at most once, unless the request is one-way. It returns false if nothing was sent.
 	Send(slot Slot, tag Tag, request *Request) bool
 	// Reroute drops the outstanding calls to slots, without any event, and sends later ones to their
 	// servers in assignment. It returns those of slots whose server it knows.
@@ -42,6 +43,8 @@ type Sender interface {
 	// BindSource makes source, from SlotCount to MaxSourceCount-1, stand for the former holder node in
 	// later calls. It returns false if it does not know that server.
 	BindSource(source Slot, node NodeID) bool
+	// WakeAfter schedules one TimerWake.
+	WakeAfter(delay time.Duration)
 }
 
 // Timer is a time event of an Operation.
@@ -56,6 +59,8 @@ const (
 	// TimerDeadline fires once, after Timing.Deadline. The driver reads its clock after it
 	// receives a reply and, if the deadline has passed, delivers this event instead.
 	TimerDeadline
+	// TimerWake answers Sender.WakeAfter.
+	TimerWake
 )
 
 // Operation coordinates the slots of one partition. The driver serializes all calls, and makes

@@ -1,7 +1,5 @@
 package protocol
 
-import "time"
-
 // querier is the first step of a change without fragments: it asks slots for their state and their clock.
 type querier struct {
 	committer
@@ -55,7 +53,6 @@ type Executor interface {
 	GetOrigin() Origin
 	// GenerateNonce returns a random number.
 	GenerateNonce() uint64
-	Sleep(duration time.Duration)
 }
 
 // QueryPosition returns the VersionPosition that a change of key would get now.
@@ -81,9 +78,13 @@ func readState(executor Executor, key string) (*State, error) {
 
 func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {
 	update := new(Update)
-	return update, executor.Execute(key, func(route Route) Operation {
+	err := executor.Execute(key, func(route Route) Operation {
 		options.Origin = executor.GetOrigin()
 		update.Init(route, options)
 		return update
 	})
+	if err == ErrGuarded {
+		err = ResolveGuard(executor, key, update.Result())
+	}
+	return update, err
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,6 +27,7 @@ func (h *healthyRead) Send(slot Slot, _ Tag, _ *Request) bool {
 	return true
 }
 
+func (h *healthyRead) WakeAfter(time.Duration)                         {}
 func (h *healthyRead) BindSource(Slot, NodeID) bool                    { return false }
 func (h *healthyRead) Reroute(*Assignment, SlotSet) SlotSet            { return 0 }
 func (h *healthyRead) NeedsBytes(State) bool                           { return true }

@@ -33,7 +33,7 @@ type ScanRequest struct {
 }
 
 // IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
-// adopt a newer assignment.
+// adopt a newer assignment or higher floors.
 func (r *ScanRequest) IsProbe() bool { return r.Phase == ScanKeys && len(r.Keys)+len(r.Changes) == 0 }
 
 // ScanEntry is what one server reports about one key.

@@ -145,7 +145,7 @@ type Marker struct {
 }
 
 // MaxAncestors bounds Marker.Ancestors.
-const MaxAncestors = 4
+const MaxAncestors = 8
 
 // State is a version with one value for each of its registers. The zero State is an absent key.
 type State struct {

@@ -1,5 +1,7 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // UpdateOptions configures an Update.
 type UpdateOptions struct {
 	Origin   Origin
@@ -28,11 +30,21 @@ type Update struct {
 	options UpdateOptions
 	// isOverlapped is set if a reply to the commit showed a newer or an unfinished version.
 	isOverlapped bool
+	// isGuarded is set if one showed that a conditional change may depend on the metadata of the version.
+	isGuarded bool
+}
+
+// Err implements Operation. ErrGuarded must be passed to ResolveGuard.
+func (u *Update) Err() error {
+	if u.err == nil && u.isGuarded && !mutation.IsDisabled("an update resolves a guard before it succeeds") {
+		return ErrGuarded
+	}
+	return u.err
 }
 
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
-	u.querier, u.options, u.isOverlapped = querier{}, options, false
+	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.origin = options.Origin
 	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, needsWallClock: u.origin.UsesServerClocks})
 }

@@ -41,6 +41,8 @@ type WriteOptions struct {
 	Placements *Placements
 	// StoresCopy gives the land of the copy slot Upload.HasCopy. It needs format 2 and Marker.AllowsCopy.
 	StoresCopy bool
+	// Condition, if not nil, takes a ConditionalChange instead of a Write.
+	Condition *Condition
 }
 
 // Write lands the fragments of a new version, then commits its marker. Landing continues until the
@@ -57,9 +59,11 @@ type Write struct {
 	boots                             [SlotCount]BootID
 	failed, full                      SlotSet
 	timedOut                          bool
-	// unreclaimed holds the slots that have reclaimed no tombstone at or above options.Position.
+	// unreclaimed holds the slots that have neither reclaimed a tombstone nor set a write floor at or above options.Position.
 	unreclaimed SlotSet
 	copySlot    Slot
+	// defersCommit leaves the commit to a ConditionalChange.
+	defersCommit bool
 }
 
 // Init prepares w, which may have been used before, for Start.
@@ -120,6 +124,11 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		w.Slow.Remove(slot)
 		w.resendLostFragments(slot, reply)
 	}
+	w.followReroute()
+}
+
+// followReroute follows screenReply, and lands on the new servers.
+func (w *Write) followReroute() {
 	changed := w.reroute()
 	w.discardVotes(changed)
 	for slot := range changed.All() {
@@ -241,6 +250,7 @@ func (w *Write) advanceLanding() {
 	case w.committing:
 		w.lacksFragments = !isSafe && !mutation.IsDisabled("success waits for resent fragments")
 		w.advanceCommit()
+	case isSafe && w.defersCommit:
 	case isSafe && w.options.LandOnly:
 		w.end(nil)
 	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut && !mutation.IsDisabled("part waits for all slots"):
@@ -302,13 +312,14 @@ func (w *Write) commitVersion(isExhausted bool) {
 		w.startCommit(w.buildState(w.choosePosition(w.getTime())))
 	case w.excludesLaterTombstone(Version{Timestamp: position.Timestamp, ID: w.options.Version}, w.unreclaimed):
 		w.startCommit(w.buildState(*position))
+	case isExhausted && w.unreclaimed&w.voters == 0:
+		w.end(errBelowFloor)
 	case isExhausted:
 		w.end(ErrSuperseded)
 	}
 }
 
-func (w *Write) buildState(position VersionPosition) State {
-	marker := w.options.Marker
+func (w *Write) fillHolders(marker *Marker) {
 	for slot, indexes := range &w.landed {
 		for index := range indexes.All() {
 			if marker.Holders[index].Boot == 0 || index == Slot(slot) {
@@ -316,6 +327,11 @@ func (w *Write) buildState(position VersionPosition) State {
 			}
 		}
 	}
+}
+
+func (w *Write) buildState(position VersionPosition) State {
+	marker := w.options.Marker
+	w.fillHolders(marker)
 	id := StateID{Version: Version{Timestamp: position.Timestamp, ID: w.options.Version}}
 	if headers := &w.options.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		modification, rank := w.getModification(position)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,6 +22,7 @@ func (q *landQueue) Send(slot Slot, tag Tag, _ *Request) bool {
 	return true
 }
 
+func (q *landQueue) WakeAfter(time.Duration)      {}
 func (q *landQueue) BindSource(Slot, NodeID) bool { return false }
 
 func (q *landQueue) Reroute(*Assignment, SlotSet) SlotSet { return 0 }

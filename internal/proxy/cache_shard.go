@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +56,8 @@ type cachedState struct {
 	id             protocol.StateID
 	size           int64
 	checksum, seed uint64
-	// attributesEnd and headersEnd count from cacheSlot.keyEnd.
-	attributesEnd, headersEnd int
+	// These count from cacheSlot.keyEnd. The ancestors follow the tags.
+	attributesEnd, headersEnd, tagsEnd int32
 	// validated is the cache's age at the last read or write that returned this version.
 	validated time.Duration
 	holders   [protocol.SlotCount]protocol.Holder
@@ -145,7 +147,11 @@ func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, n
 	if state != nil {
 		marker, headers := state.Marker, state.Values[protocol.RegisterHeaders]
 		data, slot.parts = append(append(append(data, marker.Attributes...), headers...), state.Values[protocol.RegisterTags]...), marker.Parts
-		s.states[index] = cachedState{state.ID, marker.Size, marker.Checksum, marker.Seed, len(marker.Attributes), len(marker.Attributes) + len(headers), now, marker.Holders}
+		attributesEnd, tagsEnd := int32(len(marker.Attributes)), int32(len(data)-len(key))
+		s.states[index] = cachedState{state.ID, marker.Size, marker.Checksum, marker.Seed, attributesEnd, attributesEnd + int32(len(headers)), tagsEnd, now, marker.Holders}
+		for _, ancestor := range marker.Ancestors {
+			data = binary.LittleEndian.AppendUint64(data, ancestor)
+		}
 	}
 	s.scratch = append(s.blocks.appendBytes(data, slot.chain, slot.textEnd, slot.chain.length), newBytes...)
 	s.blocks.freeChain(slot.chain)
@@ -156,12 +162,15 @@ func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, n
 func (s *cacheShard) copyEntry(index int32, entry *cacheEntry) {
 	slot, state := &s.slots[index], &s.states[index]
 	s.scratch = s.blocks.appendBytes(s.scratch[:0], slot.chain, slot.keyEnd, slot.textEnd)
-	text := string(s.scratch)
+	text := string(s.scratch[:state.tagsEnd])
 	entry.id, entry.validated = state.id, state.validated
 	entry.values[protocol.RegisterHeaders], entry.values[protocol.RegisterTags] = text[state.attributesEnd:state.headersEnd], text[state.headersEnd:]
 	entry.marker = protocol.Marker{
 		Size: state.size, Checksum: state.checksum, Seed: state.seed, Parts: slot.parts,
 		Attributes: text[:state.attributesEnd], Holders: state.holders,
+	}
+	for ancestor := range slices.Chunk(s.scratch[state.tagsEnd:], 8) {
+		entry.marker.Ancestors = append(entry.marker.Ancestors, binary.LittleEndian.Uint64(ancestor))
 	}
 }
 

@@ -95,7 +95,7 @@ func TestCacheYieldsMemoryAndTakesItBack(t *testing.T) {
 
 func TestCacheReturnsEveryFieldOfAState(t *testing.T) {
 	c, state := newCache(1<<20, time.Hour), buildState(1)
-	*state.Marker = protocol.Marker{Size: 1, Checksum: 2, Seed: 3, Parts: []protocol.PartRun{{Count: 4}}, Attributes: "attributes"}
+	*state.Marker = protocol.Marker{Size: 1, Checksum: 2, Seed: 3, Parts: []protocol.PartRun{{Count: 4}}, Attributes: "attributes", Ancestors: []uint64{9, 0}}
 	state.Marker.Holders[13], state.Values = protocol.Holder{Slot: 5, Boot: 6}, [...]string{"headers", "tags"}
 	for field, value := range reflect.ValueOf(*state.Marker).Fields() {
 		require.Equal(t, field.Name == "Deleted", value.IsZero(), "cachedState and this test must cover field=%s", field.Name)

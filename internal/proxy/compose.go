@@ -32,8 +32,9 @@ func (s sourceList) Attach(request *protocol.Request) {
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
-	if request.Condition != nil {
-		return errConditionUnsupported
+	condition, err := p.convertCondition(request.Condition)
+	if err != nil {
+		return err
 	}
 	if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
 		return err
@@ -42,7 +43,7 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 	if err != nil {
 		return err
 	}
-	completion := protocol.Completion{Executor: executor{p, request.Client}, Joiner: joiner, Key: request.Key, Version: generateVersionID()}
+	completion := protocol.Completion{Executor: executor{p, request.Client}, Joiner: joiner, Key: request.Key, Version: generateVersionID(), Condition: condition}
 	if p.decidesOutcomes() && request.RecordKey != "" {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
 		completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
@@ -135,12 +136,11 @@ func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
 	p, request := j.proxy, j.request
 	options.Marker, options.DateHeaders, options.Origin = new(*j.marker), request.DateHeaders, p.getOrigin(request.Client)
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	run, write := &coordinator.Run{Attacher: j.sources}, &protocol.Write{}
-	write.Init(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options)
-	return run.Execute(write)
+	run := &coordinator.Run{Attacher: j.sources}
+	return run.Execute(protocol.NewWrite(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options))
 }
 
-func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func() (*protocol.VersionPosition, error)) error {
+func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
 	p, request := j.proxy, j.request
 	reader, writer := io.Pipe()
 	defer reader.Close()
@@ -159,7 +159,7 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func()
 			}
 			return request.Attributes, nil
 		},
-	}, version, new(*j.marker), choosePosition)
+	}, protocol.WriteOptions{Version: version, Marker: new(*j.marker)}, completeOptions)
 	return err
 }
 

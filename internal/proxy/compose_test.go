@@ -93,9 +93,9 @@ func TestLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
 	version, holder := generateVersionID(), cluster.GetHolder(request.Key, 0)
-	require.NoError(t, joiner.CopyParts(version, func() (*protocol.VersionPosition, error) {
+	require.NoError(t, joiner.CopyParts(version, func(options protocol.WriteOptions) (protocol.WriteOptions, error) {
 		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[:32]))
-		return nil, nil
+		return options, nil
 	}))
 	require.NoError(t, joiner.LinkParts(protocol.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
 	state, err := holder.GetStore().GetState(request.Key)

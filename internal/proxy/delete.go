@@ -1,9 +1,6 @@
 package proxy
 
 import (
-	"fmt"
-
-	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -26,7 +23,20 @@ func (p *Proxy) Delete(key string, client object.Client) error {
 
 // DeleteIf implements object.Store.
 func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.Client) error {
-	return errConditionUnsupported
+	converted, err := p.convertCondition(&condition)
+	if err != nil {
+		return err
+	}
+	permit, err := p.admitWrite(key)
+	if err != nil {
+		return err
+	}
+	defer p.operations.release(permit)
+	defer p.conditionalQueue.enter(key)()
+	run := new(coordinator.Run)
+	options := protocol.WriteOptions{Version: generateVersionID(), Origin: p.getOrigin(client), Condition: converted}
+	if err = run.Execute(protocol.NewConditionalChange(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), options)); err == nil {
+		p.cache.remove(key)
+	}
+	return classifyError(err)
 }
-
-var errConditionUnsupported = fmt.Errorf("conditional writes: %w", format.ErrUpgradePending)

@@ -46,5 +46,3 @@ func (e executor) Execute(key string, build func(protocol.Route) protocol.Operat
 func (e executor) GetOrigin() protocol.Origin { return e.proxy.getOrigin(e.client) }
 
 func (executor) GenerateNonce() uint64 { return rand.Uint64() }
-
-func (executor) Sleep(duration time.Duration) { time.Sleep(duration) }

@@ -31,22 +31,24 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
-	if request.Condition != nil {
-		return object.Info{}, errConditionUnsupported
+	condition, err := p.convertCondition(request.Condition)
+	if err != nil {
+		return object.Info{}, err
 	}
 	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
 	if part := request.Part; part.Number > 0 {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
-	return p.writeVersion(&request, generateVersionID(), marker, nil)
+	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition}, nil)
 }
 
-// writeVersion stores the body of request with the layout of marker. choosePosition, if not nil, is
-// called after request.Finish, for protocol.WriteOptions.Position.
+// writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
+// called after request.Finish.
 func (p *Proxy) writeVersion(
-	request *object.PutRequest, version protocol.VersionID, marker *protocol.Marker, choosePosition func() (*protocol.VersionPosition, error),
+	request *object.PutRequest, options protocol.WriteOptions, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error),
 ) (object.Info, error) {
+	marker := options.Marker
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
 		budget, body = p.streamBudget, &pacedBody{Reader: body, pacer: p.operations.uploads, key: request.Key, pendingBytes: marker.Size}
@@ -66,7 +68,7 @@ func (p *Proxy) writeVersion(
 		}
 	}()
 	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
-	options := protocol.WriteOptions{Version: version, Marker: marker, DateHeaders: request.DateHeaders, AwaitsAllSlots: request.Part.Number > 0}
+	options.DateHeaders, options.AwaitsAllSlots = request.DateHeaders, request.Part.Number > 0
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)
 	// An upload takes its share of the operations only now, because its client may have been slow.
@@ -76,8 +78,8 @@ func (p *Proxy) writeVersion(
 			defer p.operations.release(permit)
 		}
 	}
-	if err == nil && choosePosition != nil {
-		options.Position, err = choosePosition()
+	if err == nil && completeOptions != nil {
+		options, err = completeOptions(options)
 	}
 	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
 	execute := func() (err error) {
@@ -87,6 +89,9 @@ func (p *Proxy) writeVersion(
 	}
 	switch {
 	case err != nil:
+	case options.Condition != nil:
+		defer p.conditionalQueue.enter(request.Key)()
+		err = execute()
 	case request.MayBeSuperseded && transfer.IsInline(marker):
 		err = p.putSharer.shareChange(request.Key, execute)
 	default:
@@ -130,13 +135,18 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 		}
 	}
 	options.StoresCopy = p.usesFormat2() && options.Marker.AllowsCopy()
-	call.write.Init(route, options)
-	if err := call.run.Execute(&call.write); err != nil {
+	var write protocol.Change = &call.write
+	if options.Condition != nil {
+		write = protocol.NewConditionalChange(route, options)
+	} else {
+		call.write.Init(route, options)
+	}
+	if err := call.run.Execute(write); err != nil {
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
 	if transfer.IsInline(options.Marker) && p.cache.find(key) != nil {
-		p.cache.insert(key, call.write.Result(), buffer.NewShared(call.encoder.GetLastStripe()))
+		p.cache.insert(key, write.Result(), buffer.NewShared(call.encoder.GetLastStripe()))
 	}
-	return buildInfo(call.write.Result()), nil
+	return buildInfo(write.Result()), nil
 }

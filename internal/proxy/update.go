@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -40,7 +41,11 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
 		UsesFormat2: p.usesFormat2(),
 	})
-	if err := call.run.Execute(&call.update); err != nil {
+	err := call.run.Execute(&call.update)
+	if errors.Is(err, protocol.ErrGuarded) {
+		err = protocol.ResolveGuard(executor{p, client}, key, call.update.Result())
+	}
+	if err != nil {
 		return classifyError(err)
 	}
 	p.cache.validate(key, entry, call.update.Result())

@@ -293,6 +293,7 @@ func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) 
 	if err := r.probePeers(p); err != nil {
 		return err
 	}
+	r.resolveBallots(p, records)
 	var due []*protocol.Record
 	for i := range records {
 		if r.isDue(p, &records[i], needs[i]) {

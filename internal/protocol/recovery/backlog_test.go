@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -21,6 +22,8 @@ func (recentBacklogHost) Now() protocol.Instant {
 }
 func (recentBacklogHost) GetMove() (protocol.Slot, bool)    { return 0, false }
 func (recentBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
+
+func (recentBacklogHost) GetClusterVersion() format.Version { return format.Latest }
 
 func (h recentBacklogHost) GetPartition() *protocol.Partition {
 	return &protocol.Partition{Assignment: protocol.Assignment{Epoch: 1}, IsHolder: true, Slot: h.slot, ReplicaState: protocol.ReplicaVoter}

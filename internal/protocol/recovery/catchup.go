@@ -199,7 +199,8 @@ func (r *Recovery) recordMissedTombstones() (err error) {
 func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, deadline protocol.Instant) error {
 	var requests []protocol.Request
 	var unresolved []string
-	held := make(map[string]protocol.StateID)
+	var changes []Change
+	held, ballots := make(map[string]protocol.StateID), make(map[string]*protocol.Consensus)
 	for slot := range replies.getReplied().All() {
 		for i := range replies[slot].Entries {
 			entry := &replies[slot].Entries[i]
@@ -209,10 +210,17 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 				if err != nil {
 					return err
 				}
+				if local.Consensus != nil {
+					ballots[entry.Key] = local.Consensus
+				}
 				if id = local.State.ID; local.Complete && local.LacksFragment(p.Slot) {
 					// The record is from an assignment period of another slot. This confirm reopens it.
 					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
 				}
+			}
+			if entry.Consensus != nil {
+				changes = appendConsensus(changes, entry, ballots[entry.Key])
+				ballots[entry.Key] = ballots[entry.Key].Merge(entry.Consensus)
 			}
 			switch {
 			case entry.Abstention == protocol.ReplicaVoter && id.Covers(&entry.State.ID):
@@ -227,6 +235,9 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 		}
 	}
 	if err := r.host.Execute(requests); err != nil {
+		return err
+	}
+	if err := r.host.Apply(p.Assignment.Epoch, changes); err != nil {
 		return err
 	}
 	slices.Sort(unresolved)

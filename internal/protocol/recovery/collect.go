@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -15,7 +16,10 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	if highest == 0 || p.Assignment.Joining != 0 && !mutation.IsDisabled("no tombstone is reclaimed while a slot is joining") {
 		return nil
 	}
-	records, more, err := r.host.ListReclaimable(highest, protocol.MaxScanEntries)
+	records, more, err := r.host.ListReclaimable(0, highest, protocol.MaxScanEntries)
+	if r.host.GetClusterVersion() >= format.Version2 && !mutation.IsDisabled("tombstones are reclaimed only below the reclaim floor") {
+		records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.GetReclaimTimestamp().Compare(p.Floors.Reclaim) > 0 })
+	}
 	if err != nil || len(records) == 0 {
 		return err
 	}
@@ -24,11 +28,15 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	}
 	var timestamp protocol.DataTimestamp
 	var sequence uint64
-	changes := make([]Change, len(records))
+	changes := make([]Change, 0, len(records))
 	for i := range records {
 		record := &records[i]
 		timestamp, sequence = timestamp.Max(record.GetReclaimTimestamp()), max(sequence, record.Sequence)
-		changes[i] = Change{record.Key, protocol.Mutation{Kind: protocol.MutationForget, State: record.State}}
+		if record.State.Marker != nil {
+			changes = append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationForget, State: record.State}})
+			r.progress.ReclaimedTombstones++
+		}
+		changes = appendConsensusRemoval(changes, record)
 	}
 	if err := r.raiseReclaimed(timestamp, sequence); err != nil {
 		return err
@@ -36,7 +44,6 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	if more {
 		r.progress.Wait, r.progress.Idle = 0, false
 	}
-	r.progress.ReclaimedTombstones += len(changes)
 	return r.host.Apply(p.Assignment.Epoch, changes)
 }
 

@@ -79,6 +79,7 @@ func (r *Recovery) dropPage(p *protocol.Partition, records []protocol.Record) (h
 		if isResolved && record.State.Marker != nil {
 			changes = append(changes, r.newMarkerRemoval(record.Key, &record.State))
 		}
+		changes = appendConsensusRemoval(changes, record)
 		if isResolved && record.Abstention != protocol.ReplicaVoter {
 			changes = append(changes, newAbstention(record.Key, protocol.ReplicaVoter))
 		}

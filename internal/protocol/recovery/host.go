@@ -58,8 +58,8 @@ type Host interface {
 	// Apply makes changes durable, those of one key in order. Each must pass Partition.CheckEpoch for
 	// epoch, in which it was decided, and is then ordered before the adoption of a later one.
 	Apply(epoch protocol.Epoch, changes []Change) error
-	// ListReclaimable returns up to limit IsReclaimable records with a sequence of at most highest.
-	ListReclaimable(highest uint64, limit int) (records []protocol.Record, more bool, err error)
+	// ListReclaimable returns up to limit IsReclaimable records with a sequence above after and at most highest, in its order.
+	ListReclaimable(after, highest uint64, limit int) (records []protocol.Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
 	FindSequence(age time.Duration) uint64
 	// GetClusterVersion returns the highest version that both the cluster and this disk have activated.
@@ -73,8 +73,8 @@ type Host interface {
 	// Scan sends all calls at once, to this server too, and waits up to Timing.GetReplyTimeout.
 	// If isSufficient is not nil, it returns as soon as that holds for the replies so far.
 	Scan(calls []ScanCall, isSufficient func() bool)
-	// RunReads initializes reads[i] as a metadata-only Read of keys[i], and runs all to their end.
-	RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read)
+	// RunOperations runs, for each of keys at once, the Operation that build returns, until all are done.
+	RunOperations(assignment *protocol.Assignment, keys []string, build func(index int, route protocol.Route) protocol.Operation)
 	// RebuildFragments executes the rebuilds, starting them in order, and sets each Err.
 	RebuildFragments(assignment *protocol.Assignment, rebuilds []Rebuild)
 }

@@ -131,6 +131,7 @@ func (r *Recovery) mergePredecessor(p *protocol.Partition, scan *predecessorScan
 			commit := protocol.Mutation{Kind: protocol.MutationCommit, State: entry.State, Confirmed: entry.Confirmed, JoinEpoch: p.GetJoinEpoch()}
 			changes = append(changes, Change{entry.Key, commit})
 		}
+		changes = appendConsensus(changes, entry, nil)
 	}
 	if err := r.learnReclaimed(reply.Reclaimed); err != nil {
 		return err

@@ -75,6 +75,7 @@ type Recovery struct {
 	move        moveState
 	drop        dropState
 	inheritance inheritance
+	floors      floorRound
 }
 
 // NewRecovery returns the Recovery of a partition. Its steps must not overlap.
@@ -141,7 +142,7 @@ func (r *Recovery) continueAsVoter(p *protocol.Partition) error {
 	if err := r.continueRepair(p); err != nil {
 		return err
 	}
-	return errors.Join(r.reclaimTombstones(p), r.checkClean(p))
+	return errors.Join(r.advanceFloors(p), r.reclaimTombstones(p), r.checkClean(p))
 }
 
 // updateView lets update change a copy of the published view, unless the epoch has changed since p was loaded.

@@ -34,7 +34,10 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	mayVote := r.host.Now().Uptime >= r.abstentionEnd
 	deadline := r.getLocalDeadline()
 	reads := make([]protocol.Read, len(keys))
-	r.host.RunReads(&p.Assignment, keys, reads)
+	r.host.RunOperations(&p.Assignment, keys, func(index int, route protocol.Route) protocol.Operation {
+		reads[index].Init(route, protocol.ReadOptions{SpareVotes: 1})
+		return &reads[index]
+	})
 	// A read that fails can take the whole deadline, after which the results of the others may not be stored.
 	isLate := false
 	for i := range reads {

@@ -26,6 +26,9 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	if err := AdoptAssignment(host, &request.Assignment); err != nil {
 		return err
 	}
+	if err := mergeFloors(host, request.Floors); err != nil {
+		return err
+	}
 	// The sender learns the outcome of each change from the entries.
 	_ = host.Execute(request.Changes)
 	if !request.IsProbe() {
@@ -42,7 +45,7 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	// The replica state must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
 	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
-	reply.Reclaimed, reply.MissedTombstones = after.Reclaimed, cursor < after.ReclaimedSequence
+	reply.Reclaimed, reply.Floors, reply.MissedTombstones = after.Reclaimed, after.Floors, cursor < after.ReclaimedSequence
 	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch
 	return nil
 }
@@ -122,7 +125,7 @@ func (p *entryPage) addRecords(records []protocol.Record, more bool, included []
 func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []protocol.InventoryEntry) {
 	p.reply.Entries = append(p.reply.Entries, protocol.ScanEntry{
 		Key: key, State: k.State, Confirmed: k.Confirmed, Complete: k.Complete, Abstention: k.Abstention,
-		Held: k.GetHeld(k.State.ID.Version.ID), Inventory: inventory,
+		Held: k.GetHeld(k.State.ID.Version.ID), Inventory: inventory, Consensus: k.Consensus,
 	})
 	// A server without a slot reports what the holder may inherit.
 	if entry := &p.reply.Entries[len(p.reply.Entries)-1]; !p.view.IsHolder {
@@ -131,6 +134,9 @@ func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []proto
 		}
 	}
 	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
+	if c := k.Consensus; c != nil && c.Proposal != nil {
+		p.size += estimateSize("", &c.Proposal.State)
+	}
 }
 
 // estimateSize returns about the number of bytes that a key with its state takes in a message.
@@ -160,7 +166,7 @@ func (s *scanReplies) getReplied() (replied protocol.SlotSet) {
 // stems from the epoch of p.
 func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficient func() bool) error {
 	for i := range calls {
-		calls[i].Request.Partition, calls[i].Request.Assignment = r.partition, p.Assignment
+		calls[i].Request.Partition, calls[i].Request.Assignment, calls[i].Request.Floors = r.partition, p.Assignment, p.Floors
 	}
 	r.host.Scan(calls, isSufficient)
 	for i := range calls {
@@ -176,6 +182,8 @@ func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficie
 		}
 		if reply.Status != protocol.StatusOK {
 			calls[i].Reply = nil
+		} else if err := mergeFloors(r.host, reply.Floors); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -14,6 +14,9 @@ const (
 	MessageRecoveryScanReply
 )
 
+// scanRequestFloors is the optional field of a scan request.
+const scanRequestFloors fieldTag = 1
+
 // AppendScanRequest appends request.
 func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(MessageRecoveryScan)), uint64(request.Partition))
@@ -28,7 +31,7 @@ func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 		change = AppendRequest(change[:0], &request.Changes[i])
 		buffer = codec.AppendBytes(buffer, change)
 	}
-	return buffer
+	return appendFloorsField(buffer, scanRequestFloors, &request.Floors)
 }
 
 // DecodeScanRequest reverses AppendScanRequest. The result shares no memory with payload, and its
@@ -56,15 +59,18 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 		}
 		request.Changes = append(request.Changes, change)
 	}
+	request.Floors = r.readFloorsField(scanRequestFloors)
 	return request, r.Finish()
 }
 
-// The optional fields of a scan reply. The third has one epoch for each entry, and the first two no value.
+// The optional fields of a scan reply. The first two have no value. Epochs and consensus have one for each entry.
 const (
 	scanReplyWasWitness fieldTag = iota + 1
 	scanReplyIsClean
 	scanReplyJoinEpochs
 	scanReplyReadiness
+	scanReplyConsensus
+	scanReplyFloors
 )
 
 // AppendScanReply appends reply. A refusal ends after its assignment.
@@ -90,7 +96,16 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	if readiness := reply.Readiness; readiness != nil {
 		buffer = appendPartitionIDs(appendPartitionIDs(append(buffer, byte(scanReplyReadiness)), readiness.NonVoting), readiness.Rebuilding)
 	}
-	return buffer
+	if slices.ContainsFunc(reply.Entries, func(entry protocol.ScanEntry) bool { return entry.Consensus != nil }) {
+		buffer = append(buffer, byte(scanReplyConsensus))
+		for i := range reply.Entries {
+			consensus := reply.Entries[i].Consensus
+			if buffer = codec.AppendBool(buffer, consensus != nil); consensus != nil {
+				buffer = appendConsensus(buffer, consensus)
+			}
+		}
+	}
+	return appendFloorsField(buffer, scanReplyFloors, &reply.Floors)
 }
 
 func appendPartitionIDs(buffer []byte, ids []protocol.PartitionID) []byte {
@@ -133,6 +148,14 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 	if r.takeField(scanReplyReadiness) {
 		reply.Readiness = &protocol.Readiness{NonVoting: r.readPartitionIDs(), Rebuilding: r.readPartitionIDs()}
 	}
+	if r.takeField(scanReplyConsensus) {
+		for i := range reply.Entries {
+			if r.ReadBool() {
+				reply.Entries[i].Consensus = r.readConsensus()
+			}
+		}
+	}
+	reply.Floors = r.readFloorsField(scanReplyFloors)
 	return reply, r.Finish()
 }
 

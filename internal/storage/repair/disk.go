@@ -61,16 +61,16 @@ func (w *worker) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, 
 	return w.listRecords(engine.FilterNeedsRepair, after, limit)
 }
 
-func (w *worker) ListReclaimable(highest uint64, limit int) ([]protocol.Record, bool, error) {
+func (w *worker) ListReclaimable(after, highest uint64, limit int) ([]protocol.Record, bool, error) {
 	if w.service.store.GetPartitionStats(w.id).ReclaimableCount == 0 {
 		return nil, false, nil
 	}
 	isRecent := func(record protocol.Record) bool { return record.Sequence > highest }
 	// Most calls find nothing due, which the oldest record shows.
-	if oldest, _, err := w.listRecords(engine.FilterReclaimable, 0, 1); err != nil || slices.ContainsFunc(oldest, isRecent) {
+	if oldest, _, err := w.listRecords(engine.FilterReclaimable, after, 1); err != nil || slices.ContainsFunc(oldest, isRecent) {
 		return nil, false, err
 	}
-	records, more, err := w.listRecords(engine.FilterReclaimable, 0, limit)
+	records, more, err := w.listRecords(engine.FilterReclaimable, after, limit)
 	due := slices.DeleteFunc(records, isRecent)
 	return due, more && len(due) == len(records), err
 }

@@ -49,7 +49,7 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		}
 		sendReply(reply)
 	}
-	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view {
+	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view && view.Floors.Merge(request.Floors) == view.Floors {
 		answerScan(s.ctx)
 		return
 	}
@@ -234,14 +234,13 @@ func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time
 	}
 }
 
-// RunReads implements recovery.Host. The reads are routed by the newest known assignment.
-func (w *worker) RunReads(_ *protocol.Assignment, keys []string, reads []protocol.Read) {
+// RunOperations implements recovery.Host. They are routed by the newest known assignment.
+func (w *worker) RunOperations(_ *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
 	var pending sync.WaitGroup
 	for i, key := range keys {
 		pending.Go(func() {
 			var run coordinator.Run
-			reads[i].Init(run.Prepare(w.service.cluster, key, rpc.LaneRepair, coordinator.PurposeRead), protocol.ReadOptions{SpareVotes: 1})
-			_ = run.Execute(&reads[i]) // The Read keeps its error.
+			_ = run.Execute(build(i, run.Prepare(w.service.cluster, key, rpc.LaneRepair, coordinator.PurposeRead))) // The Operation keeps its error.
 		})
 	}
 	pending.Wait()

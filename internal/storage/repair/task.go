@@ -58,9 +58,9 @@ func (h taskHost) UpdatePartition(update func(*protocol.Partition) *protocol.Par
 	return h.worker.UpdatePartition(update)
 }
 
-func (h taskHost) RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read) {
+func (h taskHost) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
 	h.processor.Release()
-	h.worker.RunReads(assignment, keys, reads)
+	h.worker.RunOperations(assignment, keys, build)
 }
 
 func (h taskHost) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {

@@ -139,6 +139,7 @@ func TestEverybodyRestartsDuringReclaim(t *testing.T) {
 		runScript(t, func(s *script) {
 			s.enableRepair()
 			s.change(0, requestDelete)
+			s.raiseFloors()
 			s.stop(span(0, remainingCount))
 			s.waitForReclaim(span(remainingCount+1, 13))
 			s.restart(allSlots)

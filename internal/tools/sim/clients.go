@@ -10,6 +10,9 @@ type clientConfig struct {
 	// uploadRate is the share of requests that belong to the multipart upload, and selfCopyRate the
 	// share of header updates that are self-copies.
 	uploadRate, selfCopyRate float64
+	// conditionalRate is the share of PUTs and DELETEs that are conditional, and tagConditionRate the share of those
+	// that also expect certain tags.
+	conditionalRate, tagConditionRate float64
 	// timeoutRate is the share of clients that disconnect after a random time.
 	timeoutRate float64
 	// usesServerClocks is false at cluster version 1.
@@ -21,6 +24,7 @@ func drawClientConfig(random *rand.Rand, config *config) clientConfig {
 	clients := clientConfig{
 		uploadRate: drawOne(random, 0, 0, 0, 0, 0.3), selfCopyRate: drawOne(random, 0, 0.5, 1),
 		timeoutRate: drawOne(random, 0, 0, 0.2), usesServerClocks: random.IntN(3) > 0,
+		conditionalRate: drawOne(random, 0, 0, 0.3, 0.7, 1), tagConditionRate: drawOne(random, 0, 0.3, 1),
 	}
 	if clients.uploadRate > 0 {
 		config.keyCount, config.requestsPerRound = maxKeyCount, max(config.requestsPerRound, 6)
@@ -47,6 +51,10 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 	}
 	if r.kind == requestUpdateHeaders && c.drawChance(c.clients.selfCopyRate) {
 		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5))
+	}
+	isSimpleChange := r.kind <= requestDelete && r.procedure == nil && !r.isPart && (c.upload == nil || r.key == c.upload.objectKey)
+	if isSimpleChange && c.drawChance(c.clients.conditionalRate) {
+		r.condition = c.drawCondition(r)
 	}
 	if c.drawChance(c.clients.timeoutRate) {
 		r.disconnectsAt = c.now + c.drawScale(time.Millisecond, 4*time.Second)

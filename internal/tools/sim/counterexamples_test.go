@@ -200,6 +200,7 @@ func TestPutAfterReclaimOfTombstoneFromFuture(t *testing.T) {
 		s.enableRepair()
 		s.proxies[1].wallSkew = 24 * time.Hour
 		s.change(1, requestDelete)
+		s.raiseFloors()
 		s.stop(only(13))
 		s.waitForReclaim(span(0, 12))
 		v2 := s.put()

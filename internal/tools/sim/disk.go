@@ -176,6 +176,9 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	if !isChanged {
 		return
 	}
+	if version := mutation.State.ID.Version; mutation.Kind == protocol.MutationCommit && c.getRequest(version.ID).hasFailedForGood() {
+		c.fail(CheckLinearizability, "%v stores the marker of %v, which has failed with: %v", s, c.getRequest(version.ID), c.getRequest(version.ID).err)
+	}
 	if mutation.Kind == protocol.MutationForget {
 		c.getRequest(mutation.State.ID.Version.ID).mayBeObserved = true
 		if version := mutation.State.ID.Version; !mutation.State.IsLive() && version.Compare(k.reclaimed) > 0 {

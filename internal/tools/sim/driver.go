@@ -169,7 +169,7 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 		c.checkWriteBack(d.name, d.key, &request.State, d.started)
 	}
 	m := &message{from: d.owner, to: &s.process, call: call, deliver: func() { s.receiveCall(call) }}
-	if request.Kind != protocol.RequestConfirm {
+	if !request.Kind.IsOneWay() {
 		d.calls, m.refuse = append(d.calls, call), call.refuse
 	}
 	if !s.isUp && !s.isSilent && c.drawChance(0.3) {
@@ -195,6 +195,16 @@ func (s *server) receiveCall(call *call) {
 	} else {
 		s.handleRequest(call)
 	}
+}
+
+// WakeAfter implements protocol.Sender.
+func (d *driver) WakeAfter(delay time.Duration) {
+	d.owner.startTimer(delay, func() {
+		if d.admitEvent() {
+			d.operation.HandleTimer(protocol.TimerWake)
+			d.reportResult()
+		}
+	})
 }
 
 // BindSource implements protocol.Sender.

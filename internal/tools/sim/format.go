@@ -45,10 +45,34 @@ func formatStateID(id *protocol.StateID) string {
 		return "none"
 	}
 	text := fmt.Sprintf("v%d@%.6f", getRequestID(id.Version.ID), (float64(id.Version.Timestamp.Nanos())-float64(wallEpoch))/1e9)
+	if id.Version.Rank != 0 {
+		text += fmt.Sprintf("/%02x", byte(id.Version.Rank))
+	}
 	for register, timestamp := range id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos != 0 {
 			text += fmt.Sprintf("+%c%.6f.%02x", "ht"[register], (float64(nanos)-float64(wallEpoch))/1e9, byte(writer))
 		}
+	}
+	return text
+}
+
+// formatConsensus returns "" for nil, and otherwise begins with a space.
+func formatConsensus(c *protocol.Consensus) string {
+	if c == nil {
+		return ""
+	}
+	formatBallot := func(ballot protocol.Ballot) string {
+		return fmt.Sprintf("%.6f.%02x", (float64(ballot.Round.Nanos())-float64(wallEpoch))/1e9, byte(ballot.Nonce))
+	}
+	text := " promise=" + formatBallot(c.Promise)
+	if !c.Accepted.Round.IsZero() {
+		text += " accepted=" + formatBallot(c.Accepted)
+	}
+	if c.Proposal != nil {
+		text += " proposal=" + formatStateID(&c.Proposal.State.ID)
+	}
+	if !c.Guarded.IsZero() {
+		text += fmt.Sprint(" guarded=v", getRequestID(c.Guarded.ID))
 	}
 	return text
 }
@@ -69,6 +93,7 @@ func formatKeyState(state *protocol.KeyState) string {
 	if state.Abstention != protocol.ReplicaVoter {
 		text.WriteString(" abstains=" + formatReplicaState(state.Abstention))
 	}
+	text.WriteString(formatConsensus(state.Consensus))
 	for _, f := range state.Fragments {
 		fmt.Fprintf(&text, " v%d/%d", getRequestID(f.Version), f.Index)
 		if f.IsDamaged {
@@ -93,6 +118,10 @@ func (call *call) String() string {
 		text += "commit " + formatStateID(&request.State.ID)
 	case protocol.RequestConfirm:
 		text += fmt.Sprintf("confirm %s complete=%t", formatStateID(&request.Confirmed), request.Complete)
+	case protocol.RequestBallot:
+		text += "ballot" + formatConsensus(request.Consensus)
+	case protocol.RequestDiscard:
+		text += fmt.Sprintf("discard v%d/%d", getRequestID(request.Fragment.Version), request.Fragment.Index)
 	}
 	switch request.Fetch.Mode {
 	case protocol.FetchDurable:
@@ -113,6 +142,7 @@ func formatReply(reply *protocol.Reply) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "epoch=%d %s %s confirmed=%s held=%s", reply.Epoch, formatReplicaState(reply.ReplicaState),
 		formatStateID(&reply.State.ID), formatStateID(&reply.Confirmed), formatSlots(reply.Held))
+	text.WriteString(formatConsensus(reply.Consensus))
 	if reply.Digest != (protocol.Digest{}) {
 		text.WriteString(" digest")
 	}
@@ -130,7 +160,7 @@ func formatScan(request *protocol.ScanRequest, reply *protocol.ScanReply) string
 	fmt.Fprintf(&text, "phase=%d cursor=%d change_count=%d => status=%d epoch=%d %s missed_tombstones=%t more=%t", request.Phase,
 		request.Cursor.Sequence, len(request.Changes), reply.Status, reply.Assignment.Epoch, formatReplicaState(reply.ReplicaState), reply.MissedTombstones, reply.More)
 	for _, entry := range reply.Entries {
-		state := protocol.KeyState{State: entry.State, Confirmed: entry.Confirmed, Complete: entry.Complete, Abstention: entry.Abstention}
+		state := protocol.KeyState{State: entry.State, Confirmed: entry.Confirmed, Complete: entry.Complete, Abstention: entry.Abstention, Consensus: entry.Consensus}
 		fmt.Fprintf(&text, " {%s: %s held=%s}", entry.Key, formatKeyState(&state), formatSlots(entry.Held))
 	}
 	return text.String()

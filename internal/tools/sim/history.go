@@ -22,32 +22,55 @@ type object struct{ data, value int }
 type step struct {
 	kind requestKind
 	id   int
-	// isOtherRegister marks an update that only observes the version.
+	// isOtherRegister marks a request that only observes the version.
 	isOtherRegister bool
 	// observed is the zero object for an update without a success reply.
 	observed object
 	notFound bool
+	// expected is set for a conditional change. Its value is 0 unless the condition depends on the register.
+	expected *object
+	// isAcknowledged is false for a change without a success reply.
+	isAcknowledged bool
+}
+
+// modelState adds to the object the values that only unacknowledged updates have replaced, each between commas. A
+// condition may still hold for them.
+type modelState struct {
+	object
+	replacedValues string
+}
+
+func (m modelState) satisfies(expected *object) bool {
+	return m.data == expected.data &&
+		(expected.value == 0 || m.value == expected.value || strings.Contains(m.replacedValues, fmt.Sprintf(",%d,", expected.value)))
 }
 
 var objectModel = porcupine.Model{
-	Init: func() any { return object{} },
+	Init: func() any { return modelState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		current, s := state.(object), input.(*step)
+		current, s := state.(modelState), input.(*step)
 		switch {
 		case s.notFound:
 			return current.data == 0, state
+		case s.expected != nil && !current.satisfies(s.expected):
+			// Unlike a PUT, a DELETE without a reply is in the history even if it may have had no effect.
+			return s.kind == requestDelete && !s.isAcknowledged, state
 		case s.kind == requestPut:
-			return true, object{s.id, s.id}
+			return true, modelState{object: object{s.id, s.id}}
 		case s.kind == requestDelete:
-			return true, object{}
-		case s.kind.isRead():
-			return current == s.observed, state
+			return true, modelState{}
 		case s.isOtherRegister:
 			return current.data == s.observed.data, state
+		case s.kind.isRead():
+			return current.object == s.observed, state
 		}
-		return s.observed.data == 0 && current.data != 0 || current.data == s.observed.data, object{current.data, s.id}
+		next := modelState{object: object{current.data, s.id}}
+		if !s.isAcknowledged {
+			next.replacedValues = fmt.Sprintf("%s,%d,", current.replacedValues, current.value)
+		}
+		return s.observed.data == 0 && current.data != 0 || current.data == s.observed.data, next
 	},
-	Hash: func(state any) uint64 { return uint64(state.(object).data)<<32 | uint64(state.(object).value) },
+	Hash: func(state any) uint64 { return uint64(state.(modelState).data)<<32 | uint64(state.(modelState).value) },
 }
 
 // checkLinearizability checks, for every key, data with headers and data with tags.
@@ -78,12 +101,21 @@ func buildOperations(history []*clientRequest, register protocol.Register) (oper
 	for _, r := range history {
 		s := &step{kind: r.kind, id: r.id, observed: object{r.getObservedContent(), r.observedValues[register]}, notFound: r.outcome == outcomeNotFound}
 		s.isOtherRegister = r.kind.isUpdate() && !r.setsRegister(register)
+		if s.isAcknowledged = r.outcome == outcomeSuccess; r.outcome == outcomeMismatch {
+			s.kind, s.isOtherRegister = requestHead, s.observed.value == 0
+		} else if r.condition != nil {
+			if s.expected = (&object{data: r.condition.data}); register == protocol.RegisterTags {
+				s.expected.value = r.condition.tags
+			}
+		}
 		returnTime, isObserved := observedBy[r.id]
 		switch {
 		case r.copied != nil:
 			continue
-		case r.outcome == outcomeSuccess || r.outcome == outcomeNotFound:
+		case r.outcome == outcomeSuccess || r.outcome == outcomeNotFound || r.outcome == outcomeMismatch:
 			returnTime = r.returnSequence
+		case r.hasFailedForGood():
+			continue
 		case r.kind == requestDelete && r.mayBeObserved:
 			returnTime = math.MaxInt64
 		case !isObserved:

@@ -127,8 +127,8 @@ func (h host) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, err
 	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.NeedsRepair() })
 }
 
-func (h host) ListReclaimable(highest uint64, limit int) ([]protocol.Record, bool, error) {
-	return h.listRecords(limit, func(r *record) bool { return r.sequence <= highest && r.IsReclaimable() })
+func (h host) ListReclaimable(after, highest uint64, limit int) ([]protocol.Record, bool, error) {
+	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.sequence <= highest && r.IsReclaimable() })
 }
 
 // listRecords makes pages so small in some runs that a few keys span several.
@@ -188,18 +188,22 @@ func (s *server) sendScan(call *recovery.ScanCall, resolve func(*protocol.ScanRe
 		refuse: func() { s.runWhenAwake(func() { resolve(nil) }) }})
 }
 
-func (h host) RunReads(assignment *protocol.Assignment, keys []string, reads []protocol.Read) {
+func (h host) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
 	group := &waitGroup{task: h.task, pendingCount: len(keys)}
 	for i, name := range keys {
 		d, route := newDriver(&h.process, "resolve", h.cluster.getKey(name), *assignment)
-		reads[i].Init(route, protocol.ReadOptions{})
+		operation := build(i, route).(result)
 		d.onDone = func() {
-			h.cluster.counters.addIf(reads[i].Err() != nil, "catch-up: abstained from a key")
-			h.cluster.counters.addIf(reads[i].Err() == nil, "catch-up: resolved a key by a read")
-			h.cluster.recordCommitted(d.key, reads[i].Result().ID.Version)
+			_, isRead := operation.(*protocol.Read)
+			h.cluster.counters.addIf(isRead && operation.Err() != nil, "catch-up: abstained from a key")
+			h.cluster.counters.addIf(isRead && operation.Err() == nil, "catch-up: resolved a key by a read")
+			h.cluster.counters.addIf(!isRead && operation.Err() == nil, "repair: resolved an open ballot")
+			if operation.Err() == nil {
+				h.cluster.recordCommitted(d.key, operation.Result().ID.Version)
+			}
 			group.markDone()
 		}
-		d.start(&reads[i])
+		d.start(operation)
 	}
 	group.waitForAll()
 }

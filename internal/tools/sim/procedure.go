@@ -36,11 +36,6 @@ func (e *executor) GetOrigin() protocol.Origin { return e.request.getOrigin() }
 
 func (e *executor) GenerateNonce() uint64 { return e.request.cluster.random.Uint64() }
 
-func (e *executor) Sleep(duration time.Duration) {
-	e.request.proxy.startTimer(duration, e.task.resume)
-	e.task.block()
-}
-
 // runStep sends step through the proxy of the request, as a request of its own. It does not return if
 // that proxy crashes.
 func (e *executor) runStep(step *clientRequest) *clientRequest {
@@ -105,5 +100,5 @@ func (e *executor) runSelfCopy() {
 		e.runStep(rewrite)
 	}
 	r.cluster.counters.addIf(err == nil, "self-copy: succeeded")
-	r.proxy.endRequest(r, r.driver.operation.(result))
+	r.proxy.endRequest(r, r.driver.operation.(result), err)
 }

@@ -81,7 +81,13 @@ func (p *proxy) startRequest(r *clientRequest) {
 		p.perturbRoute(&route)
 		operation := p.buildOperation(r, route)
 		r.attachDriver(d)
-		d.onDone = func() { p.endRequest(r, operation) }
+		d.onDone = func() {
+			if errors.Is(operation.Err(), protocol.ErrGuarded) {
+				p.resolveGuard(r, operation)
+			} else {
+				p.endRequest(r, operation, operation.Err())
+			}
+		}
 		r.recordCall()
 		d.start(operation)
 	})
@@ -116,16 +122,17 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	}
 	switch {
 	case r.kind == requestPut:
-		write := new(protocol.Write)
 		r.version.ID = c.drawVersionID(r.id)
 		r.marker = &protocol.Marker{Size: int64(r.id)}
 		values := [protocol.RegisterCount]string{value, value}
 		if r.copied != nil {
 			values = r.copied.Values
 		}
-		write.Init(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker,
+		return protocol.NewWrite(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker, Condition: r.buildCondition(),
 			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, StoresCopy: c.config.usesFormat2 && !c.config.streamsFragments && !r.isPart})
-		return write
+	case r.condition != nil:
+		r.version.ID = c.drawVersionID(r.id)
+		return protocol.NewConditionalChange(route, protocol.WriteOptions{Version: r.version.ID, Origin: r.getOrigin(), Condition: r.buildCondition()})
 	case r.kind == requestDelete:
 		deletion := new(protocol.Delete)
 		deletion.Init(route, c.drawVersionID(r.id), r.getOrigin())
@@ -146,9 +153,9 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	return read
 }
 
-func (p *proxy) endRequest(r *clientRequest, operation result) {
+func (p *proxy) endRequest(r *clientRequest, operation result, err error) {
 	p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == r })
-	r.err = operation.Err()
+	r.err = err
 	state, outcome := operation.Result(), outcomeSuccess
 	if read, isRead := operation.(*protocol.Read); isRead {
 		if r.checkBudget(read.GetSpareSlots()); r.err == nil {
@@ -156,7 +163,11 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		}
 	}
 	switch {
-	case errors.Is(r.err, protocol.ErrNotFound):
+	case errors.Is(r.err, protocol.ErrPreconditionFailed) && r.observedData != 0:
+		p.cluster.counters.addIf(r.isCommitSent, "conditional: lost after its accept")
+		r.recordReturn(outcomeMismatch)
+		return
+	case errors.Is(r.err, protocol.ErrNotFound), errors.Is(r.err, protocol.ErrPreconditionFailed):
 		r.recordReturn(outcomeNotFound)
 		return
 	case errors.Is(r.err, protocol.ErrAbandoned) && r.IsDisconnected():
@@ -164,7 +175,13 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		r.recordReturn(outcomeRefused)
 		return
 	case r.err != nil:
-		p.cluster.checkRefusal(r)
+		if r.condition != nil {
+			p.cluster.checkConditionalRefusal(r)
+		} else if errors.Is(operation.Err(), protocol.ErrGuarded) {
+			p.cluster.counters.add(reasonGuardedMetadata)
+		} else {
+			p.cluster.checkRefusal(r)
+		}
 		r.recordReturn(outcomeRefused)
 		return
 	case r.kind == requestPut:
@@ -173,11 +190,14 @@ func (p *proxy) endRequest(r *clientRequest, operation result) {
 		outcome = outcomeNotFound
 	case r.kind.isRead():
 		visible := *state
-		_, visible.Values[protocol.RegisterTags] = protocol.SplitProposal(state.Values[protocol.RegisterTags])
+		_, visible.Values[protocol.RegisterTags] = protocol.SplitOutcome(state.Values[protocol.RegisterTags])
 		r.checkReadResult(&visible)
 	case r.kind.isUpdate():
 		r.observedData = getRequestID(state.ID.Version.ID)
 	}
+	p.cluster.counters.addIf(r.condition != nil && r.condition.data == 0, "conditional: created a key")
+	p.cluster.counters.addIf(r.condition != nil && r.condition.data != 0, "conditional: replaced a version")
+	p.cluster.counters.addIf(errors.Is(operation.Err(), protocol.ErrGuarded), "conditional: an update resolved a guard")
 	p.cluster.recordCommitted(r.key, state.ID.Version)
 	r.key.returned.Merge(&state.ID)
 	p.cluster.checkVoters(r.key)
@@ -191,6 +211,9 @@ func (r *clientRequest) observeSend(m *message) bool {
 	request := &m.call.request
 	if request.Kind == protocol.RequestLand && r.outcome != outcomePending {
 		r.cluster.fail(CheckBytes, "%v: index=%d is sent after the result, when the proxy has released the bytes", r, request.Fragment.Index)
+	}
+	if r.condition != nil {
+		return r.observeConditionalSend(m)
 	}
 	if request.Kind != protocol.RequestCommit {
 		return true

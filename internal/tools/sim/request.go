@@ -41,6 +41,8 @@ const (
 	outcomePending outcome = iota
 	outcomeSuccess
 	outcomeNotFound
+	// outcomeMismatch means that a live object has failed the condition of a change.
+	outcomeMismatch
 	outcomeRefused
 	// outcomeDisconnected means that the proxy crashed.
 	outcomeDisconnected
@@ -72,10 +74,13 @@ type clientRequest struct {
 	copiedRegisters [protocol.RegisterCount]bool
 	// copied, if set, is the state whose data and values a PUT repeats.
 	copied *protocol.State
+	// condition, if set, makes a PUT or a DELETE conditional.
+	condition *condition
 	// disconnectsAt, unless 0, is when the client stops waiting.
 	disconnectsAt time.Duration
 	// interruption, if set, stops the proxy in the middle of a commit.
-	interruption *interruption
+	interruption  *interruption
+	isInterrupted bool
 
 	started, ended               time.Duration
 	callSequence, returnSequence int64
@@ -117,6 +122,9 @@ type transfer struct {
 }
 
 func (r *clientRequest) String() string {
+	if r.condition != nil {
+		return fmt.Sprintf("%v#%d %s if data=%d tags=%d via %v", r.kind, r.id, r.key.name, r.condition.data, r.condition.tags, r.proxy)
+	}
 	return fmt.Sprintf("%v#%d %s via %v", r.kind, r.id, r.key.name, r.proxy)
 }
 
@@ -136,6 +144,8 @@ func (r *clientRequest) formatOutcome() string {
 		return "pending"
 	case outcomeNotFound:
 		return "not found"
+	case outcomeMismatch:
+		return fmt.Sprintf("mismatch: data=%d tags=%d", r.observedData, r.observedValues[protocol.RegisterTags])
 	case outcomeRefused:
 		return "refused: " + r.err.Error()
 	case outcomeDisconnected:
@@ -174,14 +184,19 @@ func (r *clientRequest) recordReturn(outcome outcome) {
 	r.outcome, r.ended, r.returnSequence = outcome, c.now, c.sequence
 	c.counters.add("client: requests")
 	if outcome == outcomeNotFound {
-		for _, version := range r.reportedVersions {
-			c.getRequest(version).mayBeObserved = true
-		}
+		r.markReportedVersions()
 	}
 	if c.trace != nil {
 		c.log("%v ends: %s", r, r.formatOutcome())
 	}
 	if r.onEnd != nil {
 		r.onEnd()
+	}
+}
+
+// markReportedVersions follows the observation of an absent key.
+func (r *clientRequest) markReportedVersions() {
+	for _, version := range r.reportedVersions {
+		r.cluster.getRequest(version).mayBeObserved = true
 	}
 }

@@ -44,6 +44,8 @@ func TestSeedsPass(t *testing.T) {
 		"read: received a digest", "read: received a whole copy", "read: restored a whole copy",
 		"self-copy: succeeded", "client: disconnected before the commit",
 		"upload: aborted", "upload: copied the part", "upload: repeated completion met a later change",
+		"conditional: created a key", "conditional: replaced a version", "conditional: lost after its accept", "conditional: withdrew its proposal",
+		"conditional: proposed another's change", "conditional: an update resolved a guard", "repair: resolved an open ballot",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
 	for _, f := range faults {

@@ -122,17 +122,17 @@ func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
 }
 
 // CopyParts reads whole fragments of the part, and so can fail where a download would not.
-func (j *partJoiner) CopyParts(version protocol.VersionID, choosePosition func() (*protocol.VersionPosition, error)) error {
+func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
 	get := j.cluster.newRequest(requestGet, j.partKey)
 	if get.verifiesBytes = true; j.executor.runStep(get).outcome != outcomeSuccess {
 		return errStepFailed
 	}
-	position, err := choosePosition()
+	options, err := completeOptions(protocol.WriteOptions{Version: version})
 	if err != nil {
 		return err
 	}
 	j.cluster.counters.add("upload: copied the part")
-	return j.runWrite(protocol.WriteOptions{Version: version, Position: position}, nil)
+	return j.runWrite(options, nil)
 }
 
 // runWrite links the fragments of the PUT linked, or sends bytes if that is nil.
@@ -159,9 +159,7 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 	return j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
 		options.Marker, options.Values = &protocol.Marker{Size: int64(write.id)}, [protocol.RegisterCount]string{value, value}
 		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, _ protocol.Modification) string { return headers }
-		operation := new(protocol.Write)
-		operation.Init(route, options)
-		return operation
+		return protocol.NewWrite(route, options)
 	})
 }
 

@@ -76,31 +76,6 @@ func TestCompletionIsRepeatedAfterItsFragmentsWereCollected(t *testing.T) {
 	})
 }
 
-// The accept of the completion arrives after the abort has read the proposal, and before its accept.
-//
-//mutation:requires outbid proposal is not chosen
-func TestAbortOutbidsCompletion(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
-		accepts := func(m *message) bool {
-			proposal, _ := protocol.SplitProposal(m.call.request.State.Values[protocol.RegisterTags])
-			return proposal != ""
-		}
-		holdAccepts := func(proxyIndex int) *rule {
-			return s.hold(s.via(proxyIndex, func(m *message) bool { return commitsOf(u.recordKey)(m) && accepts(m) }))
-		}
-		first, second := holdAccepts(0), holdAccepts(1)
-		completion, abort := s.sendRequest(0, u.newCompletion(true)), s.sendRequest(1, u.newAbort())
-		first.deliver()
-		nextBallot := s.hold(s.via(0, commitsOf(u.recordKey)))
-		s.settle()
-		second.release()
-		s.requireOutcome(abort, outcomeSuccess)
-		nextBallot.release()
-		s.requireOutcome(completion, outcomeRefused)
-		s.requireNotFound()
-	})
-}
-
 //mutation:requires parts are linked on all slots or on none
 func TestCompletionOfDamagedPartBesideStoppedServers(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {

@@ -1,0 +1,399 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// This file has the proposer's side of consensus. docs/design/conditional-writes.md gives the rules.
+
+const (
+	// minBackoff bounds the wait after the first lost ballot. The bound doubles with each further one.
+	minBackoff, maxBackoff = 8 * time.Millisecond, 512 * time.Millisecond
+	// A waiting proposer reads the key at doubling intervals, to find the winner while its own base is among the ancestors.
+	minPollInterval, maxPollInterval = time.Millisecond, 32 * time.Millisecond
+)
+
+// ConditionalChange chooses the state that directly follows the current one by Paxos, and commits it as any change does.
+// Each of its methods from readBase on starts a step, and names the method that continues after it.
+type ConditionalChange struct {
+	stepRunner
+	check Condition
+	// computeTags, if not nil, makes the change a tag update. Its error fails the change.
+	computeTags func(current *State) (string, error)
+	// resolution is set if the change has no proposal of its own.
+	resolution *ResolutionOptions
+	random     rand.PCG
+
+	// base is current and committed, and verdict is what the condition says about it.
+	base    State
+	verdict error
+	// wallNanos is the servers' time, and highest the latest timestamp or round in any reply.
+	wallNanos uint64
+	highest   DataTimestamp
+	ballot    Ballot
+	promises  *ballotRound
+	// own has been sent in an accept, and may still be chosen.
+	own *Proposal
+
+	backoff, remainingWait, pollInterval time.Duration
+}
+
+// NewConditionalChange returns a PUT with options.Condition, or a DELETE if options.Marker is nil. options.Version
+// must be random.
+func NewConditionalChange(route Route, options WriteOptions) *ConditionalChange {
+	c := &ConditionalChange{check: *options.Condition}
+	c.random.Seed(options.Version.getPrefix(), 0)
+	c.write.Init(route, options)
+	c.write.defersCommit, c.onFailure = true, c.finishFailure
+	return c
+}
+
+// ResolutionOptions configures NewResolution.
+type ResolutionOptions struct {
+	Origin Origin
+	// Nonce is random.
+	Nonce uint64
+	// Expired is a ballot that a server had accepted a deadline before the resolution began, or zero. Its proposal is
+	// cancelled if it lacks fragments, and all slots are voters that have run for MinUptime.
+	Expired   Ballot
+	MinUptime time.Duration
+}
+
+// NewResolution returns a change that commits the pending proposal of its key. If there is none, it keeps all earlier
+// proposals from being chosen. Its result is the current state.
+func NewResolution(route Route, options ResolutionOptions) *ConditionalChange {
+	c := newMetadataChange(route, options.Origin, options.Nonce)
+	c.resolution = &options
+	return c
+}
+
+func newMetadataChange(route Route, origin Origin, nonce uint64) *ConditionalChange {
+	c := NewConditionalChange(route, WriteOptions{Origin: origin, Condition: new(Condition)})
+	c.random.Seed(nonce, 0)
+	return c
+}
+
+// Start implements Operation.
+func (c *ConditionalChange) Start() {
+	c.readBase(c.evaluateBase)
+	c.advance()
+}
+
+// readsMetadata reports whether the base is a state rather than a version.
+func (c *ConditionalChange) readsMetadata() bool {
+	return c.check.DependsOnMetadata || c.computeTags != nil || c.resolution != nil
+}
+
+func (c *ConditionalChange) readBase(next func()) {
+	var read *clockedRead
+	c.startStep(func(route Route) Operation {
+		read = newClockedRead(route, c.write.origin, !c.readsMetadata())
+		read.replaced = c.write.replaced
+		return read
+	}, func(err error) {
+		if err != nil {
+			c.write.end(err)
+			return
+		}
+		c.base = read.result
+		c.highest = c.highest.Max(read.highest).Max(c.base.ID.GetLatestTime())
+		if read.clock.hasTime() {
+			c.wallNanos = read.clock.getTime()
+		} else if c.wallNanos == 0 {
+			c.queryTime(next)
+			return
+		}
+		next()
+	})
+}
+
+func (c *ConditionalChange) queryTime(next func()) {
+	query := new(Delete)
+	c.startStep(func(route Route) Operation {
+		query.Init(route, VersionID{}, c.write.origin)
+		query.isQueryOnly, query.replaced = true, c.write.replaced
+		return query
+	}, func(err error) {
+		if c.wallNanos = query.position.WallNanos; err != nil {
+			c.write.end(err)
+		} else {
+			next()
+		}
+	})
+}
+
+func (c *ConditionalChange) evaluateBase() {
+	if c.checkBase() {
+		c.prepare()
+	}
+}
+
+// checkBase sets the verdict, and reports whether a ballot is needed. Otherwise it has taken the last step.
+func (c *ConditionalChange) checkBase() (needsBallot bool) {
+	if own := c.own; own != nil && !own.isPendingOn(&c.base) {
+		switch isChosen, isKnown := own.findOutcome(&c.base); {
+		case c.computeTags != nil, mutation.IsDisabled("a proposer looks its proposal up among the ancestors"):
+		case !isKnown:
+			c.write.end(ErrUndecided)
+			return false
+		case isChosen:
+			c.commitOwn()
+			return false
+		}
+		c.own = nil
+	}
+	if c.computeTags != nil {
+		_, c.verdict = c.computeTags(&c.base)
+	} else if c.resolution == nil {
+		c.verdict = c.check.Check(&c.base, c.wallNanos)
+	}
+	if c.verdict != nil && (c.own == nil || mutation.IsDisabled("a proposer withdraws its proposal before it fails")) {
+		c.own = nil
+		c.write.end(c.verdict)
+		return false
+	}
+	return true
+}
+
+func (c *ConditionalChange) prepare() {
+	if c.write.options.Marker != nil {
+		c.startLanding()
+	}
+	c.ballot = Ballot{c.highest.advance(c.wallNanos), c.random.Uint64()}
+	prepare := &Consensus{Promise: c.ballot}
+	var required *StateID
+	if c.check.DependsOnMetadata {
+		prepare.Guarded, required = c.base.ID.Version, new(c.base.ID)
+	}
+	c.runBallotRound(prepare, required, func(promises *ballotRound) {
+		if c.promises = promises; promises.confirmsBase(&c.base.ID, c.readsMetadata()) || mutation.IsDisabled("the base is read after the promises") {
+			c.selectProposal()
+			return
+		}
+		checked := c.base.ID.Version
+		c.readBase(func() {
+			switch {
+			case !c.checkBase():
+			case c.base.ID.Version != checked:
+				c.prepare()
+			default:
+				c.selectProposal()
+			}
+		})
+	})
+}
+
+func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID, next func(*ballotRound)) {
+	var round *ballotRound
+	c.startStep(func(route Route) Operation {
+		round = &ballotRound{consensus: request, required: required, landing: c.write.options.Version}
+		round.Route, round.replaced = route, c.write.replaced
+		return round
+	}, func(err error) {
+		switch c.highest = c.highest.Max(round.highest).Max(c.ballot.Round); err {
+		case nil:
+			next(round)
+		case ErrContended:
+			c.backOff()
+		default:
+			c.write.end(err)
+		}
+	})
+}
+
+// backOff lets the proposer of a higher ballot finish. It ends early once the base has changed.
+func (c *ConditionalChange) backOff() {
+	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+	c.remainingWait, c.pollInterval = time.Duration(c.random.Uint64()%uint64(c.backoff)), minPollInterval
+	c.pollBase()
+}
+
+func (c *ConditionalChange) pollBase() {
+	previous := c.base.ID
+	c.sleep(c.pollInterval, func() {
+		c.remainingWait, c.pollInterval = c.remainingWait-c.pollInterval, min(2*c.pollInterval, maxPollInterval)
+		c.readBase(func() {
+			if c.remainingWait > 0 && c.base.ID.Version == previous.Version {
+				c.pollBase()
+			} else {
+				c.evaluateBase()
+			}
+		})
+	})
+}
+
+func (c *ConditionalChange) selectProposal() {
+	pending := c.promises.accepted.Proposal
+	if pending != nil && (!pending.isPendingOn(&c.base) || pending.IsCreate && pending.State.ID.Version.Timestamp.Compare(c.promises.reclaimed) <= 0) {
+		pending = nil
+	}
+	switch {
+	case pending != nil && c.own != nil && pending.State.ID == c.own.State.ID:
+		c.proposeOwn()
+	case pending != nil && !mutation.IsDisabled("a pending proposal is proposed again"):
+		c.adoptProposal(pending)
+	case c.resolution != nil || c.verdict != nil:
+		c.acceptEmpty()
+	default:
+		c.proposeOwn()
+	}
+}
+
+// acceptEmpty outbids every proposal that may have been accepted by too few servers for a promise to show it.
+func (c *ConditionalChange) acceptEmpty() {
+	c.accept(nil, func() {
+		c.own, c.write.state = nil, c.base
+		c.write.end(c.verdict)
+	})
+}
+
+func (c *ConditionalChange) accept(proposal *Proposal, next func()) {
+	if proposal != nil && mutation.IsDisabled("a marker is committed only after its accept") {
+		next()
+		return
+	}
+	c.runBallotRound(&Consensus{Promise: c.ballot, Accepted: c.ballot, Proposal: proposal}, nil, func(*ballotRound) { next() })
+}
+
+func (c *ConditionalChange) proposeOwn() {
+	c.awaitLanding(func() {
+		if c.own == nil && c.write.origin.isAbandoned() {
+			c.write.end(ErrAbandoned)
+			return
+		}
+		if c.own == nil {
+			c.own = c.buildProposal()
+		}
+		c.accept(c.own, c.commitOwn)
+	})
+}
+
+func (c *ConditionalChange) commitOwn() {
+	c.awaitLanding(func() {
+		// Others commit a chosen proposal whether or not its client still waits.
+		c.write.origin.Client = nil
+		c.write.startCommit(c.own.State)
+	})
+}
+
+// adoptProposal finishes another proposer's change, if the write-back rule allows that.
+func (c *ConditionalChange) adoptProposal(proposal *Proposal) {
+	finish := func() { c.accept(proposal, func() { c.commitAdopted(proposal) }) }
+	if !proposal.State.IsLive() || proposal.isTagUpdate() || mutation.IsDisabled("an adopted proposal needs 10 intact fragments") {
+		finish()
+		return
+	}
+	var survey *fragmentSurvey
+	c.startStep(func(route Route) Operation {
+		survey = &fragmentSurvey{proposal: proposal, base: c.base.ID.Version}
+		survey.Route, survey.replaced = route, c.write.replaced
+		return survey
+	}, func(err error) {
+		switch r := c.resolution; {
+		case err == nil:
+			finish()
+		case survey.isOutdated:
+			c.backOff()
+		case r == nil || r.MinUptime == 0:
+			c.write.end(err)
+		case c.promises.accepted.Accepted == r.Expired && survey.provesUnpublished(r.MinUptime) || mutation.IsDisabled("only an expired, unpublished proposal is cancelled"):
+			c.acceptEmpty()
+		default:
+			// Every server then has the ballot that the next resolution needs as its Expired.
+			c.accept(proposal, func() { c.write.end(err) })
+		}
+	})
+}
+
+func (c *ConditionalChange) commitAdopted(proposal *Proposal) {
+	c.startStep(func(route Route) Operation {
+		commit := new(adoptedCommit)
+		commit.Route, commit.replaced, commit.state = route, c.write.replaced, proposal.State
+		return commit
+	}, func(err error) {
+		if err == nil && c.resolution == nil {
+			c.readBase(c.evaluateBase)
+			return
+		}
+		c.write.state = proposal.State
+		c.write.end(err)
+	})
+}
+
+func (c *ConditionalChange) buildProposal() *Proposal {
+	base, w := &c.base, &c.write
+	proposal := &Proposal{Base: base.ID, IsCreate: !base.IsLive()}
+	if c.computeTags != nil {
+		proposal.State = *base
+		proposal.State.Values[RegisterTags], _ = c.computeTags(base) // Its error was the verdict.
+		proposal.State.ID.Metadata[RegisterTags] = base.ID.Metadata[RegisterTags].advance(0, c.random.Uint64())
+		return proposal
+	}
+	version := base.ID.Version.buildSuccessor(w.options.Version)
+	if floor := c.promises.createFloor; proposal.IsCreate && version.Timestamp.Compare(floor) <= 0 {
+		version.Timestamp, version.Rank = DataTimestamp{floor.dataNanos + 1}, 1
+	}
+	if mutation.IsDisabled("a successor sorts directly after its base") {
+		version.Timestamp = c.ballot.Round
+	}
+	marker := Marker{Deleted: true}
+	if w.options.Marker != nil {
+		marker = *w.options.Marker
+		w.fillHolders(&marker)
+	}
+	if marker.Ancestors = []uint64{base.ID.Version.ID.getPrefix()}; base.Marker != nil {
+		marker.Ancestors = append(marker.Ancestors, base.Marker.Ancestors[:min(len(base.Marker.Ancestors), MaxAncestors-1)]...)
+	}
+	// The data timestamp is that of the base, so the headers carry the time of the change.
+	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
+	proposal.State = State{ID: StateID{Version: version}, Marker: &marker, Values: w.options.Values}
+	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).dataNanos
+	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
+		*headers = w.options.DateHeaders(*headers, c.getModification(version, latest))
+	}
+	return proposal
+}
+
+// finishFailure removes the fragments of a change that has failed for good.
+func (c *ConditionalChange) finishFailure(err error) error {
+	if c.own != nil && !mutation.IsDisabled("the fragments of an undecided proposal stay") {
+		return ErrUndecided
+	}
+	w := &c.write
+	for slot, indexes := range &w.sent {
+		for index := range indexes.All() {
+			w.prepareRequest(RequestDiscard).Fragment = Upload{Version: w.options.Version, Index: index}
+			w.sendRequest(Slot(slot), tagConfirm)
+		}
+	}
+	return err
+}
+
+func (p *Proposal) isTagUpdate() bool { return p.State.ID.Version == p.Base.Version }
+
+// isPendingOn reports whether p is a candidate for the state after base.
+func (p *Proposal) isPendingOn(base *State) bool {
+	switch {
+	case p.IsCreate && !mutation.IsDisabled("a tombstone and no record are the same base"):
+		return !base.IsLive() && base.ID.Version.comparePosition(p.State.ID.Version) < 0
+	case p.isTagUpdate():
+		return base.ID.compareRegister(&p.Base, RegisterTags) == 0
+	}
+	return base.ID.Version == p.Base.Version
+}
+
+// findOutcome looks p, a version that is no longer pending, up in the lineage of current.
+func (p *Proposal) findOutcome(current *State) (isChosen, isKnown bool) {
+	if current.Marker == nil {
+		return false, false
+	}
+	id, ancestors := p.State.ID.Version.ID, current.Marker.Ancestors
+	if current.ID.Version.ID == id || slices.Contains(ancestors, id.getPrefix()) {
+		return true, true
+	}
+	return false, slices.Contains(ancestors, p.Base.Version.ID.getPrefix()) || p.IsCreate && slices.Contains(ancestors, 0)
+}

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"slices"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
+)
+
+// resolveBallots finishes the ballots that have been open for a deadline. A failure leaves its key in the backlog.
+func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Record) {
+	s, pass := &r.repair, &r.repair.pass
+	var open []protocol.Record
+	for _, record := range records {
+		if record.Consensus.IsOpen() && record.Sequence <= pass.sharedSequence && (pass.isRetry || record.Sequence > s.examinedShared) {
+			open = append(open, record)
+		}
+	}
+	if s.peers.reachable.Count() < protocol.CommitQuorum {
+		return
+	}
+	for batch := range slices.Chunk(open, maxConcurrentReads) {
+		now := r.host.Now()
+		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route protocol.Route) protocol.Operation {
+			return protocol.NewResolution(route, protocol.ResolutionOptions{
+				Origin: protocol.Origin{UsesServerClocks: true}, Nonce: uint64(now.Boot) + uint64(now.Uptime),
+				Expired: batch[index].Consensus.Accepted, MinUptime: getSettleTime(r.timing),
+			})
+		})
+		pass.hasQueried = true
+	}
+}
+
+// appendConsensus adds the change that gives the server the promise and the proposal of entry, unless local has them.
+func appendConsensus(changes []Change, entry *protocol.ScanEntry, local *protocol.Consensus) []Change {
+	if local.Merge(entry.Consensus) == local || mutation.IsDisabled("catch-up restores promises and proposals") {
+		return changes
+	}
+	return append(changes, Change{entry.Key, protocol.Mutation{Kind: protocol.MutationMergeConsensus, Consensus: entry.Consensus}})
+}
+
+// appendConsensusRemoval adds the change that removes the Consensus of record, if it has one.
+func appendConsensusRemoval(changes []Change, record *protocol.Record) []Change {
+	if record.Consensus == nil {
+		return changes
+	}
+	ballots := &protocol.Consensus{Promise: record.Consensus.Promise, Accepted: record.Consensus.Accepted}
+	return append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: ballots}})
+}

@@ -1,0 +1,168 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
+)
+
+// A tombstone is reclaimed only below Floors.Reclaim. A timestamp gets there in two rounds: each stores the floors
+// on all slots, outlasts the operations that knew lower ones, and surveys the backlogs for what those have left.
+
+// floorRound is a server's progress in raising the floors.
+type floorRound struct {
+	// highest is the latest timestamp among the reclaimable records up to listedSequence.
+	highest        protocol.DataTimestamp
+	listedSequence uint64
+
+	// stored is on all holders of epoch, unless that is 0.
+	stored   protocol.Floors
+	epoch    protocol.Epoch
+	nextStep time.Duration
+	// undecided holds the versions that the survey has found in progress.
+	undecided []undecidedKey
+}
+
+type undecidedKey struct {
+	key     string
+	version protocol.Version
+}
+
+// mergeFloors durably raises the server's floors, if floors is news.
+func mergeFloors(host LocalHost, floors protocol.Floors) error {
+	if p := host.GetPartition(); p == nil || p.Floors.Merge(floors) == p.Floors {
+		return nil
+	}
+	return host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition {
+		raised := *p
+		raised.Floors = p.Floors.Merge(floors)
+		return &raised
+	})
+}
+
+// advanceFloors takes the next step of a round. The first slot begins early enough for tombstones to be reclaimed on
+// time, and the others only for records that it lacks.
+func (r *Recovery) advanceFloors(p *protocol.Partition) error {
+	s, age := &r.floors, r.timing.ReclaimAge*3/2
+	if p.Slot == r.getFirstSlot() {
+		age = r.timing.ReclaimAge * 2 / 3
+	}
+	if r.host.Now().Uptime < s.nextStep || p.Assignment.Joining != 0 || r.host.GetClusterVersion() < format.Version2 {
+		return nil
+	}
+	if more, err := r.listReclaimTimestamps(age); more || err != nil {
+		return err
+	}
+	if s.highest.Compare(p.Floors.Reclaim) <= 0 {
+		return nil
+	}
+	next := protocol.Floors{Write: s.highest}
+	if s.epoch == p.Assignment.Epoch {
+		if isDecided, err := r.surveyBacklogs(p); err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
+			r.scheduleFloorStep()
+			return err
+		}
+		next.Reclaim, next.Create = s.stored.Create, s.stored.Write
+	}
+	return r.storeFloors(next)
+}
+
+// listReclaimTimestamps raises floorRound.highest by one page of records.
+func (r *Recovery) listReclaimTimestamps(age time.Duration) (more bool, _ error) {
+	s, agedSequence := &r.floors, r.host.FindSequence(age)
+	if agedSequence <= s.listedSequence {
+		return false, nil
+	}
+	records, more, err := r.host.ListReclaimable(s.listedSequence, agedSequence, protocol.MaxScanEntries)
+	for i := range records {
+		s.highest, s.listedSequence = s.highest.Max(records[i].GetReclaimTimestamp()), records[i].Sequence
+	}
+	if more {
+		r.progress.Wait, r.progress.Idle = 0, false
+	}
+	return more, err
+}
+
+func (r *Recovery) scheduleFloorStep() {
+	delay := max(r.timing.GetDeadlineWait(), r.timing.ReclaimAge/20)
+	if len(r.floors.undecided) > 0 {
+		delay = r.timing.GetRecoveryInterval()
+	}
+	r.floors.nextStep = r.host.Now().Uptime + delay
+}
+
+// storeFloors raises the floors of all slots, which every scan carries.
+func (r *Recovery) storeFloors(floors protocol.Floors) error {
+	s := &r.floors
+	s.epoch, s.undecided = 0, nil
+	defer r.scheduleFloorStep()
+	if err := mergeFloors(r.host, floors); err != nil {
+		return err
+	}
+	p := r.host.GetPartition()
+	replies, err := r.probeSlots(p, protocol.AllSlots)
+	if replies.getReplied() == protocol.AllSlots {
+		s.stored, s.epoch = p.Floors, p.Assignment.Epoch
+	}
+	return err
+}
+
+// surveyBacklogs reports whether no change that began before the floors were stored can still take effect on an absent
+// key. The keys that are in progress get a second query, so that a busy partition passes.
+func (r *Recovery) surveyBacklogs(p *protocol.Partition) (isDecided bool, _ error) {
+	s := &r.floors
+	undecided := s.undecided
+	if s.undecided = nil; len(undecided) == 0 {
+		var isComplete bool
+		var err error
+		s.undecided, isComplete, err = r.listUndecidedKeys(p)
+		return isComplete && len(s.undecided) == 0, err
+	}
+	keys := make([]string, len(undecided))
+	for i := range undecided {
+		keys[i] = undecided[i].key
+	}
+	query, err := r.queryInventory(p, peerSet{slots: protocol.AllSlots}, keys, nil)
+	if err != nil {
+		return false, err
+	}
+	for i := range undecided {
+		if !query.getKeyInventory(i).IsDecided(undecided[i].version, s.stored.Create) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// listUndecidedKeys needs 14 voters that have run for the settle time, and whose backlogs each fit one reply.
+func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecidedKey, isComplete bool, _ error) {
+	probes, err := r.probeSlots(p, protocol.AllSlots)
+	if err != nil || probes.getReplied() != protocol.AllSlots {
+		return nil, false, err
+	}
+	var requests [protocol.SlotCount]protocol.ScanRequest
+	for slot, probe := range probes {
+		requests[slot].ScanResume = protocol.ScanResume{Phase: protocol.ScanBacklog, Cursor: probe.Position}
+	}
+	replies, err := r.scanSlots(p, protocol.AllSlots, &requests)
+	for _, reply := range replies {
+		if reply == nil || reply.ReplicaState != protocol.ReplicaVoter || reply.Clock.Uptime < getSettleTime(r.timing) || reply.Next.Phase == protocol.ScanBacklog {
+			return nil, false, err
+		}
+		for i := range reply.Entries {
+			entry := &reply.Entries[i]
+			version, isConfirmed := entry.State.ID.Version, entry.Confirmed.Version.Compare(entry.State.ID.Version) >= 0
+			if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Compare(version) > 0 {
+				version, isConfirmed = c.Proposal.State.ID.Version, false
+			}
+			key := undecidedKey{entry.Key, version}
+			if (!isConfirmed || !entry.State.IsLive() || entry.Abstention != protocol.ReplicaVoter) && !slices.Contains(undecided, key) {
+				undecided = append(undecided, key)
+			}
+		}
+	}
+	return undecided, true, nil
+}

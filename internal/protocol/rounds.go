@@ -1,0 +1,242 @@
+package protocol
+
+import (
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// This file has the steps of a ConditionalChange. None of them sees a newer epoch.
+
+// clockedRead is a Read of metadata that also samples the servers' clocks.
+type clockedRead struct {
+	Read
+	clock changeClock
+}
+
+func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
+	read := new(clockedRead)
+	read.clock.origin = origin
+	read.Init(route, ReadOptions{UsesFormat2: true, versionOnly: versionOnly, needsWallClock: origin.UsesServerClocks})
+	return read
+}
+
+func (r *clockedRead) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	r.clock.recordClock(slot, reply)
+	r.Read.HandleReply(slot, tag, reply)
+}
+
+// broadcast sends one request to every slot.
+type broadcast struct {
+	exchange
+	pending SlotSet
+	// isTimedOut says that the reply timeout has fired.
+	isTimedOut bool
+}
+
+func (b *broadcast) IsFinished() bool { return b.done }
+
+// sendTo sends the prepared request.
+func (b *broadcast) sendTo(slots SlotSet) {
+	for slot := range slots.All() {
+		if b.sendRequest(slot, tagFirst) {
+			b.pending.Add(slot)
+		}
+	}
+}
+
+// receiveReply is screenReply that repeats a request which the server's clock has refused.
+func (b *broadcast) receiveReply(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
+	b.pending.Remove(slot)
+	if replicaState, usable = b.screenReply(slot, reply); b.claimResend(slot, reply) {
+		b.sendTo(1 << slot)
+	}
+	return replicaState, usable
+}
+
+func (b *broadcast) receiveError(slot Slot) {
+	if b.pending.Remove(slot); b.claimReconnect(slot) {
+		b.Slow.Add(slot)
+		b.sendTo(1 << slot)
+	}
+}
+
+func (b *broadcast) receiveTimer(timer Timer) {
+	b.Slow, b.isTimedOut = b.Slow|b.pending, b.isTimedOut || timer == TimerReplyTimeout
+}
+
+// ballotRound is a prepare or an accept. It fails with ErrContended if a later attempt may succeed.
+type ballotRound struct {
+	broadcast
+	consensus *Consensus
+	// required, if not nil, must cover the state of a server for its promise to count.
+	required *StateID
+	// landing is the version whose fragments are the proposer's own.
+	landing VersionID
+
+	granted, witnesses, voters SlotSet
+	isContended                bool
+	// highest is the highest round or floor that a ballot has to exceed.
+	highest DataTimestamp
+
+	// The remaining fields summarize the granted replies. accepted has their highest proposal, and newest covers
+	// their states, their confirmed states and the bases of their proposals.
+	accepted               Consensus
+	newest                 StateID
+	reclaimed, createFloor DataTimestamp
+	hasMixedFloors         bool
+	// These date the proposal. versions is indexed by slot.
+	latestTime    DataTimestamp
+	versions      [SlotCount]Version
+	unfinishedAge time.Duration
+}
+
+func (r *ballotRound) Start() {
+	request := r.prepareRequest(RequestBallot)
+	request.Consensus, request.Fragment.Version = r.consensus, r.landing
+	r.sendTo(AllSlots)
+	r.advance()
+}
+
+func (r *ballotRound) HandleReply(slot Slot, _ Tag, reply *Reply) {
+	if replicaState, usable := r.receiveReply(slot, reply); usable && replicaState != ReplicaJoining && reply.Consensus != nil {
+		ballot, floor := r.consensus.Promise, reply.CreateFloor.Max(reply.Reclaimed)
+		r.highest = r.highest.Max(floor).Max(reply.Consensus.Promise.Round)
+		switch {
+		case reply.Consensus.Promise != ballot && !mutation.IsDisabled("outbid proposal is not chosen"),
+			// The floor stands in for the promises that the server has reclaimed.
+			ballot.Round.Compare(floor) <= 0,
+			r.required != nil && !r.required.Covers(&reply.State.ID) && !mutation.IsDisabled("a guard counts only on a server without newer metadata"):
+			r.isContended = true
+		default:
+			r.recordGrant(slot, replicaState, reply, floor)
+		}
+	}
+	r.advance()
+}
+
+func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *Reply, floor DataTimestamp) {
+	r.hasMixedFloors = r.hasMixedFloors || r.granted != 0 && floor != r.createFloor
+	r.granted.Add(slot)
+	replicaState.countVote(slot, &r.voters, &r.witnesses)
+	r.accepted = *r.accepted.Merge(reply.Consensus)
+	r.newest.Merge(&reply.State.ID)
+	r.newest.Merge(&reply.Confirmed)
+	if proposal := reply.Consensus.Proposal; proposal != nil {
+		r.newest.Merge(&proposal.Base)
+	}
+	r.reclaimed, r.createFloor = r.reclaimed.Max(reply.Reclaimed), r.createFloor.Max(floor)
+	r.latestTime = r.latestTime.Max(reply.State.ID.GetLatestTime()).Max(reply.Reclaimed)
+	r.versions[slot], r.unfinishedAge = reply.State.ID.Version, max(r.unfinishedAge, reply.UnfinishedAge)
+}
+
+func (r *ballotRound) HandleError(slot Slot, _ Tag) {
+	r.receiveError(slot)
+	r.advance()
+}
+
+func (r *ballotRound) HandleTimer(timer Timer) {
+	r.receiveTimer(timer)
+	r.advance()
+}
+
+func (r *ballotRound) hasQuorum(others SlotSet) bool {
+	granted, isPrepare := r.granted|others, r.consensus.Accepted != r.consensus.Promise
+	if isPrepare && mutation.IsDisabled("a prepare needs 10 promises") {
+		return (r.voters | others).Count() >= VoteQuorum
+	}
+	return granted.Count() >= CommitQuorum && (!isPrepare || HasCurrentQuorum(r.voters|others, r.witnesses|others, true))
+}
+
+func (r *ballotRound) advance() {
+	switch {
+	case r.hasQuorum(0):
+		r.finish(nil)
+	case r.isContended && !r.hasQuorum(r.pending&^r.Slow):
+		r.finish(ErrContended)
+	case !r.hasQuorum(r.pending):
+		r.finish(ErrNoQuorum)
+	}
+}
+
+// confirmsBase reports whether the promises show what a read after them would: that base is still current. Without
+// withMetadata, only its version has to be.
+func (r *ballotRound) confirmsBase(base *StateID, withMetadata bool) bool {
+	isCurrent := base.Covers(&r.newest) || !withMetadata && base.Version == r.newest.Version
+	return isCurrent && r.voters == r.granted && !r.hasMixedFloors
+}
+
+// fragmentSurvey applies the write-back rule to another proposer's version.
+type fragmentSurvey struct {
+	broadcast
+	proposal *Proposal
+	base     Version
+
+	intact SlotSet
+	// isOutdated says that a state above base is confirmed.
+	isOutdated bool
+	// unaware holds the voters without a version above base, and minUptime is the least of their uptimes.
+	unaware   SlotSet
+	minUptime time.Duration
+}
+
+func (s *fragmentSurvey) Start() {
+	request := s.prepareRequest(RequestRead)
+	request.Describe, request.Verify = true, true
+	s.sendTo(AllSlots)
+	s.advance()
+}
+
+func (s *fragmentSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
+	if replicaState, usable := s.receiveReply(slot, reply); usable {
+		if reply.IsVerified {
+			entry := ScanEntry{State: reply.State, Held: reply.Held, Inventory: reply.Inventory}
+			s.intact |= entry.findStored(s.proposal.State.ID.Version.ID)
+		}
+		s.isOutdated = s.isOutdated || reply.Confirmed.Version.Compare(s.base) > 0
+		if replicaState == ReplicaVoter && reply.State.ID.Version.Compare(s.base) <= 0 {
+			if s.unaware == 0 || reply.Clock.Uptime < s.minUptime {
+				s.minUptime = reply.Clock.Uptime
+			}
+			s.unaware.Add(slot)
+		}
+	}
+	s.advance()
+}
+
+func (s *fragmentSurvey) HandleError(slot Slot, _ Tag) {
+	s.receiveError(slot)
+	s.advance()
+}
+
+func (s *fragmentSurvey) HandleTimer(timer Timer) {
+	s.receiveTimer(timer)
+	s.advance()
+}
+
+func (s *fragmentSurvey) advance() {
+	// The server of a confirmed version lists its fragments without verifying them.
+	if !s.isOutdated && s.intact.Count() >= DataFragmentCount {
+		s.finish(nil)
+	} else if s.isOutdated || s.pending == 0 || s.isTimedOut {
+		s.finish(ErrFewFragments)
+	}
+}
+
+// provesUnpublished reports whether no server has, or has lately lost, the marker of the proposal.
+func (s *fragmentSurvey) provesUnpublished(minUptime time.Duration) bool {
+	return s.unaware == AllSlots && s.minUptime >= minUptime && s.Assignment.Joining == 0
+}
+
+// adoptedCommit commits another proposer's chosen state. It is done only once it has confirmed that.
+type adoptedCommit struct{ committer }
+
+func (c *adoptedCommit) Start()       { c.startCommit(c.state) }
+func (c *adoptedCommit) IsDone() bool { return c.confirmSent || c.finished }
+
+func (c *adoptedCommit) HandleReply(slot Slot, tag Tag, reply *Reply) {
+	c.handleCommitReply(slot, tag, reply)
+}
+
+func (c *adoptedCommit) HandleError(slot Slot, tag Tag) { c.handleCommitError(slot, tag) }
+func (c *adoptedCommit) HandleTimer(timer Timer)        { c.handleCommitTimer(timer) }

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"ecstore/internal/protocol"
+)
+
+// The further reasons for which a conditional change, or an update that meets its guard, may be refused.
+const (
+	reasonContended       = "refusal: another proposer had a ballot open"
+	reasonGuardedMetadata = "refusal: an update was concurrent with a change that depends on the metadata"
+	reasonSlowSteps       = "refusal: the steps of a conditional change together exceeded its deadline"
+)
+
+// condition is what a conditional PUT or DELETE expects. Both IDs are those of the requests that wrote the values.
+type condition struct {
+	// data is 0 for an absent key, and tags 0 for any tags.
+	data, tags int
+	// interruptedStep is where the interruption of the request begins.
+	interruptedStep conditionalStep
+}
+
+type conditionalStep int
+
+const (
+	stepCommit conditionalStep = iota
+	stepAccept
+	stepPrepare
+	stepCount
+)
+
+// drawCondition mostly expects what a client has last been given.
+func (c *cluster) drawCondition(r *clientRequest) *condition {
+	expected := &condition{interruptedStep: conditionalStep(c.random.IntN(int(stepCount)))}
+	if latest := r.key.committed; c.drawChance(0.1) {
+		expected.data = c.random.IntN(r.id)
+	} else if !latest.IsZero() && c.getRequest(latest.ID).kind == requestPut {
+		expected.data = getRequestID(latest.ID)
+	}
+	if expected.data == 0 && r.kind == requestDelete {
+		return nil
+	}
+	if expected.data != 0 && c.drawChance(c.clients.tagConditionRate) {
+		holder := c.getHolder(protocol.Slot(c.random.IntN(protocol.SlotCount)))
+		expected.tags, _ = strconv.Atoi(holder.records[r.key.index].State.Values[protocol.RegisterTags])
+	}
+	return expected
+}
+
+// buildCondition returns nil for an unconditional request.
+func (r *clientRequest) buildCondition() *protocol.Condition {
+	if r.condition == nil {
+		return nil
+	}
+	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, Check: func(current *protocol.State, _ uint64) error {
+		r.cluster.recordCommitted(r.key, current.ID.Version)
+		if r.observedData, r.observedValues = 0, [protocol.RegisterCount]int{}; current.IsLive() {
+			r.observedData = getRequestID(current.ID.Version.ID)
+		} else {
+			r.markReportedVersions()
+		}
+		if r.condition.tags != 0 && current.IsLive() {
+			r.observedValues[protocol.RegisterTags], _ = strconv.Atoi(current.Values[protocol.RegisterTags])
+		}
+		if r.observedData != r.condition.data || r.observedValues[protocol.RegisterTags] != r.condition.tags {
+			return protocol.ErrPreconditionFailed
+		}
+		return nil
+	}}
+}
+
+// observeConditionalSend is observeSend for a conditional change, whose version can spread from its first accept on.
+func (r *clientRequest) observeConditionalSend(m *message) bool {
+	c, request, step := r.cluster, &m.call.request, stepCommit
+	switch consensus := request.Consensus; {
+	case request.Kind == protocol.RequestCommit && request.State.ID.Version.ID != r.version.ID:
+		c.checkWriteBack(r.driver.name, r.key, &request.State, r.driver.started)
+	case request.Kind == protocol.RequestCommit:
+	case request.Kind != protocol.RequestBallot:
+		return true
+	case consensus.Accepted != consensus.Promise:
+		step = stepPrepare
+	case consensus.Proposal == nil || consensus.Proposal.State.ID.Version.ID != r.version.ID:
+		step = stepAccept
+		c.counters.addIf(consensus.Proposal != nil, "conditional: proposed another's change")
+		c.counters.addIf(consensus.Proposal == nil, "conditional: withdrew its proposal")
+	default:
+		step, r.isCommitSent, r.sentID = stepAccept, true, consensus.Proposal.State.ID
+		r.version = r.sentID.Version
+	}
+	if r.interruption == nil || step != r.condition.interruptedStep {
+		return true
+	}
+	if !r.isInterrupted {
+		r.isInterrupted = true
+		r.interruption.begin(r)
+	}
+	return r.interruption.admitCommit(m)
+}
+
+// hasFailedForGood reports whether the client of a conditional change was told that it has no effect.
+func (r *clientRequest) hasFailedForGood() bool {
+	return r.condition != nil && r.err != nil && !errors.Is(r.err, protocol.ErrUndecided)
+}
+
+// checkConditionalRefusal requires a reason for refusing a conditional change. Unless it has one of its own, it must
+// succeed whenever an update would.
+func (c *cluster) checkConditionalRefusal(r *clientRequest) {
+	reason := ""
+	switch {
+	case r.hasMetOtherBallot():
+		reason = reasonContended
+	case r.condition.tags != 0 && r.hasMetNewerMetadata():
+		reason = reasonGuardedMetadata
+	case r.proxy.getUptime() >= r.driver.deadline && slices.ContainsFunc(r.driver.calls, func(call *call) bool {
+		return call.sentUptime >= r.driver.deadline-timing.Deadline+replyTimeout
+	}):
+		reason = reasonSlowSteps
+	default:
+		update := *r
+		update.kind = requestUpdateTags
+		c.checkRefusal(&update)
+		return
+	}
+	c.log("%v %s", r, reason)
+	c.counters.add(reason)
+}
+
+// hasRecordSince reports whether a server has had a matching record of the key since r began.
+func (r *clientRequest) hasRecordSince(matches func(*record) bool) bool {
+	return slices.ContainsFunc(r.cluster.servers, func(s *server) bool {
+		for record := s.records[r.key.index]; record != nil; record = record.previous {
+			if matches(record) {
+				return true
+			} else if record.since < r.started {
+				break
+			}
+		}
+		return false
+	})
+}
+
+func (r *clientRequest) hasMetOtherBallot() bool {
+	return r.hasRecordSince(func(record *record) bool {
+		c := record.Consensus
+		isOwn := c != nil && slices.ContainsFunc(r.driver.calls, func(call *call) bool {
+			return call.request.Consensus != nil && call.request.Consensus.Promise == c.Promise
+		})
+		return c.IsOpen() && (!isOwn || c.Proposal != nil && c.Proposal.State.ID.Version.ID != r.version.ID)
+	})
+}
+
+func (r *clientRequest) hasMetNewerMetadata() bool {
+	var first *protocol.StateID
+	return r.hasRecordSince(func(record *record) bool {
+		if id := &record.State.ID; getRequestID(id.Version.ID) != r.condition.data {
+			return getRequestID(id.Version.ID) != r.id && id.Version.Compare(r.key.committed) >= 0
+		} else if first == nil {
+			first = id
+		}
+		return *first != record.State.ID
+	})
+}
+
+// resolveGuard continues an update that has met a guard.
+func (p *proxy) resolveGuard(r *clientRequest, update result) {
+	p.cluster.startTask(func(t *task) {
+		p.endRequest(r, update, protocol.ResolveGuard(&executor{task: t, request: r}, r.key.name, update.Result()))
+	})
+}

@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+func preparesTo(slots protocol.SlotSet) matcher {
+	return func(m *message) bool {
+		return requestsTo(protocol.RequestBallot, slots)(m) && m.call.request.Consensus.Accepted != m.call.request.Consensus.Promise
+	}
+}
+
+func acceptsTo(slots protocol.SlotSet) matcher {
+	return func(m *message) bool { return requestsTo(protocol.RequestBallot, slots)(m) && !preparesTo(slots)(m) }
+}
+
+func readsTo(slots protocol.SlotSet) matcher { return requestsTo(protocol.RequestRead, slots) }
+
+// beginIf is begin for a change that expects the data of base, or an absent key if base is nil.
+func (s *script) beginIf(proxyIndex int, kind requestKind, base *clientRequest) *clientRequest {
+	s.t.Helper()
+	r := s.newRequest(kind, s.key)
+	if r.condition = new(condition); base != nil {
+		r.condition.data = base.id
+	}
+	return s.sendRequest(proxyIndex, r)
+}
+
+// beginExpiry begins a DELETE that expects the data and the tags of v1.
+func (s *script) beginExpiry(proxyIndex int) *clientRequest {
+	s.t.Helper()
+	r := s.newRequest(requestDelete, s.key)
+	r.condition = &condition{data: s.v1.id, tags: s.v1.id}
+	return s.sendRequest(proxyIndex, r)
+}
+
+// abandonProposal runs a change of base whose accept reaches accepted and whose commit reaches committed. Its proxy
+// then crashes.
+func (s *script) abandonProposal(kind requestKind, base *clientRequest, accepted, committed protocol.SlotSet) *clientRequest {
+	s.t.Helper()
+	defer s.hold(acceptsTo(allSlots&^accepted), commitsTo(allSlots&^committed), confirmsTo(allSlots)).discard()
+	r := s.beginIf(0, kind, base)
+	s.proxies[0].crash()
+	s.proxies[0].restart()
+	return r
+}
+
+// raiseFloors lets every slot reclaim its present record, as two rounds with all slots up do.
+func (s *script) raiseFloors() {
+	floor := s.getHolder(0).records[0].GetReclaimTimestamp()
+	s.forEachHolder(allSlots, func(holder *server) {
+		raised := *holder.disk.partition
+		raised.Floors = protocol.Floors{Reclaim: floor, Create: floor, Write: floor}
+		holder.publishPartition(&raised)
+	})
+}
+
+func TestConditionalChangesWithFourServersDown(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		s.stop(span(2, 5))
+		created := s.requireOutcome(s.beginIf(0, requestPut, nil), outcomeSuccess)
+		s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeMismatch)
+		replaced := s.requireOutcome(s.beginIf(1, requestPut, created), outcomeSuccess)
+		s.requireOutcome(s.beginIf(0, requestDelete, created), outcomeMismatch)
+		s.requireData(replaced)
+		s.requireOutcome(s.beginIf(0, requestDelete, replaced), outcomeSuccess)
+		s.requireOutcome(s.beginIf(0, requestPut, replaced), outcomeNotFound)
+		s.restart(span(2, 5))
+		s.requireConvergence()
+		s.requireData(s.requireOutcome(s.beginIf(0, requestPut, nil), outcomeSuccess))
+	})
+}
+
+// The nine counterexamples of docs/design/conditional-writes.md follow, in its order.
+
+//mutation:requires a successor sorts directly after its base
+func TestPutIsAcknowledgedBetweenCheckAndCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		commits, accepts := s.hold(s.via(1, commitsTo(allSlots))), s.hold(acceptsTo(allSlots))
+		put, swap := s.begin(1, requestPut), s.beginIf(0, requestPut, s.v1)
+		commits.release()
+		s.requireOutcome(put, outcomeSuccess)
+		accepts.release()
+		s.requireOutcome(swap, outcomeSuccess)
+		s.requireData(put)
+	})
+}
+
+//mutation:requires a marker is committed only after its accept
+func TestMarkerOfConditionalPutReachesOneSlot(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.abandonProposal(requestPut, s.v1, allSlots, only(0))
+		s.stop(only(0))
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeMismatch)
+		s.restart(only(0))
+		s.requireData(first)
+	})
+}
+
+//mutation:requires the base is read after the promises
+func TestCommitBetweenCheckAndPrepare(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.proxies[1].wallSkew = time.Minute
+		prepares := s.hold(s.via(1, preparesTo(allSlots)))
+		second := s.beginIf(1, requestPut, s.v1)
+		first := s.requireOutcome(s.beginIf(0, requestPut, s.v1), outcomeSuccess)
+		prepares.release()
+		s.requireOutcome(second, outcomeMismatch)
+		require.Zero(s.t, s.findFragments(second), "the loser discards its fragments")
+		s.requireData(first)
+	})
+}
+
+//mutation:requires a proposer looks its proposal up among the ancestors
+func TestAnotherProposerFinishesTheProposal(t *testing.T) {
+	runScript(t, func(s *script) {
+		accepts := s.hold(s.via(0, acceptsTo(span(9, 13))))
+		first := s.beginIf(0, requestPut, s.v1)
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeMismatch)
+		latest := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
+		accepts.release()
+		s.requireOutcome(first, outcomeSuccess)
+		s.requireData(latest)
+	})
+}
+
+//mutation:requires a prepare needs 10 promises
+func TestServerLosesItsPromiseAndAcceptsLowerBallot(t *testing.T) {
+	runScript(t, func(s *script) {
+		lateAccept, commits := s.hold(s.via(0, acceptsTo(only(13)))), s.hold(s.via(0, commitsTo(allSlots)))
+		s.hold(s.via(0, acceptsTo(span(9, 12))))
+		ballots := s.hold(s.via(1, preparesTo(span(0, 8))), s.via(1, acceptsTo(allSlots)))
+		first, second := s.beginIf(0, requestPut, s.v1), s.beginIf(1, requestPut, s.v1)
+		s.wipeDisks(only(13))
+		lateAccept.release()
+		ballots.release()
+		commits.release()
+		s.requireOutcome(first, outcomeSuccess)
+		s.requireOutcome(second, outcomeMismatch)
+	})
+}
+
+//mutation:requires a pending proposal is proposed again
+func TestOnePromiseInTenShowsTheChosenProposal(t *testing.T) {
+	runScript(t, func(s *script) {
+		before := s.now
+		s.hold(s.via(0, acceptsTo(span(10, 13))), s.via(1, preparesTo(span(0, 3))))
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		first := s.beginIf(0, requestDelete, s.v1)
+		s.restoreDisks(span(4, 8), before)
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeNotFound)
+		commits.release()
+		s.requireOutcome(first, outcomeSuccess)
+	})
+}
+
+//mutation:requires a proposal stays under an unconfirmed marker
+func TestUnfinishedPutCoversTheChosenProposal(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.hold(s.via(1, acceptsTo(span(10, 13))))
+		commits := s.hold(s.via(1, commitsTo(allSlots)))
+		first := s.beginIf(1, requestPut, s.v1)
+		s.interrupt(requestPut, allSlots, span(4, 9))
+		s.hold(s.via(0, readsTo(span(4, 9))), s.via(0, preparesTo(span(0, 3))))
+		second := s.beginIf(0, requestPut, s.v1)
+		s.wait(500 * time.Millisecond)
+		commits.release()
+		s.requireOutcome(first, outcomeSuccess)
+		s.wait(timing.Deadline)
+		require.NotEqual(s.t, outcomeSuccess, second.outcome)
+	})
+}
+
+//mutation:requires catch-up restores promises and proposals
+func TestPromisesOutliveRestoredDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		before := s.now
+		s.proxies[0].wallSkew = time.Hour
+		s.abandonProposal(requestDelete, s.v1, only(13), 0)
+		s.stop(only(13))
+		for _, slots := range []protocol.SlotSet{span(0, 3), span(4, 7), span(8, 11), only(12)} {
+			s.restoreDisks(slots, before)
+			s.waitForVoters(slots)
+		}
+		commits := s.hold(s.via(1, commitsTo(allSlots)))
+		chosen := s.beginIf(1, requestPut, s.v1)
+		s.restart(only(13))
+		s.hold(s.via(0, preparesTo(span(0, 3))))
+		s.requireOutcome(s.beginIf(0, requestPut, s.v1), outcomeMismatch)
+		commits.release()
+		s.requireData(s.requireOutcome(chosen, outcomeSuccess))
+	})
+}
+
+//mutation:requires a tombstone and no record are the same base
+func TestTwoCreatesDuringReclaim(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.change(0, requestDelete)
+		s.raiseFloors()
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.isDiskFull = true })
+		s.waitForReclaim(span(5, 13))
+		s.isRepairDisabled = true
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.isDiskFull = false })
+		s.hold(s.via(0, readsTo(span(5, 13))))
+		reads, commits := s.hold(s.via(1, readsTo(span(0, 4)))), s.hold(s.via(0, commitsTo(allSlots)))
+		first := s.beginIf(0, requestPut, nil)
+		s.wait(200 * time.Millisecond)
+		second := s.beginIf(1, requestPut, nil)
+		s.wait(200 * time.Millisecond)
+		reads.release()
+		commits.release()
+		s.requireOutcome(first, outcomeSuccess)
+		s.requireOutcome(second, outcomeMismatch)
+	})
+}
+
+//mutation:requires floors rise only after a survey
+func TestFailedPutIsWrittenBackDuringCreate(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, func(s *script) {
+		failed := s.interrupt(requestPut, allSlots, only(0))
+		s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, s.keys[1])), outcomeSuccess)
+		writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+		s.enableRepair()
+		s.wait(3 * timing.ReclaimAge)
+		s.hold(s.via(1, readsTo(only(0))), s.via(1, preparesTo(only(0))))
+		accepts := s.hold(acceptsTo(allSlots))
+		create := s.beginIf(1, requestPut, nil)
+		writeBacks.discard()
+		s.forEachHolder(allSlots, func(holder *server) {
+			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationCommit, State: s.getHolder(0).records[0].State})
+		})
+		s.requireState(s.begin(0, requestGet), failed, failed)
+		accepts.release()
+		s.requireOutcome(create, outcomeSuccess)
+		s.requireState(s.begin(0, requestGet), failed, failed)
+	})
+}
+
+// The accept of the completion arrives after the prepare of the abort.
+//
+//mutation:requires outbid proposal is not chosen
+//mutation:requires upload has one outcome
+func TestAbortOutbidsCompletion(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		first, second := s.hold(s.via(0, acceptsTo(allSlots))), s.hold(s.via(1, acceptsTo(allSlots)))
+		completion, abort := s.sendRequest(0, u.newCompletion(true)), s.sendRequest(1, u.newAbort())
+		nextBallot, deletes := s.hold(s.via(0, preparesTo(allSlots))), s.hold(s.via(1, func(m *message) bool {
+			return commitsTo(allSlots)(m) && !m.call.request.State.IsLive()
+		}))
+		first.release()
+		second.release()
+		nextBallot.release()
+		s.requireOutcome(completion, outcomeRefused)
+		deletes.release()
+		s.requireOutcome(abort, outcomeSuccess)
+		s.requireNotFound()
+	})
+}
