@@ -80,6 +80,8 @@ type key struct {
 	history []*clientRequest
 	// committed is the newest version that any coordinator has acted on as committed.
 	committed protocol.Version
+	// superseded is the last value of committed while a commit quorum held newer versions. Later losses do not undo that.
+	superseded protocol.Version
 	// returned merges the states that clients have been given.
 	returned protocol.StateID
 	// reclaimed is the newest tombstone that a server has reclaimed.

@@ -71,7 +71,7 @@ func (c *cluster) checkRedundancy(k *key, cause string) {
 	}
 }
 
-// isSuperseded reports whether a commit quorum holds newer versions of k than any coordinator knows to be committed.
+// isSuperseded reports whether a commit quorum has held newer versions of k than any coordinator knows to be committed.
 func (c *cluster) isSuperseded(k *key) bool {
 	newerCount := 0
 	for slot := range protocol.AllSlots.All() {
@@ -79,7 +79,10 @@ func (c *cluster) isSuperseded(k *key) bool {
 			newerCount++
 		}
 	}
-	return newerCount >= commitQuorum
+	if newerCount >= commitQuorum {
+		k.superseded = k.committed
+	}
+	return k.superseded == k.committed
 }
 
 // findFatalLosses returns at most lossCount servers without which too few indexes remain. held is
