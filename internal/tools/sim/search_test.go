@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	searchSeedCount = flag.Uint64("search-seeds", 3, "number of seeds from whose states the search for refusals starts")
+	firstSearchSeed = flag.Uint64("first-search-seed", 1, "first of those seeds")
+	tracesSearch    = flag.Bool("trace-search", false, "print every event of each read that fails in that search")
+)
+
+// A search takes searchStepCount steps, and begins at searchRate of the client requests of a seed.
+const searchStepCount, searchRate = 600, 0.03
+
+// TestSearchFindsNoAvoidableRefusal finds rare refusals sooner than seeds do, by hill climbing. It forks the
+// cluster of a seed, adds a fault or an interrupted write, and keeps that unless it makes a read cheaper or impossible.
+func TestSearchFindsNoAvoidableRefusal(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
+	var nextIndex, searchCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1); index <= *searchSeedCount; index = nextIndex.Add(1) {
+				searchCount.Add(searchFromSeed(t, *firstSearchSeed+index-1))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("search_count=%d", searchCount.Load())
+	require.NotZero(t, searchCount.Load())
+}
+
+// searchFromSeed runs seed until one of its searches finds a violation.
+func searchFromSeed(t *testing.T, seed uint64) (searchCount uint64) {
+	c, random := newSeededCluster(seed, nil), rand.New(rand.NewPCG(seed, 0))
+	defer c.stopTasks()
+	c.intercept = func(m *message) bool {
+		isFirstRequest := m.call != nil && !m.isReply && m.call.driver.opensStreams && len(m.call.driver.calls) == 1
+		if isFirstRequest && c.violation == nil && random.Float64() < searchRate {
+			searchCount++
+			if c.violation = c.searchViolation(m.call.driver.key.index, random); c.violation != nil {
+				t.Errorf("seed %d: %v", seed, c.violation)
+			}
+		}
+		return false
+	}
+	c.runSchedule()
+	return searchCount
+}
+
+func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) *Violation {
+	state, highestCost := c.fork(0, nil), 0
+	state.config.version1ServerCount = drawOne(random, c.config.version1ServerCount, maxServerCount)
+	for range searchStepCount {
+		next := state.fork(random.Uint64(), nil)
+		next.worsenKey(next.keys[keyIndex])
+		next.runUntil(drawOne(random, 10*next.drawExchangeTime(), 1500*time.Millisecond), nil)
+		if next.stopTasks(); next.violation != nil {
+			return next.violation
+		}
+		readSeed := random.Uint64()
+		r := next.fork(readSeed, nil).runRandomRead(keyIndex)
+		if r.cluster.violation != nil {
+			if *tracesSearch {
+				next.fork(readSeed, os.Stdout).runRandomRead(keyIndex)
+			}
+			return r.cluster.violation
+		}
+		// The limit decays, or one unlucky read would end the search.
+		if highestCost--; r.outcome <= outcomeNotFound && r.countNeededRequests() >= highestCost {
+			state, highestCost = next, r.countNeededRequests()
+		}
+	}
+	return nil
+}
+
+// worsenKey interrupts a write of k or injects a fault.
+func (c *cluster) worsenKey(k *key) {
+	switch c.random.IntN(6) {
+	case 0:
+		c.proxies[0].restart()
+		put := c.newRequest(requestPut, k)
+		put.interruption = c.drawInterruption()
+		c.proxies[0].startRequest(put)
+	case 1:
+		if spare := c.drawSpare(); spare != nil {
+			// Only a boot starts recovery in a fork.
+			spare.crash(false)
+			spare.restart()
+			c.tryChangeHolder(c.drawSlots(1).GetLowest(), spare)
+		}
+	case 2:
+		s := c.drawServers(1)[0]
+		if s.crash(c.drawChance(0.5)); c.drawChance(0.5) {
+			s.restart()
+		}
+	case 3:
+		faults[c.random.IntN(faultKindCount)].inject(c)
+	}
+}
+
+func (c *cluster) runRandomRead(keyIndex int) *clientRequest {
+	defer c.stopTasks()
+	c.log("%+v", c.config)
+	p, k := drawOne(c.random, c.proxies[1:]...), c.keys[keyIndex]
+	if c.drawChance(0.3) {
+		c.schedule(c.drawExchangeTime(), func() { c.worsenKey(k) })
+		c.runUntil(c.drawExchangeTime(), nil)
+	}
+	p.restart()
+	return c.runRequest(p, c.newRequest(drawOne(c.random, requestGet, requestConditionalGet, requestHead), k))
+}
+
+// countNeededRequests leaves out the follow-ups that r did not wait for.
+func (r *clientRequest) countNeededRequests() (count int) {
+	for _, call := range r.driver.calls {
+		if !call.isUnsent && (call.isResolved || call.tag == 0) {
+			count++
+		}
+	}
+	return count
+}
+
+// fork returns a copy of c without its pending events, in which no background work runs.
+func (c *cluster) fork(seed uint64, trace io.Writer) *cluster {
+	f := new(*c)
+	f.now++
+	f.random, f.trace, f.counters, f.queue = rand.New(rand.NewPCG(seed, 0)), trace, Counters{}, eventQueue{}
+	f.tasks, f.idleTasks, f.intercept, f.onScan = nil, nil, nil, nil
+	f.controller.cluster, f.controller.isStepPending, f.isRepairDisabled = f, true, true
+	f.payloads, f.corruptedAt = slices.Clone(c.payloads), maps.Clone(c.corruptedAt)
+	f.keys, f.requests, f.servers, f.proxies = cloneAll(c.keys), cloneAll(c.requests), cloneAll(c.servers), cloneAll(c.proxies)
+	for _, k := range f.keys {
+		k.history = slices.Clone(k.history)
+		for index, r := range k.history {
+			k.history[index] = f.requests[r.id-1]
+		}
+	}
+	for _, r := range f.requests {
+		r.cluster, r.key = f, f.keys[r.key.index]
+	}
+	for _, s := range f.servers {
+		s.cluster, s.records, s.peerClocks = f, slices.Clone(s.records), slices.Clone(s.peerClocks)
+		s.memory = memory{sequence: s.sequence, retired: s.retired, knownMapVersion: s.knownMapVersion, isTickPending: true}
+		for index := range s.retired {
+			s.retired[index] = slices.Clone(s.retired[index])
+		}
+	}
+	for _, p := range f.proxies {
+		p.cluster, p.cache, p.peerClocks, p.pending = f, slices.Clone(p.cache), slices.Clone(p.peerClocks), nil
+	}
+	return f
+}
+
+func cloneAll[T any](originals []*T) []*T {
+	copies, pointers := make([]T, len(originals)), make([]*T, len(originals))
+	for index, original := range originals {
+		copies[index], pointers[index] = *original, &copies[index]
+	}
+	return pointers
+}
