@@ -50,14 +50,16 @@ type ReadOptions struct {
 	needsWallClock bool
 }
 
-// candidate is a version that some reply described.
+// candidate is a version that some reply has shown.
 type candidate struct {
-	// described is the first such state.
+	// described is the state in the first vote for the version. Until then it may lack the marker.
 	described State
 	// describers holds the slots with a vote that have sent the marker. Without one, the version cannot be returned.
 	describers SlotSet
 	// isRecent says that one of them sent Reply.IsRecent.
 	isRecent bool
+	// earlier holds the slots that had reported a timer event before the first description, and so perhaps before the landing.
+	earlier SlotSet
 	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
 	// streams, and retired ones, which will not last.
 	received, checksummed SlotSet
@@ -78,9 +80,9 @@ type Read struct {
 	// candidates is in ascending order of version.
 	candidates []candidate
 	// targets is the buffer for decideResult.
-	targets                []target
-	hasHedged, hasTimedOut bool
-	result                 State
+	targets   []target
+	hasHedged bool
+	result    State
 }
 
 // Init prepares r, which may have been used before, for Start.
@@ -90,6 +92,7 @@ func (r *Read) Init(route Route, options ReadOptions) {
 	r.Route, r.options, r.confirmed = route, options, options.Known.ID
 	r.inventory, r.candidates, r.targets = inventory, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
+	r.NonVoters |= route.Assignment.Joining
 	if options.UsesFormat2 && options.Sink != nil {
 		r.wholeCopy.slot = GetCopySlot(route.Key)
 		r.wholeCopy.isExpected = options.ExpectsCopy && (!options.Known.IsLive() || options.Known.Marker.AllowsCopy())
@@ -193,7 +196,7 @@ func (r *Read) HandleTimer(timer Timer) {
 		r.finish(ErrDeadline)
 		return
 	}
-	r.hasHedged, r.hasTimedOut = true, r.hasTimedOut || timer == TimerReplyTimeout
+	r.hasHedged = true
 	r.Slow |= r.sources.getOutstanding() & AllSlots
 	r.sources.ageRequests(timer)
 	r.advance()
@@ -288,6 +291,7 @@ func (r *Read) recordAnswer(source Slot, replicaState ReplicaState, reply *Reply
 		s.readOnly.Add(source)
 	default:
 		r.recordReply(source, replicaState, reply)
+		r.addCandidate(&reply.State)
 	}
 	for i := range r.candidates {
 		c := &r.candidates[i]
@@ -310,27 +314,30 @@ func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *
 	if r.sources.reported.Add(source); source >= SlotCount {
 		return
 	}
-	index, isFound := r.findCandidate(reply.State.ID.Version)
-	if !isFound {
-		r.candidates = slices.Insert(r.candidates, index, candidate{described: reply.State})
+	c := r.addCandidate(&reply.State)
+	if c.describers == 0 {
+		c.described = reply.State
 		r.wholeCopy.isExpected = r.wholeCopy.isExpected && (!reply.State.IsLive() || reply.State.Marker.AllowsCopy())
 	}
-	if c := &r.candidates[index]; hasVote {
-		if r.recordReply(source, replicaState, reply); c.describers == 0 {
-			c.described = reply.State
-		}
+	if hasVote {
+		r.recordReply(source, replicaState, reply)
 		c.describers.Add(source)
 		c.isRecent = c.isRecent || reply.IsRecent
 	}
 }
 
-func (r *Read) findCandidate(version Version) (index int, isFound bool) {
+// addCandidate returns the candidate with the version of state, which it adds if need be. That moves the others.
+func (r *Read) addCandidate(state *State) *candidate {
+	index := 0
 	for ; index < len(r.candidates); index++ {
-		if order := r.candidates[index].described.ID.Version.Compare(version); order >= 0 {
-			return index, order == 0
+		if order := r.candidates[index].described.ID.Version.Compare(state.ID.Version); order == 0 {
+			return &r.candidates[index]
+		} else if order > 0 {
+			break
 		}
 	}
-	return index, false
+	r.candidates = slices.Insert(r.candidates, index, candidate{described: *state, earlier: r.sources.reportedAtTimer})
+	return &r.candidates[index]
 }
 
 func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentData) {

@@ -52,6 +52,9 @@ func (r *Read) planRequests(targets []target) requestBatch {
 		}
 	}
 	unasked := s.byState[sourceUnasked] & AllSlots
+	if unasked&r.Assignment.Joining != 0 && r.mayNeedProbes(targets) && !mutation.IsDisabled("joining slots leave the budget of probes") {
+		unasked &^= r.Assignment.Joining
+	}
 	// A slot with an unmatched digest is asked last, because another may describe its state.
 	healthy := cmp.Or(unasked&^r.Slow&^r.digests.unmatched, unasked&^r.Slow)
 	switch missingCount := shortfall - prompt.Count(); {
@@ -128,20 +131,37 @@ func (r *Read) isUnanimous() bool {
 	return r.digests.unmatched&r.sources.byState[sourceUnasked] == 0
 }
 
+// mayNeedProbes reports whether the read may have to verify an unfinished version and write it back. That can take two
+// follow-ups to each slot, more than the budget has. First requests therefore verify, and leave out joining slots.
+func (r *Read) mayNeedProbes(targets []target) bool {
+	// A hedge asks all slots, perhaps before any has shown the marker.
+	isPossible := r.hasHedged && len(targets) == 0 && (r.verified == 0 || r.sources.reported&^r.verified != 0)
+	for i := range r.candidates {
+		if c := &r.candidates[i]; c.isRecent {
+			isPossible = false
+		} else if !r.mayWriteBack(&c.described, 0) {
+			return len(targets) == 0 || !targets[0].isCommitted
+		}
+	}
+	return isPossible
+}
+
 // planVotes returns first requests to slots. They ask for bytes unless no reply can be expected to need them.
 func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
-	batch := requestBatch{sources: slots, fetch: Fetch{Mode: FetchDurable}}
+	batch := requestBatch{sources: slots, fetch: Fetch{Mode: FetchDurable}, verifies: r.mayNeedProbes(targets) && !mutation.IsDisabled("later first requests verify")}
 	if len(targets) > 0 && targets[0].isCommitted {
 		return r.buildBatch(&targets[0], slots)
 	}
-	needsBytes := !r.options.Conditional || len(r.candidates) == 0 && r.hasHedged || r.reconnected&slots != 0
+	// Among several versions, the fragments that come with the votes keep the budget for a change of target.
+	isMixed := len(r.candidates) > 1 || len(r.candidates) == 0 && r.digests.unmatched != 0
+	needsBytes := !r.options.Conditional || len(r.candidates) == 0 && (r.hasHedged || isMixed) || r.reconnected&slots != 0
 	for i := range r.candidates {
 		c := &r.candidates[i]
-		needsBytes = needsBytes || r.lacksBytes(c, &c.described)
+		mayHideVersion := !c.described.IsLive() && !mutation.IsDisabled("first requests fetch beside a tombstone")
+		needsBytes, isMixed = needsBytes || mayHideVersion || r.lacksBytes(c, &c.described), isMixed || mayHideVersion
 	}
 	if r.options.Sink != nil && needsBytes && !(r.options.Conditional && mutation.IsDisabled("later first requests of a conditional read fetch")) {
-		// Among several versions, the fragments that come with the votes keep the budget for a change of target.
-		if batch.fetching = AllSlots; r.reliesOnCopy() && len(r.candidates) <= 1 {
+		if batch.fetching = AllSlots; r.reliesOnCopy() && !isMixed {
 			batch.fetching = 1 << r.wholeCopy.slot
 		}
 	}
@@ -210,13 +230,13 @@ func (r *Read) chooseCompletion(targets []target) (best plan) {
 		p, isSufficient := r.planCompletion(t, r.getUsable(), 0, false)
 		if !isSufficient {
 			p, isSufficient = r.planCompletion(t, r.getUsable(), 0, true)
-			p.risk++
+			p.risk = 2 // The slot list may name lost fragments.
 		}
 		if !t.isCommitted {
-			p.risk += 2 // A write-back waits for an fsync.
+			p.risk++ // A write-back waits for an fsync.
 		}
-		if p.cost == 0 {
-			p.risk = 0 // A plan that is under way continues.
+		if p.cost == 0 && (t.requested&^r.sources.byState[sourcePending] == 0 || mutation.IsDisabled("a late write-back yields to a committed target")) {
+			p.risk = 0 // A plan that is under way continues until it is late.
 		}
 		if isSufficient && p.cost <= r.sources.getBudget() {
 			r.keepBetterPlan(&best, &p)

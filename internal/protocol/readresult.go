@@ -47,10 +47,10 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 	return targets, false
 }
 
-// isExhausted reports whether no more votes can be expected.
+// isExhausted reports whether no more votes can be expected, except from joining slots that have not been asked.
 func (r *Read) isExhausted() bool {
 	s := &r.sources
-	return s.byState[sourceUnasked]&AllSlots == 0 && (r.hasTimedOut || s.getOutstanding()&AllSlots&^s.reported == 0)
+	return s.byState[sourceUnasked]&AllSlots&^r.Assignment.Joining == 0 && (s.timeoutCount > 0 || s.getOutstanding()&AllSlots&^s.reported == 0)
 }
 
 func (r *Read) lacksBytes(c *candidate, state *State) bool {

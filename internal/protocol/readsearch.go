@@ -1,6 +1,11 @@
 package protocol
 
-import "ecstore/internal/base/mutation"
+import (
+	"cmp"
+	"slices"
+
+	"ecstore/internal/base/mutation"
+)
 
 // This file has the part of planRequests that runs only when all votes are in or have timed out, and
 // no target has a completion.
@@ -13,41 +18,56 @@ func (r *Read) planSearch(targets []target) requestBatch {
 	if mutation.IsDisabled("outstanding follow-ups keep the budget of their next step") {
 		followUps = 0
 	}
+	spareCount := s.getBudget()
 	for i := range targets {
 		if followUps != 0 && targets[i].requested&followUps == 0 {
 			continue
 		}
-		if p, isSufficient := r.planDiscovery(&targets[i]); isSufficient && p.sources&(s.getIdle()|s.getExpected()) != 0 {
+		switch p, isSufficient := r.planDiscovery(&targets[i]); {
+		case !isSufficient:
+		case p.sources&(s.getIdle()|s.getExpected()) != 0:
 			r.keepBetterPlan(&best, &p)
+		case followUps != 0 && p.cost <= s.getBudget():
+			spareCount = min(spareCount, s.getBudget()-p.cost)
 		}
 	}
-	switch unanswered := s.byState[sourceDisconnected] &^ s.reported & AllSlots; {
-	case best.target != nil && best.cost <= s.getBudget():
-	case followUps != 0:
+	if best.target != nil && best.cost <= s.getBudget() {
+		best.sources &= s.getIdle()
+		return best.requestBatch
+	}
+	if followUps&s.getExpected() != 0 {
 		return requestBatch{}
-	case unanswered != 0:
+	}
+	batch := r.planFallback(targets, &best)
+	batch.sources = r.limitSources(batch.sources&s.getIdle(), spareCount)
+	return batch
+}
+
+// planFallback returns requests that can bring new evidence, when no plan is affordable.
+func (r *Read) planFallback(targets []target, unaffordable *plan) requestBatch {
+	s := &r.sources
+	if unanswered := s.getIdle() &^ s.reported & AllSlots; unanswered != 0 {
 		return r.planVotes(targets, unanswered)
-	case r.reconnected.Count() > MaxUnavailableSlots && s.getOutstanding()&^r.reconnected&^s.byState[sourceOverdue] != 0 &&
-		!mutation.IsDisabled("follow-ups leave the requests of resends"):
+	}
+	if r.reconnected.Count() > MaxUnavailableSlots && s.getOutstanding()&^r.reconnected&^s.byState[sourceOverdue] != 0 &&
+		!mutation.IsDisabled("follow-ups leave the requests of resends") {
 		// The other connections are likely to fail too, and their resends settle the read.
 		return requestBatch{}
-	default:
-		if batch := r.planNewerVersion(); batch.sources != 0 {
-			return batch
-		}
-		// An unaffordable plan commits a part of its target for the retry. Without one, anything new may help.
-		switch {
-		case best.sources&s.getIdle() != 0:
-		case len(targets) == 0:
-			best.sources = r.findUnjoined()
-		case (s.reported | s.byState[sourceUnasked]).Count() >= CommitQuorum:
-			t := &targets[len(targets)-1]
-			best.requestBatch = r.buildBatch(t, ^t.queried)
-			best.verifies = !r.mayCommit(t, s.reported)
-		}
 	}
-	best.sources &= s.getIdle()
-	return best.requestBatch
+	switch batch := r.planNewerVersion(); {
+	case batch.sources != 0:
+		return batch
+	case unaffordable.sources&s.getIdle() != 0:
+		// It commits a part of its target for the retry.
+		return unaffordable.requestBatch
+	case len(targets) == 0:
+		return requestBatch{sources: r.findUnjoined()}
+	}
+	t := &targets[len(targets)-1]
+	// A former holder may have several fragments, which no plan assumes.
+	batch := r.buildBatch(t, cmp.Or(s.byState[sourceUnasked], ^t.queried))
+	batch.verifies = !r.mayCommit(t, s.reported)
+	return batch
 }
 
 // findUnjoined returns the slots whose only reply came while they were joining.
@@ -81,7 +101,7 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 		if s.reported.Contains(source) {
 			held = r.findHeld(source, t.candidate, true)
 		}
-		if need.offers[source] = held; held == 0 && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
+		if need.offers[source] = held; (held == 0 || t.earlier.Contains(source)) && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
 			// For a former holder, this bit stands for an unknown index.
 			need.offers[source].Add(source)
 		}
@@ -99,16 +119,21 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	}
 	p := plan{requestBatch: r.buildBatch(t, 0)}
 	asked := s.getOutstanding() & (t.requested | ^sources)
+	earlier := t.earlier
+	if mutation.IsDisabled("slots that replied before the landing precede former holders") {
+		earlier = 0
+	}
 	for risk, tier := range [...]SlotSet{
 		asked & s.byState[sourcePending],
-		unverified &^ asked,      // Probes.
-		s.byState[sourceUnasked], // Former holders.
+		unverified &^ asked, // Probes.
+		earlier &^ asked,
+		s.byState[sourceUnasked], // Former holders and joining slots.
 		s.getIdle() &^ r.replied, // Resends.
 		asked & s.byState[sourceLate],
 		^asked, // Guesses.
 		asked,
 	} {
-		if chosen := need.cover(tier&open&^p.sources, ^r.findReporters(t.state.ID.Version)); chosen != 0 {
+		if chosen := need.cover(tier&open&^p.sources, ^r.findReporters(t.state.ID.Version)&^r.Assignment.Joining); chosen != 0 {
 			p.sources, p.risk = p.sources|chosen, risk
 		}
 	}
@@ -127,17 +152,15 @@ func (r *Read) mayHoldUnlisted(source Slot, t *target) bool {
 	return !r.sources.reported.Contains(source) || source < SlotCount && r.reports[source].confirmed != t.state.ID.Version.ID
 }
 
-// planNewerVersion asks for the marker of a version that only the reply to a write-back has shown.
-func (r *Read) planNewerVersion() (batch requestBatch) {
-	for slot := range (r.sources.byState[sourceReady] & r.replied).All() {
-		version := r.latest[slot].Version
-		index, isFound := r.findCandidate(version)
-		if (!isFound || r.candidates[index].describers == 0) && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
-			// By now the slot may have a still newer version, or be back at its first one with a restored disk.
-			if batch.sources, batch.fetch = 1<<slot, (Fetch{Mode: FetchDurable, Version: r.first[slot].ID.Version.ID}); r.options.Sink != nil {
-				batch.fetching = AllSlots
+// planNewerVersion asks one slot for the marker of a version that only the reply to a write-back has shown.
+func (r *Read) planNewerVersion() requestBatch {
+	for i := range slices.Backward(r.candidates) {
+		c := &r.candidates[i]
+		for slot := range (r.sources.byState[sourceReady] & r.replied).All() {
+			if c.describers == 0 && r.latest[slot].Version == c.described.ID.Version && !mutation.IsDisabled("a read asks for a version that a write-back has shown") {
+				return r.buildBatch(&target{candidate: c, state: c.described, lacksBytes: r.options.Sink != nil}, 1<<slot)
 			}
 		}
 	}
-	return batch
+	return requestBatch{}
 }

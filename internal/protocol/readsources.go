@@ -13,7 +13,7 @@ type sourceState uint8
 const (
 	sourceUnasked sourceState = iota
 	// sourcePending owes a reply. It becomes sourceLate at a hedge, sourceStalled at a reply timeout, and
-	// sourceOverdue at the second one.
+	// sourceOverdue at the second one. No third one follows, so each later hedge stalls the late sources.
 	sourcePending
 	sourceLate
 	sourceStalled
@@ -31,11 +31,13 @@ type sourceTable struct {
 	byState [sourceStateCount]SlotSet
 	// reported holds the sources that have listed their fragments, and readOnly those that have refused a write-back.
 	reported, readOnly SlotSet
+	// reportedAtTimer holds the slots that had reported at the last timer event.
+	reportedAtTimer SlotSet
 	// fetching and writing hold the sources whose last request asked for bytes, or was a write-back.
-	fetching, writing SlotSet
-	requestCount      int
-	requestCounts     [MaxSourceCount]uint8
-	formerHolders     [MaxSourceCount - SlotCount]NodeID
+	fetching, writing          SlotSet
+	requestCount, timeoutCount int
+	requestCounts              [MaxSourceCount]uint8
+	formerHolders              [MaxSourceCount - SlotCount]NodeID
 }
 
 func (s *sourceTable) setState(sources SlotSet, state sourceState) {
@@ -100,11 +102,16 @@ func (s *sourceTable) recordRequest(source Slot, isSlow bool) {
 }
 
 func (s *sourceTable) ageRequests(timer Timer) {
-	s.setState(s.byState[sourcePending], sourceLate)
-	if timer == TimerReplyTimeout && !mutation.IsDisabled("a read does not rely on stalled sources") {
+	s.reportedAtTimer = s.reported & AllSlots
+	if timer == TimerReplyTimeout {
+		s.timeoutCount++
+		s.setState(s.byState[sourcePending], sourceLate)
 		s.setState(s.byState[sourceStalled], sourceOverdue)
+	}
+	if (timer == TimerReplyTimeout || s.timeoutCount > 1) && !mutation.IsDisabled("a read does not rely on stalled sources") {
 		s.setState(s.byState[sourceLate], sourceStalled)
 	}
+	s.setState(s.byState[sourcePending], sourceLate)
 }
 
 func (s *sourceTable) findFormerHolder(node NodeID) (source Slot, isFound bool) {

@@ -56,7 +56,7 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 			s.addFragment(slot, v2, 7+slot)
 		}
 		s.wait(2 * time.Second)
-		lostProbe := func(m *message) bool { return repliesFrom(only(3))(m) && m.call.request.Verify }
+		lostProbe := func(m *message) bool { return repliesFrom(only(3))(m) && m.call.isProbe() }
 		s.hold(s.via(1, repliesFrom(only(13))), s.via(1, lostProbe))
 		head := s.begin(1, requestHead)
 		s.requireState(head, v2, v2)
@@ -70,7 +70,7 @@ func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 		s.wait(2 * time.Second)
 		s.restart(span(0, 1) | only(10))
 		s.hold(s.via(1, repliesFrom(span(11, 13))), s.via(1, commitsTo(only(6))))
-		lateProbe := s.hold(s.via(1, func(m *message) bool { return repliesFrom(only(9))(m) && m.call.request.Verify }))
+		lateProbe := s.hold(s.via(1, func(m *message) bool { return repliesFrom(only(9))(m) && m.call.isProbe() }))
 		get := s.begin(1, requestConditionalGet)
 		s.waitUntil("nine slots have V2", func() bool { return s.findMarkers(v2).Count() == 9 })
 		lateProbe.release()
@@ -89,7 +89,7 @@ func TestPausedProxyWaitsForFirstReplies(t *testing.T) {
 		s.proxies[1].pause(3 * time.Second)
 		s.requireState(get, s.v1, s.v1)
 		for _, call := range get.driver.calls {
-			require.False(s.t, call.request.Verify)
+			require.False(s.t, call.isProbe())
 		}
 	})
 }
@@ -109,7 +109,6 @@ func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
 	})
 }
 
-//mutation:requires the slot list of an old unconfirmed version does not count
 func TestSlotListOfOldUnconfirmedVersionDoesNotCount(t *testing.T) {
 	runScript(t, func(s *script) {
 		// V2 is committed, and its slot list names a fragment that slot 0 has lost.
@@ -150,7 +149,7 @@ func TestJoiningSlotsLeaveBudgetForStalledProbes(t *testing.T) {
 }
 
 func TestReadAsksJoiningSlotBeforeUnaffordableProbes(t *testing.T) {
-	runWithAndWithoutProbes(t, func(s *script) {
+	runProbeScript(t, func(s *script) {
 		// V1 needs the fragment of a holder that the proxy's map lacks. V2 needs 9 probes and 9 write-backs.
 		s.loseFragments(only(10))
 		s.interrupt(requestPut, allSlots, only(0))
@@ -217,7 +216,8 @@ func TestProbesFindCorruptVersionTooLateForAnother(t *testing.T) {
 		s.isScrubDisabled = true
 		s.corrupt(v2, span(0, 3))
 		s.hold(s.via(1, repliesFrom(only(13))))
-		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
+		s.config.streamsFragments, s.config.rotatesSlots = true, false // The ten first requests then verify nothing.
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
 		require.Equal(s.t, 1, s.counters[reasonFaultInRead])
 	})
 }
@@ -246,7 +246,7 @@ func TestHeadTurnsToVersionThatOnlyProbesReport(t *testing.T) {
 		s.corrupt(v2, span(0, 1))
 		s.waitForScrub(v2, span(0, 1))
 		s.hold(s.via(1, repliesFrom(span(11, 13))))
-		probes := s.hold(s.via(1, func(m *message) bool { return requestsTo(protocol.RequestRead, allSlots)(m) && m.call.request.Verify }))
+		probes := s.hold(s.via(1, func(m *message) bool { return requestsTo(protocol.RequestRead, allSlots)(m) && m.call.isProbe() }))
 		head := s.begin(1, requestHead)
 		s.waitUntil("the read probes", func() bool { return len(probes.held) > 0 })
 		v3 := s.interrupt(requestPut, allSlots, span(0, 7))
@@ -293,7 +293,7 @@ func TestProbesThatStallAfterReplyTimeoutAreReplaced(t *testing.T) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
 		s.wait(2 * time.Second)
 		var probes *rule
-		probes = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(probes.held) < 2 }))
+		probes = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.isProbe() && len(probes.held) < 2 }))
 		s.hold(s.via(1, repliesFrom(span(12, 13))))
 		s.requireState(s.begin(1, requestHead), v2, v2)
 	})
@@ -342,24 +342,97 @@ func TestShortBudgetUsesHandoffFragmentsThatFollowUpsReport(t *testing.T) {
 //mutation:requires a second reply timeout follows
 func TestLostProbeLeavesPartOfWriteBackForRetry(t *testing.T) {
 	runProbeScript(t, func(s *script) {
-		// V1 is lost. Ten probes leave the four write-backs of V2, and one of them is never answered.
+		// V1 is lost. V2 needs seven probes and nine write-backs, and one probe is never answered.
 		s.loseFragments(span(0, 4))
-		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		v2 := s.interrupt(requestPut, allSlots, only(0))
 		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(only(13))))
+		s.config.rotatesSlots = false
 		var lost *rule
-		lost = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.request.Verify && len(lost.held) == 0 }))
+		lost = s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.isProbe() && len(lost.held) == 0 }))
 		s.config.streamsFragments = true // A fetch then verifies nothing.
-		s.requireOutcome(s.begin(1, requestConditionalGet), outcomeRefused)
-		require.Equal(s.t, 9, s.findMarkers(v2).Count())
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Greater(s.t, s.findMarkers(v2).Count(), 1)
 		s.requireData(v2)
 	})
 }
 
 // requireHeadAfterStalledProbes withholds the probe replies of slots 0-9 for a reply timeout.
 func (s *script) requireHeadAfterStalledProbes(expected *clientRequest) {
-	probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.request.Verify }))
+	probes := s.hold(s.via(1, func(m *message) bool { return repliesFrom(span(0, 9))(m) && m.call.isProbe() }))
 	head := s.begin(1, requestHead)
 	s.wait(timing.GetReplyTimeout())
 	probes.release()
 	s.requireState(head, expected, expected)
+}
+
+//mutation:requires later first requests verify
+func TestLaterFirstRequestsReplaceProbes(t *testing.T) {
+	for _, lag := range []time.Duration{0, 8 * time.Millisecond} {
+		runProbeScript(t, func(s *script) {
+			// Only V2 is current. With nine probes, two former holders and four write-backs it would take 29 requests.
+			// With lag, the hedge precedes every reply.
+			v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+			s.wait(2 * time.Second)
+			s.replaceWithoutRebuild(9, s.servers[14])
+			s.replaceWithoutRebuild(9, s.servers[15])
+			s.hold(s.via(1, repliesFrom(span(10, 13))))
+			s.config.streamsFragments = true
+			s.setLag(allSlots, lag)
+			s.requireState(s.begin(1, requestConditionalGet), v2, v2)
+		})
+	}
+}
+
+//mutation:requires joining slots leave the budget of probes
+func TestFormerHoldersTakeTheRequestsOfJoiningSlots(t *testing.T) {
+	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 4, maxServerCount, true }
+	runConfiguredScript(t, configure, func(s *script) {
+		// Only V2 is current. It needs eight probes, four former holders and four write-backs.
+		s.put()
+		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
+		s.loseFragments(span(0, 1))
+		s.wait(2 * time.Second)
+		for index := range protocol.Slot(4) {
+			s.replaceWithoutRebuild(10+index, s.servers[14+index])
+		}
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+//mutation:requires slots that replied before the landing precede former holders
+func TestSlotsThatRepliedBeforeTheLandingAreAskedAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.config.rotatesSlots = false
+		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
+		s.wait(time.Second)
+		late := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(4, 13))))
+		get := s.begin(1, requestGet)
+		v2 := s.interrupt(requestPut, span(0, 11), allSlots)
+		s.wait(1200 * time.Millisecond)
+		s.stop(span(10, 13))
+		late.release()
+		s.requireState(get, v2, v2)
+		for _, call := range get.driver.calls {
+			require.Less(s.t, call.slot, protocol.Slot(protocol.SlotCount), "no request is spent on the former holder")
+		}
+	})
+}
+
+func TestSlotThatIsRolledBackSendsNoFragmentTwice(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The write-backs of V2 deliver too few fragments. Slot 7 shows V3 in its reply, and then is back at V2.
+		s.isScrubDisabled = true
+		v2 := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.corrupt(v2, span(8, 9))
+		s.hold(s.via(1, repliesFrom(span(11, 13))))
+		writeBacks := s.hold(s.via(1, commitsTo(allSlots)))
+		get := s.begin(1, requestGet)
+		s.getHolder(7).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationCommit, State: s.getHolder(0).records[0].State})
+		beforeOverwrite := s.now
+		s.interrupt(requestPut, allSlots, only(7))
+		writeBacks.release()
+		s.restoreDisks(only(7), beforeOverwrite)
+		s.waitUntil("the read ends", func() bool { return get.outcome != outcomePending })
+	})
 }

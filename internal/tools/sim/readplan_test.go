@@ -47,6 +47,21 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 	}
 }
 
+//mutation:requires a late write-back yields to a committed target
+//mutation:requires first requests fetch beside a tombstone
+func TestReadsAfterDeleteThatFailedOnFullDisksWithLateReplies(t *testing.T) {
+	configure := func(c *config) { c.usesFormat2, c.copyRefusalRate, c.spareVotes, c.noCopyHintRate = true, 1, 1, 0.3 }
+	runConfiguredScript(t, configure, func(s *script) {
+		v1 := s.put()
+		s.forEachHolder(s.drawSlots(5), func(holder *server) { holder.isDiskFull = true })
+		s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
+		s.config.stragglerRate, s.config.maxStragglerDelay, s.config.wrongHintRate = 0.3, 64*time.Millisecond, 0.3
+		for range 100 {
+			s.requireState(s.begin(1, drawOne(s.random, requestGet, requestConditionalGet)), v1, v1)
+		}
+	})
+}
+
 func TestConditionalGetFinishesVersionThatLateVoteCompletes(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		// V1's slot list has a handoff fragment, long dropped, so nine slots seem to have ten indexes.
@@ -144,6 +159,7 @@ func TestEarlyFetchesAskFormerHoldersFirst(t *testing.T) {
 	})
 }
 
+//mutation:requires the slot list of an old unconfirmed version does not count
 func TestLateFormerHolderIsNotReplacedByGuesses(t *testing.T) {
 	runScript(t, func(s *script) {
 		// Only V2 is current, and its tenth fragment is on the former holder.

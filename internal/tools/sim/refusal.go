@@ -240,7 +240,7 @@ func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
 // oldest current version could not be read. Promise 4 covers that: only a write-back of a still newer,
 // unfinished version could have served it.
 func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable protocol.SlotSet) bool {
-	if r.driver.countRequests() < maxReadRequests || !slices.ContainsFunc(r.driver.calls, func(call *call) bool { return call.request.Verify }) {
+	if r.driver.countRequests() < maxReadRequests || !slices.ContainsFunc(r.driver.calls, (*call).isProbe) {
 		return false
 	}
 	return slices.ContainsFunc(c.findChangeTimes(r), func(at time.Duration) bool {
@@ -257,6 +257,12 @@ func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable proto
 		}
 		return true
 	})
+}
+
+// isProbe reports whether the call verifies for a target. A request for a vote that verifies excuses no refusal.
+func (call *call) isProbe() bool {
+	version := call.request.Fetch.Version
+	return call.request.Verify && version != protocol.VersionID{} && version != call.request.Known.Version.ID
 }
 
 // countHolders counts the views that hold version or a newer one.

@@ -217,7 +217,7 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 		}
 		if request.Verify || reply.ReplicaState != protocol.ReplicaVoter || s.index >= s.cluster.config.version1ServerCount {
 			withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)
-			call.hasFailedProbe = request.Verify && slices.Contains(withdrawn, request.Fetch.Version)
+			call.hasFailedProbe = call.isProbe() && slices.Contains(withdrawn, request.Fetch.Version)
 		}
 		if s.cluster.config.streamsFragments && call.driver.opensStreams {
 			for i := range reply.Fragments {
