@@ -17,6 +17,8 @@ const (
 	operationOverheadBytes = 1 << 10
 	// eagerQueueBytes starts a group without waiting, because waiting would save no fsync.
 	eagerQueueBytes = 1 << 20
+	// A fragment or a piece above maxTileRecordBytes, which exceeds a whole copy, belongs to a bulk upload.
+	maxTileRecordBytes = 160 << 10
 	// maxPrefetchedRecordBytes leaves the rest of a larger record to the hardware prefetcher.
 	maxPrefetchedRecordBytes = 768
 )
@@ -44,6 +46,8 @@ type operation struct {
 
 	sizeClass int
 }
+
+func (o *operation) isBulk() bool { return o.hasFragmentBytes() && len(o.encoded) > maxTileRecordBytes }
 
 func (o *operation) needsRecord() bool { return o.kind != 0 && o.err == nil }
 
@@ -90,7 +94,8 @@ type queuedBatch struct {
 
 func (b *queuedBatch) isEmpty() bool { return len(b.operations) == 0 && len(b.appliedRecords) == 0 }
 
-// operationQueue orders operations. Its order is that of the log.
+// operationQueue orders operations for the log. That is the order of their arrival, except that a small change can
+// overtake the bulk uploads of other keys.
 type operationQueue struct {
 	// wakeup signals the committer when the queue stops being empty, or stops being all lazy.
 	wakeup signal
@@ -119,14 +124,19 @@ func (q *operationQueue) push(o *operation, byteLimit int64) error {
 	if q.byteCount+o.queuedBytes > byteLimit {
 		return fmt.Errorf("%w: queued_bytes=%d, limit=%d", ErrOverloaded, q.byteCount, byteLimit)
 	}
+	q.charge(o.queuedBytes, o.isLazy)
+	q.appendOperation(o)
+	return nil
+}
+
+// appendOperation requires q.mutex.
+func (q *operationQueue) appendOperation(o *operation) {
 	if o.entry != nil {
 		o.entry.queuedBatch = q.number
 	} else if o.hasKeyState() {
 		q.unpinnedBatch = q.number
 	}
-	q.charge(o.queuedBytes, o.isLazy)
 	q.operations = append(q.operations, o)
-	return nil
 }
 
 // tryPushApplied queues the record of a change of e that was applied after the batch appliedBatch. It
@@ -169,8 +179,38 @@ func (q *operationQueue) take(spare queuedBatch) queuedBatch {
 	defer q.mutex.Unlock()
 	batch := q.queuedBatch
 	q.queuedBatch, q.isUrgent = queuedBatch{batch.number + 1, spare.appliedRecords[:0], spare.operations[:0]}, false
-	q.byteCount -= int64(len(batch.appliedRecords))
+	if q.byteCount -= int64(len(batch.appliedRecords)); q.byteCount > targetGroupBytes {
+		batch.operations = q.deferBulkUploads(batch.operations)
+		q.isUrgent = !q.isEmpty()
+	}
 	return batch
+}
+
+// deferBulkUploads moves to the next batch the bulk records that do not fit in one group, and every later operation on one
+// of their keys. An operation that may depend on other keys, such as a barrier, overtakes none. It requires q.mutex.
+func (q *operationQueue) deferBulkUploads(operations []*operation) (kept []*operation) {
+	freeBytes := targetGroupBytes
+	for _, o := range operations {
+		if !o.isBulk() {
+			freeBytes -= len(o.encoded)
+		}
+	}
+	deferredKeys, hasKeptBulk, defersAll := map[string]bool{}, false, false
+	kept = operations[:0]
+	for _, o := range operations {
+		defersAll = defersAll || len(deferredKeys) > 0 && o.kind != recordMutation && !o.hasFragmentBytes()
+		if o.isBulk() {
+			freeBytes -= len(o.encoded)
+		}
+		if defersAll || deferredKeys[o.key] || o.isBulk() && hasKeptBulk && freeBytes < 0 {
+			deferredKeys[o.key] = true
+			q.appendOperation(o)
+		} else {
+			kept, hasKeptBulk = append(kept, o), hasKeptBulk || o.isBulk()
+		}
+	}
+	clear(operations[len(kept):])
+	return kept
 }
 
 func (q *operationQueue) discharge(byteCount int64) {
