@@ -129,3 +129,17 @@ func TestOnlySlowServersGetALatencySeries(t *testing.T) {
 	f.cluster.GetNode(1).latencies[classFetch].observeLatency(time.Second, getUptime())
 	require.Equal(t, []outlier{{f.cluster.GetMap().Nodes[0].Name, time.Second}}, f.cluster.findOutliers(classFetch))
 }
+
+func TestLateReadsAreCongestionOnlyIfTheyAreSpreadOverTheDisks(t *testing.T) {
+	for _, lateDiskCount := range []int{protocol.MaxUnavailableSlots, protocol.SlotCount} {
+		f := newFixture(t, 0)
+		for index := range 100 * protocol.SlotCount {
+			latency, slot := time.Millisecond, index%protocol.SlotCount
+			if isLate := lateDiskCount < protocol.SlotCount || index%11 == 0; isLate && slot < lateDiskCount {
+				latency = time.Second
+			}
+			f.run.Nodes[slot].ObserveWindowLatency(latency)
+		}
+		require.Equal(t, lateDiskCount == protocol.SlotCount, f.cluster.isCongested(getUptime()), "late_disk_count=%d", lateDiskCount)
+	}
+}

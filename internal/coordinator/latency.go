@@ -60,8 +60,11 @@ const (
 	maxHealthyDiskLatency = 20 * time.Millisecond
 	// congestionDuration outlasts the marks that the queues of a congestion have caused.
 	congestionDuration = 2 * time.Second
-	baseInterval       = 100 * time.Millisecond
-	baseTimeConstant   = 30 * time.Second
+	// A late read of a disk that is not marked adds lateSpreadScore, and a prompt one subtracts 1. So congestedSpreadScore
+	// is reached if over 1 in 64 are late, but not by the 12 late reads that mark 4 slow disks.
+	lateSpreadScore, congestedSpreadScore = 64, 16 * 64
+	baseInterval                          = 100 * time.Millisecond
+	baseTimeConstant                      = 30 * time.Second
 )
 
 var hedgeMargins = [trafficClassCount]time.Duration{
@@ -80,7 +83,9 @@ type latencyEstimate struct {
 	base, baseTime atomic.Int64
 	// congestionEnd is the uptime until which the median counts as far above base.
 	congestionEnd atomic.Int64
-	_             [32]byte // Keeps the estimates on separate cache lines.
+	// spreadScore counts the late reads of disks that are not marked as slow.
+	spreadScore atomic.Int64
+	_           [24]byte // Keeps the estimates on separate cache lines.
 }
 
 func (e *latencyEstimate) getMedian() time.Duration { return time.Duration(e.median.Load()) }
@@ -107,10 +112,26 @@ func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 	}
 }
 
+// detectSpread finds congestion before the median moves, and where only the tail is slow. If the other disks are late
+// too, ten reads are no quicker than one, and make more of them late. Concurrent calls may overwrite each other.
+func (e *latencyEstimate) detectSpread(isLate bool, now time.Duration) {
+	if score := e.spreadScore.Load(); isLate {
+		if e.spreadScore.Store(min(score+lateSpreadScore, congestedSpreadScore)); score+lateSpreadScore >= congestedSpreadScore {
+			e.congestionEnd.Store(int64(now + congestionDuration))
+		}
+	} else if score > 0 {
+		e.spreadScore.Store(score - 1)
+	}
+}
+
 // observeLatency records one reply of the server.
 func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
 	if class.readsDisk() {
-		n.recordDiskRead(n.cluster.isSlowDiskRead(class, latency))
+		isLate := n.cluster.isSlowDiskRead(class, latency)
+		if !n.hasCondition(conditionSlowReads | conditionSlowDisk) {
+			n.cluster.latencies[class].detectSpread(isLate, now)
+		}
+		n.recordDiskRead(isLate)
 	}
 	if rand.Uint32()%latencySampling == 0 {
 		n.latencies[class].observeLatency(latency, now)
