@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,20 +20,18 @@ const (
 
 const (
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
-	// are therefore paced, beyond minRefusalRate and, unless a flood is isolated, refusalsPerAdmission times
-	// the throughput.
+	// are therefore paced, beyond minRefusalRate and refusalsPerAdmission times the throughput. While floods are
+	// limited, only their throughput above that of the other buckets counts. Otherwise a reserve of refusalReserve times the
+	// throughput lets a burst be refused at once, since whatever waits for its refusal, or in its client, prolongs the burst.
 	refusalsPerAdmission = 2
-	minRefusalRate       = 4000
+	minRefusalRate       = 2000
 	maxRefusalDelay      = time.Second
-	refusalBurst         = 256
+	minRefusalReserve    = 256
+	refusalReserve       = 16 * time.Second
 )
 
-// operationConfig absorbs a pause of a second, and refuses nothing while fewer than MinLength operations wait.
-var operationConfig = admission.Config{
-	Policy:   admission.Policy{Target: 5 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 640, KeptLength: 640},
-	Capacity: maxCapacity, Timeout: 5 * time.Second,
-	Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
-}
+// operationPolicy absorbs a pause of a second.
+var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 512}
 
 // operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
 // That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
@@ -45,21 +42,23 @@ type operationLimiter struct {
 	refusalRate       *rate.Limiter
 	uploads, listings *pacer
 
-	pendingRefusalCount atomic.Int64
-	// countedTenants has a tenant of each element of completionCounts.
-	countedTenants [rateCounterCount]atomic.Uint64
+	floods floodTable
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
-	isAdjusting, hasRefused atomic.Bool
-	completionCounts        [rateCounterCount]atomic.Int64
-	tileReadCount           atomic.Int64
+	isAdjusting, hasRefused                                   atomic.Bool
+	floodCompletionCount, otherCompletionCount, tileReadCount atomic.Int64
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
-	return &operationLimiter{
-		Semaphore: admission.NewSemaphore(operationConfig), getReplyLatency: getReplyLatency, reportOverload: reportOverload,
-		refusalRate: rate.NewLimiter(minRefusalRate, refusalBurst),
+	l := &operationLimiter{
+		getReplyLatency: getReplyLatency, reportOverload: reportOverload,
+		refusalRate: rate.NewLimiter(minRefusalRate, minRefusalReserve),
 		uploads:     newPacer(minUploadRate, uploadQuantum), listings: newPacer(minListingRate, listingQuantum),
 	}
+	l.Semaphore = admission.NewSemaphore(admission.Config{
+		Policy: operationPolicy, Capacity: maxCapacity, Timeout: 5 * time.Second, IsTenantLimited: l.floods.isFlooding,
+		Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
+	})
+	return l
 }
 
 // acquire must be followed by release if it succeeds.
@@ -72,9 +71,10 @@ func (l *operationLimiter) acquire(request admission.Request) error {
 }
 
 func (l *operationLimiter) release(request admission.Request) {
-	l.Release(request)
-	if index := request.Tenant % rateCounterCount; l.completionCounts[index].Add(1) == 1 {
-		l.countedTenants[index].Store(uint64(request.Tenant))
+	if l.Release(request); l.floods.isFlooding(request.Tenant) {
+		l.floodCompletionCount.Add(1)
+	} else {
+		l.otherCompletionCount.Add(1)
 	}
 }
 
@@ -95,15 +95,19 @@ func (l *operationLimiter) refuseOperation() error {
 	return object.ErrOverloaded
 }
 
-func (l *operationLimiter) paceRefusal() {
-	reservation := l.refusalRate.Reserve()
-	delay := reservation.Delay()
-	if delay > maxRefusalDelay {
-		reservation.Cancel()
+func (l *operationLimiter) paceRefusal(tenant admission.Tenant) {
+	entry, now := l.floods.getEntry(tenant), time.Now()
+	entry.newRefusalCount.Add(1)
+	reservation := l.refusalRate.ReserveN(now, 1)
+	delay := reservation.DelayFrom(now)
+	if delay == 0 {
+		return
+	} else if delay > maxRefusalDelay {
+		reservation.CancelAt(now)
 	}
-	l.pendingRefusalCount.Add(1)
+	entry.pendingRefusalCount.Add(1)
 	time.Sleep(min(delay, maxRefusalDelay))
-	l.pendingRefusalCount.Add(-1)
+	entry.pendingRefusalCount.Add(-1)
 }
 
 func (l *operationLimiter) countTileRead() { l.tileReadCount.Add(1) }
@@ -116,43 +120,44 @@ func (l *operationLimiter) startAdjustments() {
 
 // runAdjustments returns once the proxy is idle and every limit is lifted.
 func (l *operationLimiter) runAdjustments() {
-	const idleDuration = 2 * isolationDuration
+	const idleDuration = 2 * floodMemory
 	defer l.isAdjusting.Store(false)
-	var isolation isolationController
-	operations := capacityController{capacity: maxCapacity}
+	controller := limitController{capacity: maxCapacity}
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.measureLoad()
 		l.uploads.adjustRate(&sample)
 		l.listings.adjustRate(&sample)
-		l.SetCapacity(operations.adjustCapacity(&sample))
-		limit := isolation.adjustLimit(&sample, operations.recentThroughput)
-		l.LimitTenant(isolation.tenant, limit)
-		refusalRate := float64(minRefusalRate)
-		if limit == 0 {
-			if refusalRate += refusalsPerAdmission * operations.recentThroughput; sample.hasRefused {
-				l.reportOverload(2 * adjustmentInterval)
-			}
+		controller.adjustLimits(&sample)
+		l.SetCapacity(controller.capacity)
+		l.SetTenantLimit(controller.floodLimit)
+		if l.adjustRefusalRate(&controller); controller.floodLimit == 0 && sample.hasRefused {
+			l.reportOverload(2 * adjustmentInterval)
 		}
-		l.refusalRate.SetLimit(rate.Limit(refusalRate))
-		if operations.capacity < maxCapacity || l.uploads.isLimited() || l.listings.isLimited() || sample.hasRefused || sample.throughput > 0 {
+		if controller.capacity < maxCapacity || l.uploads.isLimited() || l.listings.isLimited() || sample.hasBacklog() || sample.otherRate > 0 {
 			idleTime = 0
 		}
 	}
+}
+
+func (l *operationLimiter) adjustRefusalRate(controller *limitController) {
+	throughput, reserve := max(controller.floodRate-controller.otherRate, 0), 0.0
+	if controller.floodLimit == 0 {
+		throughput = controller.floodRate + controller.otherRate
+		reserve = throughput * refusalReserve.Seconds()
+	}
+	l.refusalRate.SetLimit(rate.Limit(minRefusalRate + refusalsPerAdmission*throughput))
+	l.refusalRate.SetBurst(minRefusalReserve + int(reserve))
 }
 
 func (l *operationLimiter) measureLoad() loadSample {
 	start := time.Now()
 	time.Sleep(adjustmentInterval)
 	sample := loadSample{
-		duration: time.Since(start), replyLatency: l.getReplyLatency(), used: l.GetUsed(), backlog: l.GetWaiterCount() + l.pendingRefusalCount.Load(),
-		hasRefused: l.hasRefused.Swap(false),
+		duration: time.Since(start), replyLatency: l.getReplyLatency(), used: l.GetUsed(), waiterCount: l.GetWaiterCount(),
+		hasRefused: l.hasRefused.Swap(false), hasFlood: l.floods.detectFloods(),
 	}
+	sample.floodRate, sample.otherRate = sample.takeRate(&l.floodCompletionCount), sample.takeRate(&l.otherCompletionCount)
 	sample.tileReadRate = sample.takeRate(&l.tileReadCount)
-	for index := range sample.rates {
-		sample.rates[index] = sample.takeRate(&l.completionCounts[index])
-		sample.throughput += sample.rates[index]
-	}
-	sample.busiestTenant = admission.Tenant(l.countedTenants[slices.Index(sample.rates[:], slices.Max(sample.rates[:]))].Load())
 	return sample
 }
 
@@ -171,8 +176,10 @@ func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
 	return nil
 }
 
-// PaceRefusal returns when a client may be told of object.ErrOverloaded.
-func (p *Proxy) PaceRefusal() { p.operations.paceRefusal() }
+// PaceRefusal returns when a client of the named bucket may be told of object.ErrOverloaded.
+func (p *Proxy) PaceRefusal(bucketName string) {
+	p.operations.paceRefusal(object.GetTenant(bucketName))
+}
 
 // admitWrite must be followed by a release of its result, if it succeeds.
 func (p *Proxy) admitWrite(key string) (admission.Request, error) {

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"strconv"
 	"sync"
@@ -19,9 +20,9 @@ import (
 // modelCluster serves one operation per serviceTime, in order of arrival, and adds latency to each.
 type modelCluster struct {
 	serviceTime, latency time.Duration
-	// startDelay postpones the clients of runClosedLoop.
-	startDelay time.Duration
-	limiter    *operationLimiter
+	// The clients of runClosedLoop use extraTenantCount tenants beside tenant 0.
+	extraTenantCount int
+	limiter          *operationLimiter
 
 	mutex                     sync.Mutex
 	busyEnd                   time.Time
@@ -32,7 +33,7 @@ type modelCluster struct {
 func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	request := admission.Request{Tenant: tenant}
 	if err := c.limiter.acquire(request); err != nil {
-		c.limiter.paceRefusal()
+		c.limiter.paceRefusal(tenant)
 		c.refusalCount.Add(1)
 		return err
 	}
@@ -48,16 +49,16 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	return nil
 }
 
-// runClosedLoop runs action while clientCount clients of tenant 0 send requests without a pause.
+// runClosedLoop runs action while clientCount clients send requests without a pause.
 func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
 		c.limiter = newOperationLimiter(func() time.Duration { return time.Duration(c.replyLatency.Load()) }, func(time.Duration) {})
 		var clients sync.WaitGroup
 		var isStopped atomic.Bool
-		for range clientCount {
+		for index := range clientCount {
 			clients.Go(func() {
-				for time.Sleep(c.startDelay); !isStopped.Load(); {
-					_ = c.executeRead(0)
+				for !isStopped.Load() {
+					_ = c.executeRead(admission.Tenant(2 * (index % (1 + c.extraTenantCount))))
 				}
 			})
 		}
@@ -69,25 +70,46 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 	})
 }
 
+// readOtherBucket sends a read of tenant 1 in each interval, and requires its answer within maxLatency.
+func (c *modelCluster) readOtherBucket(t *testing.T, duration, interval, maxLatency time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(interval) {
+		go func() {
+			start := time.Now()
+			assert.NoError(t, c.executeRead(1))
+			assert.Less(t, time.Since(start), maxLatency)
+		}()
+	}
+}
+
+// The floods begin with the proxy, which has thus never seen a normal load.
 func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
-	c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond, startDelay: time.Second}
-	runClosedLoop(t, c, 3000, func(t *testing.T) {
-		readOtherBucket := func(duration, maxLatency time.Duration) {
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
-				go func() {
-					start := time.Now()
-					assert.NoError(t, c.executeRead(1))
-					assert.Less(t, time.Since(start), maxLatency)
-				}()
-			}
+	for floodCount := 1; floodCount <= 2; floodCount++ {
+		c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond, extraTenantCount: floodCount - 1}
+		runClosedLoop(t, c, 3000, func(t *testing.T) {
+			c.readOtherBucket(t, 3*time.Second, time.Millisecond, time.Second)
+			c.answerCount.Store(0)
+			c.refusalCount.Store(0)
+			c.readOtherBucket(t, 3*time.Second, time.Millisecond, 2*c.latency)
+			floodRate := float64(c.answerCount.Load())/3 - 1000
+			assert.Greater(t, floodRate, 5000.0)
+			assert.InEpsilon(t, minRefusalRate+refusalsPerAdmission*(floodRate-1000), c.refusalCount.Load()/3, 0.1)
+		})
+	}
+}
+
+func TestFloodStaysLimitedForADay(t *testing.T) {
+	c := limitController{capacity: maxCapacity}
+	var liftedDuration time.Duration
+	for range 24 * time.Hour / adjustmentInterval {
+		used := cmp.Or(c.floodLimit, c.capacity)
+		latency := 2*time.Millisecond + time.Duration(used)*40*time.Microsecond
+		c.adjustLimits(&loadSample{replyLatency: latency, used: used, hasFlood: true, floodRate: float64(used) / latency.Seconds(), otherRate: 1000})
+		if latency > 4*time.Millisecond {
+			liftedDuration += adjustmentInterval
 		}
-		readOtherBucket(3*time.Second, time.Second)
-		c.answerCount.Store(0)
-		c.refusalCount.Store(0)
-		readOtherBucket(time.Second, 2*c.latency)
-		assert.InEpsilon(t, 1000+minFloodShare*10_000, c.answerCount.Load(), 0.1)
-		assert.InEpsilon(t, minRefusalRate, c.refusalCount.Load(), 0.1)
-	})
+	}
+	require.Less(t, liftedDuration, 30*time.Second)
+	require.Greater(t, liftedDuration, probeDuration)
 }
 
 func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
@@ -121,17 +143,13 @@ func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
 	})
 }
 
-func TestSteadyLoadOfABusyProxyIsNoFlood(t *testing.T) {
-	for name, earlierRate := range map[string]float64{"after a restart": 0, "after health checks": 5} {
-		var c isolationController
-		for range 100 {
-			c.adjustLimit(&loadSample{throughput: earlierRate, rates: [rateCounterCount]float64{1: earlierRate}, busiestTenant: 1}, earlierRate)
-		}
-		sample := &loadSample{used: 900, throughput: 50_000, rates: [rateCounterCount]float64{20_000, 15_000, 15_000}}
-		for range 1000 {
-			require.Zero(t, c.adjustLimit(sample, sample.throughput), name)
-		}
-	}
+func TestBucketThatIsNotRefusedIsNeverLimited(t *testing.T) {
+	c := &modelCluster{serviceTime: 200 * time.Microsecond}
+	runClosedLoop(t, c, 900, func(t *testing.T) {
+		c.readOtherBucket(t, 5*time.Second, time.Millisecond, time.Second)
+		assert.Zero(t, c.refusalCount.Load())
+		assert.InEpsilon(t, 25_000, c.answerCount.Load(), 0.02)
+	})
 }
 
 func TestShortQueueIsNeverShed(t *testing.T) {

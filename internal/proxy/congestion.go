@@ -1,10 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
-
-	"ecstore/internal/base/admission"
 )
 
 // Congestion is read from the reply latency, which includes the queues of this process,
@@ -24,19 +23,23 @@ const (
 	highLoadDelay = 3 * time.Millisecond
 )
 
+const (
+	// Floods are limited while other buckets have minViewerRate, so that the reply latency stays within floodLatencyFactor
+	// times the usual one. The factor rises by 1 for each floodRateRatio operations of floods per operation of the others.
+	floodLatencyFactor, floodRateRatio = 1.25, 32
+	minFloodLimit                      = 4
+	// A limit can sustain the refusals of a load that the cluster could serve. It is therefore lifted for probeDuration
+	// after firstProbeDelay, and again whenever the flood has lasted probeBackoff times longer.
+	firstProbeDelay, probeDuration, probeBackoff = 20 * time.Second, 4 * time.Second, 8
+)
+
 // loadSample describes one adjustmentInterval. Rates are per second.
 type loadSample struct {
 	duration, replyLatency time.Duration
-	used                   int64
-	throughput             float64
-	// rates divides throughput by tenant.
-	rates         [rateCounterCount]float64
-	busiestTenant admission.Tenant
-	// backlog counts the requests that wait for admission or for their refusal.
-	backlog    int64
-	hasRefused bool
-
-	tileReadRate float64
+	used, waiterCount      int64
+	hasRefused, hasFlood   bool
+	// floodRate counts the operations of flooding buckets, and otherRate all others.
+	floodRate, otherRate, tileReadRate float64
 }
 
 // takeRate resets count.
@@ -44,37 +47,66 @@ func (s *loadSample) takeRate(count *atomic.Int64) float64 {
 	return float64(count.Swap(0)) / s.duration.Seconds()
 }
 
-func (s *loadSample) hasBacklog() bool { return s.hasRefused || s.used+s.backlog > saturatedCapacity/2 }
-
-// isDelayed lowers base to the reply latency, and reports whether that exceeds twice base by target.
-func (s *loadSample) isDelayed(base *time.Duration, target time.Duration) bool {
-	*base = min(*base, s.replyLatency)
-	return s.replyLatency > 2**base+target
+func (s *loadSample) hasBacklog() bool {
+	return s.hasRefused || s.hasFlood || s.used+s.waiterCount > saturatedCapacity/2
 }
 
-// capacityController seeks the capacity at which the cluster is busy and its queues are short.
-type capacityController struct {
-	capacity int64
-	// baseLatency is the reply latency without a backlog: that of disks and distance.
-	baseLatency, delayedDuration time.Duration
-	// recentThroughput is smoothed over a few samples.
-	recentThroughput float64
+// limitController adjusts the limits on operations in progress.
+type limitController struct {
+	// capacity keeps the cluster busy. floodLimit, unless it is 0, applies to each flooding bucket.
+	capacity, floodLimit int64
+	// baseLatency is the reply latency of the last second without a backlog, and usualLatency that of a longer time.
+	baseLatency, usualLatency      time.Duration
+	delayedDuration, floodDuration time.Duration
+	// floodRate and otherRate are smoothed over a few samples.
+	floodRate, otherRate float64
 }
 
-func (c *capacityController) adjustCapacity(sample *loadSample) int64 {
-	c.recentThroughput += (sample.throughput - c.recentThroughput) / 4
-	if !sample.hasBacklog() {
+func (c *limitController) adjustLimits(sample *loadSample) {
+	c.floodRate += (sample.floodRate - c.floodRate) / 4
+	c.otherRate += (sample.otherRate - c.otherRate) / 4
+	if c.floodLimit == minFloodLimit {
+		c.usualLatency += (sample.replyLatency - c.usualLatency) / 16
+	} else if !sample.hasBacklog() {
 		c.baseLatency += (sample.replyLatency - c.baseLatency) / 16
+		// The rise is bounded, because a flood may have its backlog at another proxy.
+		c.usualLatency += min((sample.replyLatency-c.usualLatency)/16, c.usualLatency/128+2*time.Microsecond)
 	}
+	c.adjustCapacity(sample)
+	c.adjustFloodLimit(sample)
+}
+
+func (c *limitController) adjustCapacity(sample *loadSample) {
 	target := saturatedDelay
-	if sample.used+sample.backlog >= highLoad {
+	if sample.used+sample.waiterCount >= highLoad {
 		target = highLoadDelay
 	}
-	if !sample.isDelayed(&c.baseLatency, target) || !sample.hasBacklog() {
+	if sample.replyLatency <= 2*c.baseLatency+target || !sample.hasBacklog() {
 		c.capacity, c.delayedDuration = c.capacity+c.capacity/8, 0
 	} else if c.delayedDuration += adjustmentInterval; c.delayedDuration > congestionDuration || c.capacity < maxCapacity {
 		c.capacity = min(c.capacity, sample.used) * 3 / 4
 	}
 	c.capacity = min(max(c.capacity, saturatedCapacity), maxCapacity)
-	return c.capacity
+}
+
+func (c *limitController) adjustFloodLimit(sample *loadSample) {
+	if c.floodDuration += adjustmentInterval; !sample.hasFlood {
+		c.floodDuration = 0
+	}
+	switch {
+	case !sample.hasFlood || c.otherRate < minViewerRate || isProbeDue(c.floodDuration):
+		c.floodLimit = 0
+	case float64(sample.replyLatency) > float64(c.usualLatency)*(floodLatencyFactor+c.floodRate/c.otherRate/floodRateRatio):
+		c.floodLimit = max(min(cmp.Or(c.floodLimit, sample.used), sample.used)*3/4, minFloodLimit)
+	case c.floodLimit > 0:
+		c.floodLimit = min(c.floodLimit+c.floodLimit/16+1, maxCapacity)
+	}
+}
+
+func isProbeDue(floodDuration time.Duration) bool {
+	start := firstProbeDelay
+	for start*probeBackoff <= floodDuration {
+		start *= probeBackoff
+	}
+	return start <= floodDuration && floodDuration < start+probeDuration
 }

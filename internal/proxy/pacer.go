@@ -56,7 +56,7 @@ func (p *pacer) adjustRate(sample *loadSample) {
 		// This work is too little to cause the latency.
 		p.baseLatency += (sample.replyLatency - p.baseLatency) / 128
 	}
-	if sample.isDelayed(&p.baseLatency, viewerDelay) && sample.tileReadRate >= minViewerRate {
+	if p.baseLatency = min(p.baseLatency, sample.replyLatency); sample.replyLatency > 2*p.baseLatency+viewerDelay && sample.tileReadRate >= minViewerRate {
 		limit = max(min(limit, 2*p.recentRate)*3/4, p.minRate)
 	} else if limit += limit / 16; limit > 4*max(p.recentRate, p.minRate) {
 		limit = float64(rate.Inf)

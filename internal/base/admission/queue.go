@@ -5,8 +5,14 @@ import (
 	"time"
 )
 
-// dropFactor times Policy.Target is the longest wait in a flow that is being shed.
-const dropFactor = 4
+const (
+	// dropFactor times Policy.Target is the longest wait in a flow that is being shed.
+	dropFactor = 4
+	// A flow of at least minGrowingLength is growing if its length has risen by 1/growthDivisor in each of
+	// growthStepCount parts of a Policy.Interval. Policy.MinLength then does not apply for drainIntervalCount intervals.
+	minGrowingLength, growthDivisor, growthStepCount = 12, 8, 3
+	drainIntervalCount                               = 4
+)
 
 // Queue orders waiting items by start-time fair queueing: first among priorities, then among the tenants
 // of one. It is not safe for concurrent use.
@@ -43,6 +49,16 @@ type flow[T any] struct {
 	startTime float64
 	// delayedSince, if not zero, is since when the oldest entry has been older than the target.
 	delayedSince, sheddingEnd time.Time
+	// drainEnd is the time until which the flow is shed at any length.
+	drainEnd time.Time
+	growth   growth
+}
+
+// growth is the state of a flow at its latest checkpoint, and the number of checkpoints in a row at which it had grown.
+type growth struct {
+	checkedAt         time.Time
+	startTime         float64
+	length, stepCount int
 }
 
 type entry[T any] struct {
@@ -163,14 +179,29 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 	}
 	// The interval starts at this observation, so a pause of the whole process is not a standing queue.
 	if f.delayedSince.IsZero() {
-		f.delayedSince = now
+		f.delayedSince, f.growth = now, growth{now, f.startTime, len(f.entries), 0}
 	}
-	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval && q.length >= q.policy.MinLength
-	if delay <= limit || q.length < q.policy.KeptLength || !isStanding && !now.Before(f.sheddingEnd) {
+	if f.detectGrowth(q.policy.Interval/growthStepCount, now) {
+		f.drainEnd = now.Add(drainIntervalCount * q.policy.Interval)
+	}
+	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval || now.Before(f.sheddingEnd)
+	if delay <= limit || !isStanding || q.length < q.policy.MinLength && !now.Before(f.drainEnd) {
 		return false
 	}
 	f.sheddingEnd = now.Add(q.policy.Interval)
 	return true
+}
+
+// detectGrowth takes a checkpoint once per step. A flow that is not served at all waits for a stall to end, and is not growing.
+func (f *flow[T]) detectGrowth(step time.Duration, now time.Time) bool {
+	last, length := f.growth, len(f.entries)
+	if now.Sub(last.checkedAt) < step {
+		return false
+	}
+	if f.growth = (growth{now, f.startTime, length, 0}); f.startTime > last.startTime && length > last.length+last.length/growthDivisor {
+		f.growth.stepCount = last.stepCount + 1
+	}
+	return f.growth.stepCount >= growthStepCount && length >= minGrowingLength
 }
 
 func (q *Queue[T]) dropOldestOverdue(f *flow[T], now time.Time) {

@@ -127,7 +127,7 @@ func TestEveryItemLeavesOnceAndNoneStartsAfterItsDeadline(t *testing.T) {
 	require.Len(t, reasons, 4)
 }
 
-func TestStartedWorkAndShortQueuesAreNotShed(t *testing.T) {
+func TestStartedWorkAndShortStalledQueuesAreNotShed(t *testing.T) {
 	for minLength, request := range map[int]Request{0: {HasStarted: true}, 100: {}} {
 		policy := testPolicy
 		policy.MinLength = minLength
@@ -139,14 +139,31 @@ func TestStartedWorkAndShortQueuesAreNotShed(t *testing.T) {
 	}
 }
 
-func TestSheddingLeavesTheKeptLength(t *testing.T) {
-	policy := testPolicy
-	policy.KeptLength = 300
+func TestShortQueueIsShedOnlyWhileItGrows(t *testing.T) {
+	policy, id := testPolicy, flowID{}
+	policy.MinLength = 10_000
 	s := newServer(policy)
-	s.offerLoad(time.Second, map[flowID]int{{}: 20})
-	require.NotEmpty(t, s.refused)
-	s.offerLoad(time.Millisecond, nil)
-	s.offerLoad(time.Second, map[flowID]int{{}: 10})
+	s.offerLoad(time.Millisecond, map[flowID]int{id: 3000})
+	s.offerLoad(2*time.Second, map[flowID]int{id: 10})
 	require.Empty(t, s.refused)
-	require.Greater(t, s.maxDelay[flowID{}], dropFactor*policy.Target)
+	require.Greater(t, s.maxDelay[id], policy.Interval)
+
+	s.offerLoad(2*policy.Interval, map[flowID]int{id: 20})
+	require.NotEmpty(t, s.refused)
+	require.LessOrEqual(t, s.queue.GetLength(), 10*dropFactor*int(policy.Target.Milliseconds()))
+
+	s.offerLoad(drainIntervalCount*policy.Interval, map[flowID]int{id: 10})
+	s.offerLoad(time.Millisecond, map[flowID]int{id: 3000})
+	s.offerLoad(time.Second, map[flowID]int{id: 10})
+	require.Empty(t, s.refused)
+}
+
+func TestSheddingOfAConstantQueueLeavesTheMinLength(t *testing.T) {
+	policy := testPolicy
+	policy.MinLength = 300
+	s := newServer(policy)
+	s.offerLoad(time.Millisecond, map[flowID]int{{}: 3000})
+	s.offerLoad(time.Second, map[flowID]int{{}: 10})
+	require.NotEmpty(t, s.refused)
+	require.InDelta(t, policy.MinLength, s.queue.GetLength(), 20)
 }

@@ -3,7 +3,8 @@
 //
 //   - A request whose deadline has passed is dropped before it starts.
 //   - Priorities get weighted shares, and the tenants of one priority equal shares.
-//   - A burst waits. Only a flow, the requests of one tenant at one priority, that has a standing queue is shed.
+//   - A burst waits. Only a flow, the requests of one tenant at one priority, that has a standing queue is shed,
+//     and only if that queue is long or keeps growing.
 //
 // Queue has the rules, without locks or clocks. Semaphore applies them to goroutines that wait.
 // journal/admission.md has the measurements.
@@ -72,12 +73,12 @@ var (
 // Policy says when a queue sheds.
 type Policy struct {
 	// A flow has a standing queue once its oldest request has been older than Target throughout Interval.
-	// From then on, new requests are refused while the oldest is older than Target, and a request is dropped after
-	// four times Target. That ends after an Interval without either.
+	// While it is shed, new requests are refused if the oldest is older than Target, and a request is dropped after
+	// four times Target. The queue counts as standing until an Interval has passed without either.
 	Target, Interval time.Duration
-	// MinLength is the number of waiting requests, in all flows, below which no flow begins to be shed.
-	// Below KeptLength, shedding that has begun pauses.
-	MinLength, KeptLength int
+	// MinLength is the number of waiting requests, in all flows, below which a standing queue is shed only if it has
+	// grown throughout an Interval. Clients that each wait for their reply keep a queue of constant length.
+	MinLength int
 	// MaxLength, if not 0, bounds the waiting requests. The longest flow loses its oldest to a shorter flow.
 	MaxLength int
 }

@@ -26,25 +26,21 @@ type Config struct {
 	Timeout time.Duration
 	// Shares has the fraction of the capacity at which a priority gets no more. 0 means no bound.
 	Shares [PriorityCount]float64
+	// IsTenantLimited selects the tenants to which SetTenantLimit applies. It must not block or use the Semaphore.
+	IsTenantLimited func(Tenant) bool
 }
 
 // Semaphore is a weighted semaphore whose waiters are in a Queue. While nothing waits, it takes no lock.
 type Semaphore struct {
-	config                Config
-	capacity, waiterCount atomic.Int64
-	total                 usage
-	tenantLimit           atomic.Pointer[tenantLimit]
+	config                             Config
+	capacity, tenantLimit, waiterCount atomic.Int64
+	total                              usage
 	// byPriority counts only the priorities that have a share.
 	byPriority [PriorityCount]usage
 
 	mutex            sync.Mutex
 	waiters          *Queue[chan error]
 	isSweepScheduled bool
-}
-
-type tenantLimit struct {
-	tenant Tenant
-	limit  int64
 }
 
 // usage is the cost that the holders have of one capacity or share.
@@ -129,13 +125,9 @@ func (s *Semaphore) SetCapacity(capacity int64) {
 	s.dispatchIfWaiting()
 }
 
-// LimitTenant gives tenant no more while it holds limit. It replaces the previous call, and a limit of 0 means none.
-func (s *Semaphore) LimitTenant(tenant Tenant, limit int64) {
-	if limit > 0 {
-		s.tenantLimit.Store(&tenantLimit{tenant, limit})
-	} else {
-		s.tenantLimit.Store(nil)
-	}
+// SetTenantLimit gives a tenant that Config.IsTenantLimited selects no more while it holds limit. 0 means no limit.
+func (s *Semaphore) SetTenantLimit(limit int64) {
+	s.tenantLimit.Store(limit)
 	s.dispatchIfWaiting()
 }
 
@@ -150,7 +142,7 @@ func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
-	if l := s.tenantLimit.Load(); l != nil && l.tenant == request.Tenant && s.total.getTenantCost(l.tenant) >= l.limit {
+	if limit := s.tenantLimit.Load(); limit > 0 && s.config.IsTenantLimited(request.Tenant) && s.total.getTenantCost(request.Tenant) >= limit {
 		return false
 	}
 	capacity := s.capacity.Load()

@@ -26,7 +26,7 @@ const (
 	longShare      = 0.9
 )
 
-var memoryPolicy = admission.Policy{Target: time.Second, Interval: time.Second, MinLength: 128}
+var memoryPolicy = admission.Policy{Target: 50 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 1024}
 
 // memoryShares leaves memory for downloads, and for the uploads to partitions that do not lag.
 var memoryShares = [...]float64{admission.PriorityWrite: 0.9, admission.PriorityBackground: 0.5}

@@ -13,7 +13,7 @@ var errAbandonedHandshake = errors.New("the client closed the connection before 
 
 // handshakePolicy keeps the wait of a handshake below the timeouts of clients. Otherwise each would finish
 // just as its client gives up and starts another.
-var handshakePolicy = admission.Policy{Target: 100 * time.Millisecond, Interval: time.Second, MinLength: 512}
+var handshakePolicy = admission.Policy{Target: 50 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 512}
 
 // newHandshakeSemaphore leaves a quarter of the processors to established connections.
 func newHandshakeSemaphore(timeout time.Duration) *admission.Semaphore {
@@ -34,6 +34,9 @@ func (s *socket) beginHandshakeTurn() error {
 	if err := s.turns.Acquire(admission.Request{HasStarted: hasStarted}); err != nil {
 		return err
 	}
+	// With a turn for every processor, the backlog would otherwise stay in the run queue and the listener's
+	// queue, which cannot shed.
+	runtime.Gosched()
 	if s.hasTurn = true; !hasStarted && s.transport.IsClosedByPeer() {
 		return errAbandonedHandshake
 	}
