@@ -8,10 +8,11 @@ import (
 const (
 	// dropFactor times Policy.Target is the longest wait in a flow that is being shed.
 	dropFactor = 4
-	// A flow of at least minGrowingLength is growing if its length has risen by 1/growthDivisor in each of
-	// growthStepCount parts of a Policy.Interval. Policy.MinLength then does not apply for drainIntervalCount intervals.
-	minGrowingLength, growthDivisor, growthStepCount = 12, 8, 3
-	drainIntervalCount                               = 4
+	// A flow is growing if, in each of growthStepCount parts of a Policy.Interval, its length has risen by more than 1 for
+	// every growthDivisor items served, and by minGrowth in all. Policy.MinLength then does not apply for
+	// drainIntervalCount intervals.
+	growthStepCount, growthDivisor, minGrowth = 3, 4, 20
+	drainIntervalCount                        = 4
 )
 
 // Queue orders waiting items by start-time fair queueing: first among priorities, then among the tenants
@@ -54,11 +55,13 @@ type flow[T any] struct {
 	growth   growth
 }
 
-// growth is the state of a flow at its latest checkpoint, and the number of checkpoints in a row at which it had grown.
+// growth describes a flow at its latest checkpoint.
 type growth struct {
-	checkedAt         time.Time
-	startTime         float64
-	length, stepCount int
+	checkedAt time.Time
+	// The flow has grown from firstLength to length in the last stepCount steps.
+	firstLength, length, stepCount int
+	// servedCount counts the items that were served since.
+	servedCount int
 }
 
 type entry[T any] struct {
@@ -179,7 +182,7 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 	}
 	// The interval starts at this observation, so a pause of the whole process is not a standing queue.
 	if f.delayedSince.IsZero() {
-		f.delayedSince, f.growth = now, growth{now, f.startTime, len(f.entries), 0}
+		f.delayedSince, f.growth = now, growth{checkedAt: now, firstLength: len(f.entries), length: len(f.entries)}
 	}
 	if f.detectGrowth(q.policy.Interval/growthStepCount, now) {
 		f.drainEnd = now.Add(drainIntervalCount * q.policy.Interval)
@@ -198,10 +201,11 @@ func (f *flow[T]) detectGrowth(step time.Duration, now time.Time) bool {
 	if now.Sub(last.checkedAt) < step {
 		return false
 	}
-	if f.growth = (growth{now, f.startTime, length, 0}); f.startTime > last.startTime && length > last.length+last.length/growthDivisor {
-		f.growth.stepCount = last.stepCount + 1
+	f.growth = growth{checkedAt: now, firstLength: length, length: length}
+	if last.servedCount > 0 && growthDivisor*(length-last.length) > last.servedCount {
+		f.growth.firstLength, f.growth.stepCount = last.firstLength, last.stepCount+1
 	}
-	return f.growth.stepCount >= growthStepCount && length >= minGrowingLength
+	return f.growth.stepCount >= growthStepCount && length-f.growth.firstLength >= minGrowth
 }
 
 func (q *Queue[T]) dropOldestOverdue(f *flow[T], now time.Time) {
@@ -247,6 +251,7 @@ func (f *flow[T]) startsBefore(other *flow[T]) bool {
 // serveFlow removes the oldest entry of f, and charges its cost.
 func (q *Queue[T]) serveFlow(f *flow[T]) T {
 	e, c := q.removeOldest(f), f.class
+	f.growth.servedCount++
 	cost := float64(e.request.getCost())
 	q.virtualTime, c.virtualTime = max(q.virtualTime, c.startTime), max(c.virtualTime, f.startTime)
 	c.startTime, f.startTime = q.virtualTime+cost/priorityWeights[e.request.Priority], c.virtualTime+cost
