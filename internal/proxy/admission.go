@@ -26,7 +26,7 @@ const (
 	refusalsPerAdmission = 2
 	minRefusalRate       = 2000
 	maxRefusalDelay      = time.Second
-	minRefusalReserve    = 256
+	minRefusalReserve    = 32
 	refusalReserve       = 16 * time.Second
 )
 

@@ -115,7 +115,10 @@ func TestFloodStaysLimitedForADay(t *testing.T) {
 func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
 	c := &modelCluster{serviceTime: 200 * time.Microsecond}
 	runClosedLoop(t, c, 4000, func(t *testing.T) {
-		time.Sleep(4 * time.Second)
+		for range 4 * time.Second / adjustmentInterval {
+			time.Sleep(adjustmentInterval)
+			assert.Greater(t, c.limiter.GetUsed(), int64(saturatedCapacity/2))
+		}
 		assert.InEpsilon(t, 20_000, c.answerCount.Load(), 0.02)
 		assert.Positive(t, c.refusalCount.Load())
 		assert.Less(t, time.Duration(c.replyLatency.Load()), saturatedCapacity*c.serviceTime)

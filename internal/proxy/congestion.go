@@ -90,6 +90,10 @@ func (c *limitController) adjustCapacity(sample *loadSample) {
 }
 
 func (c *limitController) adjustFloodLimit(sample *loadSample) {
+	if c.floodDuration == 0 && sample.hasFlood {
+		// The flood has been counted among the others so far.
+		c.floodRate, c.otherRate = c.floodRate+c.otherRate, 0
+	}
 	if c.floodDuration += adjustmentInterval; !sample.hasFlood {
 		c.floodDuration = 0
 	}
