@@ -114,7 +114,7 @@ type peakDriver struct {
 	clock      uint64
 	inFlight   atomic.Int64
 	marker     protocol.Marker
-	// readLatencies has the microseconds of each server.
+	// readLatencies has the microseconds by which each server's replies follow the first, which omits the stalls of the driver.
 	latencyMutex  sync.Mutex
 	readLatencies []*hdrhistogram.Histogram
 }
@@ -165,7 +165,7 @@ type peakOperation struct {
 	driver       *peakDriver
 	keyIndex     int
 	request      protocol.Request
-	started      time.Time
+	firstReply   time.Time
 	pendingCount atomic.Int32
 }
 
@@ -195,7 +195,10 @@ func (o *peakOperation) Receive(serverIndex uint32, payload []byte, err error) {
 	}
 	if d := o.driver; o.request.Kind == protocol.RequestRead {
 		d.latencyMutex.Lock()
-		_ = d.readLatencies[serverIndex].RecordValue(time.Since(o.started).Microseconds())
+		if o.firstReply.IsZero() {
+			o.firstReply = time.Now()
+		}
+		_ = d.readLatencies[serverIndex].RecordValue(time.Since(o.firstReply).Microseconds())
 		d.latencyMutex.Unlock()
 	}
 	if o.pendingCount.Add(-1) != 0 {
@@ -216,7 +219,7 @@ func (o *peakOperation) Receive(serverIndex uint32, payload []byte, err error) {
 func (d *peakDriver) newOperation(keyIndex int) *peakOperation {
 	d.clock++
 	d.inFlight.Add(1)
-	return &peakOperation{driver: d, keyIndex: keyIndex, started: time.Now()}
+	return &peakOperation{driver: d, keyIndex: keyIndex}
 }
 
 func (d *peakDriver) startOverwrite(keyIndex int) {
@@ -366,7 +369,7 @@ func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageC
 	for index, endTime := range d.getServerCPUTimes() {
 		b.ReportMetric(float64(endTime-startTimes[index])/float64(b.N*1000*tickMessageCount), fmt.Sprintf("server%d-ns/message", index))
 		b.ReportMetric(float64(loadTimes[index])/float64(len(d.keys)), fmt.Sprintf("server%d-ns/loaded-key", index))
-		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99)), fmt.Sprintf("server%d-read-p99-us", index))
-		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99.9)), fmt.Sprintf("server%d-read-p99.9-us", index))
+		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99)), fmt.Sprintf("server%d-lag-p99-us", index))
+		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99.9)), fmt.Sprintf("server%d-lag-p99.9-us", index))
 	}
 }
