@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/heap"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -82,7 +82,7 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 		if reloaded, err := readDisksFile(h.disksFile); err != nil {
 			slog.Error("keeping the previous disks", "error", err)
 		} else if disks = reloaded; isHeapLimited {
-			debug.SetMemoryLimit(h.flags.getHeapLimit(len(disks)))
+			heap.SetLimit(h.flags.getHeapLimit(len(disks)))
 		}
 	}
 }

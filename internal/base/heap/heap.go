@@ -21,7 +21,7 @@ func Configure(limit int64) {
 	debug.SetGCPercent(-1)
 	adviseHugePages(limit)
 	debug.SetGCPercent(growthPercent)
-	debug.SetMemoryLimit(limit)
+	SetLimit(limit)
 }
 
 // adviseHugePages asks for huge pages in the next size bytes of the heap's address space, since most

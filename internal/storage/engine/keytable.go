@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"ecstore/internal/base/heap"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
@@ -16,6 +17,9 @@ const (
 	tableEntryBytes = int(unsafe.Sizeof(tableEntry{}))
 	// A table is resized to resizedLoadPercent when its load leaves the range of the other two.
 	minLoadPercent, resizedLoadPercent, maxLoadPercent = 50, 84, 93
+	// A table of largeTableKeyCount keys or more is denser: its server has much memory in tables, and few requests per key.
+	largeTableKeyCount                           = 1 << 16
+	largeResizedLoadPercent, largeMaxLoadPercent = 88, 94
 	// overflowSlotCount vacant slots follow the last entry after a resize.
 	overflowSlotCount = 16
 	// minMappedBytes keeps small tables in the Go heap, because the kernel limits the number of mappings.
@@ -59,13 +63,21 @@ func allocateSlots(count int) []tableEntry {
 	if count*tableEntryBytes < minMappedBytes {
 		return make([]tableEntry, count)
 	}
+	heap.Charge(getVacantBytes(count))
 	return unsafe.Slice((*tableEntry)(unsafe.Pointer(unsafe.SliceData(mapAnonymous(count*tableEntryBytes)))), count)
+}
+
+// getVacantBytes returns what the Go heap yields to a table, so that a server needs a fixed amount of memory
+// plus tableEntryBytes per key.
+func getVacantBytes(slotCount int) int64 {
+	return int64(slotCount) * int64(tableEntryBytes) * (100 - largeResizedLoadPercent) / 100
 }
 
 // setSlots frees the previous slots. It requires t.mutex, as do the functions below up to putEntry.
 func (t *keyTable) setSlots(slots []tableEntry, homeCount int) {
 	if memory := getSlotBytes(t.slots); len(memory) >= minMappedBytes {
 		unmapAnonymous(memory)
+		heap.Charge(-getVacantBytes(len(t.slots)))
 	}
 	t.slots, t.homeCount, t.summaries = slots, homeCount, make([]atomic.Uint64, (len(slots)+slotsPerSummary-1)/slotsPerSummary)
 	for index := range t.summaries {
@@ -86,8 +98,16 @@ func (t *keyTable) setSlot(index int, e *tableEntry) {
 	summary.Store(mergeSummaries(summary.Load(), e.packed))
 }
 
+func (t *keyTable) getLoadPercents() (resized, maximum int) {
+	if t.count >= largeTableKeyCount {
+		return largeResizedLoadPercent, largeMaxLoadPercent
+	}
+	return resizedLoadPercent, maxLoadPercent
+}
+
 func (t *keyTable) resize() {
-	homeCount, next := (t.count+overflowSlotCount)*100/resizedLoadPercent, 0
+	loadPercent, _ := t.getLoadPercents()
+	homeCount, next := (t.count+overflowSlotCount)*100/loadPercent, 0
 	for index := range t.slots {
 		if fingerprint := t.slots[index].fingerprint; fingerprint != 0 {
 			next = max(next, getHome(fingerprint, homeCount)) + 1
@@ -131,7 +151,7 @@ func (t *keyTable) findSequence(fingerprint uint32, sequence Sequence) int {
 }
 
 func (t *keyTable) insert(e *tableEntry) {
-	if t.count*100 >= t.homeCount*maxLoadPercent || t.slots[len(t.slots)-2].fingerprint != 0 {
+	if _, maxPercent := t.getLoadPercents(); t.count*100 >= t.homeCount*maxPercent || t.slots[len(t.slots)-2].fingerprint != 0 {
 		t.resize()
 	}
 	_, index := t.findRange(e.fingerprint)
