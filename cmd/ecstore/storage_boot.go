@@ -116,6 +116,9 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	defer service.Close()
 	s.metrics.MustRegister(service)
 	defer s.metrics.Unregister(service)
+	expiry := service.NewExpiry(s.control)
+	s.metrics.MustRegister(expiry)
+	defer s.metrics.Unregister(expiry)
 
 	// The port opens last, so that clients get a quick refusal while the store recovers.
 	listener, err := s.listen()
@@ -134,6 +137,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	tasks.Go(func() { s.control.PublishIncarnation(ctx, node, incarnation) })
 	tasks.Go(func() { s.control.RegisterServer(ctx, node, store.GetFormat) })
 	tasks.Go(func() { s.followRequiredVersion(ctx, transport, store) })
+	tasks.Go(func() { expiry.Run(ctx) })
 	tasks.Go(func() {
 		for range s.watchControl(ctx) {
 			observeIncarnation(s.control.GetIncarnations()[node])

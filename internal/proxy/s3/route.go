@@ -91,6 +91,9 @@ var operations = []*operation{
 	{name: "GetBucketTagging", route: route{bucketLevel, "GET", "tagging"}, handle: (*Server).getBucketTagging, action: policy.GetBucketConfiguration},
 	{name: "PutBucketTagging", route: route{bucketLevel, "PUT", "tagging"}, handle: (*Server).putBucketTagging, action: policy.PutBucketConfiguration},
 	{name: "DeleteBucketTagging", route: route{bucketLevel, "DELETE", "tagging"}, handle: (*Server).deleteBucketTagging, action: policy.PutBucketConfiguration},
+	{name: "GetBucketLifecycleConfiguration", route: route{bucketLevel, "GET", "lifecycle"}, handle: (*Server).getBucketLifecycle, action: policy.GetBucketConfiguration},
+	{name: "PutBucketLifecycleConfiguration", route: route{bucketLevel, "PUT", "lifecycle"}, handle: (*Server).putBucketLifecycle, action: policy.PutBucketConfiguration},
+	{name: "DeleteBucketLifecycle", route: route{bucketLevel, "DELETE", "lifecycle"}, handle: (*Server).deleteBucketLifecycle, action: policy.PutBucketConfiguration},
 	{name: "GetBucketAcl", route: route{bucketLevel, "GET", "acl"}, handle: (*Server).getBucketACL, action: policy.GetBucketConfiguration},
 	{name: "PutBucketAcl", route: route{bucketLevel, "PUT", "acl"}, handle: (*Server).putBucketACL, action: policy.PutBucketConfiguration},
 

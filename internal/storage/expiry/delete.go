@@ -1,0 +1,53 @@
+package expiry
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ecstore/internal/storage/background"
+)
+
+// deleteBatch evaluates each candidate again, by rules that it reads after the candidate's state. A rule
+// therefore never deletes an object that was written or tagged after the removal of the rule.
+func (s *Service) deleteBatch(ctx context.Context, scan *bucketScan, batch []candidate) error {
+	var deletions sync.WaitGroup
+	defer deletions.Wait()
+	scan.rules.confirmed = time.Time{}
+	for index := range batch {
+		grant, err := s.Scheduler.Acquire(ctx, background.Task{Class: background.ClassExpiry})
+		if err != nil {
+			return err
+		}
+		for err == nil && !scan.rules.isCurrent() {
+			err = s.readRules(ctx, scan)
+		}
+		if err != nil {
+			grant.Release()
+			return err
+		}
+		next, rules := &batch[index], &scan.rules
+		if next.storeKey != rules.keyPrefix+next.object.Key || !rules.IsExpired(&next.object, rules.now) {
+			grant.Release()
+			continue
+		}
+		deletions.Go(func() {
+			defer grant.Release()
+			s.deleteCandidate(next)
+		})
+	}
+	return nil
+}
+
+// deleteCandidate leaves a failure to the next pass.
+func (s *Service) deleteCandidate(c *candidate) {
+	switch isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state); {
+	case err != nil:
+		s.recordFailure("deleting an expired object", err)
+	case isDeleted:
+		s.metrics.expiredCount.Add(1)
+		s.metrics.expiredBytes.Add(c.object.Size)
+	default:
+		s.metrics.changedCount.Add(1)
+	}
+}

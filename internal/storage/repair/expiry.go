@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/storage/expiry"
+)
+
+// maxOwnerProbes bounds the concurrent probes of FindOwnedPartitions.
+const maxOwnerProbes = 32
+
+// NewExpiry returns the expiry of this server, which shares the scheduler and the connections of s.
+func (s *Service) NewExpiry(catalog expiry.Catalog) *expiry.Service {
+	return expiry.NewService(expiry.Config{Store: s.store, Scheduler: s.scheduler, Catalog: catalog, Cluster: expiryCluster{s}, Logger: s.Server.GetLogger()})
+}
+
+// expiryCluster implements expiry.Cluster and protocol.Executor.
+type expiryCluster struct{ *Service }
+
+func (c expiryCluster) ReadClock() (time.Time, error) {
+	position, err := protocol.QueryPosition(c, rand.Text())
+	return time.Unix(0, int64(position.WallNanos)), err
+}
+
+func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID) (isDeleted bool, _ error) {
+	c.refreshSlowdown()
+	options := protocol.WriteOptions{Origin: c.GetOrigin(), Condition: &protocol.Condition{
+		DependsOnMetadata: true,
+		Check: func(current *protocol.State, _ uint64) error {
+			if current.ID != expected {
+				return protocol.ErrPreconditionFailed
+			}
+			return nil
+		},
+	}}
+	rand.Read(options.Version[:])
+	err := c.Execute(key, func(route protocol.Route) protocol.Operation { return protocol.NewConditionalChange(route, options) })
+	if errors.Is(err, protocol.ErrPreconditionFailed) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.Operation) error {
+	run := new(coordinator.Run)
+	return run.Execute(build(run.Prepare(c.cluster, key, rpc.LaneRepair, coordinator.PurposeUpdate)))
+}
+
+// GetOrigin relies on cluster version 2, without which no bucket has rules.
+func (expiryCluster) GetOrigin() protocol.Origin { return protocol.Origin{UsesServerClocks: true} }
+
+func (expiryCluster) GenerateNonce() uint64 { return mathrand.Uint64() }
+
+// FindOwnedPartitions sends one probe per peer. Servers that disagree about a peer scan a partition
+// twice, or leave it to their next pass.
+func (c expiryCluster) FindOwnedPartitions(rotation int64) []bool {
+	var nonVoting sync.Map
+	var probes errgroup.Group
+	probes.SetLimit(maxOwnerProbes)
+	for peer, request := range c.listPeerProbes() {
+		probes.Go(func() error {
+			reply := decodeScanReply(c.callPeer(peer, (*scanEncoder)(request), c.Timing.GetReplyTimeout()))
+			if reply != nil && reply.Readiness != nil {
+				nonVoting.Store(peer, reply.Readiness.NonVoting)
+			}
+			return nil
+		})
+	}
+	_ = probes.Wait()
+	owned := make([]bool, len(c.workers))
+	for id, view := range c.listPartitions() {
+		owned[id] = view.IsVoter()
+		for slot := protocol.Slot((int64(id) + rotation) % protocol.SlotCount); owned[id] && slot != view.Slot; slot = (slot + 1) % protocol.SlotCount {
+			if partitions, hasReplied := nonVoting.Load(view.Assignment.Nodes[slot]); hasReplied && !view.Assignment.Joining.Contains(slot) {
+				_, owned[id] = slices.BinarySearch(partitions.([]protocol.PartitionID), id)
+			}
+		}
+	}
+	return owned
+}
