@@ -113,3 +113,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Replace its files and send SIGHUP.'
+      - alert: EcstoreExpiryStalled
+        expr: ecstore_lifecycle_pass_age_seconds > 2 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has not finished a pass over a bucket with lifecycle rules for {{ $value | humanizeDuration }}. Check its log, unless it is still deleting.'
