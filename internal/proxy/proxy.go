@@ -62,6 +62,7 @@ type Proxy struct {
 	conditionalQueue                 *keyQueue
 	spareVotes                       spareVotePolicy
 	copies                           copyPolicy
+	lanes                            lanePolicy
 }
 
 var _ object.Store = (*Proxy)(nil)

@@ -11,11 +11,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/transfer"
-	"ecstore/internal/rpc"
 )
-
-// maxInteractiveUpload bounds the uploads that share the connections, and so the batches, of reads.
-const maxInteractiveUpload = 128 << 10
 
 // writeCall is the pooled state of one write.
 type writeCall struct {
@@ -123,12 +119,13 @@ func (p *Proxy) receiveBody(encoder *transfer.Encoder, request *object.PutReques
 
 // executeWrite lands the last piece and commits.
 func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
-	lane := rpc.LaneBulk
-	if options.Marker.Size <= maxInteractiveUpload {
-		lane = rpc.LaneInteractive
-	}
+	lane := p.lanes.chooseLane(options.Marker.Size)
 	call.run.Attacher, call.run.Recycler = &call.encoder, call
 	route := call.run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
+	// The backlog of a server that lags says nothing about the network.
+	if node := call.run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
+		p.lanes.observeUpload(options.Marker.Size, lane, node.Peer)
+	}
 	for slot, node := range call.run.Nodes[:protocol.SlotCount] {
 		if pieceNodes != nil && pieceNodes[slot] != node {
 			options.Placements[slot] = 0 // The slot moved during the upload.

@@ -41,8 +41,13 @@ func (s *Stream) readDestination() (err error) {
 }
 
 // CountUnacknowledged returns the number of written bytes that the peer has yet to acknowledge.
-func (s *Stream) CountUnacknowledged() (count int, err error) {
-	controlError := s.raw.Control(func(descriptor uintptr) { count, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+func (s *Socket) CountUnacknowledged() (int, error) { return s.queryCount(unix.SIOCOUTQ) }
+
+// CountUnsent returns the number of written bytes that the kernel has yet to send.
+func (s *Socket) CountUnsent() (int, error) { return s.queryCount(unix.SIOCOUTQNSD) }
+
+func (s *Socket) queryCount(request uint) (count int, err error) {
+	controlError := s.raw.Control(func(descriptor uintptr) { count, err = unix.IoctlGetInt(int(descriptor), request) })
 	return count, errors.Join(controlError, err)
 }
 
