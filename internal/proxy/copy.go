@@ -3,6 +3,7 @@ package proxy
 import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/erasure"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -13,6 +14,14 @@ const maxCopyMissRate = 0.5
 
 // copyPolicy decides protocol.ReadOptions.ExpectsCopy. A read accepts a copy either way, so the rate recovers.
 type copyPolicy struct{ missRate sampledMean }
+
+// getCopyPolicy separates the reads of ranges, which are mostly of large objects, from those of tiles.
+func (p *Proxy) getCopyPolicy(request *object.GetRequest) *copyPolicy {
+	if request.SelectRange != nil {
+		return &p.rangeCopies
+	}
+	return &p.copies
+}
 
 func (p *copyPolicy) expectsCopy() bool { return p.missRate.getMean() < maxCopyMissRate }
 

@@ -134,3 +134,16 @@ func TestReadsBeginWithTenSlotsWhileMostObjectsLackCopies(t *testing.T) {
 	f.putObject("b/tile", 100)
 	f.waitForRequestCount("b/tile", protocol.VoteQuorum)
 }
+
+func TestRangesOfLargeObjectsBeginWithTenSlotsBesideTiles(t *testing.T) {
+	f := newCopyFixture(t)
+	f.putObject("b/layer", protocol.MaxCopySize+1)
+	f.putObject("b/tile", 100)
+	require.Eventually(t, func() bool {
+		result, _ := f.Get(object.GetRequest{Key: "b/layer", SelectRange: func(object.Info) (int64, int64) { return 0, 100 }})
+		result.Close()
+		return !f.rangeCopies.expectsCopy() && result.BackendRequests == protocol.DataFragmentCount
+	}, time.Minute, time.Microsecond)
+	f.waitForRequestCount("b/tile", protocol.VoteQuorum)
+	require.True(t, f.copies.expectsCopy())
+}

@@ -96,7 +96,8 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
 	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
-	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), p.copies.expectsCopy()
+	copies := p.getCopyPolicy(request)
+	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
@@ -120,7 +121,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if err == nil {
 		streak.observeRead(state.ID.Version != call.cachedVersion || call.read.GetVersionCount() > 1)
 		if options.Sink != nil {
-			p.copies.observeRead(call)
+			copies.observeRead(call)
 		}
 		p.cache.validate(request.Key, call.entry, state)
 		if !state.IsLive() {

@@ -61,7 +61,7 @@ type Proxy struct {
 	readSharer, putSharer, tagSharer sharer
 	conditionalQueue                 *keyQueue
 	spareVotes                       spareVotePolicy
-	copies                           copyPolicy
+	copies, rangeCopies              copyPolicy
 	lanes                            lanePolicy
 }
 
