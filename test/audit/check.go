@@ -42,6 +42,8 @@ const (
 	RuleStatus Rule = "status"
 	// RuleDate permits a Last-Modified to validate only the version that it was sent with.
 	RuleDate Rule = "date"
+	// RuleCounter requires a count to include every acknowledged increment, and none that got 412.
+	RuleCounter Rule = "counter"
 	// RuleListing requires a page to be sorted and within its range.
 	RuleListing Rule = "listing"
 )
@@ -62,6 +64,9 @@ type Result struct {
 	MaxBackendRequests int
 	// ValidatedDateCount counts the responses that took a date as proof of an unchanged object.
 	ValidatedDateCount int
+	// ConditionalCounts counts the conditional changes by status, and IncrementCount the successful ones of counters.
+	ConditionalCounts map[int]int
+	IncrementCount    int
 }
 
 type checker struct {
@@ -85,6 +90,7 @@ type contentRange struct {
 func Check(history *History) Result {
 	c := &checker{history: history, contents: map[string]Content{}, digests: map[contentRange]uint64{}, uploads: map[Content][]*Request{}}
 	c.AnswerCounts, c.Refusals, c.versionChanges = map[Kind]int{}, map[string][]*Request{}, map[string][]*Request{}
+	c.ConditionalCounts = map[int]int{}
 	etags := map[Content]string{}
 	for index, r := range history.Requests {
 		if r.Content.IsMultipart {
@@ -92,6 +98,9 @@ func Check(history *History) Result {
 		}
 		if r.Kind == KindWrite || r.Kind == KindDelete {
 			c.versionChanges[r.Key] = append(c.versionChanges[r.Key], &history.Requests[index])
+		}
+		if r.isConditionalChange() {
+			c.ConditionalCounts[r.Status]++
 		}
 		if r.Kind == KindWrite {
 			etag := r.Content.computeETag()
@@ -115,6 +124,7 @@ func Check(history *History) Result {
 			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
 		}
 	}
+	c.checkCounters()
 	c.Violations = append(c.Violations, checkOrder(history, etags, c.uploads)...)
 	return c.Result
 }
@@ -130,13 +140,13 @@ func (c *checker) checkStatus(r *Request) {
 		isValid = true
 	case http.StatusOK, http.StatusPartialContent:
 		isValid = (r.Status == http.StatusPartialContent) == (r.Range != Range{}) &&
-			(r.IfMatch == "" || r.IfMatch == r.ETag) && (r.IfNoneMatch == "" || r.IfNoneMatch != r.ETag)
+			(r.isConditionalChange() || (r.IfMatch == "" || r.IfMatch == r.ETag) && (r.IfNoneMatch == "" || r.IfNoneMatch != r.ETag))
 	case http.StatusNotModified:
 		isValid = r.IfNoneMatch != "" && r.IfNoneMatch == r.ETag || r.IfModifiedSince != Validator{}
 	case http.StatusPreconditionFailed:
-		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{}
+		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{} || r.hasFailedCondition()
 	case http.StatusNotFound:
-		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || c.mayHaveEnded(r)
+		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || r.hasFailedCondition() || c.mayHaveEnded(r)
 	}
 	if !isValid {
 		c.report(RuleStatus, r, "unexpected status for If-Match=%s If-None-Match=%s range=%v", r.IfMatch, r.IfNoneMatch, r.Range)
@@ -149,7 +159,8 @@ func (c *checker) mayHaveEnded(r *Request) bool {
 	requests := c.uploads[r.Content]
 	return slices.ContainsFunc(requests, func(other *Request) bool { return other != r && other.Start <= r.End }) &&
 		slices.ContainsFunc(requests, func(ending *Request) bool {
-			return ending.Start <= r.End && (ending.Status != http.StatusNotFound || ending.End-ending.Start >= abortTimeout || c.overlapsOtherVersion(ending))
+			return ending.Start <= r.End && !ending.hasFailedCondition() &&
+				(ending.Status != http.StatusNotFound || ending.End-ending.Start >= abortTimeout || c.overlapsOtherVersion(ending))
 		})
 }
 
@@ -177,6 +188,10 @@ func (c *checker) checkAvailability(r *Request) {
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.
 func (r *Request) mayFailWithOneServer() bool {
+	if r.isConditionalChange() {
+		// It contains reads.
+		return true
+	}
 	switch r.Kind {
 	case KindWrite:
 		return r.Content.Size > maxHandoffSize

@@ -2,17 +2,21 @@ package audit
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 )
 
@@ -128,6 +132,35 @@ func (s script) uploadParts() *Upload {
 func (s script) putKey()    { s.PutObject("k", 100) }
 func (s script) deleteKey() { s.DeleteObject("k") }
 
+func (s script) putKeyIf(condition Condition) { s.PutObjectIf("k", 100, condition) }
+
+// ignoreCondition sends change without its If-Match and If-None-Match, which the record keeps.
+func (s script) ignoreCondition(change func(*Client)) {
+	defective := *s.Client
+	defective.S3 = s3.New(s.S3.Options(), s3.WithAPIOptions(func(stack *middleware.Stack) error {
+		return stack.Build.Add(middleware.BuildMiddlewareFunc("ignoreCondition",
+			func(ctx context.Context, input middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+				header := input.Request.(*smithyhttp.Request).Header
+				header.Del("If-Match")
+				header.Del("If-None-Match")
+				return next.HandleBuild(ctx, input)
+			}), middleware.After)
+	}))
+	change(&defective)
+}
+
+// getStaleCondition overwrites the version that its result names.
+func (s script) getStaleCondition() Condition {
+	defer s.putKey()
+	return s.getKey().getCondition()
+}
+
+// refuseWithoutEffect answers change with a permitted 503.
+func (s script) refuseWithoutEffect(change func()) {
+	s.answerNext(newStatus(503))
+	s.Recorder.PermitRefusals("test", AllProxies, change)
+}
+
 func TestCheckDetectsEachViolation(t *testing.T) {
 	cases := []struct {
 		name string
@@ -220,6 +253,56 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			s.answerNext(newStatus(204))
 			s.AbortUpload(upload)
 		}},
+		{"PUT ignores If-Match", RuleOrder, func(s script) {
+			stale := s.getStaleCondition()
+			s.ignoreCondition(func(c *Client) { c.PutObjectIf("k", 100, stale) })
+		}},
+		{"PUT ignores If-None-Match", RuleOrder, func(s script) {
+			s.ignoreCondition(func(c *Client) { c.PutObjectIf("k", 100, Condition{IfNoneMatch: "*"}) })
+		}},
+		{"delete ignores If-Match", RuleOrder, func(s script) {
+			stale := s.getStaleCondition()
+			s.ignoreCondition(func(c *Client) { c.DeleteObjectIf("k", stale.IfMatch) })
+		}},
+		{"completion ignores If-Match", RuleOrder, func(s script) {
+			upload := s.uploadParts()
+			upload.SetCondition(s.getStaleCondition())
+			s.ignoreCondition(func(c *Client) { c.CompleteUpload(upload) })
+		}},
+		{"refused PUT ignores If-Match", RuleOrder, func(s script) {
+			stale := s.getStaleCondition()
+			s.refuseAfterEffect(func() { s.ignoreCondition(func(c *Client) { c.PutObjectIf("k", 100, stale) }) })
+			s.getKey()
+		}},
+		{"refused delete outlasts its version", RuleOrder, func(s script) {
+			current := s.getKey().getCondition()
+			s.refuseWithoutEffect(func() { s.DeleteObjectIf("k", current.IfMatch) })
+			s.putKeyIf(current)
+			s.answerNext(newStatus(404))
+			s.getKey()
+		}},
+		{"PUT takes effect despite 412", RuleOrder, func(s script) {
+			current := s.getKey().getCondition()
+			s.changeNext(func(r *savedResponse) { *r = *newStatus(412) })
+			s.putKeyIf(current)
+			s.getKey()
+		}},
+		{"false 412 of a completion", RuleOrder, func(s script) {
+			upload := s.uploadParts()
+			upload.SetCondition(s.getKey().getCondition())
+			s.answerNext(newStatus(412))
+			s.CompleteUpload(upload)
+		}},
+		{"false 412 of a create", RuleOrder, func(s script) {
+			s.deleteKey()
+			s.answerNext(newStatus(412))
+			s.putKeyIf(Condition{IfNoneMatch: "*"})
+		}},
+		{"404 of a create", RuleStatus, func(s script) {
+			s.deleteKey()
+			s.answerNext(newStatus(404))
+			s.putKeyIf(Condition{IfNoneMatch: "*"})
+		}},
 		{"listing omits a write", RuleOrder, func(s script) { s.replayListing(func() { s.PutObject("z", 100) }) }},
 		{"listing omits an overwrite", RuleOrder, func(s script) { s.replayListing(s.putKey) }},
 		{"listing omits a delete", RuleOrder, func(s script) { s.replayListing(s.deleteKey) }},
@@ -267,10 +350,16 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		{"refused write takes effect", "", func(s script) { s.refuseAfterEffect(s.putKey); s.getKey() }},
 		{"refused copy takes effect", "", func(s script) { s.refuseAfterEffect(func() { s.CopyObject("k", "z") }); s.HeadObject("z") }},
 		{"refused write shows only in an update", "", func(s script) { s.deleteKey(); s.refuseAfterEffect(s.putKey); s.UpdateTag("k") }},
-		{"refused delete has no effect", "", func(s script) {
-			s.answerNext(newStatus(503))
-			s.Recorder.PermitRefusals("test", AllProxies, s.deleteKey)
-			s.getKey()
+		{"refused delete has no effect", "", func(s script) { s.refuseWithoutEffect(s.deleteKey); s.getKey() }},
+		{"refused conditional PUT shows only in a 412", "", func(s script) {
+			current := s.getKey().getCondition()
+			s.refuseAfterEffect(func() { s.putKeyIf(current) })
+			s.putKeyIf(current)
+		}},
+		{"refused conditional delete shows only in a create", "", func(s script) {
+			etag := s.getKey().ETag
+			s.refuseAfterEffect(func() { s.DeleteObjectIf("k", etag) })
+			s.putKeyIf(Condition{IfNoneMatch: "*"})
 		}},
 	}
 	c := startCluster(t, 14)
@@ -307,4 +396,22 @@ func TestCheckOrdersConcurrentRequests(t *testing.T) {
 	require.Empty(t, checkReads(first, first))
 	require.Empty(t, checkReads(first, second))
 	require.NotEmpty(t, checkReads(second, first))
+}
+
+func TestCheckCountsIncrements(t *testing.T) {
+	// Each increment is a count and a status. The history ends with a read of readCount.
+	listViolations := func(readCount int, increments ...[2]int) []Violation {
+		history := &History{}
+		for index, increment := range increments {
+			history.Requests = append(history.Requests, Request{
+				Kind: KindWrite, Key: counterPrefix, End: 1, Content: Content{Seed: uint64(index), Size: 8}, Value: fmt.Sprint(increment[0], "-", index), Status: increment[1],
+			})
+		}
+		history.Requests = append(history.Requests, Request{Kind: KindGet, Key: counterPrefix, Start: 2, End: 3, Status: 200, Header: fmt.Sprint(readCount, "-")})
+		return slices.DeleteFunc(Check(history).Violations, func(violation Violation) bool { return violation.Rule != RuleCounter })
+	}
+	for readCount, expectedCount := range []int{1, 0, 0, 1} {
+		require.Len(t, listViolations(readCount, [2]int{1, 200}, [2]int{2, 503}, [2]int{2, 412}), expectedCount, "read_count=%d", readCount)
+	}
+	require.Len(t, listViolations(2, [2]int{1, 200}, [2]int{1, 200}), 1)
 }

@@ -78,10 +78,27 @@ func (r *Request) formatMetadata() map[string]string { return map[string]string{
 
 // PutObject writes size new bytes. size must be at least 8, for the ETag to be unique.
 func (c *Client) PutObject(key string, size int64) *Request {
-	r := &Request{Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size}}
+	return c.PutObjectIf(key, size, Condition{})
+}
+
+// PutObjectIf is PutObject with a condition.
+func (c *Client) PutObjectIf(key string, size int64, condition Condition) *Request {
+	return c.recordPut(newWrite(key, size, condition))
+}
+
+func newWrite(key string, size int64, condition Condition) *Request {
+	return &Request{
+		Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size}, IfMatch: condition.IfMatch, IfNoneMatch: condition.IfNoneMatch,
+	}
+}
+
+func (c *Client) recordPut(r *Request) *Request {
 	body := bytes.NewReader(r.Content.generateBody())
 	return c.record(r, func(ctx context.Context) error {
-		output, err := c.S3.PutObject(ctx, &s3.PutObjectInput{Bucket: &c.Bucket, Key: &key, Body: body, Tagging: r.formatTagging(), Metadata: r.formatMetadata()})
+		output, err := c.S3.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &c.Bucket, Key: &r.Key, Body: body, Tagging: r.formatTagging(), Metadata: r.formatMetadata(),
+			IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch),
+		})
 		if err == nil {
 			r.ETag = aws.ToString(output.ETag)
 		}
@@ -138,9 +155,12 @@ func (c *Client) UpdateTag(key string) *Request {
 }
 
 // DeleteObject deletes key.
-func (c *Client) DeleteObject(key string) *Request {
-	return c.record(&Request{Kind: KindDelete, Key: key}, func(ctx context.Context) error {
-		_, err := c.S3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.Bucket, Key: &key})
+func (c *Client) DeleteObject(key string) *Request { return c.DeleteObjectIf(key, "") }
+
+// DeleteObjectIf deletes key if its ETag is ifMatch or that is empty.
+func (c *Client) DeleteObjectIf(key, ifMatch string) *Request {
+	return c.record(&Request{Kind: KindDelete, Key: key, IfMatch: ifMatch}, func(ctx context.Context) error {
+		_, err := c.S3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(ifMatch)})
 		return err
 	})
 }

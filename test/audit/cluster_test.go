@@ -233,8 +233,8 @@ func (c *cluster) checkHistory() Result {
 	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch], result.Refusals[reasonHealed]) {
 		c.t.Logf("RESULT permitted refusal: %v", r)
 	}
-	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d max_reported_backend_requests=%d permitted_refusals=%v",
-		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.MaxBackendRequests, refusalCounts)
+	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d conditional_statuses=%v increments=%d max_reported_backend_requests=%d permitted_refusals=%v",
+		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.ConditionalCounts, result.IncrementCount, result.MaxBackendRequests, refusalCounts)
 	for _, violation := range result.Violations[:min(len(result.Violations), 20)] {
 		c.t.Errorf("%s: %s", violation.Rule, violation.Message)
 	}

@@ -5,7 +5,9 @@ package audit
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -45,6 +47,7 @@ type Request struct {
 
 	// Content is the body of a KindWrite or a KindAbort, SourceKey the source of a KindCopy, and Value the tag or
 	// header that a change sets. Both of those kinds set the tag and the header to Value.
+	// On a KindWrite or a KindDelete, IfMatch and IfNoneMatch are a Condition.
 	Content                            Content   `json:",omitzero"`
 	SourceKey, Value                   string    `json:",omitempty"`
 	IfMatch, IfNoneMatch               string    `json:",omitempty"`
@@ -64,6 +67,27 @@ type Request struct {
 	BackendRequests int     `json:",omitempty"`
 	Entries         []Entry `json:",omitempty"`
 	IsTruncated     bool    `json:",omitempty"`
+}
+
+// Condition is the precondition of a change: an ETag in IfMatch, "*" in IfNoneMatch, or neither.
+type Condition struct{ IfMatch, IfNoneMatch string }
+
+// getCondition returns the Condition that the result of the read r is still current.
+func (r *Request) getCondition() Condition {
+	if r.Status == http.StatusNotFound {
+		return Condition{IfNoneMatch: "*"}
+	}
+	return Condition{IfMatch: r.ETag}
+}
+
+func (r *Request) isConditionalChange() bool {
+	return (r.Kind == KindWrite || r.Kind == KindDelete) && r.IfMatch+r.IfNoneMatch != ""
+}
+
+// hasFailedCondition reports whether the answer to a conditional change promises that it had no effect.
+func (r *Request) hasFailedCondition() bool {
+	return r.isConditionalChange() && (r.Status == http.StatusPreconditionFailed ||
+		r.Status == http.StatusNotFound && r.IfMatch != "" && !strings.Contains(r.Error, "NoSuchUpload"))
 }
 
 // Validator is the Last-Modified of an earlier response, with the ETag that it belonged to.
@@ -92,8 +116,8 @@ func (r *Request) isSuccessfulAbort() bool { return r.Kind == KindAbort && r.isS
 func (r *Request) isRefused() bool { return r.Status == StatusIncomplete || r.Status >= 500 }
 
 func (r *Request) String() string {
-	return fmt.Sprintf("%s %s proxy=%d start=%v end=%v value=%q status=%d etag=%s tag=%q header=%q %s",
-		r.Kind, r.Key, r.ProxyIndex, r.Start, r.End, r.Value, r.Status, r.ETag, r.Tag, r.Header, r.Error)
+	return fmt.Sprintf("%s %s proxy=%d start=%v end=%v value=%q status=%d etag=%s tag=%q header=%q if_match=%s if_none_match=%s %s",
+		r.Kind, r.Key, r.ProxyIndex, r.Start, r.End, r.Value, r.Status, r.ETag, r.Tag, r.Header, r.IfMatch, r.IfNoneMatch, r.Error)
 }
 
 // AllProxies is the ProxyIndex of a Window that applies to every proxy.

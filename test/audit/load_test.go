@@ -9,13 +9,15 @@ import (
 )
 
 // Hot and large keys are never deleted, and churn keys are deleted often. A cold key is written once,
-// so that no overwrite hides its loss. A dated key changes a few times a second.
+// so that no overwrite hides its loss. A dated key changes a few times a second. A counter, and a
+// lock that is created and deleted in turn, have conditional changes only.
 const (
 	hotKeyCount     = 4
 	churnKeyCount   = 8
 	largeKeyCount   = 2
 	datedKeyCount   = 8
 	uploadKeyCount  = 2
+	counterKeyCount = 2
 	coldPrefixCount = 32
 	minSmallSize    = 8
 	// minLargeSize exceeds one stripe, so a large object is read through streams.
@@ -80,6 +82,8 @@ func (l *load) start(interval time.Duration) (stop func()) {
 	workers.startWorkers(2, interval, l.readDatedKey)
 	workers.startWorkers(2, 100*interval, l.writeLargeKey)
 	workers.startWorkers(2, 10*interval, l.readLargeKey)
+	workers.startWorkers(4, 2*interval, func() { IncrementCounter(l.pickClient, pickKey(counterPrefix, counterKeyCount)) })
+	workers.startWorkers(2, 2*interval, l.toggleLock)
 	return workers.stopWorkers
 }
 
@@ -87,10 +91,26 @@ func (l *load) useSmallKey(key string) {
 	switch choice := rand.N(100); {
 	case choice < 15:
 		l.pickClient().PutObject(key, pickSmallSize())
-	case choice < 40:
+	case choice < 20:
+		l.pickClient().PutObjectIf(key, pickSmallSize(), l.readCondition(key))
+	case choice < 43:
 		l.updateMetadata(key)
 	default:
 		l.readKey(key, minSmallSize)
+	}
+}
+
+// readCondition returns no condition if its read is refused.
+func (l *load) readCondition(key string) Condition {
+	return l.pickClient().HeadObject(key).getCondition()
+}
+
+func (l *load) toggleLock() {
+	const key = "lock"
+	if condition := l.readCondition(key); condition.IfMatch != "" {
+		l.pickClient().DeleteObjectIf(key, condition.IfMatch)
+	} else {
+		l.pickClient().PutObjectIf(key, pickSmallSize(), Condition{IfNoneMatch: "*"})
 	}
 }
 
@@ -123,6 +143,9 @@ func (l *load) raceUpload(key string) {
 	upload := UploadParts(l.pickClient, key, pickSmallSize())
 	if upload == nil {
 		return
+	}
+	if rand.N(2) == 0 {
+		upload.SetCondition(l.readCondition(key))
 	}
 	var rival sync.WaitGroup
 	rival.Go(func() {
@@ -170,6 +193,10 @@ func (l *load) useChurnKey() {
 		l.pickClient().DeleteObjects(key, fmt.Sprint("churn/", (index+1)%churnKeyCount))
 	case choice < 14:
 		l.pickClient().ListObjects("churn/", 1+rand.Int32N(churnKeyCount))
+	case choice < 18:
+		l.pickClient().DeleteObjectIf(key, l.readCondition(key).IfMatch)
+	case choice < 22:
+		l.pickClient().PutObjectIf(key, pickSmallSize(), Condition{IfNoneMatch: "*"})
 	default:
 		l.useSmallKey(key)
 	}
@@ -178,6 +205,8 @@ func (l *load) useChurnKey() {
 func (l *load) useColdKey() {
 	key := formatColdKey(rand.N(l.coldKeyCount.Load() + 1))
 	switch choice := rand.N(100); {
+	case choice < 5:
+		l.pickClient().PutObjectIf(formatColdKey(l.coldKeyCount.Add(1)), pickSmallSize(), Condition{IfNoneMatch: "*"})
 	case choice < 15:
 		l.pickClient().PutObject(formatColdKey(l.coldKeyCount.Add(1)), pickSmallSize())
 	case choice < 20:
@@ -200,11 +229,13 @@ func (l *load) changeDatedKey() {
 	var changes sync.WaitGroup
 	for range 1 + rand.N(2) {
 		changes.Go(func() {
-			switch client := l.pickClient(); rand.N(5) {
+			switch client := l.pickClient(); rand.N(6) {
 			case 0:
 				client.DeleteObject(key)
 			case 1, 2:
 				l.saveValidator(index, client.UpdateHeader(key))
+			case 3:
+				client.PutObjectIf(key, pickSmallSize(), l.readCondition(key))
 			default:
 				client.PutObject(key, pickSmallSize())
 			}
@@ -238,6 +269,8 @@ func (l *load) writeLargeKey() {
 	}
 	if size := minLargeSize + rand.Int64N(4<<20); rand.N(3) == 0 {
 		UploadMultipart(l.pickClient, key, partSize+size)
+	} else if rand.N(2) == 0 {
+		l.pickClient().PutObjectIf(key, size, l.readCondition(key))
 	} else {
 		l.pickClient().PutObject(key, size)
 	}

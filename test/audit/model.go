@@ -19,7 +19,8 @@ const (
 	// actionReadOther observes any version but step.etag, as a 412 does.
 	actionReadOther
 	// actionOfferWrite and actionOfferDelete are refused changes that no response identifies. Each may
-	// take effect once, until a write or a delete is ordered after all such changes.
+	// take effect once, until a write or a delete is ordered after all such changes. One with
+	// If-Match may take effect only while the version that it names is current.
 	actionOfferWrite
 	actionOfferDelete
 )
@@ -42,8 +43,11 @@ const anonymousETag = "anonymous"
 type keyState struct {
 	etag, value                   string
 	offeredWrites, offeredDeletes int
+	// hasOfferedSuccessor and hasOfferedRemoval stand for the offered changes whose If-Match is etag.
+	hasOfferedSuccessor, hasOfferedRemoval bool
 	// offerExpiry is the latest expiry of an offered change. versionStart is the latest start of a write
-	// or a delete that has taken effect, and changeStart that of any change.
+	// or a delete that has taken effect, and changeStart that of any change. A conditional change counts
+	// for neither: it directly follows the state that it checked, so a refused change can still replace it.
 	offerExpiry, versionStart, changeStart time.Duration
 }
 
@@ -54,18 +58,28 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 		if expiry < s.versionStart {
 			return s, false
 		}
-		s.etag, s.value, s.versionStart, s.changeStart = next.etag, next.value, max(s.versionStart, start), max(s.changeStart, start)
+		if next.request.isConditionalChange() {
+			return s.applyConditionalChange(next)
+		}
+		s = s.replaceVersion(next.etag, next.value)
+		s.versionStart, s.changeStart = max(s.versionStart, start), max(s.changeStart, start)
 		if s.offerExpiry < start {
 			s.offeredWrites, s.offeredDeletes = 0, 0
 		}
 	case actionOfferWrite:
-		s.offeredWrites, s.offerExpiry = s.offeredWrites+1, max(s.offerExpiry, expiry)
-	case actionOfferDelete:
-		s.offeredDeletes, s.offerExpiry = s.offeredDeletes+1, max(s.offerExpiry, expiry)
-	case actionReadAbsent:
-		if s.etag != "" {
-			s.etag, s.value, s.offeredDeletes = "", "", s.offeredDeletes-1
+		if base := next.request.IfMatch; base != "" {
+			s.hasOfferedSuccessor = s.hasOfferedSuccessor || base == s.etag
+		} else {
+			s.offeredWrites, s.offerExpiry = s.offeredWrites+1, max(s.offerExpiry, expiry)
 		}
+	case actionOfferDelete:
+		if base := next.request.IfMatch; base != "" {
+			s.hasOfferedRemoval = s.hasOfferedRemoval || base == s.etag
+		} else {
+			s.offeredDeletes, s.offerExpiry = s.offeredDeletes+1, max(s.offerExpiry, expiry)
+		}
+	case actionReadAbsent:
+		s = s.makeAbsent()
 	case actionReadOther:
 		if s.etag == "" || s.etag == next.etag {
 			s = s.applyOfferedWrite()
@@ -90,9 +104,31 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 	return s, s.offeredWrites >= 0 && s.offeredDeletes >= 0
 }
 
-func (s keyState) applyOfferedWrite() keyState {
-	s.etag, s.value, s.offeredWrites = anonymousETag, "", s.offeredWrites-1
+func (s keyState) applyConditionalChange(next step) (keyState, bool) {
+	if next.request.IfNoneMatch != "" {
+		s = s.makeAbsent()
+	}
+	return s.replaceVersion(next.etag, next.value), s.etag == next.request.IfMatch && s.offeredDeletes >= 0
+}
+
+func (s keyState) replaceVersion(etag, value string) keyState {
+	s.etag, s.value, s.hasOfferedSuccessor, s.hasOfferedRemoval = etag, value, false, false
 	return s
+}
+
+// makeAbsent applies an offered delete unless the key is absent.
+func (s keyState) makeAbsent() keyState {
+	if s.etag != "" && !s.hasOfferedRemoval {
+		s.offeredDeletes--
+	}
+	return s.replaceVersion("", "")
+}
+
+func (s keyState) applyOfferedWrite() keyState {
+	if !s.hasOfferedSuccessor {
+		s.offeredWrites--
+	}
+	return s.replaceVersion(anonymousETag, "")
 }
 
 var hashSeed = maphash.MakeSeed()

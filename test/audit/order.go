@@ -83,11 +83,11 @@ func (p *projection) addStep(key string, r *Request, end time.Duration, next ste
 
 func (p *projection) addRequest(r *Request) {
 	switch {
-	case r.Kind == KindUploadStep, r.Content.IsMultipart:
+	case r.Kind == KindUploadStep, r.Content.IsMultipart && !r.hasFailedCondition():
 	case r.Status == http.StatusNotFound:
 		p.addStep(cmp.Or(r.SourceKey, r.Key), r, r.End, step{action: actionReadAbsent})
 	case r.Status == http.StatusPreconditionFailed:
-		// A date may fail for its own version too, so it only shows that the key exists.
+		// A date may fail for its own version too, so it only shows that the key exists, as If-None-Match does.
 		p.addStep(r.Key, r, r.End, step{action: actionReadOther, etag: r.IfMatch})
 	case r.Kind == KindWrite:
 		p.addWrite(r)
@@ -116,12 +116,15 @@ func (p *projection) addWrite(r *Request) {
 }
 
 // addUpload makes all attempts to complete an upload one write, from the first start to the first
-// success. An upload whose abort succeeded has none.
+// success. An upload whose abort succeeded has none, and neither has one whose condition always failed.
 func (p *projection) addUpload(requests []*Request) {
 	if slices.ContainsFunc(requests, (*Request).isSuccessfulAbort) {
 		return
 	}
-	attempts := slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Kind != KindWrite })
+	attempts := slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Kind != KindWrite || r.hasFailedCondition() })
+	if len(attempts) == 0 {
+		return
+	}
 	slices.SortFunc(attempts, func(a, b *Request) int { return cmp.Compare(a.End, b.End) })
 	write := *attempts[len(attempts)-1]
 	write.Status = StatusIncomplete

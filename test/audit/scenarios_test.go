@@ -70,6 +70,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				stopLoad()
 				result := c.checkHistory()
 				require.True(t, result.ValidatedDateCount > 0 || !*isLongRun, "no date validated its version")
+				require.Positive(t, result.IncrementCount, "no counter was incremented")
 				for _, kind := range []Kind{KindWrite, KindDelete, KindTag, KindHeader, KindGet, KindHead, KindList} {
 					require.Positive(t, result.AnswerCounts[kind], "no %s was answered", kind)
 				}

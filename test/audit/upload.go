@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -33,7 +32,8 @@ func UploadMultipart(pickClient func() *Client, key string, size int64) {
 
 // UploadParts is UploadMultipart without the completion. It returns nil if a call fails.
 func UploadParts(pickClient func() *Client, key string, size int64) *Upload {
-	r := &Request{Kind: KindWrite, Key: key, Value: generateValue(), Content: Content{Seed: rand.Uint64(), Size: size, IsMultipart: true}}
+	r := newWrite(key, size, Condition{})
+	r.Content.IsMultipart = true
 	var uploadID *string
 	runStep := func(call func(context.Context, *Client) error) bool {
 		c := pickClient()
@@ -64,12 +64,18 @@ func UploadParts(pickClient func() *Client, key string, size int64) *Upload {
 	return &Upload{*r, uploadID, parts}
 }
 
+// SetCondition applies condition to every attempt to complete u. It must precede the first.
+func (u *Upload) SetCondition(condition Condition) {
+	u.write.IfMatch, u.write.IfNoneMatch = condition.IfMatch, condition.IfNoneMatch
+}
+
 // CompleteUpload makes one attempt to complete upload.
 func (c *Client) CompleteUpload(upload *Upload) *Request {
 	r := new(upload.write)
 	return c.record(r, func(ctx context.Context) error {
 		output, err := c.S3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &c.Bucket, Key: &r.Key, UploadId: upload.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: upload.parts},
+			IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch),
 		})
 		if err == nil {
 			r.ETag = aws.ToString(output.ETag)
