@@ -18,10 +18,10 @@ var clients = []struct {
 	scenarios      map[string]scenario
 }{
 	{"aws", "the aws CLI, version 2", []string{"aws", "--version"}, "aws-cli/2.", map[string]scenario{
-		"transfer": testAWSTransfer, "sync": testAWSSync, "access": testAWSAccess, "lifecycle": testAWSLifecycle,
+		"transfer": testAWSTransfer, "sync": testAWSSync, "access": testAWSAccess, "renderers": testAWSRendererExample, "lifecycle": testAWSLifecycle,
 	}},
 	{"boto3", "python3 with boto3 1.36 or later", []string{"python3", "-c", "import boto3; print(tuple(map(int, boto3.__version__.split('.'))) >= (1, 36))"}, "True", map[string]scenario{
-		"script": testBoto3,
+		"script": testBoto3, "renderers": testBoto3RendererExample,
 	}},
 	{"rclone", "rclone", []string{"rclone", "version"}, "rclone", map[string]scenario{
 		"sync": testRcloneSync, "transfer": testRcloneTransfer, "access": testRcloneAccess,

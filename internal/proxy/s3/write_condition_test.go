@@ -2,8 +2,11 @@ package s3_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,7 +16,9 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/storage/storagetest"
 )
 
 // conditionalWrites has the calls that write data to key under the SDK's parameters IfMatch and IfNoneMatch.
@@ -44,7 +49,11 @@ var anyETag = aws.String("*")
 
 // runOnEachStore runs test on each implementation of object.Store.
 func runOnEachStore(t *testing.T, test func(*fixture)) {
+	t.Parallel()
 	t.Run("memory", func(t *testing.T) { test(newFixture(t)) })
+	t.Run("cluster", func(t *testing.T) {
+		test(newClusterFixture(t, storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now))
+	})
 }
 
 func TestConditionalWrites(t *testing.T) {
@@ -74,6 +83,31 @@ func TestConditionalWrites(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A conditional write sorts directly after its base, but must not inherit its date.
+func TestConditionalWriteHasItsOwnDate(t *testing.T) {
+	t.Parallel()
+	var minutes atomic.Int64
+	start := time.Now().Truncate(time.Second).Add(-10 * time.Minute)
+	cluster, now := storagetest.StartCluster(t, protocol.SlotCount, 1), func() time.Time { return start.Add(time.Duration(minutes.Load()) * time.Minute) }
+	cluster.WallClock.Store(&now)
+	f := newClusterFixture(t, cluster, now)
+	for name, write := range conditionalWrites {
+		var previousDate string
+		for step, condition := range [][2]*string{{nil, anyETag}, {anyETag, nil}, {nil, anyETag}} {
+			if step == 2 {
+				f.requireStatus(204, f.sendSigned("DELETE", "/tiles/"+name, "", "If-Match: *"))
+			}
+			minutes.Add(1)
+			require.NoError(t, write(f, name, "first", condition[0], condition[1]))
+			date := f.requireStatus(200, f.sendSigned("GET", "/tiles/"+name, "", "If-Modified-Since: "+previousDate)).Header.Get("Last-Modified")
+			require.Equal(t, now().UTC().Format(http.TimeFormat), date, "%s step=%d", name, step)
+			require.Equal(t, 304, f.sendSigned("GET", "/tiles/"+name, "", "If-Modified-Since: "+date).StatusCode, "%s step=%d", name, step)
+			require.NoError(t, write(f, name, "same second", anyETag, nil))
+			previousDate = f.requireStatus(200, f.sendSigned("GET", "/tiles/"+name, "", "If-Modified-Since: "+date)).Header.Get("Last-Modified")
+		}
+	}
 }
 
 func TestUploadOutlivesItsFailedCondition(t *testing.T) {

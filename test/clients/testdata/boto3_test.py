@@ -100,6 +100,26 @@ class Boto3Test(unittest.TestCase):
             self.client.put_object(**self.target, Body=b"next", IfNoneMatch=etag)
         self.assertEqual(body, self.read_object())
 
+    def test_conditional_writes_and_deletes(self) -> None:
+        stale = self.client.put_object(**self.target, Body=b"first", IfNoneMatch="*")["ETag"]
+        etag = self.client.put_object(**self.target, Body=b"second", IfMatch=stale)["ETag"]
+        # The proxy answers before it has read a large body.
+        for size in 1, 20 * MIB:
+            with self.assert_error("PreconditionFailed"):
+                self.client.put_object(**self.target, Body=bytes(size), IfNoneMatch="*")
+        upload = self.target | {"UploadId": self.client.create_multipart_upload(**self.target)["UploadId"]}
+        parts = {"Parts": [{"PartNumber": 1, "ETag": self.client.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}]}
+        with self.assert_error("PreconditionFailed"):
+            self.client.complete_multipart_upload(**upload, MultipartUpload=parts, IfMatch=stale)
+        etag = self.client.complete_multipart_upload(**upload, MultipartUpload=parts, IfMatch=etag)["ETag"]
+        with self.assert_error("PreconditionFailed"):
+            self.client.delete_object(**self.target, IfMatch=stale)
+        self.assertEqual(b"part", self.read_object())
+        result = self.client.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": self.key, "ETag": etag}]})
+        self.assertEqual([{"Key": self.key}], result["Deleted"])
+        with self.assert_error("NoSuchKey"):
+            self.client.put_object(**self.target, Body=b"late", IfMatch=etag)
+
     def test_tags_and_metadata_change_without_data(self) -> None:
         etag = self.client.put_object(**self.target, Body=b"tile", Tagging="layer=a%20b")["ETag"]
         self.assertEqual([{"Key": "layer", "Value": "a b"}], self.client.get_object_tagging(**self.target)["TagSet"])
