@@ -17,8 +17,9 @@ depend on it.
 
 A write looks at its local catalog before and after its commit. If it finds the mark it clears it, and the deletion
 fails. Refusing the write instead would let a deleter that crashed block the bucket, or need an expiry and so
-synchronized clocks. A write that finds the bucket gone fails, but does not remove its object: the bucket may have been
-created again, and the removal could hit another client's acknowledged write.
+synchronized clocks. A write that finds the bucket gone fails. If the bucket has an ID, it also removes its object. Without one the bucket may have been
+created again, and the removal could hit another client's acknowledged write. The removal needs the [fence](#proxies-that-are-cut-off) as a second proof, because
+a control plane that is being restored can lack a live bucket. The object still stays if the write ends with 503 or its proxy crashes after the commit; a sweep of deleted bucket IDs was not built.
 
 A deletion that is canceled at its last step has already aborted the bucket's multipart uploads.
 

@@ -55,6 +55,26 @@ also independent, although one order has to satisfy both. These cause the misses
 PUT that expires unused could have followed an earlier DELETE and served a later tag update, so it would need branching. The
 missed violation is a tag update that reports success on an absent object and leaves no trace, so search was not worth adding.
 
+## Conditional changes
+
+A change with `If-Match` names its base, and must directly follow it. The versions that such changes link form a chain, which takes
+the place of one version in the zone test; within a chain the order is given. That is exact. The rest is a set of necessary conditions:
+
+| Response | Check |
+|---|---|
+| A create succeeded | It observed an absence, and it has a delete of its own. The sweep alone accepts two concurrent creates, which both observe the same absence |
+| A conditional delete succeeded | It ends its chain. It explains a 404 only until a PUT that must follow the chain. As a plain interval it missed a delete that removed a concurrent PUT |
+| 412 for `If-Match` | The object existed, and another PUT can have followed the base by then |
+
+With a mix of every kind but tag updates, Porcupine rejected 410,773 of 600,000 random histories. The checker missed 8,266 of those (2%), and rejected no other.
+
+That comparison found a false alarm at seed 77,632, which failed deletes could already cause. The sweep spends the delete with the earliest
+deadline. That is wrong if it is an acknowledged one, and the true cause is a failed one that expires later: the acknowledged delete is then needed again. It now still takes effect in that case.
+
+The base of a conditional change is stored in the existing `DataID`, so the history file and its 40 bytes per operation are unchanged.
+
+A conditional change sorts directly after its base, so a failed PUT that it could not see may still replace it. Neither checker counts it as a later change for that rule.
+
 ## Results on other systems
 
 - SeaweedFS 4.18, no fault, 34,000 operations: 5 stale reads of a version whose overwrite had been acknowledged. The run had
