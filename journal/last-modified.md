@@ -41,15 +41,9 @@ concurrent PUT's version in 25 of 30.
 | A third register for the checksum | Not built. Every state and message grows, for a rare call |
 | **One commit for both registers, with the checksum as a stored header line** | Chosen. Older proxies can read it. Repeated headers take the timestamp directly after those read, so a concurrent replacement wins, with the checksum that it read |
 
-One race remains. A self-copy that replaces the headers writes back the checksum that it read, and so undid a concurrent change of the
-algorithm in 76 of 100 races. The checksum that stays is correct for the bytes. Both fields share one register, and whichever commit comes second replaces a value that it never saw.
-
-| Option | Verdict |
-|---|---|
-| Let the change of algorithm sort last | It then undoes the headers instead |
-| Replacing the headers always returns to the upload's algorithm | Linearizable, but every such copy then loses the algorithm, unlike in AWS and the first release |
-| The change of algorithm is a conditional write of a new version | It would undo concurrent updates of the tags and headers, as above |
-| A third register | Correct. Not built: 16 bytes in every state ID, message and index entry, for two rare calls |
+That replacement undid a concurrent change of the algorithm in 76 of 100 races. The checksum that stays is correct for the bytes. No order of the two
+helps, because whichever commit comes second replaces a value that it never saw. Returning to the upload's algorithm on every replacement would be
+linearizable, but would lose the algorithm without any race, unlike AWS and the first release. Only the third register fixes it.
 
 A delete lands nothing either. Both updates of a self-copy and a GET can fit between a delete's query and its commit, and the
 tombstone then hid the self-copy's second from the next write. This was first left open, as needing a stalled proxy and a wrong clock
