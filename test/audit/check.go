@@ -20,6 +20,8 @@ const (
 	abortTimeout = 5 * time.Second
 	// failedChangeWindow after its end, a refused change is ordered before every change that starts.
 	failedChangeWindow = time.Second
+	// maxAncestorCount is the number of earlier versions that the result of a conditional change records.
+	maxAncestorCount = 8
 	// maxHandoffSize is the largest upload whose fragments can all be handed off.
 	maxHandoffSize = 2560 << 10
 )
@@ -36,7 +38,7 @@ const (
 	RuleContent Rule = "content"
 	// RuleBudget bounds the count that the proxy reports. The servers' counts are tested separately.
 	RuleBudget Rule = "budget"
-	// RuleAvailability permits refusals only in a Window.
+	// RuleAvailability permits refusals only in a Window, and for reasonUndecided.
 	RuleAvailability Rule = "availability"
 	// RuleStatus requires a status that fits the request, and 503 for every refusal.
 	RuleStatus Rule = "status"
@@ -183,7 +185,31 @@ func (c *checker) checkAvailability(r *Request) {
 			return
 		}
 	}
+	if r.Status == http.StatusServiceUnavailable && r.isConditionalChange() && c.mayBeUndecided(r) {
+		c.Refusals[reasonUndecided] = append(c.Refusals[reasonUndecided], r)
+		return
+	}
 	c.report(RuleAvailability, r, "refusal outside every window")
+}
+
+// reasonUndecided is the one reason of a refusal that needs no Window.
+const reasonUndecided = "race of conditional and other changes"
+
+// mayBeUndecided reports whether another conditional change can have outbid r, and the record of the winner can then
+// have been lost, to an unconditional change or to more than maxAncestorCount conditional ones.
+func (c *checker) mayBeUndecided(r *Request) bool {
+	var hasRival, hasUnconditional bool
+	successorCount := 0
+	for _, other := range c.versionChanges[r.Key] {
+		if other == r || other.End < r.Start || r.End < other.Start {
+			continue
+		}
+		hasRival, hasUnconditional = hasRival || other.isConditionalChange(), hasUnconditional || !other.isConditionalChange()
+		if other.isSuccess() || other.isRefused() {
+			successorCount++
+		}
+	}
+	return hasRival && (hasUnconditional || successorCount > maxAncestorCount)
 }
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.

@@ -415,3 +415,18 @@ func TestCheckCountsIncrements(t *testing.T) {
 	}
 	require.Len(t, listViolations(2, [2]int{1, 200}, [2]int{1, 200}), 1)
 }
+
+func TestCheckPermitsAnUndecidedChangeOnlyInARace(t *testing.T) {
+	newDelete := func(ifMatch string, status int) Request {
+		return Request{Kind: KindDelete, Key: "k", End: 1, IfMatch: ifMatch, Status: status}
+	}
+	isPermitted := func(others ...Request) bool {
+		return len(Check(&History{Requests: append(others, newDelete("a", 503))}).Refusals[reasonUndecided]) > 0
+	}
+	rival, unconditional := newDelete("a", 200), newDelete("", 200)
+	require.False(t, isPermitted())
+	require.False(t, isPermitted(unconditional))
+	require.False(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount)...))
+	require.True(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount+1)...))
+	require.True(t, isPermitted(rival, unconditional))
+}
