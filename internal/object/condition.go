@@ -12,6 +12,9 @@ var ErrPreconditionFailed = protocol.ErrPreconditionFailed
 // ErrKeyAbsent is the ErrNotFound of a Condition that requires its key to exist. The change has no effect.
 var ErrKeyAbsent = fmt.Errorf("the condition requires an existing key: %w", ErrNotFound)
 
+// ErrUndecided accompanies ErrUnavailable if a conditional change may have taken effect, or still may.
+var ErrUndecided error = protocol.ErrUndecided
+
 // Condition makes a change depend on the state that it replaces. The check and the change are one atomic
 // step. Below cluster version 2, a conditional change fails with format.ErrUpgradePending.
 type Condition struct {

@@ -243,3 +243,9 @@ func TestConditionsAreRefusedAtClusterVersion1(t *testing.T) {
 	f.requireContent("a", []byte("tile"))
 	f.requireStatus(404, f.sendSigned("GET", "/tiles/b", ""))
 }
+
+func TestUndecidedWriteNamesItsCause(t *testing.T) {
+	f := newFixture(t)
+	f.injectError("Put", fmt.Errorf("%w: %w", object.ErrUnavailable, object.ErrUndecided))
+	require.Contains(t, f.requireStatus(503, f.sendSigned("PUT", "/tiles/a", "x", "If-None-Match: *")).body, "outcome of the conditional write is unknown")
+}
