@@ -21,6 +21,9 @@ type Condition struct {
 	// DependsOnMetadata must be set if Check reads current.Values. Every acknowledged Update of the replaced
 	// version then precedes the check.
 	DependsOnMetadata bool
+
+	// claimed, if not nil, is the only base that the change may replace.
+	claimed *claimedBase
 }
 
 // Change is a Write or a ConditionalChange.

@@ -29,15 +29,18 @@ type ConditionalChange struct {
 	random     rand.PCG
 
 	// base is current and committed, and verdict is what the condition says about it.
-	base    State
-	verdict error
+	base State
+	// baseReclaimed is Read.GetAbsentReclaimed for base.
+	baseReclaimed DataTimestamp
+	verdict       error
 	// wallNanos is the servers' time, and highest the latest timestamp or round in any reply.
 	wallNanos uint64
 	highest   DataTimestamp
 	ballot    Ballot
 	promises  *ballotRound
-	// own has been sent in an accept, and may still be chosen.
-	own *Proposal
+	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
+	own       *Proposal
+	ownBallot Ballot
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -49,6 +52,9 @@ func NewConditionalChange(route Route, options WriteOptions) *ConditionalChange 
 	c.random.Seed(options.Version.getPrefix(), 0)
 	c.write.Init(route, options)
 	c.write.defersCommit, c.onFailure = true, c.finishFailure
+	if claimed := c.check.claimed; claimed != nil {
+		c.highest.dataNanos = claimed.Nanos
+	}
 	return c
 }
 
@@ -99,7 +105,7 @@ func (c *ConditionalChange) readBase(next func()) {
 			c.write.end(err)
 			return
 		}
-		c.base = read.result
+		c.base, c.baseReclaimed = read.result, read.GetAbsentReclaimed()
 		c.highest = c.highest.Max(read.highest).Max(c.base.ID.GetLatestTime())
 		if read.clock.hasTime() {
 			c.wallNanos = read.clock.getTime()
@@ -138,7 +144,7 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 		switch isChosen, isKnown := own.findOutcome(&c.base); {
 		case c.computeTags != nil, mutation.IsDisabled("a proposer looks its proposal up among the ancestors"):
 		case !isKnown:
-			c.write.end(ErrUndecided)
+			c.recoverOutcome()
 			return false
 		case isChosen:
 			c.commitOwn()
@@ -151,6 +157,9 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	} else if c.resolution == nil {
 		c.verdict = c.check.Check(&c.base, c.wallNanos)
 	}
+	if claimed := c.check.claimed; c.verdict == nil && claimed != nil && !claimed.matches(&c.base, c.baseReclaimed) && !mutation.IsDisabled("a completion replaces only its claimed base") {
+		c.verdict = errBaseReplaced
+	}
 	if c.verdict != nil && (c.own == nil || mutation.IsDisabled("a proposer withdraws its proposal before it fails")) {
 		c.own = nil
 		c.write.end(c.verdict)
@@ -159,11 +168,29 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	return true
 }
 
+// recoverOutcome follows a version that does not descend from the base of the own proposal. The promises no longer show
+// that base's proposals, but no other is chosen unless they show a later accept.
+func (c *ConditionalChange) recoverOutcome() {
+	c.ballot = c.chooseBallot()
+	c.runBallotRound(&Consensus{Promise: c.ballot}, nil, func(promises *ballotRound) {
+		isOutbid := promises.accepted.Accepted.Compare(c.ownBallot) > 0 && !mutation.IsDisabled("an outbid proposal is not committed below a newer version")
+		if isOutbid || c.base.ID.Version.Compare(c.own.State.ID.Version) < 0 {
+			c.write.end(ErrUndecided)
+		} else {
+			c.proposeOwn()
+		}
+	})
+}
+
+func (c *ConditionalChange) chooseBallot() Ballot {
+	return Ballot{c.highest.advance(c.wallNanos), c.random.Uint64()}
+}
+
 func (c *ConditionalChange) prepare() {
 	if c.write.options.Marker != nil {
 		c.startLanding()
 	}
-	c.ballot = Ballot{c.highest.advance(c.wallNanos), c.random.Uint64()}
+	c.ballot = c.chooseBallot()
 	prepare := &Consensus{Promise: c.ballot}
 	var required *StateID
 	if c.check.DependsOnMetadata {
@@ -268,6 +295,7 @@ func (c *ConditionalChange) proposeOwn() {
 		if c.own == nil {
 			c.own = c.buildProposal()
 		}
+		c.ownBallot = c.ballot
 		c.accept(c.own, c.commitOwn)
 	})
 }

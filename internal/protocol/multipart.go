@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -12,7 +11,7 @@ import (
 // or a version with its VersionPosition. Every attempt to complete the upload then commits that same version,
 // which cannot undo anything that followed an earlier attempt. See journal/multipart-records.md.
 
-// abortOutcome is the outcome of an abort. That of a completion is an encoded completionOutcome, or a claim.
+// abortOutcome is the outcome of an abort. That of a completion is an encoded completionOutcome or completionClaim.
 const abortOutcome = "abort"
 
 type completionOutcome struct {
@@ -73,11 +72,11 @@ func (c *Completion) Run() error {
 }
 
 func (c *Completion) publishVersion() error {
-	if _, err := c.readCurrent(); err != nil {
-		return err
-	}
 	if c.Condition != nil {
 		return c.publishConditionally()
+	}
+	if _, err := c.readCurrent(); err != nil {
+		return err
 	}
 	// Links are not verified, and the parts are deleted afterwards. Only if all slots link does that
 	// keep every intact chunk. Landing before the decision leaves an upload that cannot be stored open.
@@ -131,14 +130,13 @@ func (c *Completion) decidePosition() (*VersionPosition, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome := completionOutcome{c.Version, proposed.Timestamp.dataNanos, proposed.WallNanos}
-	proposal, _ := binary.Append(nil, binary.BigEndian, outcome) // It fails only for types without a fixed size.
-	chosen, err := decideOutcome(c.Executor, c.RecordKey, string(proposal))
+	chosen, err := decideOutcome(c.Executor, c.RecordKey, encodeOutcome(completionOutcome{c.Version, proposed.Timestamp.dataNanos, proposed.WallNanos}))
+	outcome, isCompletion := decodeOutcome[completionOutcome](chosen)
 	if err != nil {
 		return nil, err
 	} else if chosen == abortOutcome {
 		return nil, ErrNotFound
-	} else if _, err := binary.Decode([]byte(chosen), binary.BigEndian, &outcome); err != nil || outcome.Version != c.Version {
+	} else if !isCompletion || outcome.Version != c.Version {
 		return nil, ErrOtherCompletion
 	}
 	position := VersionPosition{DataTimestamp{outcome.Timestamp}, outcome.WallNanos}

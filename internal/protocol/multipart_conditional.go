@@ -7,67 +7,131 @@ import (
 	"ecstore/internal/base/mutation"
 )
 
-// A conditional completion cannot fix its position in advance. Each attempt is a conditional write of its own, and
-// the outcome of the upload is only a claim, which excludes aborts and other completions.
+// The outcome of a conditional completion is a claim, which names the base in place of a position. Each attempt is a
+// conditional write of its own, and may replace only that base, so at most one takes effect. An attempt that fails for
+// good releases the claim, unless another has joined it.
 
-// claimOwnerLength is the length of the nonce that follows Completion.Version in a claim. The nonce is zero once a
-// second attempt has joined the first.
-const claimOwnerLength = 8
+// maxClaimCount bounds the claims of an attempt whose base keeps being replaced by others that satisfy its condition.
+const maxClaimCount = 8
+
+// completionClaim differs in its encoded length from the other outcomes.
+type completionClaim struct {
+	Version VersionID
+	// Owner is random, and 0 once a second attempt has joined the first.
+	Owner uint64
+	Base  claimedBase
+}
+
+// claimedBase is the only base that a ConditionalChange may replace.
+type claimedBase struct {
+	ID     VersionID
+	IsLive bool
+	// Nanos is above every tombstone that was reclaimed before the claim, and below the ballots that follow it.
+	Nanos uint64
+}
+
+// errBaseReplaced fails a change whose condition holds, but not for its claimedBase.
+var errBaseReplaced = errors.New("the claimed base was replaced")
+
+// matches reports whether base, which a read has returned with reclaimed, is the claimed one.
+func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
+	if base.Marker == nil {
+		return !b.IsLive && reclaimed.dataNanos < b.Nanos
+	}
+	return base.ID.Version.ID == b.ID
+}
 
 func (c *Completion) publishConditionally() error {
-	condition := Condition{DependsOnMetadata: c.Condition.DependsOnMetadata, Check: func(current *State, wallNanos uint64) error {
-		if c.isOwnVersion(current.ID.Version.ID) {
-			return errPublished
-		}
-		return c.Condition.Check(current, wallNanos)
-	}}
-	claim := string(binary.BigEndian.AppendUint64(c.Version[:], c.Executor.GenerateNonce()|1))
-	if err := c.claimUpload(claim); err != nil {
-		return err
-	}
-	err := c.Joiner.LinkParts(WriteOptions{Version: c.generateVersionID(), Condition: &condition, NeedsAllSlots: true})
-	if errors.Is(err, ErrNotLanded) {
-		err = c.Joiner.CopyParts(c.generateVersionID(), func(options WriteOptions) (WriteOptions, error) {
-			options.Condition = &condition
-			return options, nil
+	for range maxClaimCount {
+		err := c.runClaimed(func(claimUpload func(WriteOptions) (WriteOptions, error)) error {
+			options, err := claimUpload(WriteOptions{Version: c.generateVersionID(), NeedsAllSlots: true})
+			if err != nil {
+				return err
+			}
+			return c.Joiner.LinkParts(options)
 		})
+		if errors.Is(err, ErrNotLanded) {
+			err = c.runClaimed(func(claimUpload func(WriteOptions) (WriteOptions, error)) error {
+				return c.Joiner.CopyParts(c.generateVersionID(), claimUpload)
+			})
+		}
+		if !errors.Is(err, errBaseReplaced) {
+			return err
+		}
 	}
-	if err == nil || c.RecordKey == "" || errors.Is(err, errPublished) || errors.Is(err, ErrUndecided) && !mutation.IsDisabled("an undecided completion keeps its claim") {
+	return ErrContended
+}
+
+// runClaimed calls write, which passes its options through claimUpload just before NewWrite.
+func (c *Completion) runClaimed(write func(claimUpload func(WriteOptions) (WriteOptions, error)) error) error {
+	var own string
+	err := write(func(options WriteOptions) (_ WriteOptions, err error) {
+		options.Condition = &Condition{Check: c.checkCondition, DependsOnMetadata: c.Condition.DependsOnMetadata}
+		if c.RecordKey != "" {
+			own, options.Condition.claimed, err = c.claimUpload()
+		}
+		return options, err
+	})
+	if own == "" || err == nil || errors.Is(err, errPublished) || errors.Is(err, ErrUndecided) && !mutation.IsDisabled("an undecided completion keeps its claim") {
 		return err
 	}
-	// If this fails, the claim stays as after ErrUndecided.
-	_, _ = changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
-		if outcome == claim {
+	outcome, releaseErr := changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
+		if outcome == own {
 			return ""
 		}
 		return outcome
 	})
-	return err
+	switch {
+	case !errors.Is(err, errBaseReplaced) || releaseErr == nil && outcome == "":
+		return err
+	case errors.Is(releaseErr, ErrUndecided):
+		return ErrContended
+	case releaseErr != nil:
+		return releaseErr
+	}
+	return ErrSuperseded
 }
 
-// claimUpload stores claim, or shares the claim of another attempt with the same Version.
-func (c *Completion) claimUpload(claim string) error {
-	if c.RecordKey == "" {
-		return nil
+func (c *Completion) checkCondition(current *State, wallNanos uint64) error {
+	if c.isOwnVersion(current.ID.Version.ID) {
+		return errPublished
 	}
-	version := claim[:len(c.Version)]
-	shared := version + string(make([]byte, claimOwnerLength))
+	return c.Condition.Check(current, wallNanos)
+}
+
+// claimUpload stores the claim own, or joins that of another attempt with the same Version, and returns its base.
+func (c *Completion) claimUpload() (own string, _ *claimedBase, _ error) {
+	position, err := QueryPosition(c.Executor, c.Key)
+	if err != nil {
+		return "", nil, err
+	}
+	current, err := readState(c.Executor, c.Key)
+	if err == nil {
+		err = c.checkCondition(current, position.WallNanos)
+	}
+	if err != nil {
+		return "", nil, err
+	}
+	own = encodeOutcome(completionClaim{c.Version, c.Executor.GenerateNonce() | 1, claimedBase{current.ID.Version.ID, current.IsLive(), position.Timestamp.dataNanos}})
 	outcome, err := changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
-		switch {
-		case outcome == "" || outcome == claim:
-			return claim
-		case len(outcome) == len(claim) && outcome[:len(version)] == version:
-			return shared
+		if outcome == "" || outcome == own {
+			return own
+		}
+		if other, isClaim := decodeOutcome[completionClaim](outcome); isClaim && other.Version == c.Version {
+			other.Owner = 0
+			return encodeOutcome(other)
 		}
 		return outcome
 	})
-	switch {
-	case err != nil || outcome == claim || outcome == shared:
-		return err
+	switch claim, isClaim := decodeOutcome[completionClaim](outcome); {
+	case err != nil:
+		return own, nil, err
+	case isClaim && claim.Version == c.Version:
+		return own, &claim.Base, nil
 	case outcome == abortOutcome:
-		return ErrNotFound
+		return "", nil, ErrNotFound
 	}
-	return ErrOtherCompletion
+	return "", nil, ErrOtherCompletion
 }
 
 // generateVersionID returns c.Version with a random prefix.

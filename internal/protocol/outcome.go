@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"ecstore/internal/base/mutation"
@@ -17,6 +18,16 @@ func SplitOutcome(value string) (outcome, tags string) {
 		return "", value
 	}
 	return value[2:][:value[1]], value[2:][value[1]:]
+}
+
+func encodeOutcome(value any) string {
+	encoded, _ := binary.Append(nil, binary.BigEndian, value) // It fails only for types without a fixed size.
+	return string(encoded)
+}
+
+func decodeOutcome[Value any](outcome string) (value Value, isValid bool) {
+	length, err := binary.Decode([]byte(outcome), binary.BigEndian, &value)
+	return value, err == nil && length == len(outcome)
 }
 
 var errOutcomeUnchanged = errors.New("the outcome needs no change")

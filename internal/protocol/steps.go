@@ -114,6 +114,8 @@ func (s *stepRunner) HandleReply(slot Slot, tag Tag, reply *Reply) {
 			w.reroute()
 		} else if w.changed != 0 {
 			w.followReroute()
+		} else if slot < SlotCount {
+			w.resendAfterRestart(slot, reply)
 		}
 	}
 	if s.step != nil && w.Assignment.Epoch != epoch {

@@ -189,6 +189,16 @@ func (w *Write) resendLostFragments(slot Slot, reply *Reply) {
 	}
 }
 
+// resendAfterRestart is resendLostFragments for a reply that need not list the fragments of the version.
+func (w *Write) resendAfterRestart(slot Slot, reply *Reply) {
+	if lost := w.landed[slot]; w.boots[slot] != reply.Clock.Boot && w.options.Placements == nil && !w.done {
+		w.landed[slot] = 0
+		for index := range lost.All() {
+			w.sendFragment(slot, index)
+		}
+	}
+}
+
 // HandleError implements Operation.
 func (w *Write) HandleError(slot Slot, tag Tag) {
 	if w.done || tag == tagCommit {

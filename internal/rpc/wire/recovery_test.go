@@ -13,12 +13,13 @@ var (
 	movedAssignment  = protocol.Assignment{Epoch: 3, Joining: 2, History: &protocol.HolderHistory{
 		FormerHolders: []protocol.NodeID{5, 300}, Predecessors: []protocol.Predecessor{{Node: 300, Slot: 1, LostEpoch: 3}},
 	}}
+	sampleFloors = protocol.Floors{Reclaim: protocol.NewDataTimestamp(1), Create: protocol.NewDataTimestamp(2), Write: protocol.NewDataTimestamp(3)}
 	sampleResume = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
 )
 
 func FuzzScanRequest(f *testing.F) {
 	messageCodec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
-		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume},
+		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume, Floors: sampleFloors},
 		&protocol.ScanRequest{Assignment: movedAssignment, Changes: []protocol.Request{{Kind: protocol.RequestConfirm, Assignment: &movedAssignment}}},
 		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Changes: sampleRequests[4:]})
 }
@@ -26,7 +27,7 @@ func FuzzScanRequest(f *testing.F) {
 func FuzzScanReply(f *testing.F) {
 	messageCodec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
 		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
-		&protocol.ScanReply{Assignment: movedAssignment, WasWitness: true, IsClean: true, Entries: []protocol.ScanEntry{{}, {JoinEpoch: 3}}},
+		&protocol.ScanReply{Assignment: movedAssignment, WasWitness: true, IsClean: true, Entries: []protocol.ScanEntry{{Consensus: sampleConsensus}, {JoinEpoch: 3}}, Floors: sampleFloors},
 		&protocol.ScanReply{Assignment: movedAssignment, Readiness: &protocol.Readiness{NonVoting: []protocol.PartitionID{2, 300}}},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
@@ -56,7 +57,7 @@ func TestInvalidScansAreRejected(t *testing.T) {
 func TestPartitionRoundTrip(t *testing.T) {
 	expected := &protocol.Partition{
 		Assignment: movedAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
-		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true,
+		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true, Floors: sampleFloors,
 	}
 	reader := NewReader(AppendPartition(nil, expected))
 	require.Equal(t, expected, reader.ReadPartition())

@@ -147,6 +147,9 @@ func (s *Store) purgeKey(e *entry, now time.Duration) {
 	for _, fragment := range e.state.Fragments {
 		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment})
 	}
+	if consensus := e.state.Consensus; consensus != nil {
+		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: consensus})
+	}
 	for index := range mutations {
 		s.applyMutation(e, e.summary.partition, &mutations[index], now)
 	}

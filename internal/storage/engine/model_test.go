@@ -85,8 +85,21 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 		update := state.State
 		update.ID.Metadata[protocol.RegisterTags], update.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(*clock, 1), fmt.Sprint("tag=", *clock)
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationCommit, State: update}}
+	case choice < 34:
+		ballot := protocol.Ballot{Round: protocol.NewDataTimestamp(*clock), Nonce: 1}
+		consensus := &protocol.Consensus{Promise: ballot, Guarded: state.State.ID.Version}
+		if random.IntN(2) == 0 {
+			consensus.Accepted, consensus.Proposal = ballot, &protocol.Proposal{State: newCommit(*clock).State, Base: state.State.ID}
+		}
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationBallot, Consensus: consensus}}
+	case choice < 37 && state.Consensus != nil:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: state.Consensus}}
 	case choice < 80 && len(state.Fragments) != 0 && newest.Timestamp.IsZero():
-		return step{key: key, mutation: newCommit(uint64(newest.Landed.Uptime))}
+		commit := newCommit(uint64(newest.Landed.Uptime))
+		if rank := uint64(newest.Landed.Uptime); rank%3 == 0 {
+			commit.State.ID.Version.Rank, commit.State.Marker.Ancestors = rank, []uint64{rank, 0}
+		}
+		return step{key: key, mutation: commit}
 	case choice < 80 && state.State.Marker != nil && state.Confirmed != state.State.ID:
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: state.State.ID, Complete: random.IntN(4) != 0}}
 	}

@@ -262,3 +262,184 @@ func TestAbortOutbidsCompletion(t *testing.T) {
 		s.requireNotFound()
 	})
 }
+
+//mutation:requires an outbid proposal is not committed below a newer version
+func TestPutReplacesTheBaseOfAnOutbidProposal(t *testing.T) {
+	for _, hasWinner := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			accepts := s.hold(s.via(0, acceptsTo(allSlots)))
+			outbid := s.beginIf(0, requestPut, s.v1)
+			if !hasWinner {
+				s.hold(s.via(1, acceptsTo(allSlots)))
+			}
+			s.beginIf(1, requestPut, s.v1)
+			put := s.change(1, requestPut)
+			accepts.release()
+			if hasWinner {
+				require.ErrorIs(s.t, s.requireOutcome(outbid, outcomeRefused).err, protocol.ErrUndecided)
+			} else {
+				s.requireOutcome(outbid, outcomeSuccess)
+			}
+			s.requireData(put)
+		})
+	}
+}
+
+//mutation:requires an update resolves a guard before it succeeds
+func TestTagUpdateBetweenCheckAndCommitOfExpiry(t *testing.T) {
+	for _, isChosen := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			held := s.hold(s.via(0, commitsTo(allSlots)), func(m *message) bool { return !isChosen && s.via(0, acceptsTo(allSlots))(m) })
+			expiry, update := s.beginExpiry(0), s.begin(1, requestUpdateTags)
+			held.release()
+			if isChosen {
+				s.requireOutcome(expiry, outcomeSuccess)
+				s.requireOutcome(update, outcomeRefused)
+				s.requireNotFound()
+			} else {
+				s.requireOutcome(expiry, outcomeMismatch)
+				s.requireVersion(s.v1, s.requireOutcome(update, outcomeSuccess))
+			}
+		})
+	}
+}
+
+// The update reaches six slots before the guard and four that never get it, and the expiry reads none of the six.
+//
+//mutation:requires a guard counts only on a server without newer metadata
+func TestTagUpdateMeetsNoGuard(t *testing.T) {
+	runScript(t, func(s *script) {
+		lost := s.hold(s.via(1, commitsTo(span(6, 9))), s.via(0, readsTo(span(0, 5))), s.via(0, requestsTo(protocol.RequestBallot, span(10, 13))))
+		lateCommits, tombstones := s.hold(s.via(1, commitsTo(span(10, 13)))), s.hold(s.via(0, commitsTo(allSlots)))
+		update, expiry := s.begin(1, requestUpdateTags), s.beginExpiry(0)
+		s.wait(300 * time.Millisecond)
+		lateCommits.release()
+		s.requireOutcome(update, outcomeSuccess)
+		tombstones.release()
+		s.wait(timing.Deadline)
+		require.NotEqual(s.t, outcomeSuccess, expiry.outcome)
+		lost.discard()
+		s.requireVersion(s.v1, update)
+	})
+}
+
+//mutation:requires the fragments of an undecided proposal stay
+//mutation:requires the fragments of a proposal are not collected
+func TestRepairFinishesAbandonedProposal(t *testing.T) {
+	runScript(t, func(s *script) {
+		accepts := s.hold(acceptsTo(span(9, 13)))
+		undecided := s.requireOutcome(s.beginIf(0, requestPut, s.v1), outcomeRefused)
+		accepts.discard()
+		prepares := s.hold(preparesTo(allSlots))
+		s.enableRepair()
+		s.wait(20 * timing.Deadline)
+		prepares.discard()
+		s.requireConvergence()
+		s.requireData(undecided)
+	})
+}
+
+// The marker on the stopped server may have been read, so only all slots together can give the proposal up.
+//
+//mutation:requires only an expired, unpublished proposal is cancelled
+//mutation:requires an adopted proposal needs 10 intact fragments
+func TestProposalWithoutFragmentsIsCancelled(t *testing.T) {
+	runScript(t, func(s *script) {
+		abandoned := s.abandonProposal(requestPut, s.v1, allSlots, 0)
+		s.key.mayBeUnreadable, abandoned.mayBeLost = true, true
+		for slot := range span(0, 4).All() {
+			s.getHolder(slot).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: abandoned.version.ID, Index: slot}})
+		}
+		s.stop(only(13))
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeRefused)
+		s.restart(only(13))
+		s.requireConvergence()
+		s.requireData(s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess))
+	})
+}
+
+//mutation:requires tombstones are reclaimed only below the reclaim floor
+func TestPendingCreateOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, func(s *script) {
+		s.abandonProposal(requestPut, nil, allSlots, 0)
+		s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, s.keys[1])), outcomeSuccess)
+		// A backlog without fragments leaves only the floors to hold the tombstone.
+		s.forEachHolder(allSlots, func(holder *server) {
+			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: holder.records[0].Fragments[0]})
+		})
+		prepares := s.hold(preparesTo(allSlots))
+		s.enableRepair()
+		s.wait(4 * timing.ReclaimAge)
+		require.Zero(s.t, s.keys[1].reclaimed)
+		prepares.discard()
+		s.requireConvergence()
+	})
+}
+
+func TestFailedCreateLeavesNoRecord(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		s.abandonProposal(requestPut, nil, 0, 0)
+		s.requireConvergence()
+		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.IsEmpty() }))
+	})
+}
+
+// beginCreatingCompletion returns an attempt to complete the upload if its key is absent.
+func (s *script) beginCreatingCompletion() *clientRequest {
+	write := s.newRequest(requestPut, s.key)
+	write.condition = new(condition)
+	version := s.drawVersionID(write.id)
+	if earlier := s.upload.conditionalWrites; len(earlier) > 0 {
+		version = earlier[0].version.ID
+	}
+	clear(version[:8]) // Only the suffix is common to the writes of one upload.
+	return s.sendRequest(0, s.upload.newConditionalCompletion(write, version))
+}
+
+func TestCompletionThatLosesItsRaceCanBeAborted(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		prepares := s.hold(s.via(0, func(m *message) bool { return preparesTo(allSlots)(m) && m.call.driver.key == s.key }))
+		completion := s.beginCreatingCompletion()
+		winner := s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
+		prepares.release()
+		require.ErrorIs(s.t, s.requireOutcome(completion, outcomeRefused).err, protocol.ErrPreconditionFailed)
+		s.requireOutcome(s.sendRequest(1, u.newAbort()), outcomeSuccess)
+		s.requireData(winner)
+	})
+}
+
+//mutation:requires an undecided completion keeps its claim
+func TestUndecidedCompletionExcludesAbort(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.hold(func(m *message) bool { return acceptsTo(span(9, 13))(m) && m.call.driver.key == s.key })
+		require.ErrorIs(s.t, s.requireOutcome(s.beginCreatingCompletion(), outcomeRefused).err, protocol.ErrUndecided)
+		require.ErrorIs(s.t, s.sendRequest(1, u.newAbort()).err, protocol.ErrOtherCompletion)
+	})
+}
+
+//mutation:requires a completion replaces only its claimed base
+func TestRepeatedConditionalCompletionUndoesNoDelete(t *testing.T) {
+	for _, isReclaimed := range []bool{false, true} {
+		runUploadScript(t, func(s *script, _ *upload) {
+			s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+			if s.change(0, requestDelete); isReclaimed {
+				s.requireConvergence()
+			}
+			require.ErrorIs(s.t, s.requireOutcome(s.beginCreatingCompletion(), outcomeRefused).err, protocol.ErrSuperseded)
+			s.requireNotFound()
+		})
+	}
+}
+
+func TestCompletionClaimsAnotherBaseThatSatisfiesItsCondition(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		prepares := s.hold(s.via(0, func(m *message) bool { return preparesTo(allSlots)(m) && m.call.driver.key == s.key }))
+		completion := s.beginCreatingCompletion()
+		s.change(1, requestDelete)
+		prepares.release()
+		s.requireOutcome(completion, outcomeSuccess)
+		s.requireData(u.conditionalWrites[0])
+	})
+}

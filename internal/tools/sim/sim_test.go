@@ -43,7 +43,7 @@ func TestSeedsPass(t *testing.T) {
 		"membership: operation followed a new epoch", "write: committed a multipart part",
 		"read: received a digest", "read: received a whole copy", "read: restored a whole copy",
 		"self-copy: succeeded", "client: disconnected before the commit",
-		"upload: aborted", "upload: copied the part", "upload: repeated completion met a later change",
+		"upload: aborted", "upload: completed conditionally", "upload: copied the part", "upload: repeated completion met a later change",
 		"conditional: created a key", "conditional: replaced a version", "conditional: lost after its accept", "conditional: withdrew its proposal",
 		"conditional: proposed another's change", "conditional: an update resolved a guard", "repair: resolved an open ballot",
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,

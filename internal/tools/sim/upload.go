@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"ecstore/internal/protocol"
@@ -19,6 +20,8 @@ type upload struct {
 	// write stands for all attempts to complete the upload, as one PUT from the first to the first success.
 	write     *clientRequest
 	isAborted bool
+	// conditionalWrites holds the conditional attempts. Each stands for another list of parts.
+	conditionalWrites []*clientRequest
 }
 
 func (c *cluster) newUpload() *upload {
@@ -40,6 +43,12 @@ func (u *upload) drawRequest() *clientRequest {
 		return u.part
 	case c.drawChance(0.15):
 		return u.newAbort()
+	case c.drawChance(c.clients.conditionalRate):
+		write := c.newRequest(requestPut, u.objectKey)
+		if write.condition = c.drawCondition(write); c.drawChance(c.config.interruptionRate) {
+			write.interruption = c.drawInterruption()
+		}
+		return u.newConditionalCompletion(write, c.drawVersionID(write.id))
 	}
 	completion := u.newCompletion(c.drawChance(0.3))
 	if c.drawChance(c.config.interruptionRate) {
@@ -87,7 +96,7 @@ func (u *upload) publishObject(e *executor) error {
 	if head.outcome != outcomeSuccess {
 		return errStepFailed
 	}
-	joiner := &partJoiner{u, e, c.requests[head.observedData-1]}
+	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
 	err := (&protocol.Completion{Executor: e, Joiner: joiner, Key: u.objectKey.name, RecordKey: u.recordKey.name, Version: u.write.version.ID}).Run()
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
 	if err == nil && u.write.outcome == outcomePending {
@@ -97,15 +106,59 @@ func (u *upload) publishObject(e *executor) error {
 	return err
 }
 
+// newConditionalCompletion returns an attempt that appears in the history as write.
+func (u *upload) newConditionalCompletion(write *clientRequest, version protocol.VersionID) *clientRequest {
+	c, r := u.cluster, u.cluster.newRequest(requestPut, u.objectKey)
+	r.procedure = func(e *executor) {
+		head := e.runStep(c.newRequest(requestHead, u.partKey))
+		if head.outcome != outcomeSuccess {
+			e.endProcedure(errStepFailed)
+			return
+		}
+		p := r.proxy
+		write.proxy, p.pending, u.conditionalWrites = p, append(p.pending, write), append(u.conditionalWrites, write)
+		write.recordCall()
+		write.err = (&protocol.Completion{
+			Executor: e, Joiner: &partJoiner{u, e, c.requests[head.observedData-1], write}, Key: u.objectKey.name, RecordKey: u.recordKey.name,
+			Version: version, Condition: write.buildCondition(),
+		}).Run()
+		p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == write })
+		switch isMismatch := errors.Is(write.err, protocol.ErrPreconditionFailed); {
+		case write.err == nil:
+			c.counters.add("upload: completed conditionally")
+			write.recordReturn(outcomeSuccess)
+		case isMismatch && write.observedData != 0:
+			write.recordReturn(outcomeMismatch)
+		case isMismatch:
+			write.recordReturn(outcomeNotFound)
+		default:
+			write.recordReturn(outcomeRefused)
+		}
+		u.checkOutcome()
+		e.endProcedure(write.err)
+	}
+	return r
+}
+
 func (u *upload) deleteKeys(e *executor) {
 	if e.runStep(u.cluster.newRequest(requestDelete, u.recordKey)).outcome == outcomeSuccess {
 		e.runStep(u.cluster.newRequest(requestDelete, u.partKey))
 	}
 }
 
+// checkOutcome requires that at most one of the abort and the completions has taken effect, or still can.
 func (u *upload) checkOutcome() {
-	if u.isAborted && u.write != nil && (u.write.isCommitSent || u.write.outcome == outcomeSuccess) {
-		u.cluster.fail(CheckLinearizability, "the upload of v%d is both aborted and published", u.write.id)
+	var published []int
+	if u.write != nil && (u.write.isCommitSent || u.write.outcome == outcomeSuccess) {
+		published = append(published, u.write.id)
+	}
+	for _, write := range u.conditionalWrites {
+		if write.isCommitSent && write.outcome != outcomePending && !write.hasFailedForGood() {
+			published = append(published, write.id)
+		}
+	}
+	if len(published) > 1 || len(published) > 0 && u.isAborted {
+		u.cluster.fail(CheckLinearizability, "the upload has published=%v and is_aborted=%t", published, u.isAborted)
 	}
 }
 
@@ -115,6 +168,8 @@ type partJoiner struct {
 	executor *executor
 	// source is the PUT of the part that the attempt has read.
 	source *clientRequest
+	// write stands for the attempt in the history.
+	write *clientRequest
 }
 
 func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
@@ -146,8 +201,12 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 		}
 	}
 	j.executor.observeDriver = func(d *driver) {
+		if d.linked = linked; write.condition != nil {
+			write.version, write.isCommitSent = protocol.Version{ID: options.Version}, false
+			write.attachDriver(d)
+			return
+		}
 		attempt.attachDriver(d)
-		d.linked = linked
 		d.onSend = func(m *message) bool {
 			if request := &m.call.request; request.Kind == protocol.RequestCommit {
 				write.isCommitSent, write.version = true, request.State.ID.Version
