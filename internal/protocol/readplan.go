@@ -46,7 +46,7 @@ func (r *Read) planRequests(targets []target) requestBatch {
 	completion := r.chooseCompletion(targets)
 	t := completion.target
 	// Prompt votes can make a write-back unnecessary, and they carry fragments.
-	if t != nil && (prompt == 0 || t.isCommitted && t.received.Count()+(prompt&s.fetching).Count() < DataFragmentCount) {
+	if t != nil && (prompt == 0 || s.timeoutCount > 0 || t.isCommitted && t.received.Count()+(prompt&s.fetching).Count() < DataFragmentCount) {
 		if batch := r.addSpares(&completion); batch.sources != 0 {
 			return batch
 		}

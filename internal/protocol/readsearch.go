@@ -20,7 +20,7 @@ func (r *Read) planSearch(targets []target) requestBatch {
 	}
 	spareCount := s.getBudget()
 	for i := range targets {
-		if followUps != 0 && targets[i].requested&followUps == 0 {
+		if probes := followUps & s.reported; probes != 0 && targets[i].requested&probes == 0 {
 			continue
 		}
 		switch p, isSufficient := r.planDiscovery(&targets[i]); {
@@ -119,7 +119,7 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	}
 	p := plan{requestBatch: r.buildBatch(t, 0)}
 	asked := s.getOutstanding() & (t.requested | ^sources)
-	earlier := t.earlier
+	earlier, preferred := t.earlier, ^r.findReporters(t.state.ID.Version)&^r.findUnlikely(t)
 	if mutation.IsDisabled("slots that replied before the landing precede former holders") {
 		earlier = 0
 	}
@@ -133,7 +133,7 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 		^asked, // Guesses.
 		asked,
 	} {
-		if chosen := need.cover(tier&open&^p.sources, ^r.findReporters(t.state.ID.Version)&^r.Assignment.Joining); chosen != 0 {
+		if chosen := need.cover(tier&open&^p.sources, preferred); chosen != 0 {
 			p.sources, p.risk = p.sources|chosen, risk
 		}
 	}
@@ -144,6 +144,21 @@ func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
 	completion, _ := r.planCompletion(t, sources, promised, true)
 	p.cost, p.verifies = (p.sources&^asked).Count()+completion.cost, !mayCommit
 	return p, need.isCovered()
+}
+
+// findUnlikely returns the joining slots, or the former holders if only those have reported without a fragment of t. A
+// version is on the first if it was written after the change of holders, and otherwise on the second.
+func (r *Read) findUnlikely(t *target) SlotSet {
+	var empty SlotSet
+	for source := range r.sources.reported.All() {
+		if r.findListed(source, t.state.ID.Version.ID) == 0 {
+			empty.Add(source)
+		}
+	}
+	if empty&^AllSlots != 0 && empty&r.Assignment.Joining == 0 && !mutation.IsDisabled("an empty former holder yields to joining slots") {
+		return ^AllSlots
+	}
+	return r.Assignment.Joining
 }
 
 // mayHoldUnlisted reports whether source has yet to report, or a fragment of t may have been landing or retired

@@ -13,7 +13,7 @@ type sourceState uint8
 const (
 	sourceUnasked sourceState = iota
 	// sourcePending owes a reply. It becomes sourceLate at a hedge, sourceStalled at a reply timeout, and
-	// sourceOverdue at the second one. No third one follows, so each later hedge stalls the late sources.
+	// sourceOverdue at the second one. No third one follows, so each later hedge takes one such step.
 	sourcePending
 	sourceLate
 	sourceStalled
@@ -106,9 +106,9 @@ func (s *sourceTable) ageRequests(timer Timer) {
 	if timer == TimerReplyTimeout {
 		s.timeoutCount++
 		s.setState(s.byState[sourcePending], sourceLate)
-		s.setState(s.byState[sourceStalled], sourceOverdue)
 	}
 	if (timer == TimerReplyTimeout || s.timeoutCount > 1) && !mutation.IsDisabled("a read does not rely on stalled sources") {
+		s.setState(s.byState[sourceStalled], sourceOverdue)
 		s.setState(s.byState[sourceLate], sourceStalled)
 	}
 	s.setState(s.byState[sourcePending], sourceLate)

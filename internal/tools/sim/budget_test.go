@@ -436,3 +436,32 @@ func TestSlotThatIsRolledBackSendsNoFragmentTwice(t *testing.T) {
 		s.waitUntil("the read ends", func() bool { return get.outcome != outcomePending })
 	})
 }
+
+//mutation:requires an empty former holder yields to joining slots
+func TestVersionThatFollowedTheMovesIsFoundOnJoiningSlots(t *testing.T) {
+	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 7, maxServerCount, true }
+	runConfiguredScript(t, configure, func(s *script) {
+		// Only V2 is current. Nine probes and four write-backs leave five requests for seven former holders and the tenth fragment.
+		s.put()
+		for index := range protocol.Slot(7) {
+			require.True(s.t, s.tryChangeHolder(10+index%4, s.servers[14+index]))
+			s.wait(100 * time.Millisecond)
+		}
+		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
+		s.loseFragments(only(0))
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestWriteBackAfterPauseDoesNotWaitForSilentSlots(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The hedge and the reply timeout both follow the pause, and no later timer precedes the deadline.
+		s.config.hedgeDelay, s.config.rotatesSlots = time.Second, false
+		v2 := s.interrupt(requestPut, allSlots, span(0, 7))
+		s.wait(2 * time.Second)
+		s.hold(s.via(1, repliesFrom(only(0)|span(12, 13))))
+		head := s.begin(1, requestHead)
+		s.proxies[1].pause(4500 * time.Millisecond)
+		s.requireState(head, v2, v2)
+	})
+}
