@@ -36,6 +36,7 @@ func TestGenerateArchive(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--proxies", "1", "--partitions", "8"}})
 	g := &generator{manifest: manifest{Objects: map[string]*expectedObject{}}, t: t, client: cluster.NewS3Client(0)}
 	g.createBucket()
+	g.putLifecycle()
 	g.writeObjects("checkpointed/")
 	g.putObject(publicPrefix+"tile", 100)
 	for _, key := range []string{"later/overwritten", "later/tagged", "later/deleted"} {
@@ -86,6 +87,7 @@ func (g *generator) writeObjects(prefix string) {
 	g.putTag(prefix + "tagged")
 	g.replaceHeaders(prefix + "headers")
 	g.deleteObject(prefix + "deleted")
+	g.writeConditionally(prefix)
 }
 
 // recordObject takes the values that the store chooses from HeadObject.
@@ -97,12 +99,16 @@ func (g *generator) recordObject(key string, expected *expectedObject) {
 	g.Objects[key] = expected
 }
 
-func (g *generator) putObject(key string, size int) {
+func (g *generator) putObject(key string, size int, conditions ...func(*s3.PutObjectInput)) {
 	expected := &expectedObject{Seed: fmt.Sprint(key, size), Size: size, ContentType: "image/png", Tags: "render=1"}
-	_, err := g.client.PutObject(g.t.Context(), &s3.PutObjectInput{
+	input := &s3.PutObjectInput{
 		Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(generateBody(expected.Seed, size)),
 		ContentType: &expected.ContentType, Tagging: &expected.Tags, ChecksumAlgorithm: types.ChecksumAlgorithmSha256,
-	})
+	}
+	for _, setCondition := range conditions {
+		setCondition(input)
+	}
+	_, err := g.client.PutObject(g.t.Context(), input)
 	require.NoError(g.t, err)
 	g.recordObject(key, expected)
 }
@@ -126,8 +132,12 @@ func (g *generator) replaceHeaders(key string) {
 	g.recordObject(key, expected)
 }
 
-func (g *generator) deleteObject(key string) {
-	_, err := g.client.DeleteObject(g.t.Context(), &s3.DeleteObjectInput{Bucket: aws.String(bucket), Key: &key})
+func (g *generator) deleteObject(key string, conditions ...func(*s3.DeleteObjectInput)) {
+	input := &s3.DeleteObjectInput{Bucket: aws.String(bucket), Key: &key}
+	for _, setCondition := range conditions {
+		setCondition(input)
+	}
+	_, err := g.client.DeleteObject(g.t.Context(), input)
 	require.NoError(g.t, err)
 	delete(g.Objects, key)
 	g.DeletedKeys = append(g.DeletedKeys, key)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
 const (
@@ -26,6 +28,9 @@ type manifest struct {
 		Key, ID, PartETag string
 		Size              int
 	}
+	// LifecycleRules and ConditionalKeys, which were written with a precondition, exist from version 2.
+	LifecycleRules  []types.LifecycleRule
+	ConditionalKeys []string
 }
 
 // expectedObject has the body of generateBody(Seed, Size).

@@ -99,6 +99,7 @@ func TestClusterServesEveryObject(t *testing.T) {
 		cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3")
 		requireObjects(t, client, &expected)
 		requireUsage(t, cluster, &expected, usage.Bucket{})
+		requireVersion2Features(t, client, &expected)
 	})
 }
 

@@ -11,7 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
@@ -25,11 +27,15 @@ const (
 	mapVersionKey = "/v1/watched/cluster/map-version"
 )
 
+// versionHeader tells a control member the latest cluster version that its client supports.
+const versionHeader = "ecstore-version"
+
 // relocateNodes changes the addresses in every stored map of a stopped cluster, because the ports
 // that were free when an archive was written need not be free when it is read.
 func relocateNodes(t *testing.T, directory string, getAddresses func(index int) (address, adminAddress string)) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)))
 	etcd, stop := startControl(t, directory)
 	defer stop()
 	response, err := etcd.Get(ctx, mapKey)
