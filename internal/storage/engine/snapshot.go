@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -110,7 +112,7 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 			return 0, ErrClosed
 		}
 		if len(data) >= targetGroupBytes {
-			if err := writeAndSync(file, data, byteCount); err != nil {
+			if err := s.writeSlowly(file, data, byteCount); err != nil {
 				return 0, err
 			}
 			checksum, byteCount, data = crc32.Update(checksum, castagnoli, data), byteCount+int64(len(data)), data[:0]
@@ -119,6 +121,27 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 	data = appendNative(data, tableHeader{Index: -1})
 	data = appendNative(data, crc32.Update(checksum, castagnoli, data))
 	return byteCount + int64(len(data)), writeAndSync(file, data, byteCount)
+}
+
+// writeSlowly takes a sixteenth of the time of a disk that is not very slow, because no request waits for a snapshot.
+func (s *Store) writeSlowly(file vfs.File, data []byte, offset int64) error {
+	const pauseFactor, maxPause = 15, 250 * time.Millisecond
+	for chunk := range slices.Chunk(data, targetGroupBytes) {
+		start := s.getUptime()
+		if err := writeAndSync(file, chunk, offset); err != nil {
+			return err
+		}
+		// Without a snapshot, a restart would replay the whole state log.
+		if offset += int64(len(chunk)); s.states.snapshotBytes.Load() == 0 {
+			continue
+		}
+		select {
+		case <-time.After(min(pauseFactor*(s.getUptime()-start), maxPause)):
+		case <-s.closing:
+			return ErrClosed
+		}
+	}
+	return nil
 }
 
 func appendNative(data []byte, value any) []byte {
