@@ -18,8 +18,11 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/heap"
 	"ecstore/internal/protocol"
@@ -34,6 +37,8 @@ const shareFragmentBytes = 3600
 var (
 	largeStoreDirectory = flag.String("large-store", "", "directory in which BenchmarkLargeStore keeps its store for later runs")
 	agingChangeCount    = flag.Int("aging-changes", 0, "tag updates of random keys with which BenchmarkLargeStore begins")
+	diskOperationRate   = flag.Float64("disk-operations", 0, "reads and writes per second, together, of the disk that BenchmarkLargeStore emulates")
+	shareSeconds        = flag.Int("share-seconds", 60, "duration of the last load of BenchmarkLargeStore")
 )
 
 func evictFromPageCache(directory string) error {
@@ -57,6 +62,40 @@ func getDeviceOperations(b *testing.B, directory string) (readCount, writeCount 
 	_, err = fmt.Sscan(string(counters), &readCount, new(int64), new(int64), new(int64), &writeCount)
 	require.NoError(b, err)
 	return readCount, writeCount
+}
+
+// sharedLimit is a token bucket for the reads and writes of a device together, which control groups limit
+// only apart. It charges what the device has done, and delays the store's blocking calls while it is in debt.
+type sharedLimit struct {
+	mutex sync.Mutex
+	// getOperationCount is nil until the limit begins.
+	getOperationCount func() float64
+	chargedCount      float64
+	limiter           *rate.Limiter
+}
+
+func (l *sharedLimit) begin(b *testing.B, directory string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.getOperationCount = func() float64 {
+		readCount, writeCount := getDeviceOperations(b, directory)
+		return readCount + writeCount
+	}
+	l.chargedCount, l.limiter = l.getOperationCount(), rate.NewLimiter(rate.Limit(*diskOperationRate), int(*diskOperationRate/10))
+}
+
+func (l *sharedLimit) delayOperation(operation errorfs.Op) error {
+	l.mutex.Lock()
+	var delay time.Duration
+	if l.getOperationCount != nil && (operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileSyncData) {
+		for count := l.getOperationCount(); l.chargedCount < count; l.chargedCount++ {
+			l.limiter.Reserve()
+		}
+		delay = time.Duration(-l.limiter.Tokens() / *diskOperationRate * float64(time.Second))
+	}
+	l.mutex.Unlock()
+	time.Sleep(delay)
+	return nil
 }
 
 func getPeakResidentMiB(b *testing.B) float64 {
@@ -113,12 +152,16 @@ func BenchmarkLargeStore(b *testing.B) {
 	require.NoError(b, evictFromPageCache(options.Directory))
 
 	start = time.Now()
-	s = openStore(b, Options{Directory: options.Directory, PartitionCount: loadPartitionCount})
+	var limit sharedLimit
+	s = openStore(b, Options{Directory: options.Directory, PartitionCount: loadPartitionCount, FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(limit.delayOperation))})
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	b.ReportMetric(float64(s.GetRecovery().ReplayedRecordCount), "replayed-records")
 	require.EqualValues(b, b.N, s.GetStats().KeyCount)
 	d.target = s
 	measureFeed(b, s, position)
+	if *diskOperationRate != 0 {
+		limit.begin(b, options.Directory)
+	}
 	measureShare(b, d)
 	b.ReportMetric(getPeakResidentMiB(b), "peak-RSS-MiB")
 	b.ReportMetric(float64(s.counters.indexBytes.Load())/float64(b.N), "index-B/key")
@@ -140,7 +183,8 @@ func measureFeed(b *testing.B, s *Store, position Position) {
 // measureShare offers the messages of one server among 600 at the peak, for uniformly random keys. It
 // empties the page cache every second, because the key tables leave it almost no memory.
 func measureShare(b *testing.B, d *loadDriver) {
-	const warmupSeconds, seconds = 15, 45
+	const warmupSeconds = 15
+	seconds := float64(*shareSeconds)
 	var reads sync.WaitGroup
 	var mutex sync.Mutex
 	s, latency := d.target, hdrhistogram.New(1, 600e6, 2)
@@ -168,7 +212,7 @@ func measureShare(b *testing.B, d *loadDriver) {
 	var startStats Stats
 	var startReadCount, startWriteCount float64
 	start := time.Now()
-	for tick := range (warmupSeconds + seconds) * 1000 {
+	for tick := range (warmupSeconds + *shareSeconds) * 1000 {
 		if tick%1000 == 0 {
 			reads.Go(func() { d.noteError(evictFromPageCache(s.options.Directory)) })
 		}
