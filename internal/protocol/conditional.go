@@ -205,6 +205,7 @@ func (c *ConditionalChange) prepare() {
 		c.readBase(func() {
 			switch {
 			case !c.checkBase():
+				c.closeBallot()
 			case c.base.ID.Version != checked:
 				c.prepare()
 			default:
@@ -212,6 +213,16 @@ func (c *ConditionalChange) prepare() {
 			}
 		})
 	})
+}
+
+// closeBallot spares repair the promises of a change that has just failed. It waits for no reply.
+func (c *ConditionalChange) closeBallot() {
+	if w := &c.write; w.done && c.own == nil && c.findPending() == nil {
+		w.prepareRequest(RequestBallot).Consensus = &Consensus{Promise: c.ballot, Accepted: c.ballot}
+		for slot := range AllSlots.All() {
+			w.sendRequest(slot, tagConfirm)
+		}
+	}
 }
 
 func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID, next func(*ballotRound)) {
@@ -253,12 +264,17 @@ func (c *ConditionalChange) pollBase() {
 	})
 }
 
-func (c *ConditionalChange) selectProposal() {
-	pending := c.promises.accepted.Proposal
-	if pending != nil && (!pending.isPendingOn(&c.base) || pending.IsCreate && pending.State.ID.Version.Timestamp.Compare(c.promises.reclaimed) <= 0) {
-		pending = nil
+// findPending returns the highest proposal in the promises if it may have been chosen to follow the base, or else nil.
+func (c *ConditionalChange) findPending() *Proposal {
+	highest := c.promises.accepted.Proposal
+	if highest == nil || !highest.isPendingOn(&c.base) || highest.IsCreate && highest.State.ID.Version.Timestamp.Compare(c.promises.reclaimed) <= 0 {
+		return nil
 	}
-	switch {
+	return highest
+}
+
+func (c *ConditionalChange) selectProposal() {
+	switch pending := c.findPending(); {
 	case pending != nil && c.own != nil && pending.State.ID == c.own.State.ID:
 		c.proposeOwn()
 	case pending != nil && !mutation.IsDisabled("a pending proposal is proposed again"):

@@ -177,6 +177,8 @@ type Mutation struct {
 	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
 	// completion lands an abandoned version again.
 	KeepsLaterLanding bool
+	// KeepsCommitted, with KeepsLaterLanding, spares a fragment that such a completion has committed meanwhile.
+	KeepsCommitted bool
 	// IsLink says that the fragment of a MutationLand has the unverified bytes of parts. It only renews the
 	// landing of a stored one, damaged or not, which another attempt may have copied from verified bytes.
 	IsLink    bool
@@ -222,7 +224,9 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 	case MutationConfirm:
 		retired, changed = k.applyConfirm(m, retired)
 	case MutationDropFragment:
-		retired = k.retire(retired, m.dropsFragment)
+		if version := m.Fragment.Version; !m.KeepsCommitted || version != k.State.ID.Version.ID && version != k.Confirmed.Version.ID {
+			retired = k.retire(retired, m.dropsFragment)
+		}
 		if len(retired) > retiredBefore && m.Fragment.Version == k.State.ID.Version.ID {
 			k.Complete = false
 		}

@@ -66,7 +66,7 @@ func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInvent
 	for i, f := range inventories {
 		for _, fragment := range expired[i] {
 			if f.IsAbandoned(fragment.Version) {
-				changes = append(changes, Change{f.key, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true}})
+				changes = append(changes, Change{f.key, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true, KeepsCommitted: true}})
 			}
 		}
 	}

@@ -181,7 +181,9 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
 	case protocol.MutationDropFragment:
 		if buffer = appendFragmentID(buffer, &m.Fragment); m.KeepsLaterLanding {
-			return diskformat.AppendInstant(buffer, m.Fragment.Landed)
+			if buffer = diskformat.AppendInstant(buffer, m.Fragment.Landed); m.KeepsCommitted {
+				return codec.AppendBool(buffer, true)
+			}
 		}
 	case protocol.MutationMarkDamaged:
 		return diskformat.AppendInstant(appendFragmentID(buffer, &m.Fragment), m.Fragment.Landed)
@@ -209,6 +211,7 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 	case protocol.MutationDropFragment:
 		if readFragmentID(reader, &m.Fragment); reader.Len() != 0 {
 			m.KeepsLaterLanding, m.Fragment.Landed = true, reader.ReadInstant()
+			m.KeepsCommitted = reader.Len() != 0 && reader.ReadBool()
 		}
 	case protocol.MutationMarkDamaged:
 		readFragmentID(reader, &m.Fragment)

@@ -65,6 +65,7 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 	o.kind, o.key, o.partition, o.mutation, o.entry = recordMutation, key, partition, *mutation, e
 	// Format 1 cannot record it, and at cluster version 1 no abandoned version lands again.
 	o.mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
+	o.mutation.KeepsCommitted = mutation.KeepsCommitted && o.mutation.KeepsLaterLanding
 	if isAnswered {
 		// The answer does not depend on the record, so a full queue may drop it.
 		o.isLazy = true

@@ -63,3 +63,27 @@ func TestAbandonedMarkersAreCollectedAcrossRestarts(t *testing.T) {
 	c.stop(holders[10:]...)
 	c.checkObjects()
 }
+
+func TestAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
+	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
+	const deletedKey, absentKey = "b/deleted", "b/absent"
+	c.putObject(deletedKey, 2000)
+	c.waitForRepair()
+	holders := c.getHolders(deletedKey)
+	base := getState(t, holders[0], deletedKey).State.ID
+	successor := protocol.Version{Timestamp: protocol.NewDataTimestamp(base.Version.Timestamp.Nanos() + 1), ID: protocol.VersionID{1}, Rank: 1}
+	ballot := protocol.Ballot{Round: successor.Timestamp, Nonce: 1}
+	proposal := &protocol.Proposal{State: protocol.State{ID: protocol.StateID{Version: successor}, Marker: &protocol.Marker{Deleted: true}}, Base: base}
+	for _, s := range holders[:protocol.CommitQuorum] {
+		c.applyMutation(s, deletedKey, protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{Promise: ballot, Accepted: ballot, Proposal: proposal}})
+		c.applyMutation(s, absentKey, protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{Promise: ballot}})
+	}
+	c.stop(holders[0])
+	c.start(holders[0])
+	c.waitUntil(func(t require.TestingT) {
+		for _, s := range holders {
+			require.True(t, new(getState(t, s, deletedKey)).IsEmpty() && new(getState(t, s, absentKey)).IsEmpty())
+			require.GreaterOrEqual(t, s.service.Server.GetPartition(0).Floors.Reclaim.Nanos(), ballot.Round.Nanos())
+		}
+	})
+}

@@ -112,6 +112,7 @@ func TestCommitBetweenCheckAndPrepare(t *testing.T) {
 		prepares.release()
 		s.requireOutcome(second, outcomeMismatch)
 		require.Zero(s.t, s.findFragments(second), "the loser discards its fragments")
+		require.Zero(s.t, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.NeedsRepair() }), "the loser closes its ballot")
 		s.requireData(first)
 	})
 }

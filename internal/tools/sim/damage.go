@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -80,5 +81,9 @@ func (s *server) markDamaged(k *key, f protocol.Fragment) {
 		s.cluster.counters.add("server: marked a fragment as damaged")
 		s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: f})
 		s.faultAt = s.cluster.now
+		// A link that renews the landing in between cancels the mark, until the next scrub.
+		if slices.ContainsFunc(s.records[k.index].Fragments, func(other protocol.Fragment) bool { return other.Location == f.Location && !other.IsDamaged }) {
+			s.startScrub()
+		}
 	}})
 }

@@ -93,7 +93,8 @@ func (s *server) listDiskLosses() (losses []loss) {
 
 // mayBecomeCurrent reports whether the version of a PUT is, or may yet be, the newest committed one.
 func (r *clientRequest) mayBecomeCurrent() bool {
-	if r.isCommitSent {
+	// A conditional PUT that has lost one position may propose another.
+	if r.isCommitSent && (r.condition == nil || r.outcome != outcomePending) {
 		return r.version.Compare(r.key.committed) >= 0
 	}
 	return r.outcome == outcomePending
