@@ -62,6 +62,8 @@ type link struct {
 	isDeferred  bool
 	// dueTime is the readClock value at which the deferred frames of the queue must be written, or 0.
 	dueTime time.Duration
+	// dueDelay is the argument of the deferFlushAndUnlock call that set dueTime.
+	dueDelay time.Duration
 	// isWriting grants one goroutine the batch fields and the socket's write side.
 	isWriting bool
 	// needsFlush records a flush request that arrived while isWriting was set.
@@ -146,11 +148,12 @@ func (l *link) scheduleFlushAndUnlock() {
 // deferFlushAndUnlock arranges for the queue to be written within twice delay,
 // unless other traffic flushes it earlier.
 func (l *link) deferFlushAndUnlock(delay time.Duration) {
-	// The rounding lets the links of a flusher share the expirations of its timer.
-	dueTime := (readClock() + 2*delay).Truncate(delay)
-	if !l.isScheduled && l.hasFramesLocked() && l.flusher != nil && (l.dueTime == 0 || dueTime < l.dueTime) {
-		l.dueTime = dueTime
-		l.flusher.deferLinkLocked(l)
+	if !l.isScheduled && l.hasFramesLocked() && l.flusher != nil && (l.dueTime == 0 || delay < l.dueDelay) {
+		// The rounding lets the links of a flusher share the expirations of its timer.
+		if dueTime := (readClock() + 2*delay).Truncate(delay); l.dueTime == 0 || dueTime < l.dueTime {
+			l.dueTime, l.dueDelay = dueTime, delay
+			l.flusher.deferLinkLocked(l)
+		}
 	}
 	l.mutex.Unlock()
 }
