@@ -117,6 +117,7 @@ func (o *benchOptions) addFaultFlags(flags *pflag.FlagSet) {
 func (o *benchOptions) addOutputFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.SaveHistoryPath, "save-history", "", "write the history to this file")
 	flags.StringVar(&o.config.ResumeHistoryPath, "resume-history", "", "continue and verify a saved history instead of preloading")
+	flags.BoolVar(&o.config.SkipFinalRead, "skip-final-read", false, "leave the read of every key to a run that resumes the saved history")
 	flags.DurationVar(&o.config.TimelineInterval, "interval", o.config.TimelineInterval, "resolution of the timeline")
 	flags.BoolVar(&o.printTimeline, "timeline", false, "print the timeline in the summary")
 	flags.StringVar(&o.jsonPath, "json", "", `write the report as JSON to this file, or to standard output for "-"`)

@@ -68,6 +68,8 @@ type Config struct {
 	// workload's and whose objects replace the preload.
 	ResumeHistoryPath string
 	SaveHistoryPath   string
+	// SkipFinalRead leaves the read of every key to a run that resumes the saved history.
+	SkipFinalRead bool
 
 	// Group, if enabled, makes this one of several generators that share the keys and one history.
 	Group group.Config
@@ -115,6 +117,8 @@ func (c *Config) validate() error {
 		return errors.New("a group of generators cannot search for the capacity or inject faults, and only generator 0 has the history file")
 	case c.Group.IsEnabled() && c.Group.Validate() != nil:
 		return c.Group.Validate()
+	case c.SkipFinalRead && c.SaveHistoryPath == "":
+		return errors.New("--skip-final-read needs --save-history, so that a later run can read every key")
 	case c.Workload.Mix.IsConditional() && c.Cluster.API != clusterfile.APIS3:
 		return fmt.Errorf("put-if and delete-if need api=%q, got %q", clusterfile.APIS3, c.Cluster.API)
 	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):

@@ -92,7 +92,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := r.waitForGroup("final read"); err != nil {
 		return nil, err
 	}
-	result.FinalRead = r.readAllKeys(ctx)
+	if result.FinalRead = new(report.Scan); !config.SkipFinalRead {
+		result.FinalRead = r.readAllKeys(ctx)
+	}
 	if r.member != nil {
 		if err := r.mergeGroup(result); err != nil {
 			return nil, err

@@ -181,6 +181,19 @@ func TestResumedHistoryExposesLostWrite(t *testing.T) {
 	require.Equal(t, result.Check.ViolationCount, runToCompletion(t, config).ResumedViolationCount)
 }
 
+func TestResumedRunMakesTheSkippedFinalRead(t *testing.T) {
+	store := mockstore.New("")
+	config := newTestConfig(t, store)
+	config.Duration, config.SkipFinalRead = 0, true
+	_, err := Run(t.Context(), config)
+	require.ErrorContains(t, err, "--save-history")
+
+	config.SaveHistoryPath = filepath.Join(t.TempDir(), "history")
+	require.Equal(t, 50, runToCompletion(t, config).Check.OperationCount)
+	config.ResumeHistoryPath, config.SkipFinalRead = config.SaveHistoryPath, false
+	require.Equal(t, 100, runToCompletion(t, config).Check.OperationCount)
+}
+
 func TestStalledServerCountsFromScheduledTime(t *testing.T) {
 	config := newTestConfig(t, mockstore.New(""))
 	_, stalledEndpoint := listenOnLoopback(t) // never accepts, so no request is answered

@@ -57,7 +57,7 @@ func (r *runner) scanKeys(ctx context.Context, name string, kind history.Kind) (
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A cluster that is meant for a high rate can take the requests of a tenth of a second at once.
-	limit := min(max(int64(r.config.Rate/10), baseScanConcurrency), maxScanConcurrency)
+	limit := min(max(int64(r.config.Rate/10), int64(r.config.ClientCount), baseScanConcurrency), maxScanConcurrency)
 	concurrency := int(min(max(scanBytesInFlight/dataset.Sizes.Median, minScanConcurrency), limit))
 	r.runSessions(concurrency, func(task *eventloop.Task, session *client.Session) {
 		for index := nextIndex.Add(1) - 1; index < keyCount && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
