@@ -30,6 +30,7 @@ type storageFlags struct {
 	cacheSize, segmentSize byteSize
 	commitInterval         time.Duration
 	maxKeyCount            int64
+	usesLoopbackTLS        bool
 }
 
 func newStorageCommand() *cobra.Command {
@@ -47,6 +48,7 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(&f.cacheSize, "cache-size", "memory for cached key records and index blocks")
 	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
+	command.Flags().BoolVar(&f.usesLoopbackTLS, "loopback-tls", false, "use TLS on a loopback address too, to measure its cost on one machine")
 	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
 }
 
@@ -73,5 +75,5 @@ func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.H
 		MinCommitInterval: f.commitInterval, MaxKeyCount: f.getMaxKeyCount(heap.GetMemoryBytes(), diskCount), Logger: p.logger,
 		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
 	}
-	return (&storageServer{process: p, options: options, host: host}).serveBoots(ctx)
+	return (&storageServer{process: p, options: options, host: host, usesLoopbackTLS: f.usesLoopbackTLS}).serveBoots(ctx)
 }

@@ -22,6 +22,8 @@ type storageServer struct {
 	options  engine.Options
 	// host is nil in a process with one disk.
 	host *rpc.Host
+	// usesLoopbackTLS is rpc.ServerConfig.RequireTLS.
+	usesLoopbackTLS bool
 	// newestIncarnation is the highest one of this server that the process has used or been told of.
 	newestIncarnation atomic.Uint64
 }
@@ -129,6 +131,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	transport := rpc.NewServer(rpc.ServerConfig{
 		Host: s.host, ClusterID: s.identity.ClusterID, NodeID: uint32(node), Name: s.name, Incarnation: incarnation, OnSuperseded: observeIncarnation,
 		MinVersion: max(store.GetFormat(), s.control.GetRequiredVersion()), Credentials: s.credentials, Faults: s.faults,
+		RequireTLS: s.usesLoopbackTLS,
 	}, server)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
