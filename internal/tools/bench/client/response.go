@@ -47,7 +47,7 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 	case status == http.StatusNotFound && operation.Kind != history.Put && operation.Kind != history.PutIfAbsent:
 		operation.Outcome = history.NotFound
 		return 0, s.readBody(io.Discard)
-	case status == http.StatusPreconditionFailed && (operation.Kind.HasBase() || operation.Kind == history.PutIfAbsent):
+	case status == http.StatusPreconditionFailed && operation.Kind.IsConditional():
 		operation.Outcome = history.PreconditionFailed
 		return 0, s.readBody(io.Discard)
 	case status/100 != 2:

@@ -25,6 +25,8 @@ const (
 	ReasonFaultTransition Reason = "fault_began_or_ended"
 	// ReasonBacklog: the request was shed from the backlog that one of the first three reasons left.
 	ReasonBacklog Reason = "backlog_after_outage"
+	// ReasonUndecided: another conditional change can have outbid this one, and further changes have hidden the winner.
+	ReasonUndecided Reason = "conditional_race"
 	// ReasonNotPermitted: no rule applies.
 	ReasonNotPermitted Reason = "not_permitted"
 )

@@ -252,11 +252,15 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		}
 	}
 	i.classifier.timeout = timeout
+	undecided := findUndecided(operations)
 	for operation := range operations {
 		if !operation.Outcome.IsRefusal() {
 			continue
 		}
 		reason := i.classifier.classifyRefusal(operation)
+		if reason == ReasonNotPermitted && undecided[operation] {
+			reason = ReasonUndecided
+		}
 		summary.RefusalsByReason[reason]++
 		if reason == ReasonNotPermitted && len(summary.UnpermittedSamples) < maxUnpermittedSamples {
 			relative := *operation

@@ -36,6 +36,9 @@ func (k Kind) IsPut() bool { return k == Put || k == PutIfMatch || k == PutIfAbs
 // HasBase reports whether operations of this kind name a version in If-Match.
 func (k Kind) HasBase() bool { return k == PutIfMatch || k == DeleteIfMatch }
 
+// IsConditional reports whether operations of this kind are changes with a precondition.
+func (k Kind) IsConditional() bool { return k.HasBase() || k == PutIfAbsent }
+
 // Outcome is the result of an operation as the client saw it.
 type Outcome uint8
 

@@ -38,7 +38,7 @@ func (s objectState) applyOperation(operation *Operation) (valid bool, next obje
 }
 
 func (s objectState) meetsCondition(operation *Operation) bool {
-	return operation.Kind != PutIfAbsent && !operation.Kind.HasBase() || s.dataID == operation.DataID
+	return !operation.Kind.IsConditional() || s.dataID == operation.DataID
 }
 
 var objectModel = porcupine.Model{
@@ -74,7 +74,7 @@ func generateHistory(random *rand.Rand, kinds []Kind, length, spread, refusalPer
 		switch {
 		case operation.Kind == Put:
 			operation.DataID, operation.TagID, operation.ETagHash = writeID, writeID, writeID
-		case operation.Kind == PutIfAbsent || operation.Kind.HasBase():
+		case operation.Kind.IsConditional():
 			generateConditional(operation, state, writeID, versionIDs[max(len(versionIDs)-1-random.IntN(3)/2, 0)])
 		case operation.Kind != Delete && state.dataID == 0:
 			operation.Outcome = NotFound
@@ -121,7 +121,7 @@ func mutateHistory(random *rand.Rand, operations []Operation) {
 		*target = newGet(dataID, tagID, target.Start, target.End)
 		return
 	}
-	if (target.Kind == PutIfAbsent || target.Kind.HasBase()) && random.IntN(2) == 0 {
+	if target.Kind.IsConditional() && random.IntN(2) == 0 {
 		if target.Outcome == OK {
 			target.Outcome = PreconditionFailed
 		} else {
