@@ -229,6 +229,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.runUnderLoad([]int{0, 2}, func() {
 		u.restartWith(current, "proxy-1")
 		u.waitForVersion(format.Version1, "a proxy")
+		u.requireConditionsRefused(0, 1, 2)
 	})
 	u.runUnderLoad([]int{0, 1}, func() {
 		require.NoError(t, forgotten.SignalGroup(syscall.SIGSTOP))
@@ -239,7 +240,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		requests.Go(func() { u.assertProxyRefuses(2) })
 		u.restartServers(current, 0, 2)
 	})
-	u.requirePassingRun(u.configureLoad(time.Second, 0, 1))
+	u.requireConditionsHonored(0, 1)
 	u.requireSharedBucket("from-new", 0, 1)
 	u.requireSharedBucket("from-old", 0, 1)
 
@@ -253,6 +254,35 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "ecstore store format 2\n", string(content))
 	}
+}
+
+// requireConditionsRefused requires 501 from the proxies, of either release, for each kind of conditional change.
+func (u *upgrade) requireConditionsRefused(proxyIndexes ...int) {
+	ctx, bucket, key, anyETag := u.t.Context(), aws.String(u.configureLoad(0).Workload.Bucket), aws.String("conditional"), aws.String("*")
+	requireRefusal := func(_ any, err error) {
+		var response *smithyhttp.ResponseError
+		require.ErrorAs(u.t, err, &response)
+		require.Equal(u.t, http.StatusNotImplemented, response.HTTPStatusCode(), err)
+	}
+	for _, index := range proxyIndexes {
+		client := u.NewS3Client(index)
+		requireRefusal(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, IfNoneMatch: anyETag}))
+		requireRefusal(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, IfMatch: anyETag}))
+		requireRefusal(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key, IfMatch: anyETag}))
+	}
+}
+
+// requireConditionsHonored adds conditional changes to the history, which has versions and tombstones of the release.
+func (u *upgrade) requireConditionsHonored(proxyIndexes ...int) {
+	config := u.configureLoad(time.Second, proxyIndexes...)
+	config.Workload.Mix.PutIf, config.Workload.Mix.DeleteIf = 40, 10
+	for _, index := range proxyIndexes {
+		require.EventuallyWithT(u.t, func(t *assert.CollectT) {
+			_, err := u.NewS3Client(index).DeleteObject(u.t.Context(), &s3.DeleteObjectInput{Bucket: &config.Workload.Bucket, Key: aws.String("conditional"), IfMatch: aws.String("*")})
+			require.ErrorContains(t, err, "NoSuchKey")
+		}, waitTimeout, pollInterval)
+	}
+	u.requirePassingRun(config)
 }
 
 // shareBucket has two proxies take turns in creating a bucket, a multipart upload and a copy.
@@ -323,7 +353,7 @@ func (u *upgrade) assertProxyRefuses(proxyIndex int) {
 
 func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	const failed = "storage-14"
-	u := startUpgrade(t, 15, "--proxies", "1")
+	u := startUpgrade(t, 15, "--proxies", "2")
 	current := devclustertest.BuildBinary(t)
 	countSlots := func() int {
 		m, err := u.operator.ReadMap(t.Context())
@@ -332,15 +362,17 @@ func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	}
 	slotCount := countSlots()
 	require.Positive(t, slotCount)
+	u.restartWith(current, "proxy-1")
 	u.Kill(failed)
 	u.restartWith(current, append(formatServerNames(0, 14), "control-0")...)
 	u.waitForVersion(format.Version1, "server "+failed, "a proxy")
 	u.RunCommand("node", "replace", failed)
 	u.waitForVersion(format.Version1, "a proxy")
+	u.requireConditionsRefused(0, 1)
 	require.Never(t, func() bool { return countSlots() != slotCount }, 2*time.Second, pollInterval)
 
 	u.restartWith(current, "proxy-0")
 	u.waitForVersion(format.Latest)
 	require.Eventually(t, func() bool { return countSlots() == 0 }, waitTimeout, pollInterval)
-	u.requirePassingRun(u.configureLoad(0, 0))
+	u.requireConditionsHonored(0, 1)
 }
