@@ -63,6 +63,8 @@ type ResolutionOptions struct {
 	Origin Origin
 	// Nonce is random.
 	Nonce uint64
+	// Promised is a ballot to outbid even if the first promises do not show it.
+	Promised Ballot
 	// Expired is a ballot that a server had accepted a deadline before the resolution began, or zero. Its proposal is
 	// cancelled if it lacks fragments, and all slots are voters that have run for MinUptime.
 	Expired   Ballot
@@ -73,7 +75,7 @@ type ResolutionOptions struct {
 // proposals from being chosen. Its result is the current state.
 func NewResolution(route Route, options ResolutionOptions) *ConditionalChange {
 	c := newMetadataChange(route, options.Origin, options.Nonce)
-	c.resolution = &options
+	c.resolution, c.highest = &options, options.Promised.Round
 	return c
 }
 

@@ -24,7 +24,7 @@ func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Reco
 		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route protocol.Route) protocol.Operation {
 			return protocol.NewResolution(route, protocol.ResolutionOptions{
 				Origin: protocol.Origin{UsesServerClocks: true}, Nonce: uint64(now.Boot) + uint64(now.Uptime),
-				Expired: batch[index].Consensus.Accepted, MinUptime: getSettleTime(r.timing),
+				Promised: batch[index].Consensus.Promise, Expired: batch[index].Consensus.Accepted, MinUptime: getSettleTime(r.timing),
 			})
 		})
 		pass.hasQueried = true

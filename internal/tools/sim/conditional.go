@@ -60,6 +60,9 @@ func (r *clientRequest) buildCondition() *protocol.Condition {
 		if r.observedData, r.observedValues = 0, [protocol.RegisterCount]int{}; current.IsLive() {
 			r.observedData = getRequestID(current.ID.Version.ID)
 		} else {
+			if !current.ID.Version.IsZero() {
+				r.reportedVersions = append(r.reportedVersions, current.ID.Version.ID) // The reads of a claim have no observer.
+			}
 			r.markReportedVersions()
 		}
 		if r.condition.tags != 0 && current.IsLive() {
@@ -121,7 +124,7 @@ func (c *cluster) checkConditionalRefusal(r *clientRequest) {
 		reason = reasonSlowSteps
 	default:
 		update := *r
-		update.kind = requestUpdateTags
+		update.kind, update.known = requestUpdateTags, protocol.StateID{}
 		c.checkRefusal(&update)
 		return
 	}

@@ -444,3 +444,14 @@ func TestCompletionClaimsAnotherBaseThatSatisfiesItsCondition(t *testing.T) {
 		s.requireData(u.conditionalWrites[0])
 	})
 }
+
+func TestRepairOutbidsPromiseFromTheFutureOnOneSlowServer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.proxies[0].wallSkew = time.Hour
+		prepares := s.hold(preparesTo(span(1, 13)))
+		s.abandonProposal(requestDelete, s.v1, 0, 0)
+		prepares.discard()
+		s.setLag(only(0), 5*time.Millisecond)
+		s.requireConvergence()
+	})
+}

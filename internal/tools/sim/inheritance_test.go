@@ -15,6 +15,7 @@ import (
 func TestTombstonesStayWhileASlotIsJoining(t *testing.T) {
 	runScript(t, func(s *script) {
 		deletion := s.change(0, requestDelete)
+		s.raiseFloors()
 		predecessor := s.removeHolder(1)
 		s.stop(only(1))
 		s.enableRepair()

@@ -5,17 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
 // In these scripts a change of one key fails, a later tombstone of another key becomes old enough to be
-// reclaimed before repair has finished that change, and all servers restart.
+// reclaimed before repair has finished that change, and all servers restart. From cluster version 2, the floors
+// would keep that tombstone.
 
 func runScriptWithTwoKeys(t *testing.T, body func(s *script)) {
 	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, body)
 }
 
 func (s *script) restartAfterLaterTombstone() {
+	s.clusterMap.ClusterVersion = format.Version1
 	writeBacks := s.hold(repairChanges(protocol.RequestCommit))
 	s.enableRepair()
 	for _, kind := range []requestKind{requestPut, requestDelete} {
