@@ -238,7 +238,8 @@ func (r *Read) sendBatch(batch *requestBatch) {
 		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
 			request.Kind, request.State = RequestCommit, batch.target.state
 		} else {
-			request.Describe, request.Verify, request.AllowsDigest = true, batch.verifies, digestSlots.Contains(source)
+			request.Describe, request.AllowsDigest = true, digestSlots.Contains(source)
+			request.Verify = batch.verifies || source < SlotCount && s.requestCounts[source] == 0 && r.lacksProbeBudget()
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
 		}
 		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {

@@ -67,7 +67,7 @@ func (r *Read) planRequests(targets []target) requestBatch {
 	case r.hasHedged:
 		return r.planVotes(targets, unasked)
 	case t != nil && t.isCommitted:
-	case missingCount > 0 && healthy != 0 && r.isUnanimous():
+	case missingCount > 0 && healthy != 0 && !r.hasDisagreed && r.digests.unmatched&unasked == 0:
 		return r.planVotes(targets, r.chooseSlots(healthy, missingCount))
 	case missingCount > 0 && healthy != 0:
 		// With all votes in hand, the oldest current state is always committed: it is the fifth
@@ -122,15 +122,6 @@ func (r *Read) getUsable() SlotSet {
 	return r.sources.reported & (r.sources.byState[sourceReady] | r.sources.getExpected())
 }
 
-func (r *Read) isUnanimous() bool {
-	for slot := range r.replied.All() {
-		if r.first[slot].ID != r.first[r.replied.GetLowest()].ID {
-			return false
-		}
-	}
-	return r.digests.unmatched&r.sources.byState[sourceUnasked] == 0
-}
-
 // mayNeedProbes reports whether the read may have to verify an unfinished version and write it back. That can take two
 // follow-ups to each slot, more than the budget has. First requests therefore verify, and leave out joining slots.
 func (r *Read) mayNeedProbes(targets []target) bool {
@@ -144,6 +135,12 @@ func (r *Read) mayNeedProbes(targets []target) bool {
 		}
 	}
 	return isPossible
+}
+
+// lacksProbeBudget reports whether former holders can take the requests of probes, so that every vote must verify. One or two
+// are common, and a verification can read much. The requests that mayNeedProbes saves pay for those.
+func (r *Read) lacksProbeBudget() bool {
+	return len(r.Assignment.GetFormerHolders()) > 2 && !mutation.IsDisabled("beside many former holders every vote verifies")
 }
 
 // planVotes returns first requests to slots. They ask for bytes unless no reply can be expected to need them.

@@ -32,7 +32,9 @@ func (r *Read) planSearch(targets []target) requestBatch {
 		}
 	}
 	if best.target != nil && best.cost <= s.getBudget() {
-		best.sources &= s.getIdle()
+		if best.sources &= s.getIdle(); s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
+			best.sources |= r.limitSources(s.byState[sourceUnasked]&^best.sources, s.getBudget()-best.cost)
+		}
 		return best.requestBatch
 	}
 	if followUps&s.getExpected() != 0 {

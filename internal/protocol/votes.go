@@ -13,6 +13,8 @@ type votes struct {
 	// replied is the set of valid entries of first. witnesses is its subset of voters and of
 	// servers that restarted with a disk, and voters a subset of that.
 	replied, witnesses, voters SlotSet
+	// hasDisagreed says that two first replies have had different states.
+	hasDisagreed bool
 	// highest is the highest data timestamp in any reply, reclaimed tombstones included.
 	highest DataTimestamp
 	// reclaimed holds Reply.Reclaimed of the servers without a marker, and absentReclaimed the highest.
@@ -29,6 +31,7 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	if v.replied.Contains(slot) || replicaState == ReplicaJoining {
 		return
 	}
+	v.hasDisagreed = v.hasDisagreed || v.replied != 0 && v.first[v.replied.GetLowest()].ID != reply.State.ID
 	v.first[slot] = reply.State
 	v.replied.Add(slot)
 	replicaState.countVote(slot, &v.voters, &v.witnesses)
@@ -92,6 +95,9 @@ func (v *votes) findFloor(register Register, exhausted bool) *State {
 func (v *votes) selectOldest(slots SlotSet, rank int, register Register) *State {
 	if slots.Count() < rank {
 		return nil
+	}
+	if !v.hasDisagreed {
+		return &v.first[slots.GetLowest()]
 	}
 	var sorted [SlotCount]*State
 	count := 0

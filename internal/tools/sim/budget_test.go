@@ -385,18 +385,45 @@ func TestLaterFirstRequestsReplaceProbes(t *testing.T) {
 }
 
 //mutation:requires joining slots leave the budget of probes
-func TestFormerHoldersTakeTheRequestsOfJoiningSlots(t *testing.T) {
-	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 4, maxServerCount, true }
-	runConfiguredScript(t, configure, func(s *script) {
-		// Only V2 is current. It needs eight probes, four former holders and four write-backs.
+//mutation:requires an empty former holder yields to joining slots
+func TestReadAsksEitherFormerHoldersOrJoiningSlots(t *testing.T) {
+	for _, isWrittenBeforeMoves := range []bool{true, false} {
+		runConfiguredScript(t, func(c *config) { c.spareCount, c.streamsFragments = 7, true }, func(s *script) {
+			// Only V2 is current, and it needs four of eleven sources. Nine write-backs leave nine requests for those.
+			s.put()
+			if !isWrittenBeforeMoves {
+				s.moveLastSlots(7)
+			}
+			v2 := s.interrupt(requestPut, allSlots, only(4))
+			s.loseFragments(span(0, 3))
+			if isWrittenBeforeMoves {
+				s.moveLastSlots(7)
+			}
+			s.restart(span(0, 9))
+			s.setLag(allSlots&^only(4), time.Millisecond) // The marker is in the first reply.
+			s.requireState(s.begin(1, requestGet), v2, v2)
+		})
+	}
+}
+
+// moveLastSlots changes the holders of slots 10-13 in turn, moveCount times in all.
+func (s *script) moveLastSlots(moveCount protocol.Slot) {
+	for index := range moveCount {
+		require.True(s.t, s.tryChangeHolder(10+index%4, s.servers[14+index]))
+		s.wait(100 * time.Millisecond)
+	}
+}
+
+//mutation:requires the second reply timeout asks all former holders
+func TestSilentFormerHoldersDoNotUseUpTheDeadline(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+		// Only V2 is current. Its tenth fragment is on the last former holder, and the other six are silent.
 		s.put()
-		v2 := s.interrupt(requestPut, span(0, 11), span(0, 5))
-		s.loseFragments(span(0, 1))
+		v2 := s.interrupt(requestPut, allSlots, span(1, 8))
 		s.wait(2 * time.Second)
-		for index := range protocol.Slot(4) {
-			s.replaceWithoutRebuild(10+index, s.servers[14+index])
-		}
-		s.requireState(s.begin(1, requestGet), v2, v2)
+		s.moveLastSlots(7)
+		s.hold(s.via(1, repliesFrom(only(9)|span(14, 19))))
+		s.requireState(s.begin(1, requestHead), v2, v2)
 	})
 }
 
@@ -437,22 +464,6 @@ func TestSlotThatIsRolledBackSendsNoFragmentTwice(t *testing.T) {
 	})
 }
 
-//mutation:requires an empty former holder yields to joining slots
-func TestVersionThatFollowedTheMovesIsFoundOnJoiningSlots(t *testing.T) {
-	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 7, maxServerCount, true }
-	runConfiguredScript(t, configure, func(s *script) {
-		// Only V2 is current. Nine probes and four write-backs leave five requests for seven former holders and the tenth fragment.
-		s.put()
-		for index := range protocol.Slot(7) {
-			require.True(s.t, s.tryChangeHolder(10+index%4, s.servers[14+index]))
-			s.wait(100 * time.Millisecond)
-		}
-		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
-		s.loseFragments(only(0))
-		s.requireState(s.begin(1, requestGet), v2, v2)
-	})
-}
-
 func TestWriteBackAfterPauseDoesNotWaitForSilentSlots(t *testing.T) {
 	runScript(t, func(s *script) {
 		// The hedge and the reply timeout both follow the pause, and no later timer precedes the deadline.
@@ -463,5 +474,21 @@ func TestWriteBackAfterPauseDoesNotWaitForSilentSlots(t *testing.T) {
 		head := s.begin(1, requestHead)
 		s.proxies[1].pause(4500 * time.Millisecond)
 		s.requireState(head, v2, v2)
+	})
+}
+
+//mutation:requires beside many former holders every vote verifies
+func TestUnfinishedWriteOnFormerHoldersNeedsNoProbe(t *testing.T) {
+	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 4, maxServerCount, true }
+	runConfiguredScript(t, configure, func(s *script) {
+		// Only V2 is current. Four joining slots, four former holders and eight write-backs leave two requests.
+		s.put()
+		v2 := s.interrupt(requestPut, allSlots, span(0, 1))
+		s.wait(2 * time.Second)
+		for index := range protocol.Slot(4) {
+			s.replaceWithoutRebuild(10+index, s.servers[14+index])
+		}
+		s.hold(s.via(1, repliesFrom(span(6, 9))))
+		s.requireState(s.begin(1, requestGet), v2, v2)
 	})
 }

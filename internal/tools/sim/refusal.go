@@ -262,7 +262,8 @@ func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable proto
 // isProbe reports whether the call verifies for a target. A request for a vote that verifies excuses no refusal.
 func (call *call) isProbe() bool {
 	version := call.request.Fetch.Version
-	return call.request.Verify && version != protocol.VersionID{} && version != call.request.Known.Version.ID
+	isVote := call.tag == 0 && call.slot < protocol.SlotCount
+	return call.request.Verify && !isVote && version != protocol.VersionID{} && version != call.request.Known.Version.ID
 }
 
 // countHolders counts the views that hold version or a newer one.
