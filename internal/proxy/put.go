@@ -51,6 +51,9 @@ func (p *Proxy) writeVersion(
 		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}
+	} else if marker.Size > maxInteractiveUpload {
+		// A lane of its own does not help where all connections share one queue of the network.
+		p.operations.uploads.waitForShare(request.Key, int(marker.Size))
 	}
 	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
