@@ -27,7 +27,7 @@ whatever had followed the first: on 19 of 94 keys after a proxy was killed. Comp
 | Delete the record before publishing | A crash in between loses the upload, and two requests still both find the record |
 | Each side writes a flag and reads the other's | Both can fail, and two completions do not agree on a timestamp |
 | Promises and proposals as new fields of a key's state | What conditional writes need, since their key has no fixed version. Here it would change the disk format, catch-up and collection for nothing |
-| **Paxos in the record's two registers** | Chosen. Each keeps its highest timestamp, which is all that an acceptor does. One more read replaces the refusal of a low ballot |
+| **Paxos in the record's two registers** | Chosen at first. Each keeps its highest timestamp, which is all that an acceptor does. One more read replaces the refusal of a low ballot. The proposer of [conditional writes](conditional-writes.md) has since replaced it; the last commit with it is the parent of 8f9b806 |
 
 The outcome holds the version, and not only its timestamp. With a new ID for each attempt, the higher one hides a tag update of the
 lower, whichever way the IDs are ordered. `WriteOptions.Position`, a write at a position that was agreed before, is also what a

@@ -1,0 +1,60 @@
+# Conditional writes without a lock
+
+## Problem
+
+Two renderers could not protect each other's tiles, and expiry could not delete safely. MinIO takes a distributed lock, which every write
+then pays for. The starting point here was a model-checked design for one key: Paxos among conditional writes only, a position directly after the
+base, and three floors for absent keys. It had no epochs, handoffs, tag conditions or multipart uploads.
+
+## Decisions
+
+Rejected options were reasoned about, not built, unless they have a number.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A position between two versions | A root ID and a counter: 24 more bytes in every state ID. The counter in the low bits of the timestamp: it overflows, and a PUT with the base's timestamp sorts in between. The position in the version ID: fragments land under it before the base is known. | A rank, which is the ID's first 64 bits unless it is stored. The released order is unchanged, and an unconditional version encodes as before. |
+| Where the acceptor lives | A third register of the base's state, as the multipart Paxos had used the other two. Catch-up would be free, but reads would write proposals back, and an absent key has no state. | A pointer in the key's record, nil for most keys |
+| When a promise goes | Bound to its base, and dropped with it. Then an unconditional PUT between prepare and accept leaves the writer without an answer. | It stays, 17 bytes. Its round is a timestamp, so the reclaimed timestamp replaces it for a deleted key, and no second minimum per partition is needed. |
+| Several steps | One operation for each, as the multipart Paxos had. A pause between two is unbounded, while catch-up and collection outlast only one deadline. | One operation that runs the steps, and maps their tags |
+| Step 3 | Always a second read: 5 round trips | The promises are that read if all come from voters with nothing newer: 4 |
+| An abandoned proposal | Always cancel it, as modelled. A disk that is restored from before the cancellation brings back a tombstone's marker, which needs no fragments and can outrank the next successor. | Repair finishes it with the same proposer, and cancels only what cannot be rebuilt |
+| Creates without floors | The lowest reclaimed timestamp of 5 voters, relying on the rule that nothing is reclaimed beside an unconfirmed first write. Catch-up raises that timestamp regardless. Never reclaiming: 14 records per deleted key for ever. | Floors, raised by one slot from 40 minutes on |
+| Losers' fragments | Leaving them to collection. At 8 writers a record would list thousands within one deadline, and a reply lists 256. | A one-way discard |
+| The date | The base's second, amended by two more rounds. A create would be dated 1970 whenever the amendment gives up. | The ballot's time, which later lands exceed |
+
+## Tags
+
+Expiry depends on tags, and tag updates take no ballot. It is mutual exclusion, so somebody has to give way.
+
+| Option | Verdict |
+|---|---|
+| Rewrite the tags with a high timestamp first | That is a blind write, and loses a concurrent acknowledged update |
+| Servers refuse tag commits under a proposal | Strict, but a read's write-back is refused too. With servers down a read would wait for a ballot. |
+| Wait one deadline between prepare and check | 5 s for every expiry, and a failed update can still surface |
+| **The update sees a guard and resolves it** | Chosen. Reads are untouched. The price is that a losing update, which gets 503, can be read for a moment. The checker allows exactly that. |
+
+## What went wrong
+
+| Mistake | Found by | Change |
+|---|---|---|
+| Each attempt of a conditional completion was taken for an independent conditional PUT. After a DELETE the condition held again, and the upload was published twice. | The audit, within minutes | The claim names its base |
+| 12 of 22,000 conditional writes got 503 without a fault: outbid after the accept, and then overwritten by a PUT | The audit | Another prepare shows whether a later ballot was accepted |
+| That recovery first committed without another accept. Two proposers recovered side by side, and both succeeded. | 2 of 6,000 seeds | It accepts again |
+| A loser's bare promise kept its key in the backlog for 6 s, so a busy cluster never looked settled | The audit | The loser accepts the empty proposal without waiting. The promise cannot simply leave the backlog: a disk restored with a later cursor would lose it. |
+| A promise from the future on one slow server was never outbid, since 10 others answered first | 1 of 160,000 seeds | A resolution starts above its server's own promise |
+| A read within the change showed that a server had restarted, and the landing went on counting it | 1 of 60,000 seeds | It lands there again |
+| Four older mutations survived, because the floors now stop their scripts first | The mutation test | Three run at cluster version 1, and one raises the floors |
+
+Ten more failures in those 160,000 seeds were the checker's: it had not seen the reads of a claim, and so dropped the DELETE that they had observed.
+
+## Measurements
+
+14 servers and 2 proxies on 16 cores of a busy machine, with one disk. The command is in `docs/design/conditional-writes.md`.
+
+| Run | PUT p50, p99 (ms) | Conditional PUT p50, p99 (ms) |
+|---|---|---|
+| 1 | 4.19, 9.79 | 6.21, 14.21 |
+| 2 | 4.45, 10.88 | 6.75, 16.00 |
+| 3 | 7.33, 22.78 | 11.07, 32.51 |
+
+With 8 clients on one key, 504 of 3,961 swaps succeeded in 6 s, the others got 412, and none got 503. Their p99 was 31 ms.
