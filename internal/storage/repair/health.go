@@ -120,7 +120,7 @@ func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence
 	if slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline); slot.LacksFragments {
 		return false
 	}
-	oldest, _, err := w.ListBacklog(0, 1)
+	oldest, err := listOldestUnsettled(w, 1)
 	if err == nil && (len(oldest) == 0 || oldest[0].Sequence > requestSequence) {
 		slot.UnsettledKeyCount = 0
 		return false

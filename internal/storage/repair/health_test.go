@@ -48,3 +48,26 @@ func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
 	c.putObject("key", 200)
 	c.checkObjects()
 }
+
+func TestOpenBallotIsNotAnUnsettledKey(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObjects("raced", 20)
+	c.putObject("damaged", 100)
+	c.waitForRepair()
+	c.stop(c.servers[9:]...) // Neither a resolution nor a rebuild is possible now.
+	server := c.servers[0]
+	w := server.service.getWorker(0)
+	records, _, err := w.ListChanges(0, 100)
+	require.NoError(t, err)
+	for _, record := range records {
+		c.applyMutation(server, record.Key, protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{Promise: protocol.Ballot{Round: record.State.ID.Version.Timestamp}}})
+	}
+	c.waitUntil(func(t require.TestingT) {
+		backlog, _, _ := w.ListBacklog(0, 100)
+		require.Len(t, backlog, 21)
+		require.LessOrEqual(t, backlog[20].Sequence, w.FindSequence(testTiming.GetRecoveryInterval()))
+		require.Zero(t, server.service.countUnsettledKeys())
+	})
+	c.dropFragment(server, "damaged")
+	require.Positive(t, server.service.countUnsettledKeys())
+}

@@ -62,7 +62,7 @@ func (s *Service) countUnsettledKeys() (count int64) {
 		}
 		overdue := w.FindSequence(s.Timing.GetRecoveryInterval())
 		hasUnsettledKey := func(limit int) bool {
-			records, _, err := w.ListBacklog(0, limit)
+			records, err := listOldestUnsettled(w, limit)
 			return err != nil || slices.ContainsFunc(records, func(r protocol.Record) bool {
 				return r.Sequence <= overdue || r.IsDefective(view.Slot)
 			})
