@@ -47,8 +47,8 @@ func (t Timing) GetLatestHedge(age time.Duration) time.Duration {
 // RepeatReplyTimeout returns the time of the next reply timeout after one at now, or deadline if there is none.
 // The second timeout covers the follow-ups that were sent after the first, and leaves time to replace them.
 func (t Timing) RepeatReplyTimeout(now, deadline time.Duration) time.Duration {
-	if second := deadline - t.Deadline*3/10; now+t.Deadline/10 <= second && !mutation.IsDisabled("a second reply timeout follows") {
-		return second
+	if second := deadline - t.Deadline*3/10; now < second && !mutation.IsDisabled("a second reply timeout follows") {
+		return max(second, now+t.Deadline/10)
 	}
 	return deadline
 }

@@ -37,7 +37,7 @@ func (r *Read) planSearch(targets []target) requestBatch {
 		}
 		return best.requestBatch
 	}
-	if followUps&s.getExpected() != 0 {
+	if followUps&s.getExpected() != 0 || s.byState[sourcePending] != 0 {
 		return requestBatch{}
 	}
 	batch := r.planFallback(targets, &best)
