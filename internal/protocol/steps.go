@@ -63,7 +63,7 @@ func (s *stepRunner) startLanding() {
 	}
 }
 
-// awaitLanding calls next once the fragments, if there are any, would survive two losses.
+// awaitLanding calls next once the fragments, if there are any, have landed.
 func (s *stepRunner) awaitLanding(next func()) { s.afterLanding = next }
 
 func (s *stepRunner) sleep(duration time.Duration, next func()) {
@@ -78,7 +78,7 @@ func (s *stepRunner) advance() {
 		if step := s.step; step != nil && step.IsDone() {
 			s.step = nil
 			s.afterStep(step.Err())
-		} else if next := s.afterLanding; next != nil && (!s.isLanding || w.landed.SurvivesTwoLosses()) {
+		} else if next := s.afterLanding; next != nil && (!s.isLanding || w.hasLanded()) {
 			s.afterLanding = nil
 			next()
 		} else {

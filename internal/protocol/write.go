@@ -243,10 +243,18 @@ func (w *Write) findWaiting() (waiting SlotSet) {
 	return waiting
 }
 
-func (w *Write) advanceLanding() {
-	isSafe := w.landed.SurvivesTwoLosses()
+// hasLanded reports whether the acknowledged fragments suffice.
+func (w *Write) hasLanded() bool {
 	if w.options.NeedsAllSlots && !w.committing {
-		if isSafe = w.landed.findHomes() == AllSlots; !isSafe && (w.failed != 0 || w.timedOut) {
+		return w.landed.findHomes() == AllSlots
+	}
+	return w.landed.SurvivesTwoLosses()
+}
+
+func (w *Write) advanceLanding() {
+	isSafe := w.hasLanded()
+	if w.options.NeedsAllSlots && !w.committing {
+		if !isSafe && (w.failed != 0 || w.timedOut) {
 			w.end(ErrNotLanded)
 			return
 		}

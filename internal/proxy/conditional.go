@@ -1,7 +1,7 @@
 package proxy
 
 import (
-	"hash/maphash"
+	"sync"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -26,26 +26,31 @@ func (p *Proxy) convertCondition(condition *object.Condition) (*protocol.Conditi
 }
 
 // keyQueue lets one conditional change of a key run at a time. Those behind it then fail their check with 5 requests,
-// instead of landing fragments and outbidding each other. Keys with the same hash share a queue.
-type keyQueue [shareSlotCount]chan struct{}
-
-func newKeyQueue() *keyQueue {
-	queue := new(keyQueue)
-	for index := range queue {
-		queue[index] = make(chan struct{}, 1)
-	}
-	return queue
+// instead of landing fragments and outbidding each other.
+type keyQueue struct {
+	// turns maps a key to the channel that its running change closes.
+	turns sync.Map
 }
 
 // enter waits for at most maxShareDelay, and returns the function that ends the turn.
 func (q *keyQueue) enter(key string) (leave func()) {
-	turn := q[maphash.String(shareSeed, key)%shareSlotCount]
-	timer := time.NewTimer(maxShareDelay)
-	defer timer.Stop()
-	select {
-	case turn <- struct{}{}:
-		return func() { <-turn }
-	case <-timer.C:
-		return func() {}
+	own := make(chan struct{})
+	var timeout <-chan time.Time
+	for {
+		running, isTaken := q.turns.LoadOrStore(key, own)
+		if !isTaken {
+			return func() {
+				q.turns.Delete(key)
+				close(own)
+			}
+		}
+		if timeout == nil {
+			timeout = time.After(maxShareDelay)
+		}
+		select {
+		case <-running.(chan struct{}):
+		case <-timeout:
+			return func() {}
+		}
 	}
 }

@@ -59,7 +59,7 @@ type Proxy struct {
 	assemblyBudget                   *transfer.AssemblyBudget
 	operations                       *operationLimiter
 	readSharer, putSharer, tagSharer sharer
-	conditionalQueue                 *keyQueue
+	conditionalQueue                 keyQueue
 	spareVotes                       spareVotePolicy
 	copies, rangeCopies              copyPolicy
 	lanes                            lanePolicy
@@ -72,7 +72,7 @@ func New(config Config) *Proxy {
 	p := &Proxy{
 		cluster: config.Cluster, now: config.Now, logger: config.Logger,
 		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
-		metrics: newMetrics(config.Registerer), conditionalQueue: newKeyQueue(),
+		metrics: newMetrics(config.Registerer),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
 	if config.CacheBytes > 0 {

@@ -455,3 +455,12 @@ func TestRepairOutbidsPromiseFromTheFutureOnOneSlowServer(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+func TestConditionalCompletionCopiesThePartUnlessAllSlotsLink(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.hold(func(m *message) bool { return landsTo(only(13))(m) && m.call.driver.linked != nil })
+		s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+		require.Positive(s.t, s.counters["upload: copied the part"])
+		s.requireData(u.conditionalWrites[0])
+	})
+}

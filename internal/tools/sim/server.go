@@ -161,7 +161,7 @@ func (s *server) executeRequest(call *call) {
 	request, k := &call.request, call.driver.key
 	status := s.admitRequest(request)
 	switch {
-	case request.Kind == protocol.RequestConfirm:
+	case request.Kind.IsOneWay():
 		if status == protocol.StatusOK {
 			s.enqueueChange(k, request, nil)
 		}
