@@ -43,7 +43,7 @@ func (r *runner) generateLoad(ctx context.Context, name string, rate float64, du
 		return
 	}
 	loop := &openLoop{runner: r, ctx: ctx, schedule: newSchedule(start, duration, rate, bursts)}
-	loop.activeThreadCount = r.chooseThreadCount(loop.peakRate)
+	loop.activeThreadCount = r.chooseThreadCount(loop.peakRate * float64(1+r.config.RetryCount))
 	r.runThreads(max(loop.activeThreadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
 	r.sequenceBase += loop.requestCount
 }
