@@ -147,7 +147,9 @@ func buildModification(date, timestamp, highest uint64) Modification {
 // A write that the promises show may sort after version with an earlier timestamp, so the date precedes that.
 func (c *ConditionalChange) getModification(version Version, latest DataTimestamp) Modification {
 	const second = uint64(time.Second)
-	date := c.wallNanos
+	// A read after the promises has advanced wallNanos beyond the ballot.
+	ballotTime := min(c.wallNanos, c.ballot.Round.dataNanos)
+	date := ballotTime
 	if age := uint64(c.promises.unfinishedAge); age != 0 {
 		date -= min(date, age+second)
 	}
@@ -156,7 +158,7 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 			date = min(date, other.Timestamp.dataNanos-min(other.Timestamp.dataNanos, second))
 		}
 	}
-	return buildModification(date, c.wallNanos, latest.dataNanos)
+	return buildModification(date, ballotTime, latest.dataNanos)
 }
 
 // limitDate returns the date of a change with the given timestamp and time. The timestamp is later if the key

@@ -162,3 +162,12 @@ func TestWriteFollowsTheTimeOfAHeaderUpdateThatADeleteOvertook(t *testing.T) {
 		require.Greater(t, modification.Time.Unix()+int64(modification.AmbiguousSeconds), date.Unix())
 	}
 }
+
+// The base is read again after the promises, which gives a later time. A later write only knows the ballot.
+func TestConditionalDateDoesNotExceedItsBallot(t *testing.T) {
+	round := DataTimestamp{uint64(52*time.Second - time.Millisecond)}
+	change := ConditionalChange{wallNanos: uint64(52 * time.Second), ballot: Ballot{Round: round}, promises: new(ballotRound)}
+	conditional := change.getModification(Version{}, DataTimestamp{})
+	const laterTime = uint64(52*time.Second + 300*time.Millisecond)
+	require.True(t, buildModification(laterTime, laterTime, round.dataNanos).MayBeModifiedSince(conditional.Time))
+}
