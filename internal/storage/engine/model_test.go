@@ -231,7 +231,7 @@ func (m *model) requireUsage(t testing.TB, s *Store, partition protocol.Partitio
 	t.Helper()
 	expected, actual := map[string][2]int64{}, map[string][2]int64{}
 	for key, state := range m.states {
-		if prefix := strings.TrimRight(key, object.PartNamespace+"0123456789"); state.State.IsLive() && getModelPartition(key) == partition {
+		if prefix := strings.TrimSuffix(strings.TrimRight(key, "0123456789"), object.PartNamespace); state.State.IsLive() && getModelPartition(key) == partition {
 			expected[prefix] = [2]int64{expected[prefix][0] + 1, expected[prefix][1] + state.State.Marker.Size}
 		}
 	}
