@@ -146,6 +146,35 @@ func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
 	})
 }
 
+// A proxy that has not seen the normal load may hold it below its rate until the first probe.
+func TestRetryingBucketRecoversFromTheLimitOnFloods(t *testing.T) {
+	for normalDuration, maxRecovery := range map[time.Duration]time.Duration{30 * time.Second: 5 * time.Second, 0: firstProbeDelay + probeDuration} {
+		c := &modelCluster{serviceTime: 400 * time.Microsecond, latency: time.Millisecond}
+		runClosedLoop(t, c, 0, func(t *testing.T) {
+			offerLoad := func(duration time.Duration, mainCountPerStep int) {
+				for range duration / (2 * time.Millisecond) {
+					go func() { assert.NoError(t, c.executeRead(1)) }()
+					for range mainCountPerStep {
+						go func() {
+							for attempt := 0; attempt < 3 && c.executeRead(0) != nil; attempt++ {
+								time.Sleep(50 * time.Millisecond << attempt)
+							}
+						}()
+					}
+					time.Sleep(2 * time.Millisecond)
+				}
+			}
+			offerLoad(normalDuration, 3)
+			offerLoad(3*time.Second, 12)
+			assert.True(t, c.limiter.floods.isFlooding(0))
+			offerLoad(maxRecovery, 3)
+			c.refusalCount.Store(0)
+			offerLoad(2*time.Second, 3)
+			assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount(), "normal_duration=%s", normalDuration)
+		})
+	}
+}
+
 func TestBucketThatIsNotRefusedIsNeverLimited(t *testing.T) {
 	c := &modelCluster{serviceTime: 200 * time.Microsecond}
 	runClosedLoop(t, c, 900, func(t *testing.T) {
