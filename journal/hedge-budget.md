@@ -77,3 +77,39 @@ The audit counts each read's requests at the servers, and on a busy machine foun
 land that restores a whole copy, was wrong. A disk probe duplicates a client's read, so the server could not tell it from one. Charging it to the
 28 would take a request from a read that may need it, although that read never sees the reply. Probes now carry a flag and have their own counter. In
 80 runs on contended cores, every read that coincided with a probe then had exactly the reported count.
+
+## Late reads on many disks
+
+Fourteen machines with one core and a disk capped at 300 operations/s each; the page cache was dropped every 20 ms. At 1,200 GETs/s, under a third of
+what they can serve, about every third second had 5.8 to 6.0 requests per read instead of 5.1, and at 1,200 and 1,800/s such seconds had a p99 of 120 to 510 ms instead of 50 to 75.
+The cap admits reads in slices, so every disk is late at times and gets marked. Whenever the 2 s of congestion ended, reads avoided four
+marked disks at ten reads each, and the median, which moves a 32nd for every eighth reply, noticed about 300 ms later.
+
+| Option | Verdict |
+|---|---|
+| Mark only disks above 50 ms | A failing SSD at 30 ms would set the p99. Not built |
+| A budget for avoidance that starts slowly | It still probes until the disks queue. Not built |
+| **Late reads of unmarked disks count as congestion** (chosen) | Such seconds have 5.4 to 5.7 requests and 95 to 130 ms |
+
+A tripled 1,200/s got 6,150 refusals before and none after. Three slow disks are still avoided: with 100 ms of latency on them, the p99 of uncached tiles was 15 ms in the first second and 4 to 12 ms afterwards.
+
+## Lanes by backlog, and a real link
+
+64 uploaders beside 500 GETs/s of tiles through 1 Gbit/s, one run each; the median of the tiles:
+
+| Link | Upload | Lane by size | Lane by backlog | Also paced from 128 KiB |
+|---|---|---|---|---|
+| Injected, cached tiles | 100 kB | 65 ms | 3.5 ms | |
+| | 600 kB | 8.3 ms | 4.7 ms | |
+| Capped machine, uncached tiles (3 ms alone) | 100 kB | | 45 ms | 63 ms |
+| | 600 kB | | 108 ms | 14 ms |
+
+**Wrong guess: a lane of their own protects reads.** The injected link serves connections in turn. On the capped machine the lane changed too little, as
+with one queue for all connections, where only fewer bytes in flight help. So uploads above 128 KiB are now paced like those above 640 KiB. Pacing smaller ones was rejected
+unmeasured: the pacer's signal is also true under any CPU load, and would hold the overwrites of tiles to its floor.
+
+## The order of the log
+
+A tile could wait behind 64 MiB of pieces. A priority in each request would need a second queue with its own barriers. Instead `take` leaves behind
+the bulk records beyond one group, with whatever follows on their keys, so a tile waits for the running group and its own. The groups keep their size.
+Only tests cover this; its effect on write latency was not measured.
