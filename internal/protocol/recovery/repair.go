@@ -66,7 +66,9 @@ func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInvent
 	for i, f := range inventories {
 		for _, fragment := range expired[i] {
 			if f.IsAbandoned(fragment.Version) {
-				changes = append(changes, Change{f.key, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true, KeepsCommitted: true}})
+				// A fragment that already has its timestamp may be from a restored disk, with the confirm of a deleted version.
+				drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true, KeepsCommitted: fragment.Timestamp.IsZero()}
+				changes = append(changes, Change{f.key, drop})
 			}
 		}
 	}

@@ -235,7 +235,7 @@ func (d *driver) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet
 
 // refuse reports a failed connection to the sender of the call.
 func (call *call) refuse() {
-	if d := call.driver; d.owner.incarnation == d.incarnation {
+	if d := call.driver; d.owner.incarnation == d.incarnation && !call.request.Kind.IsOneWay() {
 		d.owner.runWhenAwake(func() { d.handleReply(call, nil) })
 	}
 }

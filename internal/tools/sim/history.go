@@ -92,7 +92,11 @@ func (c *cluster) checkLinearizability() {
 func buildOperations(history []*clientRequest, register protocol.Register) (operations []porcupine.Operation) {
 	observedBy := map[int]int64{}
 	for _, r := range history {
-		for _, id := range [...]int{r.getObservedContent(), r.observedValues[register]} {
+		observed := []int{r.getObservedContent(), r.observedValues[register]}
+		if r.condition != nil && r.isCommitSent && register == protocol.RegisterTags {
+			observed = append(observed, r.condition.tags) // A later check may have seen others.
+		}
+		for _, id := range observed {
 			if earliest, exists := observedBy[id]; !exists || r.returnSequence < earliest {
 				observedBy[id] = r.returnSequence
 			}

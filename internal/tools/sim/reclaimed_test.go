@@ -68,3 +68,17 @@ func TestFailedFirstWriteConvergesAfterARestartOfAll(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredFragmentWithOnlyAConfirmIsCollected(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		commits := s.hold(commitsTo(only(13)))
+		s.put()
+		commits.discard()
+		withConfirm := s.now
+		s.enableRepair()
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		s.restoreDisks(only(13), withConfirm)
+		s.requireConvergence()
+	})
+}
