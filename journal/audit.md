@@ -227,3 +227,17 @@ fenced: it takes the next incarnation above the published one. A key of one buck
 | `loseFragments`, the write-back check by stripe, the check for spinning | As strict. A fragment of an upload's abandoned attempt no longer raises the tolerated losses, which is right because its drop may be decided. |
 | The engine's crash and damage tests | Stricter |
 | `TestRollingUpgradeUnderLoad` | Looser, with the design: a converted server is rolled back only on an empty store |
+
+## Conditional changes
+
+The load gained conditional PUTs, completions and deletes, two counters and a key that is only created and deleted. Against an in-memory store,
+15,000 conditional changes gave no false alarm of `order`. On the cluster, the first two runs of all scenarios found:
+
+| Finding | Frequency | Outcome |
+|---|---|---|
+| A second attempt to complete an upload with `If-None-Match: *` published it again after a DELETE | 3 in 17 scenarios | The claim pins the base |
+| A date validated the next version. The write had read the clock again after its ballot, in a new second | 2 in 60,000 conditional changes | The date is that of the ballot |
+| Repair never appeared finished under load, because each lost race left a promise in the backlog | 3 of 17 scenarios timed out | The loser closes its ballot, and the count of unsettled keys skips such records |
+| 503 without a fault, when two conditional changes and an unconditional one overlap | About 1 in 2,000 conditional changes | Remains. Both checkers permit it for that overlap only, and the response says that the outcome is unknown |
+
+The last is a gap: AWS would answer 409, which promises no effect. To close it, a server would have to keep a proposal after an unconditional write has replaced its base.
