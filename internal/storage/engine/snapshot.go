@@ -43,20 +43,25 @@ type tableHeader struct {
 func (s *Store) runSnapshotWriter() {
 	x := s.states
 	for s.waitForNextCheckpoint() {
-		committed := x.getCommitted()
-		tailBytes := committed.end - max(committed.start, x.snapshotPosition)
+		tailBytes := x.getTailBytes()
 		if tailBytes < s.options.snapshotLogBytes {
 			continue
 		}
 		if _, tableBytes := x.measureTables(); tailBytes < tableBytes/2 || tableBytes > s.spareBytes.Load() {
 			continue
 		}
-		if err := s.writeSnapshot(committed.end); err != nil && s.getFailure() == nil {
+		if err := s.writeSnapshot(x.getCommitted().end); err != nil && s.getFailure() == nil {
 			if _ = s.fs.Remove(x.log.getPath(temporarySnapshotFileName)); !s.isClosed.Load() {
 				s.logFailure("cannot write a snapshot of the tables", err)
 			}
 		}
 	}
+}
+
+// getTailBytes returns what a restart would replay of the state log. It is for the snapshot writer.
+func (x *stateIndex) getTailBytes() int64 {
+	committed := x.getCommitted()
+	return committed.end - max(committed.start, x.snapshotPosition)
 }
 
 // waitForNextCheckpoint returns false when the store is closing.
@@ -124,15 +129,16 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 }
 
 // writeSlowly takes a sixteenth of the time of a disk that is not very slow, because no request waits for a snapshot.
+// It stops pausing once the snapshot is overdue by an eighth, which bounds the time of a restart.
 func (s *Store) writeSlowly(file vfs.File, data []byte, offset int64) error {
 	const pauseFactor, maxPause = 15, 250 * time.Millisecond
+	overdueBytes := max(s.options.snapshotLogBytes, s.counters.tableBytes.Load()/2) * 9 / 8
 	for chunk := range slices.Chunk(data, targetGroupBytes) {
 		start := s.getUptime()
 		if err := writeAndSync(file, chunk, offset); err != nil {
 			return err
 		}
-		// Without a snapshot, a restart would replay the whole state log.
-		if offset += int64(len(chunk)); s.states.snapshotBytes.Load() == 0 {
+		if offset += int64(len(chunk)); s.states.getTailBytes() > overdueBytes {
 			continue
 		}
 		select {
