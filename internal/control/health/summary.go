@@ -107,7 +107,7 @@ var conditionDescriptions = map[Condition]string{
 	ConditionDown:        "servers that do not answer on their RPC addresses",
 	ConditionUnknown:     "servers of the previous release that do not answer on their admin addresses",
 	ConditionFailing:     "servers whose disks fail writes",
-	ConditionFull:        "servers whose disks are full",
+	ConditionFull:        "servers whose disks or key tables are full",
 	ConditionUnreachable: "servers that a proxy cannot reach",
 	ConditionCatchingUp:  "servers that do not vote in all their partitions yet",
 	ConditionRebuilding:  "servers that lack fragments",
@@ -132,7 +132,7 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 		}
 	}
 	addIf(summary.UnsettledKeys > 0, "unsettled", "the servers list %d keys that are not known to be complete", summary.UnsettledKeys)
-	addIf(summary.NearFullNodes > 0, "near-full", "servers whose disks are nearly full: %s", c.formatNames((*Node).isNearFull))
+	addIf(summary.NearFullNodes > 0, "near-full", "servers whose disks or key tables are nearly full: %s", c.formatNames((*Node).isNearFull))
 	for _, end := range c.listMaintenanceEnds() {
 		addIf(!end.IsZero(), "maintenance", "servers in maintenance until %s, which are not replaced automatically: %s",
 			end.Format(time.RFC3339), c.formatNames(func(n *Node) bool { return n.MaintenanceEnd.Equal(end) }))
