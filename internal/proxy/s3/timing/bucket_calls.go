@@ -55,6 +55,17 @@ func listBucketCalls() []call {
 		{"DeleteBucketPolicy", "", false, func(t *target) func() error {
 			return bindInput(t.DeleteBucketPolicy, &s3.DeleteBucketPolicyInput{Bucket: t.bucket})
 		}},
+		{"PutBucketLifecycleConfiguration", "", false, func(t *target) func() error {
+			rule := types.LifecycleRule{Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("scratch/")}, Expiration: &types.LifecycleExpiration{Days: aws.Int32(7)}}
+			return bindInput(t.PutBucketLifecycleConfiguration, &s3.PutBucketLifecycleConfigurationInput{
+				Bucket: t.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}}})
+		}},
+		{"GetBucketLifecycleConfiguration", "", false, func(t *target) func() error {
+			return bindInput(t.GetBucketLifecycleConfiguration, &s3.GetBucketLifecycleConfigurationInput{Bucket: t.bucket})
+		}},
+		{"DeleteBucketLifecycle", "", false, func(t *target) func() error {
+			return bindInput(t.DeleteBucketLifecycle, &s3.DeleteBucketLifecycleInput{Bucket: t.bucket})
+		}},
 		{"PutBucketCors", "", false, func(t *target) func() error {
 			return bindInput(t.PutBucketCors, &s3.PutBucketCorsInput{Bucket: t.bucket, CORSConfiguration: cors})
 		}},

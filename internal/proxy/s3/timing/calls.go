@@ -43,6 +43,11 @@ func listObjectCalls(size int) []call {
 	tagging := &types.Tagging{TagSet: []types.Tag{{Key: aws.String("render"), Value: aws.String("7")}}}
 	return []call{
 		{"PutObject", input, isLarge, func(t *target) func() error { return bindInput(t.PutObject, t.newPut(scratchKey, size)) }},
+		{"PutObject, If-Match", input, isLarge, func(t *target) func() error {
+			request := t.newPut(scratchKey, size)
+			request.IfMatch = requireValue(t.PutObject(ctx, t.newPut(scratchKey, size))).ETag
+			return bindInput(t.PutObject, request)
+		}},
 		{"GetObject", input, isLarge, func(t *target) func() error {
 			t.putObject(scratchKey, size)
 			return func() error {
@@ -55,6 +60,9 @@ func listObjectCalls(size int) []call {
 		}},
 		{"HeadObject", input, false, func(t *target) func() error {
 			return bindInput(t.HeadObject, &s3.HeadObjectInput{Bucket: t.bucket, Key: key})
+		}},
+		{"GetObjectAttributes", input, false, func(t *target) func() error {
+			return bindInput(t.GetObjectAttributes, &s3.GetObjectAttributesInput{Bucket: t.bucket, Key: key, ObjectAttributes: types.ObjectAttributes("").Values()})
 		}},
 		{"PutObjectTagging", input, false, func(t *target) func() error {
 			return bindInput(t.PutObjectTagging, &s3.PutObjectTaggingInput{Bucket: t.bucket, Key: key, Tagging: tagging})
