@@ -151,7 +151,7 @@ func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
 	}
 	// Among several versions, the fragments that come with the votes keep the budget for a change of target.
 	isMixed := len(r.candidates) > 1 || len(r.candidates) == 0 && r.digests.unmatched != 0
-	needsBytes := !r.options.Conditional || len(r.candidates) == 0 && (r.hasHedged || isMixed) || r.reconnected&slots != 0
+	needsBytes := !r.options.Conditional || len(r.candidates) == 0 && r.sources.requestCount > 0 || r.reconnected&slots != 0
 	for i := range r.candidates {
 		c := &r.candidates[i]
 		mayHideVersion := !c.described.IsLive() && !mutation.IsDisabled("first requests fetch beside a tombstone")

@@ -174,3 +174,14 @@ func TestLateFormerHolderIsNotReplacedByGuesses(t *testing.T) {
 		s.requireState(head, v2, v2)
 	})
 }
+
+func TestConditionalGetFetchesWhenAllSlotsAreBelievedSlow(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+		// Fourteen votes without bytes and nine fetches would leave five requests for seven former holders.
+		v1 := s.put()
+		s.loseFragments(only(0) | span(11, 13))
+		s.moveLastSlots(7)
+		s.proxies[1].slow = ^processSet(0)
+		s.requireState(s.begin(1, requestConditionalGet), v1, v1)
+	})
+}
