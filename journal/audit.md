@@ -241,3 +241,5 @@ The load gained conditional PUTs, completions and deletes, two counters and a ke
 | 503 without a fault, when two conditional changes and an unconditional one overlap | About 1 in 2,000 conditional changes | Remains. Both checkers permit it for that overlap only, and the response says that the outcome is unknown |
 
 The last is a gap: AWS would answer 409, which promises no effect. To close it, a server would have to keep a proposal after an unconditional write has replaced its base.
+
+After the fixes, all scenarios and the counter test passed at 61d92a5 with 693,679 requests. A soak of 24 servers and three rounds passed at 0760229 with 302,344.
