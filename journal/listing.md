@@ -143,3 +143,25 @@ CPU-ms per page of 1,000 entries, from `BenchmarkPage` with 4,096 partitions (12
 The targets are 200 and 400, so both are missed by a factor of two. At 140 servers, reading states takes 37% of the rest (the first
 round and the sample), seeks 26%, and the proxy's quorum checks 11%. The seeks still grow with servers times prefixes: a quorum of
 every partition has to show that it has no key between two prefixes.
+
+## The proof inside the round
+
+A profile of the whole process, and not only of the listing code, showed where the other half went: the 1,000 metadata reads were 5,000
+unbatched messages. The round that follows already asks a quorum of every partition.
+
+| Change | Reason |
+|---|---|
+| A request names one example key per skipped prefix, and its holders report it | The merge decides it as any key. The lister ends the round before a prefix whose example is not present, and scans that prefix in the next one |
+| A sample of 8 entries from 4 servers replaces the first round | That round read 10,000 states to find a few prefixes |
+| Servers are left spare by whole hosts | The disks of a host rarely share a partition, so 43% to 47% of the servers are asked instead of 65% to 70% |
+| A seek and the decoding of a prefix allocate less | |
+
+They were measured together. CPU-ms per page of 1,000 prefixes, alternating at 140 servers, on a busy machine:
+
+| Servers | Before | After | After, in hosts of 10 disks |
+|---|---|---|---|
+| 140 | 427, 509, 472 | 167, 176, 183 | 124, 100, 123 |
+| 600 | 882, 1,000, 897 | 396, 473, 524 | 423, 591, 348; again 474, 374, 441, 354, 448 |
+
+At 600 servers, the runs with no repeated request cost about 350. In the others the busy machine made the hedge at 100 ms ask the spare servers too.
+Seeks are now 45% of the servers' time, and only an index of prefixes would remove them.

@@ -77,10 +77,40 @@ Slot *k* of a partition now waits *k* more seconds before age alone makes it pro
 
 The old version took up to 23 s to vote with 140 servers, and the new one 10.4 to 10.7 s.
 
+## Hosts with several disks, and many keys
+
+With 50 of 600 servers, GET p99 was 257 ms in the second of their return and twice the healthy value for 10 s. The suspects were the allocations of
+catch-up and TLS handshakes. Two profiles named other causes first: `perf record` of 14 servers on 16 cores with 400,000 keys at 20,000 operations/s,
+and Go profiles of 14 hosts with 10 disks and 2 cores each.
+
+| Finding | Change | Effect by itself |
+|---|---|---|
+| While any partition is degraded, the monitor asks for a health report every second. A report polled each backlog six times, although only a write in flight can end meanwhile. That was 21% of a host's CPU, and the delays caused more incomplete writes, which kept the cluster degraded. | A slot whose oldest key is older than a second is examined once | 9.8 to 4.2 CPU-s of 53 in the restart of 4 |
+| A scan read each state record twice, for the key and for the state | Once | Not measured apart |
+| Ten disks run up to 160 scans on 4 processors. Go has no priorities, and with no idle processor it polls the network every 10 ms. | One permit per four processors, for all disks of a process | See below |
+| The first disk to finish its replay served reads while nine others took every processor. A late whole copy marks no server as slow, so those reads waited for their hedges. | The disks open their ports together | See below |
+| Each pair of disks made a handshake, of which nine in ten were merged at once | A dial waits for one in progress to the same machine | Handshakes took 0.61 CPU-s of a returning host, then 0.26 |
+| Each server probed 13 peers for each partition | One reply lists all partitions that are not ready. Keys that wait for a server are listed every 4 s. | With 410 slots per server, segments per operation in the 10 s of catch-up fell only from 55 to 49, against 25 to 30 when healthy. The rest is inventory queries. |
+
+A permit for computing cannot be held across a read of a cold disk, and Go does not tell when a goroutine blocks. So it expires after 4 ms, about the time of a
+page from memory. Taking it again after the expiry was rejected by arithmetic: a whole host would read keys at a queue depth of 1.
+
+The 14 hosts at 6,000 operations/s, one run each. The hypervisor took 10% to 40% of their CPU time, so only the first column is a clear result.
+
+| GET p99 of each second, ms | No fault | First 5 s of a returning host | Next 15 s |
+|---|---|---|---|
+| Before | 30 to 900, every third second; it never left the degraded state of its preload | 170 to 800 | 50 to 430 |
+| The first five changes | 14 to 42 | 71 to 103 | 35 to 88 |
+| All six | 16 to 42 | 84 to 126 | 35 to 124 |
+
+So the sixth shows no gain in latency there. It stays for the packets: by count it removes about half of the messages of a degraded cluster.
+
+14 servers on separate machines, 400,000 keys, 12,000 operations/s, 4 down for 5 s: GET p99 went from 15 to 20 ms to at most 44 before, and from 10 to 17 ms
+to at most 35 after. On one machine of 16 cores that other work also used, the worst second was 289 ms before and 152 after, and the healthy seconds varied from 5 to 88.
+
 ## Open
 
-- The 140 servers remain far above twice their healthy p99 of 4 to 20 ms. They use 5 of the 8 cores when healthy, so any
-  extra work queues. The 600 servers on separate machines have not been measured again.
-- A probe is per partition. One per peer would be a hundredth of the messages in a cluster of 14.
-- After 3 paused servers resume on 8 cores, repair keeps p99 at three times the healthy value for 12 s (38 to 50 ms over the run, and
-  50 to 74 before). It surveys a few keys per partition and second, so its cost is round trips.
+- On one machine the permits bound each process, and not their sum.
+- Five sources send the same entries to a catch-up, and most are states that it has. Digests from the key tables would save their disk reads.
+- Two servers query the inventory of every key that a down server has missed, although they can only confirm that it is missing.
+- With 410 slots per disk on 2 cores, a host sometimes needed 25 to 30 s to vote instead of 10 (35 to 40 before). The cause was not isolated.

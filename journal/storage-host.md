@@ -20,6 +20,9 @@ Each disk keeps its own control client, admin port and outbound connections, whi
 The disks share the goroutine that reads a connection, so no handler may wait for a disk. A queue per disk would enforce that, at a
 wake-up per message. `TestStalledDiskNeverBlocksTheConnection` checks it instead, for everything but reads, which rely on `RWF_NOWAIT`.
 
+A server counted as silent only if its whole host was, because any byte restarted the age of its calls. Counting only its own replies would
+make the disks behind a saturated link look dead. The age now runs up to the start of the latest call that the host has answered: a reply that was overtaken is late, and one that is merely queued is not.
+
 ## Batching
 
 15 hosts with 10 disks and 6 proxies, 21,000 operations/s of `atlas`, 100,000 keys, one run of 6 s each. Segments are those of all
@@ -68,6 +71,5 @@ from 31 to 53 ms. No run on those machines had the pacing off.
   4 s runs had a GET median of 5.7, 4.2, 5.8 and 10 ms before and 6.4, 27, 6.9 and 76 ms after. The p99 was 64, 13, 68 and 111 ms against 44, 188, 47
   and 136, and the CPU 231 to 245 µs against 217 to 240. It needs a quiet machine.
 - Two earlier runs of `dev --nodes 600` at 40,000/s, under heavier outside load, answered only 12,200/s on disk and 14,700/s on tmpfs.
-- GET p99 is 8 times higher in the second in which 5 hosts return. The cause was not isolated. One candidate is the handshakes: every
-  disk dials each peer at once, before the first hello lists the others.
+- One goroutine on each side handles a connection, which limits it to about 140,000 messages/s. `dev --disks-per-host 14` therefore saturates at 19,600 operations/s.
 - Requests for one disk are rarely adjacent on a shared connection, so they lose the prefetching of their key states.
