@@ -6,10 +6,15 @@ import (
 )
 
 const (
-	// The slowdown grows from 1 at targetQueueingDelay to maxSlowdown at maxQueueingDelay.
-	targetQueueingDelay = 2 * time.Millisecond
-	maxQueueingDelay    = 4 * time.Millisecond
-	maxSlowdown         = 16
+	// The slowdown grows from 1 at the target queueing delay to maxSlowdown at twice that. Within these
+	// limits, the target lets a round trip take half again as long as it does without background work.
+	minTargetDelay, maxTargetDelay = 2 * time.Millisecond, 12 * time.Millisecond
+	maxSlowdown                    = 16
+	// A probe measures the round trip without background work if none has run for idleTime. One is due
+	// every idleTime until there are idleSampleCount, and then every idleProbeInterval.
+	idleTime          = time.Second
+	idleSampleCount   = 8
+	idleProbeInterval = 10 * time.Second
 	// Each probe moves the estimate by 1/delaySmoothing of the difference.
 	delaySmoothing = 16
 	// probeInterval is the age of the estimate from which running work asks for a probe.
@@ -28,12 +33,33 @@ type queueingMeter struct {
 	mutex                sync.Mutex
 	baseRoundTrip, delay time.Duration
 	sampled, claimed     time.Time
+	// idleRoundTrip is an average of idleSamples probes, which follows a decrease faster than an increase.
+	idleRoundTrip time.Duration
+	idleSamples   int
+	lastWork      time.Time
+}
+
+func (m *queueingMeter) recordWork(now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastWork = now
+}
+
+func (m *queueingMeter) isIdleProbeDue(now time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return now.Sub(m.lastWork) > idleTime && (m.idleSamples < idleSampleCount || now.Sub(m.sampled) >= idleProbeInterval)
+}
+
+// getTargetDelay requires m.mutex.
+func (m *queueingMeter) getTargetDelay() time.Duration {
+	return min(max(m.idleRoundTrip*3/2-m.baseRoundTrip, minTargetDelay), maxTargetDelay)
 }
 
 func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isDue = min(now.Sub(m.sampled), now.Sub(m.claimed)) >= probeInterval; isDue {
+	if m.lastWork, isDue = now, min(now.Sub(m.sampled), now.Sub(m.claimed)) >= probeInterval; isDue {
 		m.claimed = now
 	}
 	return isDue
@@ -47,8 +73,18 @@ func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
 		m.delay = 0
 	}
 	m.baseRoundTrip, m.sampled = min(m.baseRoundTrip+elapsed/baseDriftDivisor, roundTrip), now
+	if now.Sub(m.lastWork) > idleTime {
+		// The first probe also connects.
+		if m.idleSamples++; m.idleSamples == 2 {
+			m.idleRoundTrip = roundTrip
+		} else if roundTrip < m.idleRoundTrip {
+			m.idleRoundTrip -= (m.idleRoundTrip - roundTrip) / 2
+		} else if m.idleSamples > 2 {
+			m.idleRoundTrip += min(roundTrip-m.idleRoundTrip, m.idleRoundTrip) / 4
+		}
+	}
 	// The bound on a sample keeps one long pause from counting as a lasting queue.
-	m.delay += (min(roundTrip-m.baseRoundTrip, 2*maxQueueingDelay) - m.delay) / delaySmoothing
+	m.delay += (min(roundTrip-m.baseRoundTrip, 4*m.getTargetDelay()) - m.delay) / delaySmoothing
 }
 
 // getSlowdown returns the factor, from 1 to maxSlowdown, by which repair should yield to clients.
@@ -58,6 +94,6 @@ func (m *queueingMeter) getSlowdown(now time.Time) float64 {
 	if now.Sub(m.sampled) > estimateLifetime {
 		return 1
 	}
-	excess := float64(m.delay-targetQueueingDelay) / float64(maxQueueingDelay-targetQueueingDelay)
+	excess := float64(m.delay)/float64(m.getTargetDelay()) - 1
 	return 1 + (maxSlowdown-1)*min(max(excess, 0), 1)
 }

@@ -230,6 +230,14 @@ func (s *Scheduler) RecordScan(isProbe bool, latencies []time.Duration) {
 	}
 }
 
+// RecordWork notes a step that has loaded the server or its peers. ClaimProbe does so too.
+func (s *Scheduler) RecordWork() { s.queueing.recordWork(time.Now()) }
+
+// NeedsIdleProbe reports whether the caller should probe its peers, to learn the queueing that clients cause by themselves.
+func (s *Scheduler) NeedsIdleProbe() bool {
+	return s.hasClients.Load() && s.queueing.isIdleProbeDue(time.Now())
+}
+
 // ClaimProbe reports whether the caller should probe its peers, to keep the slowdown current.
 func (s *Scheduler) ClaimProbe() bool {
 	return s.hasClients.Load() && s.queueing.claimProbe(time.Now())

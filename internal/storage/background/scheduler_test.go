@@ -65,10 +65,10 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 		"queue":            {ClassRepair, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
 		"transfer":         {ClassTransfer, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
 		"scrub":            {ClassScrub, true, true, 13, queued, duration, (maxSlowdown - 1) * duration},
-		"moderate queue":   {ClassRepair, true, true, 13, (targetQueueingDelay+maxQueueingDelay)/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
+		"moderate queue":   {ClassRepair, true, true, 13, minTargetDelay*3/2 + 100*time.Microsecond, duration, (maxSlowdown - 1) * duration / 2},
 		"long step":        {ClassRepair, true, true, 13, queued, 3 * time.Second, time.Second},
 		"expired estimate": {ClassRepair, true, true, 13, queued, 2 * estimateLifetime, 0},
-		"short queue":      {ClassRepair, true, true, 13, targetQueueingDelay, duration, 0},
+		"short queue":      {ClassRepair, true, true, 13, minTargetDelay, duration, 0},
 		"lagging minority": {ClassRepair, true, true, 6, queued, duration, 0},
 		"slow disks":       {ClassRepair, false, true, 13, queued, duration, 0},
 		"catch-up":         {ClassCatchUp, true, true, 13, queued, duration, 0},
@@ -80,6 +80,7 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 			if time.Sleep(time.Second); test.hasClients {
 				s.RecordLoad(2 * minClientRate)
 			}
+			s.RecordWork()
 			recordScans(s, true, 1, 0, 0)
 			recordScans(s, test.isProbe, 200, test.lateCount, test.latency)
 			grant := acquireClass(t, s, test.class)
@@ -158,6 +159,7 @@ func TestDistanceIsNoQueue(t *testing.T) {
 	now := time.Now()
 	probeFor := func(duration, roundTrip time.Duration) float64 {
 		for end := now.Add(duration); now.Before(end); now = now.Add(10 * time.Millisecond) {
+			m.recordWork(now)
 			m.recordProbe(roundTrip, now)
 		}
 		return m.getSlowdown(now)
@@ -167,4 +169,28 @@ func TestDistanceIsNoQueue(t *testing.T) {
 	require.EqualValues(t, maxSlowdown, probeFor(time.Minute, 40*time.Millisecond))
 	require.EqualValues(t, 1, probeFor(time.Second, 30*time.Millisecond), "the queue has drained")
 	require.EqualValues(t, 1, probeFor(10*time.Minute, 40*time.Millisecond), "the route has become longer")
+}
+
+func TestRepairYieldsOnlyToTheQueueingThatItAdds(t *testing.T) {
+	measureSlowdown := func(idleRoundTrip, workingRoundTrip time.Duration) float64 {
+		var m queueingMeter
+		now := time.Now()
+		for roundTrip := time.Second; m.isIdleProbeDue(now); now, roundTrip = now.Add(idleTime), idleRoundTrip {
+			m.recordProbe(roundTrip, now)
+		}
+		require.Equal(t, idleSampleCount, m.idleSamples)
+		m.recordWork(now)
+		m.recordProbe(time.Millisecond, now)
+		for range 200 {
+			now = now.Add(probeInterval)
+			require.True(t, m.claimProbe(now))
+			m.recordProbe(workingRoundTrip, now)
+		}
+		require.False(t, m.isIdleProbeDue(now))
+		return m.getSlowdown(now)
+	}
+	require.EqualValues(t, maxSlowdown, measureSlowdown(time.Millisecond, 8*time.Millisecond))
+	require.EqualValues(t, 1, measureSlowdown(6*time.Millisecond, 8*time.Millisecond))
+	require.EqualValues(t, maxSlowdown, measureSlowdown(6*time.Millisecond, 20*time.Millisecond))
+	require.EqualValues(t, maxSlowdown, measureSlowdown(50*time.Millisecond, 50*time.Millisecond), "an overloaded cluster")
 }

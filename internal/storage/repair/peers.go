@@ -79,11 +79,15 @@ func (s *Service) servePeer(task background.Task, timeout time.Duration, serve f
 	})
 }
 
-// refreshSlowdown starts a probe of always the same few peers, if the scheduler has seen no recent one.
+// refreshSlowdown starts a probe if the scheduler has seen no recent one.
 func (s *Service) refreshSlowdown() {
-	if !s.scheduler.ClaimProbe() {
-		return
+	if s.scheduler.ClaimProbe() {
+		s.startProbe()
 	}
+}
+
+// startProbe measures the round trip to always the same few peers.
+func (s *Service) startProbe() {
 	for id, view := range s.listPartitions() {
 		var probes []recovery.ScanCall
 		for offset := range protocol.Slot(protocol.VoteQuorum) {

@@ -192,7 +192,9 @@ func (s *Service) watchStore() {
 	previous, nextReclaim := s.recordHistory(), time.Now()
 	for idleDelay := time.Duration(0); s.waitFor(nil, interval) && s.waitFor(s.storeChanged, idleDelay); {
 		sequence := s.recordHistory()
-		s.scheduler.RecordLoad(s.Server.GetClientRequestCount())
+		if s.scheduler.RecordLoad(s.Server.GetClientRequestCount()); s.scheduler.NeedsIdleProbe() {
+			s.startProbe()
+		}
 		due := s.store.ListPartitions(engine.FilterNeedsRepair)
 		isQuiet := sequence == previous
 		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {

@@ -134,6 +134,8 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 	progress := step()
 	if progress.ExaminedKeys > 0 {
 		s.refreshSlowdown()
+	} else if progress.ScannedEntries > 0 {
+		s.scheduler.RecordWork()
 	}
 	return progress, nil
 }
