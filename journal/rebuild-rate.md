@@ -36,6 +36,21 @@ Runs of the first and last column alternated.
 Batching, whole copies and decoding on peers came in one change, so their separate gains are unknown. The drop asks 14 holders about each key, where
 47b30e3 asked nobody. That was expected to dominate a drain. It overlaps the moves, and ends 3 s after the last.
 
+## Under load
+
+14 servers on separate machines with 2 cores, 400,000 keys, 12,000 operations/s. One restarts on an empty disk. Clients alone kept the round trips of probes more than 4 ms
+above the shortest, so repair always ran with the full slowdown. The hypervisor's load moves p99 by a factor of two between runs.
+
+| Slowdown | Fragments/s | GET p99 of each second before, ms | During |
+|---|---|---|---|
+| 16 from 4 ms of queueing | 3,200 | 14 to 31 | 17 to 42 |
+| At most 4 | 5,500 | 10 to 21 | 16 to 28 |
+| **16, from a target that follows the round trip without repair** | 5,300 | 11 to 15 | 20 to 50 |
+| None, two runs | 8,800, 9,400 | 15 to 20, 11 to 17 | 17 to 30, 16 to 37 |
+
+On these machines yielding buys no latency that shows through the noise, now that [permits](restart-latency.md#hosts-with-several-disks-and-many-keys) bound the CPU. It stays
+for saturated links and shared processors, which permits do not see. The adaptive target was chosen over a lower maximum because it changes nothing on a quiet network.
+
 ## Open
 
 - Sources were in the page cache. A source does not sort its reads by disk position, which would matter on hard disks.

@@ -65,6 +65,12 @@ few for its own pacing. The disks of a process now share about 250 syncs/s per c
 syncs were then 29%, handlers 23%, sockets 15% and the scheduler 12%. An interval of 25 ms lowered 660 CPU-µs to 479, but raised the median PUT
 from 31 to 53 ms. No run on those machines had the pacing off.
 
+A later comparison of 12 and 25 ms, on 14 hosts with 2 cores at 12,000 operations/s, alternating: storage CPU fell from 526 and 519 µs to 445 and 419, and the median PUT rose from
+31 and 40 ms to 50 and 52. The machines were as busy as before (1,287 and 1,155 µs against 1,310 and 1,224), because there were more packets. The default stays.
+
+`dev --nodes 600` is limited by its one disk, on which `fdatasync` waits in the kernel's write-back throttle. On 16 cores of a busy machine at an offered 20,000/s, 4,000 syncs/s
+instead of 10,000 gave 17,900 answers/s at 583 CPU-µs instead of 14,100 at 873. But a PUT then takes 470 ms and the proxies shed writes, so it was not adopted.
+
 ## Open
 
 - **The batching may cost 14 servers latency near saturation.** At 80,000 operations/s on tmpfs, on 32 cores shared with other work, four pairs of
