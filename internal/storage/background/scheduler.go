@@ -63,7 +63,7 @@ var policies = [classCount]classPolicy{
 	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
 	ClassPeriodicScrub: {maxTasks: 1, minSlowdown: 8},
 	ClassExpiryScan:    {maxTasks: 1, minSlowdown: 2, clientSlowdown: 16},
-	ClassExpiry:        {maxTasks: 4, backsOff: true, minSlowdown: 1, clientSlowdown: 16},
+	ClassExpiry:        {maxTasks: 4, backsOff: true, minSlowdown: 1, clientSlowdown: 64},
 	ClassPeerDecode:    {maxTasks: 64},
 	ClassPeerCopy:      {maxTasks: 64},
 	ClassPeerRead:      {maxTasks: 4},
