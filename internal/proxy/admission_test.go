@@ -99,17 +99,24 @@ func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
 
 func TestFloodStaysLimitedForADay(t *testing.T) {
 	c := limitController{capacity: maxCapacity}
-	var liftedDuration time.Duration
-	for range 24 * time.Hour / adjustmentInterval {
-		used := cmp.Or(c.floodLimit, c.capacity)
-		latency := 2*time.Millisecond + time.Duration(used)*40*time.Microsecond
-		c.adjustLimits(&loadSample{replyLatency: latency, used: used, hasFlood: true, floodRate: float64(used) / latency.Seconds(), otherRate: 1000})
-		if latency > 4*time.Millisecond {
-			liftedDuration += adjustmentInterval
+	measureDelayedTime := func(duration, idleLatency time.Duration) (delayedTime time.Duration) {
+		for range duration / adjustmentInterval {
+			used := cmp.Or(c.floodLimit, c.capacity)
+			latency := idleLatency + time.Duration(used)*40*time.Microsecond
+			c.adjustLimits(&loadSample{replyLatency: latency, used: used, hasFlood: true, floodRate: float64(used) / latency.Seconds(), otherRate: 1000})
+			if latency > 2*idleLatency {
+				delayedTime += adjustmentInterval
+			}
 		}
+		return delayedTime
 	}
-	require.Less(t, liftedDuration, 30*time.Second)
-	require.Greater(t, liftedDuration, probeDuration)
+	delayedTime := measureDelayedTime(24*time.Hour, 2*time.Millisecond)
+	require.Less(t, delayedTime, 30*time.Second)
+	require.Greater(t, delayedTime, probeDuration)
+
+	// A temporary slowdown of the cluster must not loosen the limit for good.
+	measureDelayedTime(10*time.Second, 20*time.Millisecond)
+	require.Less(t, measureDelayedTime(time.Hour, 2*time.Millisecond), 30*time.Second)
 }
 
 func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {

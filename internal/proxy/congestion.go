@@ -56,8 +56,9 @@ type limitController struct {
 	// capacity keeps the cluster busy. floodLimit, unless it is 0, applies to each flooding bucket.
 	capacity, floodLimit int64
 	// baseLatency is the reply latency of the last second without a backlog, and usualLatency that of a longer time.
-	baseLatency, usualLatency      time.Duration
-	delayedDuration, floodDuration time.Duration
+	// limitedLatency is that at minFloodLimit. It decays, so that it is measured again.
+	baseLatency, usualLatency, limitedLatency time.Duration
+	delayedDuration, floodDuration            time.Duration
 	// floodRate and otherRate are smoothed over a few samples.
 	floodRate, otherRate float64
 }
@@ -66,8 +67,11 @@ func (c *limitController) adjustLimits(sample *loadSample) {
 	c.floodRate += (sample.floodRate - c.floodRate) / 4
 	c.otherRate += (sample.otherRate - c.otherRate) / 4
 	if c.floodLimit == minFloodLimit {
-		c.usualLatency += (sample.replyLatency - c.usualLatency) / 16
-	} else if !sample.hasBacklog() {
+		c.limitedLatency += (sample.replyLatency - c.limitedLatency) / 16
+	} else {
+		c.limitedLatency -= c.limitedLatency / 256
+	}
+	if !sample.hasBacklog() {
 		c.baseLatency += (sample.replyLatency - c.baseLatency) / 16
 		// The rise is bounded, because a flood may have its backlog at another proxy.
 		c.usualLatency += min((sample.replyLatency-c.usualLatency)/16, c.usualLatency/128+2*time.Microsecond)
@@ -100,7 +104,7 @@ func (c *limitController) adjustFloodLimit(sample *loadSample) {
 	switch {
 	case !sample.hasFlood || c.otherRate < minViewerRate || isProbeDue(c.floodDuration):
 		c.floodLimit = 0
-	case float64(sample.replyLatency) > float64(c.usualLatency)*(floodLatencyFactor+c.floodRate/c.otherRate/floodRateRatio):
+	case float64(sample.replyLatency) > float64(max(c.usualLatency, c.limitedLatency))*(floodLatencyFactor+c.floodRate/c.otherRate/floodRateRatio):
 		c.floodLimit = max(min(cmp.Or(c.floodLimit, sample.used), sample.used)*3/4, minFloodLimit)
 	case c.floodLimit > 0:
 		c.floodLimit = min(c.floodLimit+c.floodLimit/16+1, maxCapacity)

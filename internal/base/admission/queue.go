@@ -188,11 +188,20 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 		f.drainEnd = now.Add(drainIntervalCount * q.policy.Interval)
 	}
 	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval || now.Before(f.sheddingEnd)
-	if delay <= limit || !isStanding || q.length < q.policy.MinLength && !now.Before(f.drainEnd) {
+	if delay <= limit || !isStanding || !q.isLong(f) && !now.Before(f.drainEnd) {
 		return false
 	}
 	f.sheddingEnd = now.Add(q.policy.Interval)
 	return true
+}
+
+// isLong reports whether the queue has Policy.MinLength items, and f at least the mean of its flows.
+func (q *Queue[T]) isLong(f *flow[T]) bool {
+	flowCount := 0
+	for priority := range q.classes {
+		flowCount += len(q.classes[priority].flows)
+	}
+	return q.length >= q.policy.MinLength && len(f.entries)*flowCount >= q.length
 }
 
 // detectGrowth takes a checkpoint once per step. A flow that is not served at all waits for a stall to end, and is not growing.

@@ -167,3 +167,15 @@ func TestSheddingOfAConstantQueueLeavesTheMinLength(t *testing.T) {
 	require.NotEmpty(t, s.refused)
 	require.InDelta(t, policy.MinLength, s.queue.GetLength(), 20)
 }
+
+func TestShortQueueIsNotShedBecauseAnotherIsLong(t *testing.T) {
+	policy, flood, other := testPolicy, flowID{tenant: 1}, flowID{tenant: 2}
+	policy.MinLength = 1000
+	s := newServer(policy)
+	s.offerLoad(time.Second, map[flowID]int{flood: 100})
+	s.offerLoad(time.Millisecond, map[flowID]int{flood: 100, other: 200})
+	s.offerLoad(time.Second, map[flowID]int{flood: 100, other: 5})
+	require.Greater(t, s.maxDelay[other], dropFactor*policy.Target)
+	require.Zero(t, s.refused[other])
+	require.Positive(t, s.refused[flood])
+}

@@ -76,8 +76,8 @@ type Policy struct {
 	// While it is shed, new requests are refused if the oldest is older than Target, and a request is dropped after
 	// four times Target. The queue counts as standing until an Interval has passed without either.
 	Target, Interval time.Duration
-	// MinLength is the number of waiting requests, in all flows, below which a standing queue is shed only if it has
-	// grown throughout an Interval. Clients that each wait for their reply keep a queue of constant length.
+	// From MinLength waiting requests in all flows, the standing queues of at least mean length are shed. Any other is shed
+	// only if it has grown throughout an Interval. Clients that each wait for their reply keep a queue of constant length.
 	MinLength int
 	// MaxLength, if not 0, bounds the waiting requests. The longest flow loses its oldest to a shorter flow.
 	MaxLength int
