@@ -108,6 +108,10 @@ func (s *stepRunner) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	case tag < firstStepTag:
 		w.handleCommitReply(slot, tag, reply)
 	case w.committing:
+		if s.isLanding && !w.done && slot < SlotCount && reply.Status == StatusOK {
+			w.resendLostFragments(slot, reply)
+			w.advanceLanding()
+		}
 	default:
 		tag, isAwaited = s.resolveTag(tag)
 		if w.screenReply(slot, reply); !s.isLanding {

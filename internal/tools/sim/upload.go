@@ -215,11 +215,15 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 			return attempt.observeSend(m)
 		}
 	}
-	return j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
+	err := j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
 		options.Marker, options.Values = &protocol.Marker{Size: int64(write.id)}, [protocol.RegisterCount]string{value, value}
 		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, _ protocol.Modification) string { return headers }
 		return protocol.NewWrite(route, options)
 	})
+	if write.condition != nil && err != nil && !errors.Is(err, protocol.ErrUndecided) {
+		write.isCommitSent = false // Its claim may be released even if the proxy crashes before the client learns that.
+	}
+	return err
 }
 
 // linkFragment gives the land of call the damage of the server's fragment of the part, and reports whether it has one.
