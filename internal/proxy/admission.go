@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -104,9 +105,11 @@ func (l *operationLimiter) paceRefusal(tenant admission.Tenant) {
 		return
 	} else if delay > maxRefusalDelay {
 		reservation.CancelAt(now)
+		// With equal delays, requests that arrived together would keep returning together.
+		delay = maxRefusalDelay + rand.N(maxRefusalDelay)
 	}
 	entry.pendingRefusalCount.Add(1)
-	time.Sleep(min(delay, maxRefusalDelay))
+	time.Sleep(delay)
 	entry.pendingRefusalCount.Add(-1)
 }
 

@@ -114,6 +114,11 @@ func TestFloodStaysLimitedForADay(t *testing.T) {
 	require.Less(t, delayedTime, 30*time.Second)
 	require.Greater(t, delayedTime, probeDuration)
 
+	for range time.Second / adjustmentInterval {
+		c.adjustLimits(&loadSample{replyLatency: time.Second, used: saturatedCapacity, hasFlood: true, otherRate: 10_000})
+	}
+	require.Zero(t, measureDelayedTime(time.Minute, 2*time.Millisecond), "after the start of a second flood")
+
 	// A temporary slowdown of the cluster must not loosen the limit for good.
 	measureDelayedTime(10*time.Second, 20*time.Millisecond)
 	require.Less(t, measureDelayedTime(time.Hour, 2*time.Millisecond), 30*time.Second)

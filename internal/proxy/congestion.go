@@ -66,7 +66,8 @@ type limitController struct {
 func (c *limitController) adjustLimits(sample *loadSample) {
 	c.floodRate += (sample.floodRate - c.floodRate) / 4
 	c.otherRate += (sample.otherRate - c.otherRate) / 4
-	if c.floodLimit == minFloodLimit {
+	// Many operations at the lowest limit belong to a further flood that has yet to be detected.
+	if c.floodLimit == minFloodLimit && sample.used < saturatedCapacity/4 {
 		c.limitedLatency += (sample.replyLatency - c.limitedLatency) / 16
 	} else {
 		c.limitedLatency -= c.limitedLatency / 256

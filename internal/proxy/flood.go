@@ -12,7 +12,7 @@ import (
 // paced at a time. journal/admission.md has the alternatives.
 const (
 	floodRefusalCount = 32
-	floodMemory       = time.Second
+	floodMemory       = 2 * time.Second
 	floodTableSize    = 4096
 )
 
