@@ -82,16 +82,18 @@ between the fragments cause that one copy. The last part of it falls after the l
 | 1,200 reads and 1,200 writes | Before | 1,043 | 1,030 | 257 | 4.4 | 22 |
 | 1,200 reads and 1,200 writes | After | 1,045 | 1,192 | 482 | 3.8 | 26 |
 | 1,200 in all | Without the rule below | 1,061 | 139 | 44 | 97 | 224 |
-| 1,200 in all | After | 1,056; 1,058 | 114; 103 | 36; 32 | 20; 49 | 47; 60 |
+| 1,200 in all | After | 1,056; 1,058; 1,054 | 114; 103; 105 | 36; 32; 33 | 20; 49; 10 | 47; 60; 46 |
 | 1,200 in all | After, just after 5 million more changes | 1,070 | 116 | 20 | 120 | 319 |
+| 1,500 in all | After | 1,048 | 346 | 113 | 5.5 | 17 |
+| 2,400 in all | After, just after 5 million more changes | 1,046 | 1,296 | 522 | 5.1 | 6.8 |
 
 The kernel limits reads and writes apart, so the last rows emulate one limit, with a burst of 120. The interval follows the mean time of a small fragment read:
 32 times its excess over 1 ms, up to 48 ms, decaying over a minute. A disk with operations to spare still gets all syncs, which is deliberate. Rules on the rate of
 reads were rejected on paper: eight closed-loop clients with cold keys would have become five to ten times slower.
 
-The count is met, and the p99 of 20 ms is not: the reads leave 145 operations a second, and each checkpoint, compaction or snapshot is a burst. In the last run a snapshot was probably being written.
+The count is met, and the p99 of 20 ms only in two runs of four: the reads leave 145 operations a second, and each checkpoint, compaction or snapshot is a burst. In the worst run a snapshot was probably being written.
 Snapshots now pause 15 times as long as they write. The first version did so without a bound, and the restart in that run took 21 s instead of 8, because the crash came before the snapshot had ended.
-The pauses now stop once it is overdue.
+The pauses now stop once it is overdue, and the same restart took 5.3 s.
 
 **Tag commits without a read** would save 467 of the 1,050 reads, and about 9% of the CPU on `atlas`. Three designs were worked out, and none was built:
 
@@ -100,6 +102,8 @@ The pauses now stop once it is overdue.
 | The commit carries the whole state and the ID of its base, which the digest confirms | The server would lack the fragment's record length, copy flag and landing time, and the live bytes of the old state record. The table has no spare bit. The proxies would send the marker to 14 servers again. |
 | A delta record that points to the previous record | Each delta is read once, by the next overwrite. That moves the read and does not save it. |
 | Deltas in a log of their own, found by the entry's sequence | 62% of uniformly changed keys then need two reads. The net gain is about 190 reads a second. |
+
+The 15 million changes of all runs did not bring the state log to the garbage at which it is compacted; the disk was too small for that. Its compaction would add about 0.7 MB/s of sequential I/O.
 
 ## Memory
 
