@@ -226,7 +226,9 @@ func (f *KeyInventory) IsAbandoned(version VersionID) bool {
 			return false
 		}
 	}
-	if f.confirmed.Version.Compare(newest) > 0 && slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool { return entry.Consensus != nil }) {
+	// A create is above the reclaimed timestamp, unlike the confirm of a deleted version on a restored disk.
+	isRestored := newest.IsZero() && f.confirmed.Version.Timestamp.Compare(f.absentReclaimed) <= 0
+	if !isRestored && f.confirmed.Version.Compare(newest) > 0 && slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool { return entry.Consensus != nil }) {
 		return false
 	}
 	return f.findReporters(newest) == AllSlots || !newest.IsZero() && f.confirmed.Version == newest

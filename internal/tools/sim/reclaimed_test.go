@@ -79,6 +79,7 @@ func TestRestoredFragmentWithOnlyAConfirmIsCollected(t *testing.T) {
 		s.change(0, requestDelete)
 		s.waitForReclaim(allSlots)
 		s.restoreDisks(only(13), withConfirm)
+		s.abandonProposal(requestPut, nil, 0, 0) // Its promises can be reclaimed only after that fragment.
 		s.requireConvergence()
 	})
 }
