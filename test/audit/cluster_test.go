@@ -212,6 +212,28 @@ func (c *cluster) readAllKeys(client *Client) {
 	}
 }
 
+// listAllObjects is not recorded.
+func (c *cluster) listAllObjects() (entries []Entry) {
+	client := *c.clients[uncachedProxy]
+	client.Recorder = NewRecorder()
+	client.ListObjects("", 1000)
+	for _, page := range client.Recorder.GetHistory().Requests {
+		assert.True(c.t, page.isSuccess(), "%v", &page)
+		entries = append(entries, page.Entries...)
+	}
+	return entries
+}
+
+// checkUsage compares the counters of an idle bucket with its listing.
+func (c *cluster) checkUsage() {
+	var expected [2]int64
+	for _, entry := range c.listAllObjects() {
+		expected[0], expected[1] = expected[0]+1, expected[1]+entry.Size
+	}
+	usage := c.GetUsage(c.clients[0].Bucket)
+	assert.Equal(c.t, expected, [2]int64{usage.Objects, usage.Bytes}, "object count and bytes of bucket=%s", c.clients[0].Bucket)
+}
+
 func (c *cluster) listRequestedKeys() (keys []string) {
 	for _, r := range c.GetHistory().Requests {
 		if r.Kind != KindList {

@@ -10,12 +10,25 @@ import (
 	"ecstore/internal/proxy/s3/s3err"
 )
 
+// maxSelfCopyAttemptCount bounds how often a self-copy computes a checksum for a key that keeps being overwritten.
+const maxSelfCopyAttemptCount = 8
+
 // copyToSelf changes the metadata of one version. It never writes a new one, which could undo a
 // concurrent change.
 func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) error {
 	if !options.replacesHeaders && options.algorithm == checksum.None {
 		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE")
 	}
+	for range maxSelfCopyAttemptCount {
+		if err := s.updateSource(r, source, options); !errors.Is(err, object.ErrSuperseded) {
+			return err
+		}
+	}
+	return s3err.ServiceUnavailable.Errorf("the object was replaced during each of %d attempts to compute its checksum; retry with backoff", maxSelfCopyAttemptCount)
+}
+
+// updateSource is one attempt of copyToSelf. It fails with object.ErrSuperseded if it has hashed a replaced version.
+func (s *Server) updateSource(r *request, source copySource, options copyOptions) error {
 	var hashed object.Info
 	var computed checksum.Value
 	if options.algorithm != checksum.None {
@@ -51,8 +64,9 @@ func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) 
 		update.Tags = &options.tags
 	}
 	stored, err := s.config.Store.UpdateMetadata(update)
-	if options.algorithm != checksum.None && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
+	if !options.replacesHeaders && !options.replacesTags && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
 		// The hashed version was current during the request, so the copy takes effect just before its replacement.
+		// New headers or tags cannot: that replacement may be an expiry, which they would have prevented.
 		stored = hashed
 		stored.Headers, err = computeHeaders(hashed)
 	}

@@ -27,3 +27,27 @@ func TestSelfCopyReplacesTheChecksum(t *testing.T) {
 		require.Empty(t, f.sendSigned("HEAD", "/tiles/a", "").Header.Get("X-Ecstore-Checksum"))
 	}
 }
+
+// The change that precedes the update may be an expiry, which new headers or tags would have prevented.
+func TestSelfCopyOfAReplacedVersionSucceedsOnlyWithItsMetadata(t *testing.T) {
+	f := newFixture(t)
+	sendRacingCopy := func(method string, changeCount int, headers ...string) response {
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "old"))
+		f.injector.Store(new(func(storeMethod, _ string) error {
+			if storeMethod == "UpdateMetadata" && changeCount > 0 {
+				changeCount--
+				f.sendSigned(method, "/tiles/a", "")
+			}
+			return nil
+		}))
+		return f.sendSigned("PUT", "/tiles/a", "", append(headers, "x-amz-copy-source: tiles/a", "x-amz-checksum-algorithm: SHA256")...)
+	}
+	const replacesHeaders, replacesTags = "x-amz-metadata-directive: REPLACE", "x-amz-tagging-directive: REPLACE"
+	f.requireStatus(200, sendRacingCopy("DELETE", 1))
+	f.requireError(404, "NoSuchKey", sendRacingCopy("DELETE", 1, replacesHeaders))
+	f.requireError(404, "NoSuchKey", sendRacingCopy("DELETE", 1, replacesTags))
+	f.requireError(503, "ServiceUnavailable", sendRacingCopy("PUT", 8, replacesHeaders))
+	f.requireStatus(200, sendRacingCopy("PUT", 7, replacesHeaders, "x-amz-meta-a: 1"))
+	output := f.requireContent("a", []byte{})
+	require.Equal(t, []string{base64.StdEncoding.EncodeToString(digestBytes(checksum.SHA256, nil)), "1"}, []string{*output.ChecksumSHA256, output.Metadata["a"]})
+}
