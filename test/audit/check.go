@@ -185,7 +185,7 @@ func (c *checker) checkAvailability(r *Request) {
 			return
 		}
 	}
-	if r.Status == http.StatusServiceUnavailable && r.isConditionalChange() && c.mayBeUndecided(r) {
+	if r.Status == http.StatusServiceUnavailable && strings.Contains(r.Error, undecidedMessage) && c.mayBeUndecided(r) {
 		c.Refusals[reasonUndecided] = append(c.Refusals[reasonUndecided], r)
 		return
 	}
@@ -194,6 +194,9 @@ func (c *checker) checkAvailability(r *Request) {
 
 // reasonUndecided is the one reason of a refusal that needs no Window.
 const reasonUndecided = "race of conditional and other changes"
+
+// undecidedMessage tells such a refusal from those for contention or a missing quorum.
+const undecidedMessage = "the outcome of the conditional write is unknown"
 
 // mayBeUndecided reports whether another conditional change can have outbid r, and the record of the winner can then
 // have been lost, to an unconditional change or to more than maxAncestorCount conditional ones.
@@ -209,7 +212,7 @@ func (c *checker) mayBeUndecided(r *Request) bool {
 			successorCount++
 		}
 	}
-	return hasRival && (hasUnconditional || successorCount > maxAncestorCount)
+	return r.isConditionalChange() && hasRival && (hasUnconditional || successorCount > maxAncestorCount)
 }
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.

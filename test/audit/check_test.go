@@ -420,8 +420,10 @@ func TestCheckPermitsAnUndecidedChangeOnlyInARace(t *testing.T) {
 	newDelete := func(ifMatch string, status int) Request {
 		return Request{Kind: KindDelete, Key: "k", End: 1, IfMatch: ifMatch, Status: status}
 	}
+	refused := newDelete("a", 503)
+	refused.Error = undecidedMessage
 	isPermitted := func(others ...Request) bool {
-		return len(Check(&History{Requests: append(others, newDelete("a", 503))}).Refusals[reasonUndecided]) > 0
+		return len(Check(&History{Requests: append(others, refused)}).Refusals[reasonUndecided]) > 0
 	}
 	rival, unconditional := newDelete("a", 200), newDelete("", 200)
 	require.False(t, isPermitted())
@@ -429,4 +431,6 @@ func TestCheckPermitsAnUndecidedChangeOnlyInARace(t *testing.T) {
 	require.False(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount)...))
 	require.True(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount+1)...))
 	require.True(t, isPermitted(rival, unconditional))
+	refused.Error = "too few servers are available"
+	require.False(t, isPermitted(rival, unconditional))
 }

@@ -112,6 +112,20 @@ func (c *Client) CopyObject(sourceKey, key string) *Request {
 	return c.recordCopy(r, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + sourceKey), TaggingDirective: types.TaggingDirectiveReplace, Tagging: r.formatTagging()})
 }
 
+// CopyObjectIf writes size new bytes to a key of their own, and copies them to key with a condition.
+func (c *Client) CopyObjectIf(key string, size int64, condition Condition) {
+	source := c.PutObject("source/"+generateValue(), size)
+	if !source.isSuccess() || condition == (Condition{}) {
+		return
+	}
+	r := newWrite(key, size, condition)
+	r.Content = source.Content
+	c.recordCopy(r, &s3.CopyObjectInput{
+		CopySource: aws.String(c.Bucket + "/" + source.Key), TaggingDirective: types.TaggingDirectiveReplace, Tagging: r.formatTagging(),
+		IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch),
+	})
+}
+
 // UpdateHeader sets a new header value by a self-copy.
 func (c *Client) UpdateHeader(key string) *Request {
 	return c.recordCopy(&Request{Kind: KindHeader, Key: key, Value: generateValue()}, &s3.CopyObjectInput{CopySource: aws.String(c.Bucket + "/" + key)})

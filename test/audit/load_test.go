@@ -18,6 +18,7 @@ const (
 	datedKeyCount   = 8
 	uploadKeyCount  = 2
 	counterKeyCount = 2
+	rareKeyCount    = 200
 	coldPrefixCount = 32
 	minSmallSize    = 8
 	// minLargeSize exceeds one stripe, so a large object is read through streams.
@@ -84,6 +85,7 @@ func (l *load) start(interval time.Duration) (stop func()) {
 	workers.startWorkers(2, 10*interval, l.readLargeKey)
 	workers.startWorkers(4, 2*interval, func() { IncrementCounter(l.pickClient, pickKey(counterPrefix, counterKeyCount)) })
 	workers.startWorkers(2, 2*interval, l.toggleLock)
+	workers.startWorkers(1, 4*interval, l.toggleRareKey)
 	return workers.stopWorkers
 }
 
@@ -91,8 +93,10 @@ func (l *load) useSmallKey(key string) {
 	switch choice := rand.N(100); {
 	case choice < 15:
 		l.pickClient().PutObject(key, pickSmallSize())
-	case choice < 20:
+	case choice < 19:
 		l.pickClient().PutObjectIf(key, pickSmallSize(), l.readCondition(key))
+	case choice < 20:
+		l.pickClient().CopyObjectIf(key, pickSmallSize(), l.readCondition(key))
 	case choice < 43:
 		l.updateMetadata(key)
 	default:
@@ -112,6 +116,30 @@ func (l *load) toggleLock() {
 	} else {
 		l.pickClient().PutObjectIf(key, pickSmallSize(), Condition{IfNoneMatch: "*"})
 	}
+}
+
+// toggleRareKey races two changes of a key, which then stays unchanged for long enough to be repaired, or reclaimed.
+func (l *load) toggleRareKey() {
+	key := pickKey("rare/", rareKeyCount)
+	condition := l.readCondition(key)
+	var changes sync.WaitGroup
+	for range 2 {
+		changes.Go(func() {
+			switch client, choice := l.pickClient(), rand.N(4); {
+			case condition.IfMatch != "" && choice == 0:
+				client.DeleteObject(key)
+			case condition.IfMatch != "" && choice < 3:
+				client.DeleteObjectIf(key, condition.IfMatch)
+			case choice == 0:
+				client.PutObject(key, pickSmallSize())
+			case choice == 1:
+				client.CopyObjectIf(key, pickSmallSize(), condition)
+			default:
+				client.PutObjectIf(key, pickSmallSize(), condition)
+			}
+		})
+	}
+	changes.Wait()
 }
 
 func (l *load) updateMetadata(key string) {

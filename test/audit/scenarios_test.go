@@ -3,6 +3,8 @@ package audit
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -42,6 +44,7 @@ var scenarios = []struct {
 	{"OldAndEmptyDisks", false, 14, rollBackDisks},
 	{"TwoLossesAfterHandoff", false, 14, loseDisksAfterHandoff},
 	{"CorruptDisks", false, 14, corruptServers},
+	{"RebuiltIndexes", false, 14, rebuildIndexes},
 	{"RollingRestart", false, 14, restartInTurn},
 	{"FailingDisks", false, 14, failDisks},
 	{"ClockSkew", false, 14, skewClocks},
@@ -84,6 +87,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			c.Kill(c.servers[:4]...)
 			c.logEvent("final reads without %v", c.servers[:4])
 			c.readAllKeys(c.clients[uncachedProxy])
+			c.checkUsage()
 		})
 	}
 }
@@ -230,6 +234,22 @@ func corruptServers(c *cluster) {
 	c.killServers(c.servers[:2]...)
 	c.Restart(c.servers[:2]...)
 	c.RunCommand("scrub", "--wait")
+}
+
+// rebuildIndexes makes every server recover its markers and fragments from its files, four at a time.
+func rebuildIndexes(c *cluster) {
+	time.Sleep(faultDuration)
+	for group := range slices.Chunk(c.servers, 4) {
+		c.killServers(group...)
+		for _, name := range group {
+			require.NoError(c.t, os.WriteFile(filepath.Join(c.GetProcess(name).DataDirectory, "store", "REBUILD"), nil, 0o600))
+		}
+		c.Restart(group...)
+		c.waitUntilRepaired()
+		for _, name := range group {
+			require.DirExists(c.t, filepath.Join(c.GetProcess(name).DataDirectory, "store", "index.damaged"))
+		}
+	}
 }
 
 // restartInTurn does not wait for catch-up, so that few voters remain.

@@ -89,6 +89,7 @@ func TestSoak(t *testing.T) {
 	}
 	for _, bucket := range buckets {
 		s.eventCounts["complete object"] += bucket.requireCompleteObjects()
+		bucket.checkUsage()
 	}
 }
 
