@@ -168,6 +168,8 @@ func testCopyRefusals(t *testing.T, cluster *devclustertest.Cluster) {
 		{"NoSuchBucket", []string{"--delete", empty.formatLocation() + "-absent", kept.formatLocation()}},
 		{"NoSuchBucket", []string{kept.formatLocation(), empty.formatLocation() + "-absent"}},
 		{"overlap", []string{kept.formatLocation(), kept.formatLocation() + "/copy/"}},
+		{"must both be empty or end with a slash", []string{kept.formatLocation(), empty.formatLocation() + "/monday"}},
+		{"is not of the form swift:", []string{"swift:/tiles", empty.formatLocation()}},
 		{"is not of the form", []string{"s3://kept", empty.formatLocation()}},
 		{"OS_AUTH_URL", []string{"swift:tiles", empty.formatLocation()}},
 		{"1 copied (4 B), 0 re-tagged, 0 unchanged, 0 deleted, 1 failed", []string{kept.formatLocation(), empty.formatLocation() + "/longer/"}},

@@ -23,7 +23,7 @@ func TestGuides(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{})
 	for name, run := range map[string]func(*testing.T, *devclustertest.Cluster){
 		"cdn": testCDN, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
-		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals,
+		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

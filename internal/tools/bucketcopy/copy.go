@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,14 +22,20 @@ const (
 	requestTimeout    = time.Minute
 	minBytesPerSecond = 100_000
 	maxAttempts       = 6
+	listingPageSize   = 1000
 )
 
-// errNotFound is the answer for an absent key.
-var errNotFound = errors.New("no such key")
+var (
+	// errNotFound is the status 404 for a key.
+	errNotFound    = errors.New("no such key")
+	errUnservedKey = errors.New("the source lists the key, but answers 404 for it")
+)
 
 // Source is a bucket or container. Its keys are relative to its prefix.
 type Source interface {
-	listKeys(ctx context.Context) iter.Seq2[string, error]
+	getPrefix() string
+	// listKeys yields the keys that start with keyPrefix, in order.
+	listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error]
 	describeObject(ctx context.Context, key string) (description, error)
 	openObject(ctx context.Context, key string) (description, io.ReadCloser, error)
 }
@@ -67,6 +74,9 @@ func (j *Job) addCount(counter *int64, amount int64) {
 
 // Run continues after a key fails, and then returns an error at the end.
 func (j *Job) Run(ctx context.Context) error {
+	if err := checkPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
+		return err
+	}
 	if err := j.Destination.checkAccess(ctx); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
@@ -88,6 +98,16 @@ func (j *Job) Run(ctx context.Context) error {
 	return nil
 }
 
+// checkPrefixes refuses to replace a prefix that ends within a path segment: the destination "monday" would
+// receive "monday0/0/0.png", and its extra keys would include those under "monday2/".
+func checkPrefixes(source, destination string) error {
+	isDirectory := func(prefix string) bool { return prefix == "" || strings.HasSuffix(prefix, "/") }
+	if source != destination && !(isDirectory(source) && isDirectory(destination)) {
+		return fmt.Errorf("the prefixes %q and %q differ, so they must both be empty or end with a slash", source, destination)
+	}
+	return nil
+}
+
 // keyOperation is one attempt. It resets timer, which cancels ctx, if it needs more than requestTimeout.
 type keyOperation func(ctx context.Context, key string, timer *time.Timer) error
 
@@ -95,7 +115,7 @@ func (j *Job) processKeys(ctx context.Context, store Source, operation keyOperat
 	var workers errgroup.Group
 	workers.SetLimit(j.Concurrency)
 	defer workers.Wait()
-	for key, err := range store.listKeys(ctx) {
+	for key, err := range store.listKeys(ctx, "", listingPageSize) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return keyCount, err
 		}
@@ -131,9 +151,21 @@ func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Time
 func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) error {
 	err := j.updateKey(ctx, key, timer)
 	if errors.Is(err, errNotFound) {
-		return nil // The key was deleted after the listing.
+		return j.requireUnlisted(ctx, key)
 	}
 	return err
+}
+
+// requireUnlisted confirms a 404 of the source. Swift also answers 404 while an object's replicas are unreachable, and S3
+// for a deleted bucket. A listing alone proves nothing either, because that of Swift can omit an object that exists.
+func (j *Job) requireUnlisted(ctx context.Context, key string) error {
+	for firstKey, err := range j.Source.listKeys(ctx, key, 1) {
+		if err == nil && firstKey == key {
+			return errUnservedKey
+		}
+		return err
+	}
+	return nil
 }
 
 func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer) error {
@@ -175,9 +207,11 @@ func (j *Job) transferObject(ctx context.Context, key string, timer *time.Timer)
 	return nil
 }
 
-// deleteExtraKey asks the source for the key itself, because a Swift listing can omit an object that exists.
 func (j *Job) deleteExtraKey(ctx context.Context, key string, _ *time.Timer) error {
 	if _, err := j.Source.describeObject(ctx, key); !errors.Is(err, errNotFound) {
+		return err
+	}
+	if err := j.requireUnlisted(ctx, key); err != nil {
 		return err
 	}
 	if err := j.Destination.deleteObject(ctx, key); err != nil {

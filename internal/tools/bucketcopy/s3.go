@@ -17,6 +17,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -51,7 +52,8 @@ func OpenBucket(location, region string, credentials aws.Credentials) (*Bucket, 
 	client := s3.New(s3.Options{
 		BaseEndpoint: aws.String(scheme + "://" + host), Region: region, UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
-		HTTPClient:  &http.Client{Transport: newTransport()},
+		// net/http would follow a 301 or 302 of a PUT with a GET, whose success the SDK would report.
+		HTTPClient: &http.Client{Transport: newTransport(), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		// A streamed body cannot be sent again, so Job retries the whole key.
 		Retryer: aws.NopRetryer{},
 	})
@@ -94,9 +96,13 @@ func (b *Bucket) checkAccess(ctx context.Context) error {
 	})
 }
 
-func (b *Bucket) listKeys(ctx context.Context) iter.Seq2[string, error] {
+func (b *Bucket) getPrefix() string { return b.prefix }
+
+func (b *Bucket) listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, EncodingType: types.EncodingTypeUrl})
+		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{
+			Bucket: &b.name, Prefix: b.formatKey(keyPrefix), MaxKeys: new(int32(pageSize)), EncodingType: types.EncodingTypeUrl,
+		})
 		for pages.HasMorePages() {
 			var page *s3.ListObjectsV2Output
 			if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
@@ -107,10 +113,16 @@ func (b *Bucket) listKeys(ctx context.Context) iter.Seq2[string, error] {
 				return
 			}
 			for _, entry := range page.Contents {
-				key, err := url.QueryUnescape(aws.ToString(entry.Key))
+				key, err := aws.ToString(entry.Key), error(nil)
+				if page.EncodingType == types.EncodingTypeUrl {
+					key, err = url.QueryUnescape(key)
+				}
 				if !yield(strings.TrimPrefix(key, b.prefix), err) {
 					return
 				}
+			}
+			if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
+				yield("", errors.New("a truncated page has no continuation token: the server does not support ListObjectsV2"))
 			}
 		}
 	}
@@ -158,7 +170,9 @@ func (b *Bucket) readDescription(ctx context.Context, key string, result middlew
 	}
 	// A missing x-amz-tagging-count can mean that the access key may not read tags, so it proves nothing.
 	output, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &b.name, Key: b.formatKey(key)})
-	if err != nil {
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "NoSuchTagSet" {
+		return d, nil // Several servers answer this for an object without tags.
+	} else if err != nil {
 		return d, translateNotFound(err)
 	}
 	for _, tag := range output.TagSet {

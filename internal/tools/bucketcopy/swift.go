@@ -22,7 +22,9 @@ type container struct {
 // OpenContainer takes CONTAINER[/PREFIX], and authenticates with the OS_* or ST_* variables of the environment.
 func OpenContainer(ctx context.Context, location string) (Source, error) {
 	c := &container{connection: &swift.Connection{Transport: newTransport()}}
-	c.name, c.prefix, _ = strings.Cut(location, "/")
+	if c.name, c.prefix, _ = strings.Cut(location, "/"); c.name == "" {
+		return nil, fmt.Errorf("%q is not of the form swift:CONTAINER[/PREFIX]", "swift:"+location)
+	}
 	if err := c.connection.ApplyEnvironment(); err != nil {
 		return nil, err
 	}
@@ -35,10 +37,15 @@ func OpenContainer(ctx context.Context, location string) (Source, error) {
 	return c, nil
 }
 
+// newestReplica keeps Swift from answering from any replica, which may be stale.
+var newestReplica = swift.Headers{"X-Newest": "true"}
+
+func (c *container) getPrefix() string { return c.prefix }
+
 // listKeys ends at an empty page only: a server may return fewer names than the limit before the end.
-func (c *container) listKeys(ctx context.Context) iter.Seq2[string, error] {
+func (c *container) listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for options := (swift.ObjectsOpts{Prefix: c.prefix}); ; {
+		for options := (swift.ObjectsOpts{Prefix: c.prefix + keyPrefix, Limit: pageSize, Headers: newestReplica}); ; {
 			var page []swift.Object
 			if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 				page, err = c.connection.Objects(ctx, c.name, &options)
@@ -78,9 +85,7 @@ func (c *container) requestObject(ctx context.Context, method, key string) (desc
 		return description{}, nil, err
 	}
 	response, headers, err := c.connection.Call(ctx, storageURL, swift.RequestOpts{
-		Operation: method, Container: c.name, ObjectName: c.prefix + key,
-		// Without X-Newest, Swift answers from any replica, which may be stale.
-		Headers: swift.Headers{"X-Newest": "true"},
+		Operation: method, Container: c.name, ObjectName: c.prefix + key, Headers: newestReplica,
 	})
 	if refusal, ok := errors.AsType[*swift.Error](err); ok && refusal.StatusCode == http.StatusNotFound {
 		err = errNotFound
