@@ -43,7 +43,7 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	sendRequest := func(method, path string, header http.Header) (*http.Response, string) {
 		request, err := http.NewRequestWithContext(t.Context(), method, endpoint+"/cdn/"+path, nil)
 		require.NoError(t, err)
-		request.Header = header
+		request.Header, request.Host = header, header.Get("Host")
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		defer response.Body.Close()
@@ -84,6 +84,9 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 		PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
 	require.NoError(t, err)
 	waitForTile(strings.TrimPrefix(presigned.URL, endpoint+"/cdn/"), "HIT", "secret")
+	// With virtual-hosted addressing, only the host distinguishes the same key in two buckets.
+	response, body = sendRequest(http.MethodGet, strings.TrimPrefix(presigned.URL, endpoint+"/cdn/"), http.Header{"Host": {"other.example.com"}})
+	require.Equal(t, http.StatusForbidden, response.StatusCode, body)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		response, _ = sendRequest(method, "private.png", nil)
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
