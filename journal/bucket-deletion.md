@@ -17,9 +17,7 @@ depend on it.
 
 A write looks at its local catalog before and after its commit. If it finds the mark it clears it, and the deletion
 fails. Refusing the write instead would let a deleter that crashed block the bucket, or need an expiry and so
-synchronized clocks. A write that finds the bucket gone fails. If the bucket has an ID, it also removes its object. Without one the bucket may have been
-created again, and the removal could hit another client's acknowledged write. The removal needs the [fence](#proxies-that-are-cut-off) as a second proof, because
-a control plane that is being restored can lack a live bucket. The object still stays if the write ends with 503 or its proxy crashes after the commit; a sweep of deleted bucket IDs was not built.
+synchronized clocks. A write that finds the bucket gone fails. A [collector](#objects-of-deleted-buckets) removes its object.
 
 A deletion that is canceled at its last step has already aborted the bucket's multipart uploads.
 
@@ -60,3 +58,22 @@ read of the fence. Alone on those cores, the scenario had no violation.
 
 At cluster version 2 the [catalog's log](catalog-log.md) replaces these copies and their poll, and a restore brings back no deleted
 bucket. The fence stays: a [bucket ID](authorization.md#bucket-ids) hides a late write from the next bucket, but does not stop its acknowledgement.
+
+## Objects of deleted buckets
+
+A write that commits after the last listing fails, but its object stayed for ever.
+
+| Option | Result |
+|---|---|
+| The writer removes its object once the catalog and the fence both show the deletion | Built first. It missed a write that ended with 503, a proxy that crashed after the commit, and every bucket without an ID. Removed |
+| Delete every prefix that the catalog lacks | Not built. A control plane that was restored from an old backup lacks live buckets |
+| The fence as evidence | Not built. A canceled deletion leaves one too, and its key does not name the bucket's ID |
+| A record on the storage servers after the deletion | Not built. A crash separates the two, and the record outlives a forced restore that revives the bucket |
+| **A record in etcd, in the transaction of the deletion** | Chosen |
+
+A backup omits the records, so none can contradict a restored catalog. Each proxy lists the common prefixes of the whole key space about hourly. For one that
+is not a bucket's, it lists the objects, then reads the record, and then deletes each on the condition that it still has the listed version. In that order, nothing that is written to a
+revived bucket can be hit. The usage counters would show the same prefixes without a listing, but only the control leader sums them, and it has no client of the store.
+
+What stays: the object of a race whose record a restore discards before the next collection, and those of buckets that were deleted at cluster version 1.
+Neither has evidence. Each deletion leaves one etcd key of about 60 bytes.

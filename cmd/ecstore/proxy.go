@@ -80,7 +80,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	server := s3.NewServer(config)
 	p.control.ReportReachability(p.name, cluster.FindUnreachable)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
-	go multipart.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
+	go s3.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

@@ -109,23 +109,44 @@ func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, updat
 
 // DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
 func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
+	var recording []clientv3.Op
+	if c.GetClusterVersion() >= format.Version2 {
+		recording = append(recording, clientv3.OpPut(deletedBucketPrefix+marked.FormatKey(""), ""))
+	}
 	return c.changeBucket(ctx, marked, func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		if current.DeletionToken != marked.DeletionToken {
 			return nil, catalog.ErrDeletionCanceled
 		}
 		return nil, nil
-	})
+	}, recording...)
+}
+
+// IsPrefixDeleted implements catalog.Catalog.
+func (d database) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
+	name, _, _ := catalog.ParseKey(keyPrefix)
+	response, err := d.commit(ctx, []clientv3.Cmp{hasKey(deletedBucketPrefix + keyPrefix)}, clientv3.OpGet(bucketPrefix+name))
+	if err != nil || !response.Succeeded {
+		return false, err
+	}
+	// A proxy that has not seen the upgrade yet can create a bucket without an ID, which reuses keyPrefix.
+	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
+		bucket, err := decodeJSON[catalog.Bucket](entry.Key, entry.Value)
+		if err != nil || bucket.FormatKey("") == keyPrefix {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // changeBucket replaces the current state of bucket with the result of decide, or deletes it if that is nil.
-func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, decide func(current *catalog.Bucket) (*catalog.Bucket, error)) error {
+func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, decide func(current *catalog.Bucket) (*catalog.Bucket, error), extraOperations ...clientv3.Op) error {
 	revision, err := c.changeCatalog(ctx, bucketPrefix+bucket.Name, func(contents catalog.Contents) (err error) {
 		if !bucket.HasSameIdentity(contents.Buckets[bucket.Name]) {
 			return catalog.ErrNoSuchBucket
 		}
 		contents.Buckets[bucket.Name], err = decide(contents.Buckets[bucket.Name])
 		return err
-	})
+	}, extraOperations...)
 	if err != nil {
 		return err
 	}

@@ -99,8 +99,8 @@ func (d database) readCatalog(ctx context.Context) (*state, error) {
 }
 
 // changeCatalog is the only way to change the entry under key. change edits a catalog that has only that
-// entry, if it exists, and runs again after a conflict. The result is the revision of the commit.
-func (d database) changeCatalog(ctx context.Context, key string, change func(catalog.Contents) error) (int64, error) {
+// entry, if it exists, and runs again after a conflict. The commit includes extraOperations, and the result is its revision.
+func (d database) changeCatalog(ctx context.Context, key string, change func(catalog.Contents) error, extraOperations ...clientv3.Op) (int64, error) {
 	for range maxUpdateAttempts {
 		s, err := d.readState(ctx, clientv3.OpGet(key), clientv3.OpGet(restoredSequenceKey))
 		if err != nil {
@@ -117,7 +117,7 @@ func (d database) changeCatalog(ctx context.Context, key string, change func(cat
 		}
 		logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)},
 			[]clientv3.Op{clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue()), putOutboxEntry(catalog.Change{Contents: s.catalog})}, nil)
-		response, err := d.commit(ctx, isUnchanged, append(putEntries(s.catalog), logging, touchCatalog())...)
+		response, err := d.commit(ctx, isUnchanged, append(append(putEntries(s.catalog), logging, touchCatalog()), extraOperations...)...)
 		if err != nil {
 			return 0, err
 		} else if response.Succeeded {

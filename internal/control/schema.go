@@ -48,6 +48,9 @@ const (
 	replicaPrefix = "/v1/replicas/"
 	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
 	registrationPrefix = "/v1/registrations/"
+	// deletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
+	// these keys, because a restore can revive a bucket.
+	deletedBucketPrefix = "/v1/deleted-buckets/"
 	// actionKey holds the latest Action, from version 2 on.
 	actionKey = "/v1/operator-action"
 )

@@ -121,6 +121,9 @@ type Catalog interface {
 	UpdateBucket(ctx context.Context, bucket *Bucket, update func(*Bucket)) error
 	// DeleteBucket returns ErrDeletionCanceled unless the bucket still has the DeletionToken of marked.
 	DeleteBucket(ctx context.Context, marked *Bucket) error
+	// IsPrefixDeleted reports, by a linearizable read, whether DeleteBucket has deleted the bucket whose store keys
+	// start with keyPrefix. It is false for a bucket that is only missing, as after a restore.
+	IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error)
 	// WaitForReplicas returns once every proxy has the result of earlier changes, or else
 	// no lease.
 	WaitForReplicas(ctx context.Context) error

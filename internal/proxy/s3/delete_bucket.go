@@ -17,6 +17,7 @@ import (
 // if it is empty and still marked. A write commits and then calls retainBucket. So either the
 // listing sees the object, or the write sees the mark and cancels the deletion or fails. A proxy
 // that cannot learn of the mark sees the fence, a copy of the mark on the storage servers.
+// CollectOrphans removes the object of a write that has failed in this way.
 func (s *Server) deleteBucket(r *request) error {
 	if err := s.checkBucketEmpty(r.bucket); err != nil {
 		return err
@@ -78,24 +79,6 @@ func (s *Server) retainBucket(requested *catalog.Bucket) error {
 		return s.checkFence(bucket)
 	}
 	return convertCatalogError(err)
-}
-
-// confirmWrite is retainBucket after the commit of storeKey. It removes the object if the bucket is gone,
-// because no request can reach it any more. That takes two proofs of the deletion, the catalog and the fence, and a bucket
-// ID: without one, storeKey may already belong to the next bucket of the name.
-func (s *Server) confirmWrite(bucket *catalog.Bucket, storeKey string) error {
-	err := s.retainBucket(bucket)
-	if err == nil || bucket.ID == "" || classifyError(err).Code != s3err.NoSuchBucket {
-		return err
-	}
-	isFenced, removalError := mirror.IsFenced(s.config.Store, bucket)
-	if isFenced {
-		removalError = s.config.Store.Delete(storeKey, nil)
-	}
-	if removalError != nil {
-		s.config.Logger.Warn("cannot remove an object of a deleted bucket", "store_key", storeKey, "error", removalError)
-	}
-	return err
 }
 
 // checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.

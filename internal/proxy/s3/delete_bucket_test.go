@@ -1,11 +1,9 @@
 package s3_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
@@ -116,45 +114,7 @@ func TestPutDoesNotReachTheNextBucketOfItsName(t *testing.T) {
 	}
 }
 
-// lateStore runs beforeCommit between the last check of the bucket and the commit of a write.
-type lateStore struct {
-	object.Store
-	beforeCommit func()
-}
-
-func (s lateStore) Put(request object.PutRequest) (object.Info, error) {
-	finish := request.Finish
-	request.Finish = func(crc uint64) (string, error) {
-		defer s.beforeCommit()
-		return finish(crc)
-	}
-	return s.Store.Put(request)
-}
-
-func TestPutThatCommitsAfterDeleteBucketRemovesItsObject(t *testing.T) {
-	for _, scenario := range []struct{ hasID, isFenced, expectsRemoval bool }{{true, true, true}, {false, true, false}, {true, false, false}} {
-		f := newFixture(t)
-		f.catalog.IsUpgradePending.Store(!scenario.hasID)
-		f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/late", ""))
-		deleted, err := f.catalog.GetBucket(t.Context(), "late")
-		require.NoError(t, err)
-		writer := newFixture(t, func(config *s3.Config) {
-			config.Catalog, config.Store = f.catalog, lateStore{f.store, func() {
-				if scenario.isFenced {
-					assert.Equal(t, http.StatusNoContent, f.sendSigned("DELETE", "/late", "").StatusCode)
-				} else {
-					// A control plane that is being restored can lack a bucket that nobody has deleted.
-					assert.NoError(t, f.catalog.DeleteBucket(t.Context(), deleted))
-				}
-			}}
-		})
-		writer.requireError(http.StatusNotFound, "NoSuchBucket", writer.sendSigned("PUT", "/late/key", "data"))
-		_, err = f.store.Get(object.GetRequest{Key: deleted.FormatKey("key")})
-		require.Equal(t, scenario.expectsRemoval, errors.Is(err, object.ErrNotFound), "%+v", scenario)
-	}
-}
-
-// A proxy that crashes after such a commit leaves its object. The first bucket has no ID.
+// A PUT that commits after the last listing of a deletion fails, and leaves its object to CollectOrphans. The first bucket has no ID.
 func TestNewBucketInheritsNoObjectOrUpload(t *testing.T) {
 	f := newFixture(t)
 	for range 2 {

@@ -128,7 +128,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
 	if err == nil {
-		err = s.confirmWrite(r.bucket, upload.Key)
+		err = s.retainBucket(r.bucket)
 	}
 	if err != nil {
 		return err

@@ -94,7 +94,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	}
 	info, err := s.config.Store.Put(put)
 	if err == nil {
-		err = s.confirmWrite(r.bucket, put.Key)
+		err = s.retainBucket(r.bucket)
 	}
 	return info, err
 }

@@ -21,6 +21,8 @@ type Catalog struct {
 
 	accessKeys sync.Map // ID to *catalog.AccessKey
 	buckets    sync.Map // name to *catalog.Bucket
+	// deletedPrefixes is a set of store key prefixes.
+	deletedPrefixes sync.Map
 }
 
 // NewCatalog returns a Catalog with accessKeys and no buckets.
@@ -68,6 +70,7 @@ func (c *Catalog) CreateBucket(_ context.Context, bucket catalog.Bucket) error {
 	if _, found := c.buckets.LoadOrStore(bucket.Name, &bucket); found {
 		return catalog.ErrBucketExists
 	}
+	c.deletedPrefixes.Delete(bucket.FormatKey(""))
 	return nil
 }
 
@@ -97,9 +100,16 @@ func (c *Catalog) DeleteBucket(ctx context.Context, marked *catalog.Bucket) erro
 			return catalog.ErrDeletionCanceled
 		}
 		if c.buckets.CompareAndDelete(marked.Name, current) {
+			c.deletedPrefixes.Store(marked.FormatKey(""), true)
 			return nil
 		}
 	}
+}
+
+// IsPrefixDeleted implements catalog.Catalog.
+func (c *Catalog) IsPrefixDeleted(_ context.Context, keyPrefix string) (bool, error) {
+	_, isDeleted := c.deletedPrefixes.Load(keyPrefix)
+	return isDeleted, nil
 }
 
 // WaitForReplicas implements catalog.Catalog. There are no replicas.

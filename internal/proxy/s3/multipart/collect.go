@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +17,6 @@ const (
 	// maxConcurrency bounds the store calls of one operation on many parts.
 	maxConcurrency = 32
 	scanPageSize   = 1000
-
-	collectionInterval = time.Hour
 
 	// completionTimeout is how long an abort lets a completion that has preceded it use the parts.
 	completionTimeout = 5 * time.Second
@@ -137,24 +133,6 @@ func scanKeys(ctx context.Context, store object.Store, prefix string, visit func
 		}
 		if !page.Truncated || len(page.Entries) == 0 {
 			return nil
-		}
-	}
-}
-
-// RunCollector calls CollectUploads about once per collectionInterval until ctx ends. The interval
-// is randomized, so that proxies that start together do not scan together.
-func RunCollector(ctx context.Context, store object.Store, expiry *Expiry, logger *slog.Logger) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
-		}
-		deletedCount, err := CollectUploads(ctx, store, expiry)
-		if err != nil && ctx.Err() == nil {
-			logger.Warn("multipart collection incomplete", "deleted_count", deletedCount, "error", err)
-		} else if deletedCount > 0 {
-			logger.Info("collected abandoned multipart uploads", "deleted_count", deletedCount)
 		}
 	}
 }

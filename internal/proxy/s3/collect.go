@@ -1,0 +1,83 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/multipart"
+)
+
+const collectionInterval = time.Hour
+
+// RunCollector deletes abandoned uploads and orphans about once per collectionInterval until ctx ends. The
+// interval is randomized, so that proxies that start together do not scan together.
+func RunCollector(ctx context.Context, store object.Store, expiry *multipart.Expiry, logger *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
+		}
+		uploadKeyCount, uploadError := multipart.CollectUploads(ctx, store, expiry)
+		orphanCount, orphanError := CollectOrphans(ctx, store, expiry.Catalog)
+		if err := errors.Join(uploadError, orphanError); err != nil && ctx.Err() == nil {
+			logger.Warn("collection incomplete", "upload_key_count", uploadKeyCount, "orphan_count", orphanCount, "error", err)
+		} else if uploadKeyCount+orphanCount > 0 {
+			logger.Info("collected abandoned multipart uploads and objects of deleted buckets", "upload_key_count", uploadKeyCount, "orphan_count", orphanCount)
+		}
+	}
+}
+
+// CollectOrphans deletes the objects of deleted buckets, which writes have committed after the last listing
+// of DeleteBucket. No such write was acknowledged. Several processes may run it at the same time.
+func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog) (deletedCount int, _ error) {
+	for request := (object.ListRequest{Delimiter: "/", Limit: maxPageSize}); ; {
+		page, err := store.List(request)
+		if err != nil {
+			return deletedCount, err
+		}
+		for _, entry := range page.Entries {
+			name, _, isObject := catalog.ParseKey(entry.Key)
+			if !isObject {
+				return deletedCount, nil // The hidden keys follow those of all buckets.
+			}
+			request.StartAfter = entry.Key
+			if bucket, err := buckets.GetBucket(ctx, name); err == nil && bucket.FormatKey("") == entry.Key {
+				continue
+			}
+			count, err := deleteOrphans(ctx, store, buckets, entry.Key)
+			if deletedCount += count; err != nil {
+				return deletedCount, err
+			}
+		}
+		if !page.Truncated || len(page.Entries) == 0 {
+			return deletedCount, nil
+		}
+	}
+}
+
+// deleteOrphans deletes one page of keyPrefix. It deletes only the versions that it has listed before it read the
+// evidence, so a bucket that a later restore revives loses nothing.
+func deleteOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog, keyPrefix string) (deletedCount int, _ error) {
+	page, err := store.List(object.ListRequest{Prefix: keyPrefix, Limit: maxPageSize})
+	if err != nil {
+		return 0, err
+	}
+	if isDeleted, err := buckets.IsPrefixDeleted(ctx, keyPrefix); !isDeleted {
+		return 0, err
+	}
+	for _, entry := range page.Entries {
+		isListedVersion := object.Condition{Matches: func(current object.Info) bool { return current.Version == entry.Info.Version }}
+		if err := store.DeleteIf(entry.Key, isListedVersion, nil); err == nil {
+			deletedCount++
+		} else if !errors.Is(err, object.ErrPreconditionFailed) && !errors.Is(err, object.ErrNotFound) {
+			return deletedCount, err
+		}
+	}
+	return deletedCount, nil
+}
