@@ -69,7 +69,8 @@ The interval now falls as the rate rises, so a group stays at 480 changes. On 16
 of 26,400 (one run each, with all changes).
 
 Of the 7,600 live bytes per tile, compaction had copied 6,470 when the load of 1 million tiles and their final read had ended, and nothing in the next minute. The commits and confirms
-between the fragments cause that one copy. The last part of it falls after the load, when the allowed garbage drops from 20% to 10%; its size was not measured.
+between the fragments cause that one copy. The last part of it falls after the load, when the allowed garbage drops from 20% plus four segments to 10%.
+With 300,000 tiles that part is all of it: 143 MB of a server's 163, within 6 s. So the goal of no rewrite after a load is missed. It needs a log for fragments alone, and then a second sync per group.
 
 ## A server among 600
 
