@@ -51,6 +51,83 @@ The last two were the refusals in 500,000 seeds. No batch of that size has run s
 
 A stale conditional GET still takes two round trips if fewer than five servers reply promptly, since it then knows no committed version to ask for.
 
+## The last refusals
+
+At 1fcda39, two million fresh seeds had 12 avoidable refusals. Of 16 failing seeds that were traced, most needed 29 to 32 requests: 14 first
+ones, former holders, and both a probe and a write-back to several slots. No order of follow-ups could have served those, which is why
+earlier fixes of the order had not lowered the rate. The requests had to be saved before the plan.
+
+### Finding them
+
+| Method | Result |
+|---|---|
+| Fork the cluster at each client request and read again with up to 3 more unreachable servers | No refusal in 341,000 reads |
+| Add interrupted writes and random faults to the fork first | None in 876,000. A failure needs exactly 10 fragments in the wrong places. |
+| Hill climbing on the number of requests that a read needs (kept) | 8 in 245 core-seconds, against 5 in 14,400 for seeds. It overshoots into states that no planner can serve, so it ranks designs but cannot reach zero. |
+| Skip seeds with fewer than 3 faults a round, few interruptions, or neither spares nor probes, and skip the final checks (a local patch) | 3.5 times faster. It would have kept 15 of those 16 seeds. The rates below use it. |
+
+### Where to verify
+
+Refusals of the search in about 3,300 seeds:
+
+| First requests that verify | Refusals | Verdict |
+|---|---|---|
+| None, except up to 1 MiB on a server of this release | 30 | |
+| Those after an old uncommitted marker has been seen, or at a hedge without a reply | 10 | Kept |
+| Also all, while any former holder is listed | 9 | Kept from three former holders on. Every rebuild has one, and its range reads of a large key would each verify a failed upload. |
+| All, always | 5 | The only rule that makes probes impossible. Rejected: while one slot is down a failed upload is never collected, and each HEAD would read up to 256 MiB on each server. |
+
+### Rules
+
+| Rule | Seeds that it was made for |
+|---|---|
+| Later first requests verify, and joining slots are asked only when the plan needs them | Eight of the eleven that were open |
+| Listed fragments with a write-back rank before a slot list without one | The read fetched 8 of a committed version, and could no longer afford the other |
+| A stalled follow-up reserves the cost of its next step instead of stopping the read. Reserves end before the deadline. | Reads that reached the deadline with up to 12 requests left |
+| Slots that replied a timer before the marker appeared are asked again before former holders | The version landed after their replies |
+| An empty former holder yields to joining slots | Deferring them was wrong when the version followed the move |
+| Beside three former holders every vote verifies | One marker, and four probes too many |
+| The second reply timeout asks all former holders | Six silent ones took 500 ms each |
+| The query for a version that only a write-back has shown names that version | A slot that was rolled back sent a fragment twice, in one seed per million |
+
+| Code | Fresh seeds | Avoidable refusals of reads |
+|---|---|---|
+| 1fcda39 | 2,000,000, unfiltered | 12 |
+| With the first three rules | 4,600,000 | 7 |
+| With the fourth | 4,300,000 | 5 |
+| 47293a9 | 3,300,000, and 1,000,000 unfiltered | 1, and 3 |
+| b4bc29d | 4,800,000 | 3 |
+| With every vote verifying beside three former holders | 1,800,000 | 1 |
+| fcafe1f | 1,000,000, unfiltered | 0 |
+| 70ca2d4 and 61d92a5 | Over 2,800,000 | 0. Another batch had one: with all slots believed slow, a conditional GET sent 14 votes without bytes. |
+| 0c48ef7, which fixes that | 2,323,315, unfiltered | 0 |
+
+The search found 7 in 3,300 seeds at 0c48ef7. It had by then gained writes and faults during the read, so that does not compare with the 30 above.
+
+The rules were not measured apart beyond that. Wrong guesses: treating every slot that the slot list names as a likely source asked slots whose fragments had
+just failed verification; alternating between former holders and joining slots by their misses asked all four empty joining slots.
+
+**The planner grew from 1,103 lines to 1,175,** or 943 without comments and blank lines. Only verifying always would have removed probes and their search.
+Unanimous votes are no longer sorted: `BenchmarkHealthyRead` took 2.2 to 3.1 µs against 2.7 to 4.0, in five alternating runs on shared cores.
+
+### Real processes
+
+`test/audit/refusal_test.go`, at 70ca2d4 on a busy machine:
+
+| Case | GETs | Refused |
+|---|---|---|
+| Stale `If-None-Match`, 5 of 14 servers lag by 2.2 and 2.6 s, objects of 1 and 200 KB | About 28,000 | 0 |
+| 5 of 28 lag by 3 s, 300 clients, 600 KB, keys with up to 4 lagging servers | 69,169 | 0 |
+| The same, keys with all 5 | 2,092 | 1,323, shed because slow reads get a quarter of the memory |
+| After a DELETE that failed on 5 full disks | About 59,000 | 0. It was 7 of 19,000. |
+
+Those 7 had spent 2 or 3 requests on digests and 5 on refused write-backs. First requests beside a tombstone now fetch, and a late write-back yields to a committed target.
+No seed could show this, because the check counts a server that refuses a write-back as unreachable. A stricter check was tried. With full disks in most rounds it failed one of about
+40,000 seeds, in which a live version was written back while the last votes were late. Waiting for them is what a write-back exists to avoid, so the check was not kept.
+
+**Two checks changed.** A request for a vote that verifies does not count as a probe, so it excuses no refusal. The redundancy check now remembers that ten slots have held a
+newer version: after 4 wipes and 2 replacements it had required the fragments of a version that all 14 had superseded.
+
 ## Permitted refusals
 
 `ecstore simulate --first-seed 1000001 --seeds 120000` at d4041db, with invariants, sent 3,885,949 requests and found no avoidable refusal.
@@ -65,7 +142,7 @@ Its faults are far denser than any cluster's, so the counts only rank the cases.
 | A fault late in a read | 159 | The bound of 28 |
 | Probes and write-backs exceed the budget | 1 | The bound of 28 |
 
-The simulator has no large uploads, so their refusals were not counted, nor were those of contending completions.
+[The protocol](../docs/design/protocol.md#permitted-refusals) has the present counts. The simulator has no large uploads, so their refusals were not counted, nor were those of contending completions.
 
 ## Memory
 
