@@ -175,3 +175,85 @@ is 1,400. On 8 cores, pacing cut the p99 beside 16 listers from 261, 336 and 295
 
 Recovery from 75% of saturation stays slow with retries. Each second of backlog, in the proxy or in its clients, takes four to work off.
 The fixed limits of 4da7453 recovered in none of three such runs.
+
+## Growth, reserves and floods without a history
+
+The rules above recovered from 75% in 4 to 11 s or not at all, and isolated only one flood, for four minutes, at a proxy that had seen the normal load.
+Unless stated, figures are single runs on virtual machines with 8 cores, whose throughput varied by a factor of 2 to 3 within minutes.
+
+### Where the backlog was
+
+| Limit | Backlog | Change | Recovery from 75%, tripled |
+|---|---|---|---|
+| Links | Up to 128 downloads waited 1 s for memory, which is 2 s of a 1 Gbit/s link and takes 8 s to drain | A growing queue is shed at any length, down to 50 ms | 6 s before; the backlog is now gone in 2 to 3 s |
+| Handshakes | With 2 turns on 2 processors, the semaphore rarely has a waiter, so the backlog can stay in the run queue | The holder of a turn yields once; a target of 50 ms, and the growth rule | 4 s and never before; 1 and 2 s after. The parts were not measured apart |
+| Disks | Avoided disks: see `hedge-budget.md` | | |
+| CPU | Paced refusals held every connection, so the rest waited in the clients | A reserve of refusals | Below |
+
+A minimum length cannot serve both a link that finishes 62 requests a second and 256 clients that each wait for their reply. What separates them is
+that the queue of such clients has a constant length. The first test was a rise by an eighth, three times in a row. A closed loop that drifts between two proxies can do that, so
+the rise is now compared with the number served.
+
+### The cost of a retrying client
+
+A refusal costs about a sixth of an answer, and the sweep's client sends a request three times. A tripled 75% leaves about 3.5 s of throughput unserved, which
+costs over half as much to refuse as to serve, from the spare quarter. No policy that keeps answering gets far below 5 s, and one that refuses slowly is the worst:
+
+| Refusals allowed per answer | Seconds to recover, two runs each |
+|---|---|
+| 0.3 | Over 10 on one machine; 4 and 0 on another, which had become twice as fast since its closed loop |
+| 2 | 7 and 6; 6 and 3 |
+| 8 | 4 and 4; 6 and 3 |
+
+Without a limit, clients that retry at once take half of the throughput for good. So the rate stays at 2, and a reserve of 16 s of throughput covers a burst.
+Refusing the same keys again, or retries first, would save the refusals of requests that are served later, about a third. Neither was built: both make a retry useless.
+
+**Wrong guess: a convoy on the queue's mutex.** On a quiet machine, with 16 cores each for the cluster and the generator, three runs took 7, 8 and 9 s (47293a9: 7, over 10, over 12), and
+the answers fell to a third. A goroutine dump of a smaller run showed no waiter on a mutex, and 6,300 connections without input. The generator had chosen its
+threads without counting retries. With 11 cores for it and 5 for the cluster, on a busy machine, three runs took 4, 1 and 3 s.
+
+### Floods
+
+At 4,000 operations/s, another bucket's p99 was 13 ms alone, and 13, 17, 22 and 37 ms beside 4, 16, 64 and 256 flooding connections. But 32, 128 and 1,024 clients get
+5,000, 13,000 and 28,000 operations/s, since batches grow. So no limit both doubles the latency at most and keeps the throughput. And a main bucket
+whose clients have a backlog looks exactly like a flood, so any tight limit can trap a load that would fit.
+
+| Option | Verdict |
+|---|---|
+| Equal numbers of operations in progress | A bucket with 5% of the load holds the main one to 5%. Not built |
+| A limit inversely proportional to the others' share | No state, but it either misses the latency target or traps the main bucket after each burst. Not built |
+| Each bucket's earlier rate (de21e3f to 47293a9) | One flood, four minutes, and nothing at a new proxy |
+| **The reply latency may not exceed 1.25 times the usual one** (chosen) | One number for the proxy. It includes the main bucket's normal load, so that load stays servable. A new proxy learns it at the lowest limit |
+
+A new proxy can still hold a legitimate load too low, so the limit is lifted for 4 s after 20 s, 160 s, 21 minutes and so on. Those seconds cost the other buckets their latency.
+Only a bucket that is already being refused counts as a flood. That gives up floods of 384 to 1,400 requests per proxy, for which the old rule could cause the first refusal.
+
+What failed on the way:
+
+- A flood was first defined by refusals that pile up in the pacer. 3,000 connections over two proxies never got there: p99 128 to 148 ms.
+- Clients that alternate between proxies pile up at one. The other sees no backlog and learned the flood's latency as usual, so its rise is now bounded. It also answers one request for each
+  refusal of the first, so a limited flood gets few refusals.
+- The flood's own operations counted as those of other buckets for a second. That limited a single bucket, and emptied its reserve of refusals.
+
+On the quiet machine, at 40% of the closed loop, the other bucket's p99 was 0.9, 1.5 and 1.6 times its own in three runs, against 1.7, 1.9 and 4.0 at 47293a9. The flood got
+18,000 to 26,000 answers a second instead of 7,600 to 9,400. On 8 shared cores it was still 4 to 16 times its own.
+
+### Two floods
+
+Two buckets flooded with 3,000 connections each, for 36 to 300 s, on 8 cores that also ran the generators. With 2,000 operations/s in each of two other buckets, those machines were near
+their capacity without any flood, and the other buckets had up to 13,000 refusals (47293a9, on a quicker machine: 32 and 45, at a median of 61 ms). Traces showed four faults:
+
+| Fault | Change |
+|---|---|
+| The latency learned at the lowest limit only rose, so each slowdown loosened the limit for good | It decays, and is measured again |
+| The waiters of a flood counted toward the length at which any standing queue is shed | Only flows of at least the mean length are shed for it |
+| A second flood, not yet detected, pushed the first to its lowest limit, where the proxy learned 25 ms | Nothing is learned with 256 operations in progress |
+| Refusals at the longest delay returned in the lumps in which they had arrived | A random delay of 1 to 2 s |
+
+The heavier run was repeated only after the first two changes, and still had 260 to 13,000 refusals. With all four and 500 operations/s per bucket, two runs had no refusal, a median of 5 to 6 ms and a p99 of 210 to 235 ms.
+The backlog of a flood still moves between the proxies, and the one that receives it needs 1 to 2 s to limit it. Proxies that shared their list of floods would avoid that. It was not built.
+
+### Late downloads on a limited link
+
+At half of the link, about 2% of 2 MB downloads took 75 ms instead of 17, which is the hedge delay. **Wrong guess: zero windows.** With receive buffers of 4 MiB they remained.
+These machines use BBR. With Reno they were gone and the sweep passed in all nine runs, against five and seven. The proxy does not choose an algorithm.
