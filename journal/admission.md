@@ -256,4 +256,4 @@ The backlog of a flood still moves between the proxies, and the one that receive
 ### Late downloads on a limited link
 
 At half of the link, about 2% of 2 MB downloads took 75 ms instead of 17, which is the hedge delay. **Wrong guess: zero windows.** With receive buffers of 4 MiB they remained.
-These machines use BBR. With Reno they were gone and the sweep passed in all nine runs, against five and seven. The proxy does not choose an algorithm.
+These machines use BBR. With Reno they were gone and the sweep passed in all nine runs, against five and eight. The proxy does not choose an algorithm.
