@@ -151,35 +151,66 @@ func TestExpiryDeletesNoExemptedObject(t *testing.T) {
 	}
 }
 
+func (c *cluster) putExpiredObjects() []*Request {
+	puts := make([]*Request, 16)
+	var writers sync.WaitGroup
+	for index := range puts {
+		writers.Go(func() { puts[index] = c.pickClient().putExpiredObject(fmt.Sprint("key-", index)) })
+	}
+	writers.Wait()
+	return puts
+}
+
+func (c *cluster) deleteExpiryRule() {
+	_, err := c.clients[0].S3.DeleteBucketLifecycle(c.t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: aws.String(bucketName)})
+	require.NoError(c.t, err)
+}
+
+func (c *cluster) recreateBucket() {
+	for _, entry := range c.listAllObjects() {
+		c.clients[0].DeleteObject(entry.Key)
+	}
+	_, err := c.clients[0].S3.DeleteBucket(c.t.Context(), &s3.DeleteBucketInput{Bucket: aws.String(bucketName)})
+	require.NoError(c.t, err)
+	_, err = c.clients[0].S3.CreateBucket(c.t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
+	require.NoError(c.t, err)
+}
+
+// Two servers are paused during a pass, and resume with a rule that has been removed.
 func TestExpiryEndsWithItsRule(t *testing.T) {
 	requireAllScenarios(t)
-	c := startCluster(t, 14)
-	client := c.clients[0]
-	// Slow servers hold candidates and rules for longer.
-	c.setFaults(fault.Settings{ReplyDelayMilliseconds: 30}, c.servers...)
-	for round := range 12 {
-		puts := make([]*Request, 16)
-		putAll := func() {
-			var writers sync.WaitGroup
-			for index := range puts {
-				writers.Go(func() { puts[index] = c.pickClient().putExpiredObject(fmt.Sprint("key-", index)) })
+	for name, removeRule := range map[string]func(*cluster){"Deletion": (*cluster).deleteExpiryRule, "NewBucket": (*cluster).recreateBucket} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 14)
+			c.setFaults(fault.Settings{ReplyDelayMilliseconds: 30}, c.servers...)
+			var puts []*Request
+			var backup string
+			requireObjects := func() {
+				time.Sleep(time.Second)
+				for _, put := range puts {
+					require.True(t, put.isSuccess(), "%v", put)
+					require.Equal(t, put.ETag, c.clients[0].HeadObject(put.Key).ETag, "%v", put)
+				}
 			}
-			writers.Wait()
-		}
-		putAll()
-		require.NoError(t, c.putExpiryRule())
-		time.Sleep(rand.N(150 * time.Millisecond))
-		// A paused server resumes with the removed rule.
-		paused := c.servers[round:][:2]
-		c.sendSignal(syscall.SIGSTOP, paused...)
-		_, err := client.S3.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: &client.Bucket})
-		require.NoError(t, err)
-		putAll()
-		c.sendSignal(syscall.SIGCONT, paused...)
-		time.Sleep(time.Second)
-		for _, put := range puts {
-			require.True(t, put.isSuccess(), "%v", put)
-			require.Equal(t, put.ETag, client.HeadObject(put.Key).ETag, "%v", put)
-		}
+			for paused := range slices.Chunk(c.servers, 2) {
+				c.putExpiredObjects()
+				require.NoError(t, c.putExpiryRule())
+				time.Sleep(rand.N(150 * time.Millisecond))
+				c.sendSignal(syscall.SIGSTOP, paused...)
+				backup = c.backUpControlPlane()
+				removeRule(c)
+				puts = c.putExpiredObjects()
+				c.sendSignal(syscall.SIGCONT, paused...)
+				requireObjects()
+			}
+			// The backup has the rule. A server that starts reads all rules at once.
+			c.restoreControlPlane(backup)
+			c.Kill(c.servers[:4]...)
+			c.Restart(c.servers[:4]...)
+			c.waitUntilRepaired()
+			requireObjects()
+			require.NoError(t, c.putExpiryRule())
+			c.waitUntil("the objects have expired by a new rule", func() bool { return len(c.listAllObjects()) == 0 })
+		})
 	}
 }
