@@ -113,10 +113,12 @@ func (r *clientRequest) hasFailedForGood() bool {
 // succeed whenever an update would.
 func (c *cluster) checkConditionalRefusal(r *clientRequest) {
 	reason := ""
+	// A rival explains no lack of servers.
+	lacksServers := errors.Is(r.err, protocol.ErrNoQuorum) || errors.Is(r.err, protocol.ErrNotLanded) || errors.Is(r.err, protocol.ErrUncommitted)
 	switch {
-	case r.hasMetOtherBallot():
+	case !lacksServers && r.hasMetOtherBallot():
 		reason = reasonContended
-	case r.condition.tags != 0 && r.hasMetNewerMetadata():
+	case !lacksServers && r.condition.tags != 0 && r.hasMetNewerMetadata():
 		reason = reasonGuardedMetadata
 	case r.proxy.getUptime() >= r.driver.deadline && slices.ContainsFunc(r.driver.calls, func(call *call) bool {
 		return call.sentUptime >= r.driver.deadline-timing.Deadline+replyTimeout
