@@ -159,6 +159,8 @@ const (
 	MutationMergeConsensus
 	// MutationDropConsensus removes the record's Consensus, if it still has the ballots of Consensus.
 	MutationDropConsensus
+	// MutationReopen clears Complete if the record lacks the fragment of Home. Unlike a confirm, it is synced. It needs format 2.
+	MutationReopen
 )
 
 // Mutation is one change of a KeyState.
@@ -234,6 +236,10 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		if changed = k.markDamaged(&m.Fragment); changed && mutation.IsDisabled("a damaged fragment is kept") {
 			retired = k.retire(retired, m.Fragment.isSameFragment)
 		}
+	case MutationReopen:
+		// It is a change even without Complete, which an unsynced confirm may have cleared.
+		changed = k.LacksFragment(m.Home)
+		k.Complete = k.Complete && !changed
 	case MutationAbstain:
 		changed = k.Abstention != m.Abstention
 		k.Abstention = m.Abstention

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -213,8 +214,12 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 				if local.Consensus != nil {
 					ballots[entry.Key] = local.Consensus
 				}
-				if id = local.State.ID; local.Complete && local.LacksFragment(p.Slot) {
-					// The record is from an assignment period of another slot. This confirm reopens it.
+				// A record with only other indexes may be complete for another slot, and no later catch-up examines it again.
+				switch id = local.State.ID; {
+				case !local.LacksFragment(p.Slot) || !local.Complete && local.GetHeld(id.Version.ID) == 0:
+				case r.host.GetClusterVersion() >= format.Version2:
+					changes = append(changes, Change{entry.Key, protocol.Mutation{Kind: protocol.MutationReopen, Home: p.Slot}})
+				case local.Complete:
 					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
 				}
 			}

@@ -94,6 +94,8 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationBallot, Consensus: consensus}}
 	case choice < 37 && state.Consensus != nil:
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: state.Consensus}}
+	case choice < 39 && state.Complete:
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationReopen, Home: protocol.Slot(random.IntN(2))}}
 	case choice < 80 && len(state.Fragments) != 0 && newest.Timestamp.IsZero():
 		commit := newCommit(uint64(newest.Landed.Uptime))
 		if rank := uint64(newest.Landed.Uptime); rank%3 == 0 {

@@ -189,6 +189,8 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 		return diskformat.AppendInstant(appendFragmentID(buffer, &m.Fragment), m.Fragment.Landed)
 	case protocol.MutationBallot, protocol.MutationMergeConsensus, protocol.MutationDropConsensus:
 		return diskformat.AppendConsensus(buffer, m.Consensus)
+	case protocol.MutationReopen:
+		return append(buffer, byte(m.Home))
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
@@ -218,6 +220,8 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 		m.Fragment.Landed = reader.ReadInstant()
 	case protocol.MutationBallot, protocol.MutationMergeConsensus, protocol.MutationDropConsensus:
 		m.Consensus = reader.ReadConsensus()
+	case protocol.MutationReopen:
+		m.Home = reader.ReadSlot()
 	case protocol.MutationAbstain:
 		m.Abstention = reader.ReadReplicaState()
 	case protocol.MutationForget:

@@ -170,13 +170,13 @@ func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Up
 	switch {
 	case len(key) > diskformat.MaxKeyLength:
 		return fmt.Errorf("%w: key_length=%d exceeds limit=%d", ErrInvalid, len(key), diskformat.MaxKeyLength)
-	case mutation.Kind < protocol.MutationLand || mutation.Kind > protocol.MutationDropConsensus || mutation.Kind == protocol.MutationMarkDamaged:
+	case mutation.Kind < protocol.MutationLand || mutation.Kind > protocol.MutationReopen || mutation.Kind == protocol.MutationMarkDamaged:
 		return fmt.Errorf("%w: unknown mutation_kind=%d", ErrInvalid, mutation.Kind)
 	case mutation.Fragment.Index >= protocol.SlotCount || mutation.Home >= protocol.SlotCount:
 		return fmt.Errorf("%w: fragment_index=%d or home=%d is not a slot", ErrInvalid, mutation.Fragment.Index, mutation.Home)
 	case mutation.Abstention > protocol.ReplicaJoining:
 		return fmt.Errorf("%w: unknown abstention=%d", ErrInvalid, mutation.Abstention)
-	case (mutation.Kind >= protocol.MutationBallot) != (mutation.Consensus != nil):
+	case (mutation.Kind >= protocol.MutationBallot && mutation.Kind <= protocol.MutationDropConsensus) != (mutation.Consensus != nil):
 		return fmt.Errorf("%w: mutation_kind=%d with has_consensus=%t", ErrInvalid, mutation.Kind, mutation.Consensus != nil)
 	case mutation.Kind == protocol.MutationLand:
 		return validateUpload(upload)

@@ -132,3 +132,20 @@ func TestDiskFromBetweenTwoAssignmentPeriodsCatchesUp(t *testing.T) {
 		require.Equal(s.t, allSlots, s.findMarkers(v2))
 	})
 }
+
+func TestCompleteRecordOfAnotherSlotStaysReopenedAfterACrash(t *testing.T) {
+	runScript(t, func(s *script) {
+		former := s.removeHolder(1)
+		former.records[0].isSynced = true // As after any later fsync.
+		s.waitUntil("the new holder votes", s.servers[14].isCaughtUp)
+		s.planMove(3, former)
+		s.stop(only(3)) // The move then copies nothing, and only stops the drop.
+		s.updateMap(func(m *placement.Map) { m.MarkJoined(s.servers[14].node, 0, s.assignment.Epoch) })
+		require.True(s.t, s.tryChangeHolder(3, former))
+		s.waitUntil("the former holder votes", func() bool { return former.isCaughtUp() && former.disk.partition.Slot == 3 })
+		require.Equal(s.t, only(1), former.getHeld(s.v1))
+		s.config.confirmLossRate = 1
+		former.crash(false)
+		require.True(s.t, former.records[0].NeedsRepair())
+	})
+}
