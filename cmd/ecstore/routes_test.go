@@ -23,6 +23,7 @@ import (
 )
 
 // startHAProxy runs deploy/haproxy/haproxy.cfg with table, in front of servers that answer with their group.
+// Each group also has a server that refuses connections, and that no health check has marked down.
 func startHAProxy(t *testing.T, table routingTable, groupCount int) (endpoint string) {
 	_, err := exec.LookPath("haproxy")
 	clients.RequireInstalled(t, "haproxy", err)
@@ -30,10 +31,11 @@ func startHAProxy(t *testing.T, table routingTable, groupCount int) (endpoint st
 	example, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
 	require.NoError(t, err)
 	configuration, _, _ := strings.Cut(strings.NewReplacer("/etc/haproxy", directory, ":9000\n", address+"\n").Replace(string(example)), "\nbackend ")
+	closedPort := testport.Reserve(t, 1)
 	for group := range groupCount {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, group, " ", r.RequestURI) }))
 		t.Cleanup(server.Close)
-		configuration += fmt.Sprintf("\nbackend group-%d\n  server proxy %s\n", group, server.Listener.Addr())
+		configuration += fmt.Sprintf("\nbackend group-%d\n  server stopped 127.0.0.1:%d\n  server proxy %s\n", group, closedPort, server.Listener.Addr())
 	}
 	var routes bytes.Buffer
 	table.writeText(&routes)
