@@ -155,6 +155,20 @@ func testCopyInParts(t *testing.T, cluster *devclustertest.Cluster) {
 	require.Regexp(t, `-2"$`, *head.ETag)
 }
 
+// testCopyOfDirectoryMarker moves a prefix to the root of a bucket, where its marker has no key, and back.
+func testCopyOfDirectoryMarker(t *testing.T, cluster *devclustertest.Cluster) {
+	nested, flat := createBucket(t, cluster.NewS3Client(0), "nested"), createBucket(t, cluster.NewS3Client(0), "flat")
+	nested.putObject("14/", nil, s3.PutObjectInput{})
+	nested.putObject("14/tile", []byte("tile"), s3.PutObjectInput{})
+	environment := slices.Concat(nested.formatCredentials("SOURCE_"), flat.formatCredentials(""))
+	for _, locations := range [][2]string{{nested.formatLocation() + "/14/", flat.formatLocation()}, {flat.formatLocation(), nested.formatLocation() + "/14/"}} {
+		output, err := runCopy(t, environment, "--delete", locations[0], locations[1])
+		require.NoError(t, err, output)
+	}
+	require.Len(t, flat.readObjects(), 1)
+	require.Len(t, nested.readObjects(), 2)
+}
+
 func testCopyRefusals(t *testing.T, cluster *devclustertest.Cluster) {
 	empty, kept := createBucket(t, cluster.NewS3Client(0), "empty"), createBucket(t, cluster.NewS3Client(0), "kept")
 	kept.putObject("tile", []byte("tile"), s3.PutObjectInput{})

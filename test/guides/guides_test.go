@@ -24,6 +24,7 @@ func TestGuides(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *devclustertest.Cluster){
 		"cdn": testCDN, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
+		"marker": testCopyOfDirectoryMarker,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -149,6 +149,12 @@ func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Time
 }
 
 func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) error {
+	if j.Destination.getPrefix()+key == "" {
+		// The root of a bucket has no key, and needs no directory marker.
+		if marker, err := j.Source.describeObject(ctx, key); err != nil || marker.size == 0 {
+			return err
+		}
+	}
 	err := j.updateKey(ctx, key, timer)
 	if errors.Is(err, errNotFound) {
 		return j.requireUnlisted(ctx, key)
@@ -208,6 +214,9 @@ func (j *Job) transferObject(ctx context.Context, key string, timer *time.Timer)
 }
 
 func (j *Job) deleteExtraKey(ctx context.Context, key string, _ *time.Timer) error {
+	if j.Source.getPrefix()+key == "" {
+		return nil // The directory marker of the destination's prefix corresponds to the source's root.
+	}
 	if _, err := j.Source.describeObject(ctx, key); !errors.Is(err, errNotFound) {
 		return err
 	}
