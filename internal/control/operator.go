@@ -80,9 +80,6 @@ func validateAdminAddresses(nodes []placement.Node) error {
 // ReadMap returns the current map.
 func (o *Operator) ReadMap(ctx context.Context) (*placement.Map, error) { return o.readMap(ctx) }
 
-// ReadSettings returns the current settings.
-func (o *Operator) ReadSettings(ctx context.Context) (*Settings, error) { return o.readSettings(ctx) }
-
 // UpdateSettings applies update atomically and returns the result.
 func (o *Operator) UpdateSettings(ctx context.Context, update func(*Settings)) (settings *Settings, err error) {
 	_, err = o.updateValue(ctx, settingsKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {

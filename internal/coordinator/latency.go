@@ -185,9 +185,6 @@ func (c *Cluster) isCongested(now time.Duration) bool {
 	return int64(now) < max(c.latencies[classFetch].congestionEnd.Load(), c.latencies[classWindow].congestionEnd.Load())
 }
 
-// GetBulkHedgeDelay returns how long a healthy server may take for a request outside the interactive lane.
-func (c *Cluster) GetBulkHedgeDelay() time.Duration { return c.getHedgeDelay(classBulk) }
-
 // GetWindowHedgeDelay returns how long a healthy server may take for a window.
 func (c *Cluster) GetWindowHedgeDelay() time.Duration { return c.getHedgeDelay(classWindow) }
 
