@@ -190,3 +190,39 @@ Reads that fill the budget within those 0.5 s still delay the others, once. So d
 - A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB.
 - The handover is in `internal/repair`, so the simulator does not run it.
 - A key that needs an overwrite can now hold up a join until it gets one, or until the previous holder is removed.
+
+# Fourth review
+
+It covers the changes since bb22bf4. `ecstore copy` could delete good objects, and the nginx example could serve another bucket's tile.
+
+## Defects
+
+Each has a test that failed first, except the redirect and the collector.
+
+| Assumption | What is true | Fix |
+|---|---|---|
+| A 404 of the source means that the key was deleted | Wasabi, Huawei OBS and an older versitygw answer GetObjectTagging with 404 `NoSuchTagSet` for an untagged object (issues of amazon.aws, the OBS SDK and versitygw). Against a relay that does so, `copy --delete` copied nothing, deleted the destination's copy and exited with 0. A listed key whose GET got 404 went the same way | A key is absent only if the source also does not list it. `NoSuchTagSet` means no tags |
+| A listing is URL-encoded if the request asks for that | Only if the response says so. `a+b` became `a b`, got 404 and was skipped | The response decides |
+| The SDK's paginator reads every page | It stops without an error at a truncated page that has no token, as from a server with only version 1 of the listing | An error |
+| A prefix is a directory | The destination `monday` received `monday0/0/0.png`, and `--delete` covered `monday2/`. The marker `14/` has an empty key at a bucket's root, and failed every run | Prefixes that differ must end with a slash, and that marker is skipped |
+| An own `http.Client` behaves like the SDK's | It follows a 301 or 302 of a PUT with a GET | It follows no redirect |
+| nginx's default cache key identifies the object | It has `$proxy_host`, the upstream's name. A response was served under another `Host`, which names the bucket in virtual-hosted requests | The key has the host |
+| HAProxy retries a refused connection on another server | Only with `option redispatch`. With one of two proxies stopped, every second request got 503 after 3 s | `option redispatch 1` |
+| A write that loses against DeleteBucket removes its object | Not after a 503 or a crash, nor without a bucket ID | [A collector](bucket-deletion.md#objects-of-deleted-buckets) |
+
+## Suspicions that were wrong
+
+| Suspicion | Why it is safe |
+|---|---|
+| A conditional create has the data time 1970, so a lifecycle rule expires it at once | The age counts from the headers' time too. Conditional PUTs, copies, self-copies and completions on a cluster all had the present time there |
+| A condition on size in a delete, or an empty `ETag`, is ignored | They get 501 and `InvalidArgument` |
+| A control group without a limit gives `--max-keys` a default of 0 or of 2^63 | automemlimit 1.0.2 returns `ErrNoLimit` for both versions of control groups |
+
+## Upgrade and manual
+
+A script compared 47b30e3 with this code: 290 commands and flags from `--help` with their defaults, and 441 metrics, labels and JSON fields of two running
+clusters. None is missing or has another default. The rolling upgrade under load passed.
+
+The examples of the user pages ran on a fresh clone, apart from those that need systemd, several machines or minutes of load. Version 1 of the aws CLI presigns URLs that the proxy
+refuses, which the page now says. Lifecycle rules were read alike in other encodings and line endings. Of 52 pairs of repeated lines, all but four were in tests, and those were
+idioms. None was merged.
