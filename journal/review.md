@@ -224,5 +224,10 @@ A script compared 47b30e3 with this code: 290 commands and flags from `--help` w
 clusters. None is missing or has another default. The rolling upgrade under load passed.
 
 The examples of the user pages ran on a fresh clone, apart from those that need systemd, several machines or minutes of load. Version 1 of the aws CLI presigns URLs that the proxy
-refuses, which the page now says. Lifecycle rules were read alike in other encodings and line endings. Of 52 pairs of repeated lines, all but four were in tests, and those were
+refuses, which the page now says. Lifecycle rules were read alike with other scripts and line endings. Of 52 pairs of repeated lines, all but four were in tests, and those were
 idioms. None was merged.
+
+## Left as it is
+
+- A failed unconditional write that no reply has shown can replace a conditional one of any later time. That is linearizable, since the failed write has no end, but the 1 s bound
+  does not cover it. A timestamp from the clock is the first of the [rules that fail](../docs/design/conditional-writes.md#simpler-rules-that-fail). Only the design pages said so; the S3 page now does too.
