@@ -243,3 +243,53 @@ The load gained conditional PUTs, completions and deletes, two counters and a ke
 The last is a gap: AWS would answer 409, which promises no effect. To close it, a server would have to keep a proposal after an unconditional write has replaced its base.
 
 After the fixes, all scenarios and the counter test passed at 61d92a5 with 693,679 requests. A soak of 24 servers and three rounds passed at 0760229 with 302,344.
+
+## Fourth audit
+
+It covered what followed bb22bf4: conditional writes and floors, expiry, usage, the collection of deleted buckets, the order of the log, and sampled prefixes in listings.
+
+### Finding
+
+**Expiry deleted an object whose self-copy had been acknowledged.** A self-copy with a checksum algorithm reads the bytes first. If the version was gone by the time of its
+update, the proxy answered 200, on the argument that the copy takes effect just before the replacement. That holds for a PUT or a DELETE, whose effect does not depend on
+metadata, and stopped holding when expiry was added. The first run of `TestExpiryDeletesNoExemptedObject` lost 2 of 58 such objects. The simulator has no S3 layer, and the
+earlier race test had only overwrites and tag updates.
+
+| Option | Verdict |
+|---|---|
+| Answer 404 if the key is absent, and keep the 200 after an overwrite | Incomplete: an expiry and then a create look like an overwrite |
+| Keep the 200 unless the bucket has rules | Depends on the age of the proxy's catalog |
+| Ask the servers for the key's guard | Exact, but needs a new exchange and the full version in the S3 layer |
+| **404 if the key is absent; start over after an overwrite, at most 8 times** | Chosen. A copy that replaces neither headers nor tags cannot affect a rule, and keeps the old answer. |
+
+The manual also said that every self-copy resets the age. One that only names a checksum does not, as it keeps Last-Modified.
+
+### Hypotheses that did not hold
+
+| Hypothesis | Check |
+|---|---|
+| A create beside a tombstone that is being reclaimed succeeds twice, or sorts below it | Runs with a reclaim age of 30 s, and 200 keys that two changes create or delete about every 30 s. After about 3 minutes, servers had reclaimed up to 1,400 tombstones each. |
+| A conditional copy or completion is dated by its data timestamp, which is 1970 for a create | HEAD after each, once |
+| A guard that a failed expiry leaves makes later updates contend | 12,672 concurrent updates of 528 objects that had survived a race: no refusal, 291 ms at most |
+| Many creators of one key get 503 | 100 keys with 30 each: 100 times 200, 2,900 times 412 |
+| An index rebuild loses the rank of a version | `RebuiltIndexes` |
+| A paused server, a new bucket of the same name or a restore applies a removed rule | `TestExpiryEndsWithItsRule` |
+| Usage drifts after wipes, moves and rebuilds | Compared with a listing after every scenario and soak round |
+| A prefix is omitted when its sampled key has just been deleted | `TestCommonPrefixIsListedExactlyWhileItHasAKey` |
+| A small change overtakes a barrier or an epoch in the log; a confirm is replayed in another order than it was applied; the collector of deleted buckets hits a revived one | Read only |
+
+With the rule that an update resolves a guard disabled, `TestExpiryDeletesNoExemptedObject/SlowReplies` reports 24 lost objects.
+
+### Changed tests from bb22bf4 on
+
+| Test | Verdict |
+|---|---|
+| `availability` permits 503 in a race of conditional changes | Looser than needed: any 503 passed, also one for a missing quorum. The response must now say that the outcome is unknown. |
+| The same permission in `ecstore bench` | As strict as its history allows, which keeps no error text. It reports these refusals under their own reason. |
+| The simulator's refusals of conditional changes | Looser than needed: any open ballot of a rival excused every error. Errors for too few servers now need their usual reason; 60,000 seeds pass. |
+| `isSuperseded` stays true | Sound: a version that 10 slots have replaced at one instant is never current again |
+| `isProbe` | Stricter: a vote that verifies excuses no refusal |
+| Three reclaim scripts raise the floors first, and two run at cluster version 1 | Sound: the floors would otherwise keep the tombstone, and the scripts would not reach their rules |
+| The simulator's model lets a condition hold for tags that only unacknowledged updates have replaced | Matches the documented limit: such an update can be read before the expiry |
+| `TestFloodIsShedWithoutDelayingAnotherBucket` | Changed with the design. The other bucket's bound is the same, now also beside two floods and from a cold start. The flood's rate has a lower bound in place of an exact share. |
+| `TestSteadyLoadOfABusyProxyIsNoFlood`, `TestSheddingLeavesTheKeptLength`, `TestAbortOutbidsCompletion` | Replaced by tests of the same properties |
