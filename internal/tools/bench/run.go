@@ -162,13 +162,17 @@ func (r *runner) avoidImpairedEndpoints() {
 // with If-Match follows a HEAD of its key. If that finds no object, a PUT becomes a create and a DELETE is omitted.
 func (r *runner) execute(session *client.Session, request workload.Request, sequence uint64, scheduledTime time.Duration) (history.Outcome, error) {
 	if request.Kind.HasBase() {
+		headStart := r.log.Now()
 		outcome, err := r.execute(session, workload.Request{Kind: history.Head, Key: request.Key}, sequence, scheduledTime)
 		if outcome == history.NotFound && request.Kind == history.PutIfMatch {
 			request.Kind = history.PutIfAbsent
 		} else if outcome != history.OK {
 			return outcome, err
 		}
-		scheduledTime = 0
+		if scheduledTime > 0 {
+			// The change is as late as its HEAD was, and its latency excludes that HEAD.
+			scheduledTime += r.log.Now() - headStart
+		}
 	}
 	var operation history.Operation
 	bodySize, err := session.Execute(request, r.affinity.chooseEndpoint(request.Key, sequence), &operation)

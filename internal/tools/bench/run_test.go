@@ -249,3 +249,19 @@ func TestSecondBucketRunsBesideTheLoad(t *testing.T) {
 		require.Zero(t, result.SecondBucket.FailuresPerSecond)
 	}
 }
+
+// The classification of refusals relies on the lateness.
+func TestConditionalChangeInheritsTheLatenessOfItsHead(t *testing.T) {
+	config := newTestConfig(t, mockstore.New(""))
+	config.Duration, config.Workload.Mix, config.SaveHistoryPath = 10*time.Millisecond, workload.Mix{PutIf: 1}, filepath.Join(t.TempDir(), "history")
+	// One connection cannot follow this rate, so the later requests are late.
+	config.Rate, config.MaxConnections = 100_000, 1
+	runToCompletion(t, config)
+	log, err := history.Load(config.SaveHistoryPath, new(any))
+	require.NoError(t, err)
+	var maxLateness [history.KindCount]uint32
+	for operation := range log.IterateFrom(0) {
+		maxLateness[operation.Kind] = max(maxLateness[operation.Kind], operation.LatenessMicroseconds)
+	}
+	require.Greater(t, maxLateness[history.PutIfMatch], maxLateness[history.Head]/2)
+}
