@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -57,6 +58,8 @@ type cluster struct {
 	t *testing.T
 	// servers names the storage servers that hold slots, in random order.
 	servers []string
+	// repairWaitStart is set during waitUntilRepaired.
+	repairWaitStart atomic.Pointer[time.Time]
 }
 
 func startCluster(t *testing.T, nodeCount int) *cluster {
@@ -189,6 +192,8 @@ func invertBytes(path string) error {
 // waitUntilRepaired returns once every server has voted in all partitions, with an empty backlog, in
 // several consecutive polls.
 func (c *cluster) waitUntilRepaired() {
+	c.repairWaitStart.Store(new(time.Now()))
+	defer c.repairWaitStart.Store(nil)
 	pollCount := 0
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		previousCount := pollCount

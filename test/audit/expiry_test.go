@@ -88,6 +88,10 @@ func startExpiryRace(c *cluster) (_ *expiryRace, stop func()) {
 }
 
 func (e *expiryRace) raceOneKey(name string) {
+	// Some races leave a key to repair, so the backlogs empty only once the races stop.
+	if start := e.repairWaitStart.Load(); start != nil && time.Since(*start) > 2*faultDuration {
+		return
+	}
 	put := e.pickClient().putExpiredObject(strings.ReplaceAll(name, " ", "-") + "/" + generateValue())
 	if !put.isSuccess() {
 		return
