@@ -48,12 +48,29 @@ func (s *stepRunner) Err() error { return s.write.err }
 func (s *stepRunner) Result() *State { return &s.write.state }
 
 func (s *stepRunner) startStep(build func(Route) Operation, after func(err error)) {
-	if !s.write.done {
+	switch {
+	case s.write.done:
+	case s.countFreeTags() < int(tagLand):
+		// A step's own tags are below tagLand. Without room for all, it would take reachable servers for failed ones.
+		s.step = nil
+		s.sleep(maxPollInterval, func() { s.startStep(build, after) })
+	default:
 		route := s.write.Route
 		route.Sender, s.stepCount = stepSender{route.Sender, s}, s.stepCount+1
 		s.step, s.buildStep, s.afterStep = build(route), build, after
 		s.step.Start()
 	}
+}
+
+// countFreeTags counts the tags that no request to a lagging server holds.
+func (s *stepRunner) countFreeTags() int {
+	freeCount := math.MaxUint8 + 1 - int(firstStepTag)
+	for _, entry := range s.tags {
+		if entry.outstandingCount > 0 {
+			freeCount--
+		}
+	}
+	return freeCount
 }
 
 func (s *stepRunner) startLanding() {
@@ -172,7 +189,7 @@ type stepSender struct {
 	runner *stepRunner
 }
 
-// Send implements Sender. It fails once all tags are taken by requests without a reply.
+// Send implements Sender.
 func (s stepSender) Send(slot Slot, tag Tag, request *Request) bool {
 	if request.Kind.IsOneWay() {
 		return s.Sender.Send(slot, tag, request)
@@ -187,7 +204,7 @@ func (s stepSender) Send(slot Slot, tag Tag, request *Request) bool {
 			index = i
 		}
 	}
-	if int(firstStepTag)+index > math.MaxUint8 || !s.Sender.Send(slot, firstStepTag+Tag(index), request) {
+	if !s.Sender.Send(slot, firstStepTag+Tag(index), request) {
 		return false
 	}
 	if index == len(r.tags) {
