@@ -82,7 +82,8 @@ func (c *clientConnection) runConnection(connect func() error) {
 	failCalls(calls, context.Cause(c.lifetime))
 }
 
-func setAcknowledgementTimeout(_, _ string, raw syscall.RawConn) (err error) {
+func setSocketOptions(_, _ string, raw syscall.RawConn) (err error) {
+	replaceBBR(raw)
 	controlErr := raw.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
 	})
@@ -91,7 +92,7 @@ func setAcknowledgementTimeout(_, _ string, raw syscall.RawConn) (err error) {
 
 func (c *clientConnection) connectSocket() error {
 	// StallTimeout and IdleTimeout make TCP keep-alive redundant.
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: setAcknowledgementTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: setSocketOptions}
 	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.dialed.peer.address)
 	if err != nil {
 		return err

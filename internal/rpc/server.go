@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -117,6 +118,12 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer s.listeners.Done()
 	defer listener.Close()
 	defer context.AfterFunc(s.lifetime, func() { listener.Close() })()
+	// Accepted connections inherit the algorithm.
+	if socket, isSocket := listener.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			replaceBBR(raw)
+		}
+	}
 	usesTLS := s.config.RequireTLS || !isLoopback(listener.Addr())
 	for {
 		tcp, err := listener.Accept()
