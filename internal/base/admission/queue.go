@@ -170,11 +170,11 @@ func (q *Queue[T]) findLongestFlow() (longest *flow[T]) {
 
 func (q *Queue[T]) shedArrival(f *flow[T], now time.Time) bool {
 	q.dropOldestOverdue(f, now)
-	return len(f.entries) > 0 && q.shedIfDelayed(f, q.policy.Target, now)
+	return len(f.entries) > 0 && q.shedIfDelayed(f, q.policy.Target, q.policy.MinLength, now)
 }
 
 // shedIfDelayed reports whether f, which is not empty, has a standing queue and a delay above limit.
-func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time) bool {
+func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, minLength int, now time.Time) bool {
 	delay := now.Sub(f.entries[0].arrival)
 	if delay <= q.policy.Target || f.entries[0].request.HasStarted {
 		f.delayedSince = time.Time{}
@@ -187,21 +187,34 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, now time.Time)
 	if f.detectGrowth(q.policy.Interval/growthStepCount, now) {
 		f.drainEnd = now.Add(drainIntervalCount * q.policy.Interval)
 	}
-	isStanding := now.Sub(f.delayedSince) >= q.policy.Interval || now.Before(f.sheddingEnd)
-	if delay <= limit || !isStanding || !q.isLong(f) && !now.Before(f.drainEnd) {
+	if delay <= limit || !q.isLong(f, minLength) && !now.Before(f.drainEnd) || !q.isStanding(f, now) {
 		return false
 	}
-	f.sheddingEnd = now.Add(q.policy.Interval)
+	f.sheddingEnd = now.Add(max(q.policy.Interval, q.policy.Memory))
 	return true
 }
 
-// isLong reports whether the queue has Policy.MinLength items, and f at least the mean of its flows.
-func (q *Queue[T]) isLong(f *flow[T]) bool {
+// isStanding requires f to be delayed.
+func (q *Queue[T]) isStanding(f *flow[T], now time.Time) bool {
+	if now.Sub(f.delayedSince) >= q.policy.Interval || now.Before(f.sheddingEnd) {
+		return true
+	}
+	for id := f.entries[0].request.getFlowID(); id.priority > 0 && q.policy.Memory > 0; {
+		id.priority--
+		if higher := q.flows[id]; higher != nil && now.Before(higher.sheddingEnd) {
+			return true
+		}
+	}
+	return false
+}
+
+// isLong reports whether the queue has minLength items, and f at least the mean of its flows.
+func (q *Queue[T]) isLong(f *flow[T], minLength int) bool {
 	flowCount := 0
 	for priority := range q.classes {
 		flowCount += len(q.classes[priority].flows)
 	}
-	return q.length >= q.policy.MinLength && len(f.entries)*flowCount >= q.length
+	return q.length >= minLength && len(f.entries)*flowCount >= q.length
 }
 
 // detectGrowth takes a checkpoint once per step. A flow that is not served at all waits for a stall to end, and is not growing.
@@ -221,7 +234,8 @@ func (q *Queue[T]) dropOldestOverdue(f *flow[T], now time.Time) {
 	for len(f.entries) > 0 {
 		if f.entries[0].request.isExpired(now) {
 			q.drop(q.removeOldest(f).item, ErrExpired)
-		} else if q.shedIfDelayed(f, dropFactor*q.policy.Target, now) {
+		} else if q.shedIfDelayed(f, dropFactor*q.policy.Target, q.policy.MinLength+1, now) {
+			// At MinLength itself the arrivals are refused instead, which costs less than queueing and dropping them.
 			q.drop(q.removeOldest(f).item, ErrShed)
 		} else {
 			return

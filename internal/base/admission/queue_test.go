@@ -179,3 +179,45 @@ func TestShortQueueIsNotShedBecauseAnotherIsLong(t *testing.T) {
 	require.Zero(t, s.refused[other])
 	require.Positive(t, s.refused[flood])
 }
+
+func TestBacklogThatReturnsWithinTheMemoryIsShedWithoutAnotherInterval(t *testing.T) {
+	policy, shedFlow := testPolicy, flowID{priority: PriorityWrite}
+	policy.Memory = 5 * policy.Interval
+	for _, test := range []struct {
+		id           flowID
+		idleDuration time.Duration
+		expectsShed  bool
+	}{
+		{shedFlow, 3 * policy.Interval, true},
+		{flowID{priority: PriorityBackground}, 3 * policy.Interval, true},
+		{flowID{priority: PriorityInteractive}, 3 * policy.Interval, false},
+		{flowID{tenant: 1, priority: PriorityWrite}, 3 * policy.Interval, false},
+		{shedFlow, policy.Memory + policy.Interval, false},
+	} {
+		s := newServer(policy)
+		s.offerLoad(2*policy.Interval, map[flowID]int{shedFlow: 20})
+		require.NotEmpty(t, s.refused)
+		s.offerLoad(test.idleDuration, nil)
+		s.offerLoad(policy.Interval/2, map[flowID]int{test.id: 20})
+		require.Equal(t, test.expectsShed, s.refused[test.id] > 0, "flow=%+v idle_duration=%s", test.id, test.idleDuration)
+	}
+}
+
+func TestQueueAtTheMinLengthRefusesArrivalsInsteadOfDropping(t *testing.T) {
+	policy, now, dropCount, refusalCount := testPolicy, testStart, 0, 0
+	policy.MinLength = 100
+	queue := NewQueue(policy, func(int, error) { dropCount++ })
+	for index := range policy.MinLength {
+		require.NoError(t, queue.Push(Request{}, index, now))
+	}
+	for index := range 1000 {
+		now = now.Add(policy.Interval)
+		if queue.Push(Request{}, index, now) != nil {
+			refusalCount++
+		}
+	}
+	require.Equal(t, policy.MinLength, queue.GetLength())
+	// The first arrival precedes the standing queue.
+	require.Equal(t, 1, dropCount)
+	require.Equal(t, 999, refusalCount)
+}

@@ -76,6 +76,9 @@ type Policy struct {
 	// While it is shed, new requests are refused if the oldest is older than Target, and a request is dropped after
 	// four times Target. The queue counts as standing until an Interval has passed without either.
 	Target, Interval time.Duration
+	// Memory, if not 0, replaces that last Interval, and also applies to the tenant's flows of lower priority. It must exceed
+	// Interval. A backlog that moves between flows or processes otherwise waits for a whole Interval at each of them.
+	Memory time.Duration
 	// From MinLength waiting requests in all flows, the standing queues of at least mean length are shed. Any other is shed
 	// only if it has grown throughout an Interval. Clients that each wait for their reply keep a queue of constant length.
 	MinLength int
