@@ -23,16 +23,19 @@ const (
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
 	// are therefore paced, beyond minRefusalRate and refusalsPerAdmission times the throughput. While floods are
 	// limited, only their throughput above that of the other buckets counts. Otherwise a reserve of refusalReserve times the
-	// throughput lets a burst be refused at once, since whatever waits for its refusal, or in its client, prolongs the burst.
+	// peak throughput lets a burst be refused at once, since whatever waits for its refusal, or in its client, prolongs the burst.
 	refusalsPerAdmission = 2
 	minRefusalRate       = 2000
 	maxRefusalDelay      = time.Second
 	minRefusalReserve    = 32
 	refusalReserve       = 16 * time.Second
+	// minFloodRefusalRate replaces minRefusalRate while floods delay the other buckets even at their lowest limit. A refused
+	// client sends its next request to another proxy, which has no backlog and so does not limit it.
+	minFloodRefusalRate = 250
 )
 
-// operationPolicy absorbs a pause of a second.
-var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 750 * time.Millisecond, MinLength: 512}
+// operationPolicy absorbs a pause of a second. Its Memory spans the time that the backlog of one overload spends at other proxies.
+var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 750 * time.Millisecond, Memory: 4 * time.Second, MinLength: 512}
 
 // operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
 // That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
@@ -146,9 +149,13 @@ func (l *operationLimiter) adjustRefusalRate(controller *limitController) {
 	throughput, reserve := max(controller.floodRate-controller.otherRate, 0), 0.0
 	if controller.floodLimit == 0 {
 		throughput = controller.floodRate + controller.otherRate
-		reserve = throughput * refusalReserve.Seconds()
+		reserve = controller.peakRate * refusalReserve.Seconds()
 	}
-	l.refusalRate.SetLimit(rate.Limit(minRefusalRate + refusalsPerAdmission*throughput))
+	minRate := float64(minRefusalRate)
+	if controller.isLowestLimitInsufficient() {
+		minRate = minFloodRefusalRate
+	}
+	l.refusalRate.SetLimit(rate.Limit(minRate + refusalsPerAdmission*throughput))
 	l.refusalRate.SetBurst(minRefusalReserve + int(reserve))
 }
 

@@ -92,9 +92,26 @@ func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
 			c.readOtherBucket(t, 3*time.Second, time.Millisecond, 2*c.latency)
 			floodRate := float64(c.answerCount.Load())/3 - 1000
 			assert.Greater(t, floodRate, 5000.0)
-			assert.InEpsilon(t, minRefusalRate+refusalsPerAdmission*(floodRate-1000), c.refusalCount.Load()/3, 0.1)
+			assert.InEpsilon(t, minFloodRefusalRate+refusalsPerAdmission*(floodRate-1000), c.refusalCount.Load()/3, 0.1)
 		})
 	}
+}
+
+func TestOnlySustainedRefusalsAreAFlood(t *testing.T) {
+	var floods floodTable
+	detectAfterRefusals := func(refusalCount int32) bool {
+		floods.getEntry(1).newRefusalCount.Add(refusalCount)
+		return floods.detectFloods()
+	}
+	for range 10 * floodSampleCount {
+		require.False(t, detectAfterRefusals(1000))
+		require.False(t, detectAfterRefusals(floodRefusalCount-1))
+	}
+	for range floodSampleCount - 1 {
+		require.False(t, detectAfterRefusals(floodRefusalCount))
+	}
+	require.True(t, detectAfterRefusals(floodRefusalCount))
+	require.True(t, floods.isFlooding(1))
 }
 
 func TestFloodStaysLimitedForADay(t *testing.T) {
@@ -122,6 +139,18 @@ func TestFloodStaysLimitedForADay(t *testing.T) {
 	// A temporary slowdown of the cluster must not loosen the limit for good.
 	measureDelayedTime(10*time.Second, 20*time.Millisecond)
 	require.Less(t, measureDelayedTime(time.Hour, 2*time.Millisecond), 30*time.Second)
+}
+
+func TestRefusalReserveOutlastsADropInThroughput(t *testing.T) {
+	const rate = 10_000
+	limiter, controller := newOperationLimiter(nil, nil), limitController{capacity: maxCapacity}
+	for _, otherRate := range []float64{rate, rate / 10} {
+		for range time.Second / adjustmentInterval {
+			controller.adjustLimits(&loadSample{otherRate: otherRate})
+			limiter.adjustRefusalRate(&controller)
+		}
+		require.InEpsilon(t, rate*refusalReserve.Seconds(), limiter.refusalRate.Burst(), 0.1)
+	}
 }
 
 func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {

@@ -27,7 +27,7 @@ const (
 	// Floods are limited while other buckets have minViewerRate, so that the reply latency stays within floodLatencyFactor
 	// times the usual one. The factor rises by 1 for each floodRateRatio operations of floods per operation of the others.
 	floodLatencyFactor, floodRateRatio = 1.25, 32
-	minFloodLimit                      = 4
+	minFloodLimit                      = 1
 	// A limit can sustain the refusals of a load that the cluster could serve. It is therefore lifted for probeDuration
 	// after firstProbeDelay, and again whenever the flood has lasted probeBackoff times longer.
 	firstProbeDelay, probeDuration, probeBackoff = 20 * time.Second, 4 * time.Second, 8
@@ -61,11 +61,14 @@ type limitController struct {
 	delayedDuration, floodDuration            time.Duration
 	// floodRate and otherRate are smoothed over a few samples.
 	floodRate, otherRate float64
+	// peakRate is the highest sum of both. It halves in 9 s, so it outlasts the drops in throughput that a burst causes.
+	peakRate float64
 }
 
 func (c *limitController) adjustLimits(sample *loadSample) {
 	c.floodRate += (sample.floodRate - c.floodRate) / 4
 	c.otherRate += (sample.otherRate - c.otherRate) / 4
+	c.peakRate = max(c.peakRate-c.peakRate/256, c.floodRate+c.otherRate)
 	// Many operations at the lowest limit belong to a further flood that has yet to be detected.
 	if c.floodLimit == minFloodLimit && sample.used < saturatedCapacity/4 {
 		c.limitedLatency += (sample.replyLatency - c.limitedLatency) / 16
@@ -110,6 +113,11 @@ func (c *limitController) adjustFloodLimit(sample *loadSample) {
 	case c.floodLimit > 0:
 		c.floodLimit = min(c.floodLimit+c.floodLimit/16+1, maxCapacity)
 	}
+}
+
+// isLowestLimitInsufficient is false for a bucket that recovers from a burst, since usualLatency includes its normal load.
+func (c *limitController) isLowestLimitInsufficient() bool {
+	return c.floodLimit > 0 && float64(c.limitedLatency) > floodLatencyFactor*float64(c.usualLatency)
 }
 
 func isProbeDue(floodDuration time.Duration) bool {
