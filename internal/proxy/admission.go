@@ -28,7 +28,7 @@ const (
 	minRefusalRate       = 2000
 	maxRefusalDelay      = time.Second
 	minRefusalReserve    = 32
-	refusalReserve       = 16 * time.Second
+	refusalReserve       = 32 * time.Second
 	// minFloodRefusalRate replaces minRefusalRate while floods delay the other buckets even at their lowest limit. A refused
 	// client sends its next request to another proxy, which has no backlog and so does not limit it.
 	minFloodRefusalRate = 250

@@ -97,6 +97,16 @@ func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
 	}
 }
 
+func TestProbeLeavesCapacityBesideTwoFloods(t *testing.T) {
+	c := limitController{capacity: maxCapacity}
+	for range (firstProbeDelay + probeDuration - time.Second) / adjustmentInterval {
+		used := 2 * cmp.Or(c.floodLimit, c.capacity/2)
+		c.adjustLimits(&loadSample{replyLatency: time.Duration(used) * 40 * time.Microsecond, used: used, hasFlood: true, otherRate: 1000})
+	}
+	require.Greater(t, c.floodLimit, int64(minProbeLimit))
+	require.Less(t, 2*c.floodLimit, c.capacity*7/8)
+}
+
 func TestOnlySustainedRefusalsAreAFlood(t *testing.T) {
 	var floods floodTable
 	detectAfterRefusals := func(refusalCount int32) bool {

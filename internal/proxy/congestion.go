@@ -28,9 +28,11 @@ const (
 	// times the usual one. The factor rises by 1 for each floodRateRatio operations of floods per operation of the others.
 	floodLatencyFactor, floodRateRatio = 1.25, 32
 	minFloodLimit                      = 1
-	// A limit can sustain the refusals of a load that the cluster could serve. It is therefore lifted for probeDuration
+	// A limit can sustain the refusals of a load that the cluster could serve. It is therefore raised for probeDuration
 	// after firstProbeDelay, and again whenever the flood has lasted probeBackoff times longer.
 	firstProbeDelay, probeDuration, probeBackoff = 20 * time.Second, 4 * time.Second, 8
+	// A probe raises it from minProbeLimit to probeShare of the capacity, so other buckets need not wait beside two floods.
+	minProbeLimit, probeShare = 128, 0.375
 )
 
 // loadSample describes one adjustmentInterval. Rates are per second.
@@ -106,8 +108,10 @@ func (c *limitController) adjustFloodLimit(sample *loadSample) {
 		c.floodDuration = 0
 	}
 	switch {
-	case !sample.hasFlood || c.otherRate < minViewerRate || isProbeDue(c.floodDuration):
+	case !sample.hasFlood || c.otherRate < minViewerRate:
 		c.floodLimit = 0
+	case isProbeDue(c.floodDuration):
+		c.floodLimit = min(max(c.floodLimit+c.floodLimit/8, minProbeLimit), int64(probeShare*float64(c.capacity)))
 	case float64(sample.replyLatency) > float64(max(c.usualLatency, c.limitedLatency))*(floodLatencyFactor+c.floodRate/c.otherRate/floodRateRatio):
 		c.floodLimit = max(min(cmp.Or(c.floodLimit, sample.used), sample.used)*3/4, minFloodLimit)
 	case c.floodLimit > 0:
@@ -117,7 +121,7 @@ func (c *limitController) adjustFloodLimit(sample *loadSample) {
 
 // isLowestLimitInsufficient is false for a bucket that recovers from a burst, since usualLatency includes its normal load.
 func (c *limitController) isLowestLimitInsufficient() bool {
-	return c.floodLimit > 0 && float64(c.limitedLatency) > floodLatencyFactor*float64(c.usualLatency)
+	return c.floodLimit > 0 && !isProbeDue(c.floodDuration) && float64(c.limitedLatency) > floodLatencyFactor*float64(c.usualLatency)
 }
 
 func isProbeDue(floodDuration time.Duration) bool {
