@@ -74,6 +74,9 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 		if s.disk.partition == nil || !partition.Assignment.Equal(s.disk.partition.Assignment) {
 			s.wakeRecovery()
 		}
+		if old := s.disk.partition; old != nil && old.ReplicaState == protocol.ReplicaEmpty && partition.ReplicaState == protocol.ReplicaStale {
+			s.inheritLoss(partition)
+		}
 		s.editDisk().partition = partition
 		s.releaseHeldCalls()
 		s.updateLostData()

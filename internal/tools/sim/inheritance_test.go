@@ -62,3 +62,30 @@ func TestSlotIsInheritedFromAPredecessorThatHadJoinedAgain(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+func TestInheritedLossCountsUntilTheNewHolderHasCaughtUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		beforeOverwrite := s.now
+		s.put()
+		s.interrupt(requestDelete, 0, span(2, 9))
+		reads := s.hold(requestsTo(protocol.RequestRead, allSlots))
+		writeBacks := s.hold(repairChanges(protocol.RequestCommit))
+		s.restoreDisks(only(1), beforeOverwrite)
+		predecessor := s.removeHolder(1)
+		s.enableRepair()
+		s.waitUntil("the slot has joined", func() bool { return s.assignment.Joining == 0 })
+		require.Equal(s.t, protocol.ReplicaStale, s.getHolder(1).records[0].Abstention)
+		require.False(s.t, predecessor.hasLostData)
+
+		s.restoreDisks(span(10, 12), s.now)
+		s.config.exceedsTolerance = true // Only maxStaleServers limits tryLoseDisk.
+		require.True(s.t, s.tryLoseDisk(s.getHolder(13), s.now), "slots 1 and 10 to 13 are 5")
+		s.restoreDisks(only(13), s.now)
+		require.False(s.t, s.tryLoseDisk(s.getHolder(0), s.now), "slots 0, 1 and 10 to 13 are 6")
+
+		reads.discard()
+		writeBacks.discard()
+		s.requireConvergence()
+		require.False(s.t, s.getHolder(1).hasInheritedLoss)
+	})
+}

@@ -29,6 +29,8 @@ type server struct {
 	// hasLostData is set from the loss of a disk, in lossEpoch, until nothing relies on what it had.
 	hasLostData bool
 	lossEpoch   protocol.Epoch
+	// hasInheritedLoss is set from the inheritance of a slot that has lost data until the server has caught up.
+	hasInheritedLoss bool
 }
 
 // memory is what a server loses in a crash.

@@ -19,16 +19,22 @@ func (c *cluster) tryLoseDisk(s *server, at time.Duration) bool {
 			empty.Add(slot)
 		}
 	}
+	var inherited protocol.SlotSet
+	for _, other := range c.findServers(func(other *server) bool { return other.hasInheritedLoss }) {
+		inherited |= other.findAnsweredSlot()
+	}
 	for _, other := range stale {
 		empty |= other.findAnsweredSlot() & c.assignment.Joining
+		inherited &^= other.findAnsweredSlot()
 	}
+	staleCount := len(stale) + inherited.Count()
 	// Catch-up is certain only while commitQuorum slots have their disks.
 	mayLackQuorum := empty.Count() > protocol.SlotCount-commitQuorum
-	if s.isDestroyed || len(stale) > maxStaleServers || !c.config.exceedsTolerance && (mayLackQuorum || !isTolerated(s.listDiskLosses())) {
+	if s.isDestroyed || staleCount > maxStaleServers || !c.config.exceedsTolerance && (mayLackQuorum || !isTolerated(s.listDiskLosses())) {
 		return false
 	}
 	c.mayLackQuorum = c.mayLackQuorum || mayLackQuorum
-	c.hasReachedStaleLimit = c.hasReachedStaleLimit || len(stale) == maxStaleServers
+	c.hasReachedStaleLimit = c.hasReachedStaleLimit || staleCount == maxStaleServers
 	return true
 }
 
@@ -43,12 +49,22 @@ func (s *server) findAnsweredSlot() protocol.SlotSet {
 	return 0
 }
 
+// inheritLoss records whether the markers that s has inherited for the slot of p are from a disk that has lost data.
+func (s *server) inheritLoss(p *protocol.Partition) {
+	s.hasInheritedLoss = s.hasInheritedLoss || slices.ContainsFunc(s.cluster.servers, func(other *server) bool {
+		predecessor, isPredecessor := p.Assignment.FindPredecessor(other.node)
+		return isPredecessor && predecessor.Slot == p.Slot && (other.hasLostData || other.hasInheritedLoss)
+	})
+}
+
 // updateLostData clears hasLostData once s has stored the epoch of its loss again, and has caught up or
-// is no longer relied on.
+// is no longer relied on. hasInheritedLoss does not depend on that epoch.
 func (s *server) updateLostData() {
 	p := s.disk.partition
 	hasEpoch := p == nil || p.Assignment.Epoch >= s.lossEpoch
-	s.hasLostData = s.hasLostData && !(hasEpoch && (s.isUp && s.isCaughtUp() || s.findAnsweredSlot() == 0))
+	if (s.hasLostData || s.hasInheritedLoss) && (s.isUp && s.isCaughtUp() || s.findAnsweredSlot() == 0) {
+		s.hasLostData, s.hasInheritedLoss = s.hasLostData && !hasEpoch, false
+	}
 }
 
 // isEmptyAt reports whether the disk of time at counts as empty for some key of slot.
