@@ -144,3 +144,36 @@ A large object cannot land a fragment again, so it is refused if the rest do not
 
 Without its exemption, the check fails the old code at the acknowledgement, in that seed and in three new scripts. With the fix the
 seed lands all 14 fragments. Its PUT then gets a permitted 503, since 3 slots are joining and 2 are cut off.
+
+## A rollback that outlives its server
+
+Seed 8002572877 failed the `votes` check: five voters had an object whose acknowledged DELETE had been reclaimed. The first
+suspects were the ranks and floors of conditional writes. They have no part in it.
+
+| Time (s) | Event |
+|---|---|
+| 39 | All 14 slots reclaim the tombstone |
+| 56, 63 | Slots 1, 2, 5, 8 and 9 get disks from before the DELETE, and all servers restart. The key answers 503, as documented. |
+| 103, 151 | New holders of slots 8 and 9 cannot read the key, inherit the old marker, and abstain as stale |
+| 104, 152 | Their joins end. The fault budget stops counting the two predecessors, and counts 3 servers with lost data. |
+| 183 | It permits an old disk in slot 0 and an empty one in slot 3. **Seven** slots have lost data, and six report the object. |
+| 184 to 187 | Six witnesses outvote the reclaimed timestamp, and catch-up adopts the object |
+
+The protocol assumes at most 5. An inherited slot is the predecessor's disk on another server, so the loss moves with it, and six
+restored disks without any replacement give the same reports. The check was right and is unchanged; the budget was wrong.
+
+| Option | Outcome |
+|---|---|
+| Inherit no marker at or below the reclaimed timestamp | Not tried. Most live objects are below it, and the slot would lose their acknowledgements. |
+| Count an inherited slot as empty | Not tried. That removes inheritance, which exists for partitions without a quorum. |
+| Charge the loss to the new holder until it has caught up | Chosen. Only a holder that inherits from a server with lost data is charged, and its slot counts once. |
+
+The limit remains real: replacing a rolled-back server does not end its rollback while `repair.abstaining_keys` is above 0.
+
+## A fragment that landed after its confirm
+
+Seed 8001099631 left one fragment for good. A server with a handoff fragment got the confirm, then its home fragment, and
+no commit yet. That disk was restored after the object's tombstone had been reclaimed. Collection spares a fragment that is committed
+during its inventory query, and took "no timestamp before, confirmed now" as the sign. But only a commit or confirm *after* the
+landing sets the timestamp, so every pass spared this fragment. Collection now also checks whether the record had the confirm before the query.
+Setting the timestamp at the landing was the alternative, but would not free the fragments in existing records.

@@ -31,7 +31,7 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record)
 		inventories[i] = s.getKeyInventory(i)
 	}
 	if s.isSettled(p, r.timing) {
-		if err := r.dropAbandoned(p, inventories, expired); err != nil {
+		if err := r.dropAbandoned(p, inventories, records, expired); err != nil {
 			return err
 		}
 	}
@@ -61,13 +61,15 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record)
 }
 
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
-func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInventory, expired [][]protocol.Fragment) error {
+func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInventory, records []*protocol.Record, expired [][]protocol.Fragment) error {
 	var changes []Change
 	for i, f := range inventories {
 		for _, fragment := range expired[i] {
 			if f.IsAbandoned(fragment.Version) {
-				// A fragment that already has its timestamp may be from a restored disk, with the confirm of a deleted version.
-				drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true, KeepsCommitted: fragment.Timestamp.IsZero()}
+				// A commit or confirm from before the inventory query may be from a restored disk, and of a deleted version.
+				// A fragment that landed after the confirm has no timestamp.
+				wasCommitted := !fragment.Timestamp.IsZero() || records[i].Confirmed.Version.ID == fragment.Version
+				drop := protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true, KeepsCommitted: !wasCommitted}
 				changes = append(changes, Change{f.key, drop})
 			}
 		}

@@ -83,3 +83,26 @@ func TestRestoredFragmentWithOnlyAConfirmIsCollected(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+func TestRestoredFragmentThatLandedAfterItsConfirmIsCollected(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		commits, lands := s.hold(commitsTo(only(13))), s.hold(landsTo(only(13)))
+		put := s.put()
+		commits.discard()
+		// The server ignores a confirm of a key without a record, so it first gets a handoff fragment.
+		holder, key := s.getHolder(13), s.keys[0]
+		handoff := s.getHolder(0).records[0].Fragments[0]
+		holder.applyMutation(key, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: handoff})
+		holder.applyMutation(key, &protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: protocol.StateID{Version: put.version}})
+		lands.release()
+		s.settle()
+		require.Nil(s.t, holder.records[0].State.Marker)
+		require.True(s.t, holder.records[0].Fragments[1].Timestamp.IsZero())
+		withConfirm := s.now
+		s.enableRepair()
+		s.change(0, requestDelete)
+		s.waitForReclaim(allSlots)
+		s.restoreDisks(only(13), withConfirm)
+		s.requireConvergence()
+	})
+}
