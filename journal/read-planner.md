@@ -128,6 +128,17 @@ No seed could show this, because the check counts a server that refuses a write-
 **Two checks changed.** A request for a vote that verifies does not count as a probe, so it excuses no refusal. The redundancy check now remembers that ten slots have held a
 newer version: after 4 wipes and 2 replacements it had required the fragments of a version that all 14 had superseded.
 
+## Two failures in later seeds
+
+**8004396405: one server, two sources.** The proxy's map was four epochs old, and listed three former holders that had since got a slot again. After following the epoch, the
+read asked each of them both as a slot and as a former holder. It then lacked exactly three requests for its write-back. An unasked former holder that holds a slot is now
+in `sourceDuplicate` until it loses that slot. The seed passes with 28 requests. `TestReturnedFormerHolderIsAskedOnlyAsSlot` keeps the rule.
+
+**8004692998: the refusal was unavoidable, and the check is wrong.** With one voter, a header update had to wait for two silent slots until the reply timeout. Its proxy was paused
+before that, and sent the commits 399.46 ms before its deadline. By then five more servers were paused, so 7 could answer. The check has two windows of 400 ms that must adjoin: a server
+is unreachable once a request to it is older than that, and a proxy is excused if its pause ends later than that before the deadline. The second window used the nominal 5 s, but
+this proxy's clock was 0.5% fast. The pause ended in the 25 ms between the windows. A slow clock has the opposite error, and is excused for 25 ms too long.
+
 ## Permitted refusals
 
 `ecstore simulate --first-seed 1000001 --seeds 120000` at d4041db, with invariants, sent 3,885,949 requests and found no avoidable refusal.

@@ -360,8 +360,12 @@ func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentD
 	}
 }
 
-// bindFormerHolders adds the former holders as sources, the latest first.
+// bindFormerHolders adds the former holders as sources, the latest first. A server that holds a slot again is asked only
+// as that slot, because a request to its other source would return the same fragments.
 func (r *Read) bindFormerHolders() {
+	if !mutation.IsDisabled("a former holder that returns to a slot is asked once") {
+		r.sources.excludeSlotHolders(&r.Assignment.Nodes)
+	}
 	for _, node := range slices.Backward(r.Assignment.GetFormerHolders()) {
 		if source, isNew := r.sources.addFormerHolder(node); isNew && r.Sender.BindSource(source, node) && !mutation.IsDisabled("a read asks former holders") {
 			r.sources.setState(1<<source, sourceUnasked)

@@ -23,6 +23,8 @@ const (
 	// sourceDisconnected has lost a connection, and is asked again if the others do not suffice.
 	sourceDisconnected
 	sourceFailed
+	// sourceDuplicate is an unasked former holder whose server holds a slot in the present epoch.
+	sourceDuplicate
 	sourceStateCount
 )
 
@@ -127,6 +129,17 @@ func (s *sourceTable) addFormerHolder(node NodeID) (source Slot, isNew bool) {
 	}
 	s.formerHolders[source-SlotCount] = node
 	return source, true
+}
+
+// excludeSlotHolders moves each unasked former holder to sourceDuplicate if it is in nodes, and otherwise to sourceUnasked.
+func (s *sourceTable) excludeSlotHolders(nodes *[SlotCount]NodeID) {
+	for source := range ((s.byState[sourceUnasked] | s.byState[sourceDuplicate]) &^ AllSlots).All() {
+		state := sourceUnasked
+		if slices.Contains(nodes[:], s.formerHolders[source-SlotCount]) {
+			state = sourceDuplicate
+		}
+		s.setState(1<<source, state)
+	}
 }
 
 // checkStates panics unless each slot has exactly one state, and each ready source has reported.

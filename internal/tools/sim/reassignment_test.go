@@ -149,3 +149,25 @@ func TestCompleteRecordOfAnotherSlotStaysReopenedAfterACrash(t *testing.T) {
 		require.True(s.t, former.records[0].NeedsRepair())
 	})
 }
+
+//mutation:requires a former holder that returns to a slot is asked once
+func TestReturnedFormerHolderIsAskedOnlyAsSlot(t *testing.T) {
+	runScript(t, func(s *script) {
+		former := s.removeHolder(1)
+		staleEpoch := s.assignment.Epoch
+		s.config.maxMapDelay = time.Hour
+		require.True(s.t, s.tryChangeHolder(1, former))
+		s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.Assignment = s.assignment })
+		// With 9 fragments left, the read asks every source that it has.
+		s.stop(span(9, 13))
+		get := s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+		require.Equal(s.t, staleEpoch, get.driver.calls[0].request.Epoch)
+		var sources protocol.SlotSet
+		for _, call := range get.driver.calls {
+			if call.server == former {
+				sources.Add(call.slot)
+			}
+		}
+		require.Equal(s.t, only(1), sources)
+	})
+}
