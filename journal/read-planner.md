@@ -134,10 +134,11 @@ newer version: after 4 wipes and 2 replacements it had required the fragments of
 read asked each of them both as a slot and as a former holder. It then lacked exactly three requests for its write-back. An unasked former holder that holds a slot is now
 in `sourceDuplicate` until it loses that slot. The seed passes with 28 requests. `TestReturnedFormerHolderIsAskedOnlyAsSlot` keeps the rule.
 
-**8004692998: the refusal was unavoidable, and the check is wrong.** With one voter, a header update had to wait for two silent slots until the reply timeout. Its proxy was paused
+**8004692998: the refusal was unavoidable, and the check was wrong.** With one voter, a header update had to wait for two silent slots until the reply timeout. Its proxy was paused
 before that, and sent the commits 399.46 ms before its deadline. By then five more servers were paused, so 7 could answer. The check has two windows of 400 ms that must adjoin: a server
 is unreachable once a request to it is older than that, and a proxy is excused if its pause ends later than that before the deadline. The second window used the nominal 5 s, but
-this proxy's clock was 0.5% fast. The pause ended in the 25 ms between the windows. A slow clock has the opposite error, and is excused for 25 ms too long.
+this proxy's clock was 0.5% fast. The pause ended in the 25 ms between the windows. A slow clock had the opposite error, and was excused for 25 ms too long.
+The window now ends at the deadline on the proxy's clock, and is 400 ms for every clock (`TestPauseIsMeasuredAgainstDeadlineOfProxyClock`).
 
 ## Permitted refusals
 

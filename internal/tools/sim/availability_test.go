@@ -274,3 +274,20 @@ func TestFallbackPrefersVersionWhoseFragmentsMayHaveLanded(t *testing.T) {
 		cut.discard()
 	})
 }
+
+func TestPauseIsMeasuredAgainstDeadlineOfProxyClock(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Without voters, the update commits only after the reply timeout.
+		s.restart(allSlots)
+		s.requireData(s.v1)
+		s.hold(s.via(1, repliesFrom(only(13))))
+		proxy := s.proxies[1]
+		proxy.ratePerMillion = 1e6 + maxDriftPerMillion
+		update := s.begin(1, requestUpdateHeaders)
+		// The pause ends over maxPromptLatency before the nominal deadline, but not before that of the fast clock.
+		proxy.pause(update.started + timing.Deadline - maxPromptLatency - 10*time.Millisecond - s.now)
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.pause(time.Minute) })
+		s.requireOutcome(update, outcomeRefused)
+		require.ErrorIs(s.t, update.err, protocol.ErrDeadline)
+	})
+}

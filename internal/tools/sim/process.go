@@ -77,6 +77,11 @@ func (p *process) getUptime() time.Duration {
 	return (p.cluster.now - p.bootedAt) * time.Duration(p.ratePerMillion) / 1e6
 }
 
+// convertUptime returns the simulated time at which the monotonic clock reads uptime.
+func (p *process) convertUptime(uptime time.Duration) time.Duration {
+	return p.bootedAt + uptime*1e6/time.Duration(p.ratePerMillion)
+}
+
 // startTimer runs callback in this incarnation once its own clock has advanced by delay.
 func (p *process) startTimer(delay time.Duration, callback func()) {
 	at := p.cluster.now + delay*1e6/time.Duration(p.ratePerMillion) + 2

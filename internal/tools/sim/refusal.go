@@ -46,7 +46,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 		reason = reasonFaultInRead
 	case c.hasSpentBudgetOnVerification(r, reachable):
 		reason = reasonVerifyBudget
-	case r.proxy.pausedUntil > r.started+timing.Deadline-maxPromptLatency && errors.Is(r.err, protocol.ErrDeadline):
+	case r.proxy.pausedUntil > r.proxy.convertUptime(r.driver.deadline)-maxPromptLatency && errors.Is(r.err, protocol.ErrDeadline):
 		reason = reasonProxyPaused
 	default:
 		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
