@@ -4,7 +4,7 @@
 
 With 600 storage processes and 32 proxies, a connection carried 90 requests/s. Nearly every message cost a packet and a wake-up,
 and GET p99 was 200 ms at the peak. Empty processes with the same messages were no faster, so the topology had to change.
-[Scale](../docs/scale.md#separate-machines) has the machines and the final figures.
+[Scale](../docs/scale.md#separate-machines) has the machines. At commit `cb1367c`, three runs on 1 million keys had a GET p99 of 46, 46 and 35 ms, and 21, 21 and 19 ms by group.
 
 ## Sharing a connection
 
@@ -70,6 +70,19 @@ A later comparison of 12 and 25 ms, on 14 hosts with 2 cores at 12,000 operation
 
 `dev --nodes 600` is limited by its one disk, on which `fdatasync` waits in the kernel's write-back throttle. On 16 cores of a busy machine at an offered 20,000/s, 4,000 syncs/s
 instead of 10,000 gave 17,900 answers/s at 583 CPU-µs instead of 14,100 at 873. But a PUT then takes 470 ms and the proxies shed writes, so it was not adopted.
+
+## The final run
+
+[Scale](../docs/scale.md#separate-machines) has the figures. Each is one run, because 92 machines were available for half an hour.
+
+- **The machines were noisier than in the earlier runs.** Empty processes had a p99 of 17 ms by group instead of 11, and ecstore 33 instead of 24. The ratio is about the same.
+- **CPU per operation did not fall.** It is 815 µs at 112,000/s and 190 µs at 769,000/s on the same machines, so three quarters of it are wake-ups, packets and syncs that a higher rate would share. The closed loop had a quarter of the keys.
+- **Repair was part of the "healthy" runs.** Loading keys at full speed leaves the slowest machines behind, and repairing them took minutes. In a profile of one host 15 s into the fault run, it was 30% of the CPU.
+- **The return of 50 servers still costs 2 s** at 93 and 69 ms, where it was 257 and 170. Reads fetch whole copies from a process whose caches and heap are cold. Not tried: avoiding a server until it votes.
+- **HAProxy lost.** The guess was that it would keep most of the gain of routing by group. Its hop carries each request in packets of its own, through the same tunnels.
+- **A replacement used 9 servers of one machine, and not 95.** `selectReplacement` keeps the spread over racks. For a host that is its group's only one in its rack, no other host does.
+  With 15 racks, or none, the same code used 96 servers on 15 hosts. The earlier estimate of 12 minutes had also given each disk a link of its own. A replacement that first takes any host, and moves back later, would help the narrow case.
+- One run was discarded. Generators that began their next run while generator 0 was still checking the previous one did not join it, and a later run of theirs did.
 
 ## Open
 
