@@ -256,4 +256,66 @@ The backlog of a flood still moves between the proxies, and the one that receive
 ### Late downloads on a limited link
 
 At half of the link, about 2% of 2 MB downloads took 75 ms instead of 17, which is the hedge delay. **Wrong guess: zero windows.** With receive buffers of 4 MiB they remained.
-These machines use BBR. With Reno they were gone and the sweep passed in all nine runs, against five and eight. The proxy does not choose an algorithm.
+These machines use BBR. With Reno they were gone and the sweep passed in all nine runs, against five and eight.
+
+## A backlog that moves, and floods that reach other proxies
+
+A load tripled from 75% of the CPU limit still took 2 to 9 s to recover, or did not. The evidence was a log of each flow's length and of the refusal tokens, every 50 ms.
+The cluster had 6 cores of a busy machine, whose closed loop varied from 16,000 to 21,000 operations/s, so single runs say little and the logs decided.
+
+**Wrong guesses:** collections (none ran after the burst), hedges (7 requests per read instead of 6.2), and anything left behind: latency was normal in the second after the last refusal.
+
+| Fault in the log | Change | Seconds to recover, with the rows above |
+|---|---|---|
+| | None | 6, none, 4, 4 |
+| Clients with a bounded pool collect at the queue that is not being shed. One proxy had 5,900 waiters and the other 6, and by the time they moved back, the first had forgotten its shedding | `Policy.Memory` of 4 s | 3, 3, 5 |
+| Writes to servers that seem to lag form a further flow, which got its own 0.75 s | The memory covers lower priorities | Not measured alone |
+| The reserve was 16 times the throughput of the last 0.2 s. A drop cut it from 98,000 to 46,000, it ran out, and paced refusals then lasted 4.5 s | It follows the peak | 7, 3, 3 |
+| At 512 waiters, the oldest was dropped to make room for each arrival, so most refusals came after the signature check | Arrivals are refused first | 2, 2, 2, 2, 2, 2, 4 |
+| A factor of 6 ends in paced refusals | A reserve of 32 s | Factor 6: 8, 8, 6, against 8, 11, 11, 7 |
+
+At a fixed 15,400 operations/s, in alternating runs, refusals ended after 4.75, 3.5 and 6.5 s without the changes, 4.25, 5.75 and 5 s with all but the reserve's, and 4.75, 2.5 and 3.5 s with the peak too.
+So the memory gains little without the reserve. The cost of the larger reserve is that clients without backoff are paced later; that was not measured.
+A refusal now takes about 25 µs, against 230 for an answer, and most of it is system calls. The 0.75 s before the first refusal stay, because a pause looks the same.
+
+### BBR
+
+Three sweeps ran side by side on one machine, from 50 and 75% of the link.
+
+| RPC connections | Seconds to recover, from 50% and from 75% | Seconds with a p99 above 50 ms, in the run at 50% that never exceeds the link |
+|---|---|---|
+| BBR | 7, 1, 1; 2, 3, 4 | 6 of 20 |
+| CUBIC | 3, 2, 2; 3, 3, 5 | 2 |
+| **Reno** (chosen) | 0, 2, 2; 3, 3, 3 | 0 |
+
+Reno is also in every kernel and needs no privilege. The option is set before the connection exists, on the dialer and the listener, and only replaces BBR.
+The closed loop had 33,000, 31,600 and 43,000 operations/s with BBR, and 32,600, 39,600 and 44,000 with Reno. No real link was measured with it, and none with loss or a long round trip, where BBR would be better.
+
+### Floods
+
+With the backlog at one proxy, the other never sees a flood, and answers one request for each answer or refusal of the first. So the first proxy's lowest limit and refusal rate set the load of both.
+
+| Lowest limit, minimum refusals a second | GET p99 of a typical second, ms, four runs on 8 shared cores |
+|---|---|
+| 4, 2,000 | 42, 18, 27, 121 |
+| 1, 2,000 | 21, 33, 44, 107 |
+| **1, 250** (chosen) | 16, 15, 13, 10 |
+
+A constant 250, or 64 or 125 for each unit of the limit, failed `TestRetryingBucketRecoversFromTheLimitOnFloods`. So 250 applies only while the latency at the lowest limit exceeds the usual one.
+
+Two floods ran beside two buckets with 2,000 operations/s each, for 36 s:
+
+| Rules | Runs in which the other buckets were refused |
+|---|---|
+| Before these changes | 3 of 8, up to 1,052 times each |
+| With the lower limit | 2 of 2, up to 11,000 times. Once refused, they probably counted as floods themselves |
+| A flood needs 0.4 s of refusals | 3 of 6, up to 844 times, all during the probe |
+| And the probe stops at 3/8 of the capacity | 0 of 6 |
+
+The price is probably a later start: 3 s after a flood began, the p99 was still above 100 ms in four of six runs, against one of four.
+
+Still open:
+
+- **Floods below about 1,400 connections** are not refused, and so not limited. Their connections collect at the proxy that limits them, so a limit would cause the first refusal, also for a bulk load. Not built.
+- **The main bucket's burst beside a small bucket** is held by the limit on floods. Refusals ended after 3, 2, over 10 and over 10 s, against 4, 6.75, over 10 and over 10 before.
+  With 7 s of history instead of 23, on a busy machine, neither version recovered in two runs: the usual latency rises too slowly to have been learned.
