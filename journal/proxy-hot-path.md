@@ -106,3 +106,35 @@ The gap is not closed. With held replies, and with the fair queues and hedge bud
 | `contended` | 244, 192, 182 | 228, 233, 228 |
 
 The proxy's profile is flat: system calls take 28%, and no function of the project more than 1.2%. Its cache takes 2.5% with 20,000 keys.
+
+## A search for the rest of the gap
+
+**Roofline.** An `atlas` operation is about 14 requests, 10 replies and one HTTP exchange. Encoding and decoding a request and its reply takes 0.35 µs
+in a loop, so 5 µs per operation. Socket calls take about 26 µs in the proxy. The measured 220 µs, half on each side, are thus mostly cache misses and wake-ups,
+and no function of the project has more than 2% of a proxy. At 100,000/s with 500,000 keys, 6 of 32 processors were idle while threads waited in the kernel's
+run queues for 7 seconds per second.
+
+The first five rows compare proxies of one cluster under 1,024 clients. The others are one or two runs of 4 to 20 s each, in turn on one cluster with 32 cores.
+None of these changes is committed, except the last.
+
+| Change | Result |
+|---|---|
+| The fan-out prefetching again, with the channel's counters on their own line | Proxy CPU -0.6% on 32 cores, -1.0% on 16, +0.8% and -0.6% on 8 |
+| The program's text in huge pages, by `mremap` | -0.5% and -0.6% on 8 cores, +0.6% on 32 |
+| The cached state in the pooled call, and prefetching of its blocks | -0.4% |
+| With that, prefetching the whole 5.5 KB operation before its last reply | +1.4% |
+| A `codec.Reader` with an offset, whose fixed-size reads are inlined (microbenchmark only) | 361-425 ns against 333-388 |
+| The pooled state and recycled head strings together | Collections every 12 s instead of 5 at 90,000/s. GET p99 at 45,000/s: 6.2 and 5.4 ms against 6.6 and 6.5. Too little for aliased strings |
+| No batching by reply latency | GET p99 at 45,000/s 5.3 ms against 5.8, within the noise. **Wrong guess:** it was the suspect for the tail, but 16 frames take less than its 1 ms minimum on busy links |
+| Sweeps twice as frequent | The same p99 at 45,000/s, and 41-53 µs more |
+| 12 processors per proxy, 4 per server | GET p99 at 100,000/s of 27 and 36 ms, against 13 and 19 |
+| Scheduler slices from 0.1 to 20 ms, by `sched_setattr` | 13.5-16.9 ms, against 12.2 and 16.6 |
+| Each role or process on its own cores | 19-22 ms. Run-queue waits leave the proxies, and grow in the servers |
+| All 14 disks in one process | 19,600/s instead of 84,000: one goroutine on each side handles a whole connection |
+| No clock read for a flush that is already due (a server made one per request) | Kept, since it only removes work; not timed by itself |
+
+A new cluster gains about 15% over its first two minutes, which is more than any row, so only adjacent runs can be compared. Confirms inside other
+requests were not built: queueing them is 1.5% of a proxy, and the servers' work in applying them would stay.
+
+**Open.** `tiles` costs 14% more than in 47b30e3, in both roles. `atlas` at 90,000/s collapses with 8,192 connections, while a run with 2,048 completed that rate
+at a GET p99 of 43 ms. The proxies then exceed their memory limit, so continuous collection is the suspect.
