@@ -140,6 +140,9 @@ is unreachable once a request to it is older than that, and a proxy is excused i
 this proxy's clock was 0.5% fast. The pause ended in the 25 ms between the windows. A slow clock had the opposite error, and was excused for 25 ms too long.
 The window now ends at the deadline on the proxy's clock, and is 400 ms for every clock (`TestPauseIsMeasuredAgainstDeadlineOfProxyClock`).
 
+The seeds that verified these fixes found another error in a check. In 8200004461 a completion inherited a tolerated loss count of −1 from its part, and the search for fatal losses, which
+stops at 0, then removed any number of servers. It would also have accepted 9 fragments. A negative count now means 0: the version must be rebuildable.
+
 ## Permitted refusals
 
 `ecstore simulate --first-seed 1000001 --seeds 120000` at d4041db, with invariants, sent 3,885,949 requests and found no avoidable refusal.

@@ -86,8 +86,9 @@ func (c *cluster) isSuperseded(k *key) bool {
 }
 
 // findFatalLosses returns at most lossCount servers without which too few indexes remain. held is
-// indexed by server.
+// indexed by server. A negative lossCount, which a completion can inherit from its part, counts as 0.
 func findFatalLosses(held []protocol.SlotSet, lossCount int) (lost processSet, exists bool) {
+	lossCount = max(lossCount, 0)
 	// Each loss costs at most one of the indexes that are matched to different servers.
 	var matched protocol.SlotSet
 	for _, indexes := range held {

@@ -107,3 +107,14 @@ func TestLinksOfDamagedPartArriveAfterTheCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestNegativeInheritedLossCountRequiresRebuildableVersion(t *testing.T) {
+	_, exists := findFatalLosses([]protocol.SlotSet{span(0, 3), span(4, 7), span(8, 9)}, -1)
+	require.False(t, exists, "10 indexes on 3 servers")
+	var held []protocol.SlotSet
+	for index := range span(0, 8).All() {
+		held = append(held, only(index))
+	}
+	_, exists = findFatalLosses(held, -1)
+	require.True(t, exists, "9 indexes on 9 servers")
+}
