@@ -137,4 +137,5 @@ A new cluster gains about 15% over its first two minutes, which is more than any
 requests were not built: queueing them is 1.5% of a proxy, and the servers' work in applying them would stay.
 
 **Open.** `tiles` costs 14% more than in 47b30e3, in both roles. `atlas` at 90,000/s collapses with 8,192 connections, while a run with 2,048 completed that rate
-at a GET p99 of 43 ms. The proxies then exceed their memory limit, so continuous collection is the suspect.
+at a GET p99 of 43 ms. The proxies then exceed their memory limit, so continuous collection is the suspect. With 1 million keys at 31c04a6 it did not recur, even at
+120,000/s, where collections came every 2.7 s. `wide` has a write p99 of 440-660 ms instead of 21, also at that commit; the pacer of uploads is the untested suspect.
