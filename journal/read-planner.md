@@ -143,6 +143,9 @@ The window now ends at the deadline on the proxy's clock, and is 400 ms for ever
 The seeds that verified these fixes found another error in a check. In 8200004461 a completion inherited a tolerated loss count of −1 from its part, and the search for fatal losses, which
 stops at 0, then removed any number of servers. It would also have accepted 9 fragments. A negative count now means 0: the version must be rebuildable.
 
+In 8101677359 all 14 slots held an unconfirmed tombstone, and a server that had seen that decided to drop its fragment of the older version. Five disks were restored before the drop was
+applied. The redundancy check counted newer markers only at a drop, found 9, and required the older version. It now also counts after each commit.
+
 ## Permitted refusals
 
 `ecstore simulate --first-seed 1000001 --seeds 120000` at d4041db, with invariants, sent 3,885,949 requests and found no avoidable refusal.

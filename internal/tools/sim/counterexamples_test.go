@@ -252,3 +252,21 @@ func TestSlotHeldOnlyBetweenTwoRecoverySteps(t *testing.T) {
 		s.requireConvergence()
 	})
 }
+
+func TestSupersededVersionStaysSupersededAfterRestoredDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		beforeDelete := s.now
+		s.wait(time.Second)
+		// The replies are lost, so no coordinator learns that the tombstone is committed.
+		lost := s.hold(func(m *message) bool {
+			return repliesFrom(allSlots)(m) && m.call.request.Kind == protocol.RequestCommit
+		})
+		deletion := s.interrupt(requestDelete, allSlots, allSlots)
+		lost.discard()
+		require.Equal(s.t, allSlots, s.findMarkers(deletion))
+		require.Equal(s.t, s.v1.version, s.key.committed)
+		s.restoreDisks(span(0, 4), beforeDelete)
+		require.Equal(s.t, s.v1.version, s.key.superseded)
+		s.requireNotFound()
+	})
+}

@@ -201,6 +201,9 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	if mutation.Kind == protocol.MutationLand {
 		c.raiseTolerance(c.getRequest(mutation.Fragment.Version))
 	}
+	if mutation.Kind == protocol.MutationCommit {
+		c.recordSuperseded(k)
+	}
 	c.checkRetirement(s, k, retired)
 	if mutation.Kind == protocol.MutationAbstain {
 		c.checkVoters(k)

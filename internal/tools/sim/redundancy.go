@@ -52,7 +52,7 @@ func (c *cluster) checkRedundancy(k *key, cause string) {
 		return
 	}
 	put := c.getRequest(k.committed.ID)
-	if put.kind != requestPut || put.mayBeLost || c.isSuperseded(k) {
+	if c.recordSuperseded(k); put.kind != requestPut || put.mayBeLost || k.superseded == k.committed {
 		return
 	}
 	var buffer [stripeCount][maxServerCount]protocol.SlotSet
@@ -71,8 +71,8 @@ func (c *cluster) checkRedundancy(k *key, cause string) {
 	}
 }
 
-// isSuperseded reports whether a commit quorum has held newer versions of k than any coordinator knows to be committed.
-func (c *cluster) isSuperseded(k *key) bool {
+// recordSuperseded sets k.superseded if a commit quorum holds newer versions of k than any coordinator knows to be committed.
+func (c *cluster) recordSuperseded(k *key) {
 	newerCount := 0
 	for slot := range protocol.AllSlots.All() {
 		if c.getHolder(slot).records[k.index].State.ID.Version.Compare(k.committed) > 0 {
@@ -82,7 +82,6 @@ func (c *cluster) isSuperseded(k *key) bool {
 	if newerCount >= commitQuorum {
 		k.superseded = k.committed
 	}
-	return k.superseded == k.committed
 }
 
 // findFatalLosses returns at most lossCount servers without which too few indexes remain. held is
