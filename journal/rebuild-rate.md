@@ -51,6 +51,9 @@ above the shortest, so repair always ran with the full slowdown. The hypervisor'
 On these machines yielding buys no latency that shows through the noise, now that [permits](restart-latency.md#hosts-with-several-disks-and-many-keys) bound the CPU. It stays
 for saturated links and shared processors, which permits do not see. The adaptive target was chosen over a lower maximum because it changes nothing on a quiet network.
 
+On one machine with 16 shared cores at 20,000 operations/s, a wipe on tmpfs raised GET p99 from 6 ms to 12 to 38. On the disk, while other work saturated it (the preload took
+three times as long), p99 rose from 24 ms to 950 and the proxies shed 10,380 writes. Probes do not see a busy disk, so repair may have added to that. It was not repeated on a quiet disk.
+
 ## Open
 
 - Sources were in the page cache. A source does not sort its reads by disk position, which would matter on hard disks.
