@@ -189,3 +189,18 @@ get a quarter of the memory, about 55 reads of 640 KiB, and further ones get 503
 
 The proxy was 1 to 11% dearer without them, but the servers moved by −2 to 17% in the same pairs, since batching follows the machine's load. That
 resolves no gain, and cannot exclude one of a few percent. Commit 17d3761 deleted both.
+
+## A short pause of a fifth server
+
+On a machine with a load average above 100, `TestLaggingPartitionsDoNotFailReadsOfOthers` refused 12 reads of keys with four lagging servers. Six runs on 12 busy cores did not
+repeat that, but pausing one further server did: its keys join the queue of lagging reads, which grows and therefore sheds, and its mark outlasts the pause.
+
+| Pause, nine times | Refused before | A refused read waits up to 1 s for the marks to end |
+|---|---|---|
+| 0.2 s | 0 | 0 |
+| 0.3 s | 98 | 0 |
+| 0.4 s | 95 | 11 |
+| 0.7 s | 148 | 208 |
+
+One run each. The wait is now 1.5 s, which covers the 0.5 s after which a server counts as silent; a longer pause is a fifth lagging server. A read does not wait if the
+marks already outlast that. `-long` adds the pauses of 0.3 s to the test, which then failed in one of three runs before and in none of three after. A test inside the proxy's package did not fail without the change, because 16 readers never make the queue grow.

@@ -144,7 +144,10 @@ func (c *Cluster) IsUnresponsive(key string) bool {
 
 // IsLagging reports whether an operation that needs protocol.CommitQuorum servers of key has to wait for one that
 // has recently owed a reply for minLag.
-func (c *Cluster) IsLagging(key string) bool {
+func (c *Cluster) IsLagging(key string) bool { return c.IsLaggingAfter(key, 0) }
+
+// IsLaggingAfter reports whether the present marks keep IsLagging true for another delay.
+func (c *Cluster) IsLaggingAfter(key string, delay time.Duration) bool {
 	lagEnd := c.lagEnd.Load()
 	if lagEnd == 0 {
 		return false
@@ -155,7 +158,7 @@ func (c *Cluster) IsLagging(key string) bool {
 		return false
 	}
 	return c.needsAnyNode(key, func(node *Node) bool {
-		return now < node.lagEnd.Load() || node.hasCondition(conditionDown)
+		return now+int64(delay) < node.lagEnd.Load() || node.hasCondition(conditionDown)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
@@ -156,10 +157,24 @@ func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool)
 			return err
 		}
 	}
-	if err := call.WaitForMemory(key, true); err == nil || p.cluster.IsLagging(key) {
+	if err := call.WaitForMemory(key, true); err == nil || !p.waitUntilLagEnds(key) {
 		return err
 	}
 	return call.WaitForMemory(key, false)
+}
+
+// waitUntilLagEnds keeps a short pause of a fifth server from failing the reads of key. It reports false at
+// once if the marks of a longer lag outlast its timeout.
+func (p *Proxy) waitUntilLagEnds(key string) bool {
+	// A pause is marked until three times its length has passed, so this covers one of 0.5 s.
+	const timeout, pollInterval = 1500 * time.Millisecond, 50 * time.Millisecond
+	for remaining := timeout; p.cluster.IsLagging(key); remaining -= pollInterval {
+		if remaining == 0 || p.cluster.IsLaggingAfter(key, remaining) {
+			return false
+		}
+		time.Sleep(pollInterval)
+	}
+	return true
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.

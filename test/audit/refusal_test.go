@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
@@ -72,6 +74,11 @@ func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 	unchecked := *c.clients[uncachedProxy]
 	unchecked.Recorder = NewRecorder()
 	c.setFaults(fault.Settings{ReplyDelayMilliseconds: 3000}, lagging...)
+	if *isLongRun {
+		var pauses sync.WaitGroup
+		defer pauses.Wait()
+		pauses.Go(func() { c.pauseOtherServersBriefly(lagging) })
+	}
 	var mutex sync.Mutex
 	var getCounts, refusalCounts [impairedCount + 1]int
 	repeatConcurrently(len(keys), 15*time.Second, func(int) {
@@ -89,6 +96,17 @@ func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 	t.Logf("RESULT by number of lagging servers: gets=%v refusals=%v", getCounts, refusalCounts)
 	require.Positive(t, getCounts[impairedCount])
 	require.NotEqual(t, make([]int, impairedCount), getCounts[:impairedCount])
+}
+
+// pauseOtherServersBriefly gives the keys with four lagging servers a fifth, for 0.3 s at a time.
+func (c *cluster) pauseOtherServersBriefly(lagging []string) {
+	others := slices.DeleteFunc(slices.Clone(c.servers), func(name string) bool { return slices.Contains(lagging, name) })
+	for _, name := range others[:9] {
+		time.Sleep(1200 * time.Millisecond)
+		assert.NoError(c.t, c.GetProcess(name).SignalGroup(syscall.SIGSTOP))
+		time.Sleep(300 * time.Millisecond)
+		assert.NoError(c.t, c.GetProcess(name).SignalGroup(syscall.SIGCONT))
+	}
 }
 
 func TestReadsAfterDeletesThatFailedOnFiveFullDisks(t *testing.T) {
