@@ -48,8 +48,8 @@ type operationLimiter struct {
 
 	floods floodTable
 	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
-	isAdjusting, hasRefused                                   atomic.Bool
-	floodCompletionCount, otherCompletionCount, tileReadCount atomic.Int64
+	isAdjusting, hasRefused                                                  atomic.Bool
+	floodCompletionCount, otherCompletionCount, tileReadCount, tileByteCount atomic.Int64
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
@@ -116,7 +116,10 @@ func (l *operationLimiter) paceRefusal(tenant admission.Tenant) {
 	entry.pendingRefusalCount.Add(-1)
 }
 
-func (l *operationLimiter) countTileRead() { l.tileReadCount.Add(1) }
+func (l *operationLimiter) countTileRead(byteCount int) {
+	l.tileReadCount.Add(1)
+	l.tileByteCount.Add(int64(byteCount))
+}
 
 func (l *operationLimiter) startAdjustments() {
 	if !l.isAdjusting.Load() && !l.isAdjusting.Swap(true) {
@@ -131,8 +134,8 @@ func (l *operationLimiter) runAdjustments() {
 	controller := limitController{capacity: maxCapacity}
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.measureLoad()
-		l.uploads.adjustRate(&sample)
-		l.listings.adjustRate(&sample)
+		l.uploads.adjustRate(&sample, sample.tileByteRate/uploadCostFactor)
+		l.listings.adjustRate(&sample, 0)
 		controller.adjustLimits(&sample)
 		l.SetCapacity(controller.capacity)
 		l.SetTenantLimit(controller.floodLimit)
@@ -167,7 +170,7 @@ func (l *operationLimiter) measureLoad() loadSample {
 		hasRefused: l.hasRefused.Swap(false), hasFlood: l.floods.detectFloods(),
 	}
 	sample.floodRate, sample.otherRate = sample.takeRate(&l.floodCompletionCount), sample.takeRate(&l.otherCompletionCount)
-	sample.tileReadRate = sample.takeRate(&l.tileReadCount)
+	sample.tileReadRate, sample.tileByteRate = sample.takeRate(&l.tileReadCount), sample.takeRate(&l.tileByteCount)
 	return sample
 }
 

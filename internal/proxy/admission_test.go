@@ -22,6 +22,7 @@ type modelCluster struct {
 	serviceTime, latency time.Duration
 	// The clients of runClosedLoop use extraTenantCount tenants beside tenant 0.
 	extraTenantCount int
+	tileSize         int
 	limiter          *operationLimiter
 
 	mutex                     sync.Mutex
@@ -45,7 +46,7 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	time.Sleep(delay + c.latency)
 	c.replyLatency.Store(int64(delay + c.latency))
 	c.answerCount.Add(1)
-	c.limiter.countTileRead()
+	c.limiter.countTileRead(c.tileSize)
 	return nil
 }
 
@@ -268,9 +269,17 @@ func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
 }
 
 func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
-	for viewerCount, expectedRate := range map[int]float64{0: 1000 * uploadQuantum, 50: minUploadRate} {
-		c := &modelCluster{serviceTime: time.Millisecond}
-		runClosedLoop(t, c, viewerCount, func(t *testing.T) {
+	const readRate, largeTileSize = 1000, 600_000
+	for _, testCase := range []struct {
+		viewerCount, tileSize int
+		expectedRate          float64
+	}{
+		{0, 0, 1000 * uploadQuantum},
+		{50, 20_000, minUploadRate},
+		{50, largeTileSize, readRate * largeTileSize / uploadCostFactor},
+	} {
+		c := &modelCluster{serviceTime: time.Second / readRate, tileSize: testCase.tileSize}
+		runClosedLoop(t, c, testCase.viewerCount, func(t *testing.T) {
 			measureRate := func() (byteCount float64) {
 				for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 					c.limiter.uploads.waitForShare("b/layer", uploadQuantum)
@@ -279,7 +288,7 @@ func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
 				return byteCount
 			}
 			measureRate()
-			assert.InEpsilon(t, expectedRate, measureRate(), 0.15)
+			assert.InEpsilon(t, testCase.expectedRate, measureRate(), 0.15, "%+v", testCase)
 		})
 	}
 }

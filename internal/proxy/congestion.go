@@ -41,7 +41,7 @@ type loadSample struct {
 	used, waiterCount      int64
 	hasRefused, hasFlood   bool
 	// floodRate counts the operations of flooding buckets, and otherRate all others.
-	floodRate, otherRate, tileReadRate float64
+	floodRate, otherRate, tileReadRate, tileByteRate float64
 }
 
 // takeRate resets count.

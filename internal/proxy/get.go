@@ -80,7 +80,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 	p.spareVotes.observeRequests(result.BackendRequests)
 	// Listings and multipart uploads must not yield to their own reads.
 	if result.Body == nil && !request.MetadataOnly && object.GetPlacementKey(request.Key) == request.Key {
-		p.operations.countTileRead()
+		p.operations.countTileRead(len(result.Bytes.GetBytes()))
 	}
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
 		err = p.inlineBudget.GetAccount(request.Key, admission.PriorityInteractive).AdmitResponse(&result)

@@ -18,6 +18,9 @@ const (
 	// However slow the replies are, bulk uploads get minUploadRate bytes a second, and listings minListingRate entries.
 	minUploadRate, minListingRate = 64 << 20, 10_000
 	uploadQuantum, listingQuantum = 4 << 20, 2048
+	// An uploaded byte costs at least uploadCostFactor times as much as a byte that is read. Uploads that cost less
+	// than the reads of tiles are not the main cause of their latency, and are not paced. See journal/admission.md.
+	uploadCostFactor = 4
 )
 
 // pacer lowers the rate of one kind of bulk work while that delays the reads of tiles.
@@ -29,8 +32,8 @@ type pacer struct {
 	consumed atomic.Int64
 
 	// Only adjustRate uses these.
-	recentRate  float64
-	baseLatency time.Duration
+	recentRate, recentExemptRate float64
+	baseLatency                  time.Duration
 }
 
 func newPacer(minRate float64, quantum int) *pacer {
@@ -49,16 +52,18 @@ func (p *pacer) waitForShare(key string, amount int) {
 
 func (p *pacer) isLimited() bool { return p.limiter.Limit() != rate.Inf }
 
-func (p *pacer) adjustRate(sample *loadSample) {
+// adjustRate keeps the limit at or above both minRate and the moving average of exemptRate.
+func (p *pacer) adjustRate(sample *loadSample, exemptRate float64) {
 	p.recentRate += (sample.takeRate(&p.consumed) - p.recentRate) / 8
-	limit := float64(p.limiter.Limit())
-	if p.recentRate < p.minRate*5/4 {
+	p.recentExemptRate += (exemptRate - p.recentExemptRate) / 8
+	limit, minRate := float64(p.limiter.Limit()), max(p.minRate, p.recentExemptRate)
+	if p.recentRate < minRate*5/4 {
 		// This work is too little to cause the latency.
 		p.baseLatency += (sample.replyLatency - p.baseLatency) / 128
 	}
 	if p.baseLatency = min(p.baseLatency, sample.replyLatency); sample.replyLatency > 2*p.baseLatency+viewerDelay && sample.tileReadRate >= minViewerRate {
-		limit = max(min(limit, 2*p.recentRate)*3/4, p.minRate)
-	} else if limit += limit / 16; limit > 4*max(p.recentRate, p.minRate) {
+		limit = max(min(limit, 2*p.recentRate)*3/4, minRate)
+	} else if limit += limit / 16; limit > 4*max(p.recentRate, minRate) {
 		limit = float64(rate.Inf)
 	}
 	p.limiter.SetLimit(rate.Limit(limit))
