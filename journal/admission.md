@@ -319,3 +319,38 @@ Still open:
 - **Floods below about 1,400 connections** are not refused, and so not limited. Their connections collect at the proxy that limits them, so a limit would cause the first refusal, also for a bulk load. Not built.
 - **The main bucket's burst beside a small bucket** is held by the limit on floods. Refusals ended after 3, 2, over 10 and over 10 s, against 4, 6.75, over 10 and over 10 before.
   With 7 s of history instead of 23, on a busy machine, neither version recovered in two runs: the usual latency rises too slowly to have been learned.
+
+## Upload pacing under a load of reads
+
+`wide@256c` had a write p99 of 481 ms and 34,400 operations/s, against 21 ms and 50,100 at the first release. The cause was `2a7514b`, which paces uploads from 128 KiB:
+on 16 busy cores, disabling only that branch took the write p99 from 338 to 33 ms (36 at the release; one run each). The pacer's signal, twice the usual reply latency,
+is also true when the reads saturate the processors. A fifth of this workload's overwrites are above 128 KiB, and the clients of the closed loop collected in the pacer's queue.
+
+| Option | Result |
+|---|---|
+| Revert `2a7514b` | Rejected: it lowered the median of tiles from 108 to 14 ms on a capped machine |
+| Pace only while the bulk lane has unsent bytes | Not built: pacing removes that backlog, so the limit would oscillate |
+| **The minimum rate is at least a quarter of the byte rate of tile reads** (chosen) | Below |
+
+The factor of 4 is a lower bound of the cost of an uploaded byte: `layer-put` reaches 1.1 GB/s, and uncached `layer-get` 6.4. No other factor was tried.
+The minimum stays at 64 MiB/s until a proxy serves 256 MiB/s of tiles, so the rule is unchanged for the documented runs on 1 Gbit/s.
+
+Three alternating runs of `scripts/run-benchmarks out wide@256c:4:6` on 32 quiet cores:
+
+| Version | Operations/s | GET p99, ms | Write p99, ms |
+|---|---|---|---|
+| First release | 33,500, 47,000, 46,700 | 20.0, 9.3, 7.9 | 37, 24, 24 |
+| Fixed minimum | 28,600, 31,400, 32,900 | 4.4, 5.1, 5.4 | 590, 449, 582 |
+| Minimum that follows the reads | 40,700, 46,500, 49,100 | 10.6, 8.2, 8.3 | 31, 24, 23 |
+
+The GET p99 rises to that of the release, because the closed loop completes half as many operations again. Isolation, in alternating runs on 16 busy cores:
+
+| 64 uploaders | Figure | Fixed minimum | Minimum that follows the reads |
+|---|---|---|---|
+| 600 kB, beside 500 GETs/s of cached tiles, with `slow-link` at the only proxy | GET median, ms | 1.5, 1.8, 1.2 | 1.5, 1.5, 1.2 |
+| | GET p99, ms | 4.9, 5.6, 4.2 | 4.6, 4.8, 4.2 |
+| 2 MB, beside `tiles` at 16,000 operations/s | GET p99, ms (too noisy to compare) | 39, 12, 69 | 16, 91, 30 |
+| | Uploads a second | 94, 99, 98 | 92, 88, 90 |
+
+The capped machine was not measured again. A proxy that serves more than about 360 MB/s of tiles on one interface, and reaches its servers through another of 1 Gbit/s,
+now lets uploads fill the latter. That case was not measured either.
