@@ -27,3 +27,13 @@ The counts were compared again later, and changed: [proxy-hot-path.md](proxy-hot
   run the mean flush of the virtual disk went from 0.1 to 1 ms while the median write went from 15 to 50-120 ms, and a run
   without that had no episode. At 20,000 writes/s, 100 ms fill the generator's default connections, and GETs then wait for one.
   Why the disk slows down is not known.
+
+## Commits of the current figures
+
+| Figures | Commit |
+|---|---|
+| `atlas` with 3 million keys | f40f298, before the last changes of admission (1930caf, 6df0257, bc00517) and of TCP's algorithm (dfea24a) |
+| The one run in overload with 1 million keys | 31c04a6 |
+| The comparison with the first release | 7de25ce; `wide` at b77c821 |
+| Peers, d18d176 and the S3 timings | a07ca00 |
+| 600 and 1,020 servers | b41316e |

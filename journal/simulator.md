@@ -177,3 +177,15 @@ no commit yet. That disk was restored after the object's tombstone had been recl
 during its inventory query, and took "no timestamp before, confirmed now" as the sign. But only a commit or confirm *after* the
 landing sets the timestamp, so every pass spared this fragment. Collection now also checks whether the record had the confirm before the query.
 Setting the timestamp at the landing was the alternative, but would not free the fragments in existing records.
+
+## Three runs of five million seeds
+
+| Commit, first seed | Seeds | Failures |
+|---|---|---|
+| a07ca00, 8000000001 | 5,000,004 | 32. In 28, a delete that depends on tags kept losing its ballot beside lagging servers, whose unanswered requests held all its message tags; it then reported a missing quorum. A step now waits for free tags. The other four are above and in `read-planner.md`. |
+| 64ebbee, 8100000001 | 4,662,313, stopped early | 1, an error of the redundancy check |
+| 2f0753e, 8400000001 | 5,000,016 | 2 refusals at the deadline, both open |
+
+In 8400209803 a read has 7 former holders and four slots down. It asks three former holders only after the reply timeout, and then turns to a newer, unfinished version whose
+write-back does not finish. In 8400764490 the proxy is paused for 4.56 s, just short of what the check excuses, and a header update still needs a write-back and a commit with exactly 10 slots.
+Neither is diagnosed further.
