@@ -293,3 +293,28 @@ With the rule that an update resolves a guard disabled, `TestExpiryDeletesNoExem
 | The simulator's model lets a condition hold for tags that only unacknowledged updates have replaced | Matches the documented limit: such an update can be read before the expiry |
 | `TestFloodIsShedWithoutDelayingAnotherBucket` | Changed with the design. The other bucket's bound is the same, now also beside two floods and from a cold start. The flood's rate has a lower bound in place of an exact share. |
 | `TestSteadyLoadOfABusyProxyIsNoFlood`, `TestSheddingLeavesTheKeptLength`, `TestAbortOutbidsCompletion` | Replaced by tests of the same properties |
+
+### Runs of the fourth audit
+
+No run had a violation. "Short" is the build with a reclaim age of 30 s. The machines had 8 cores unless a row says otherwise.
+
+| Commit | Run | Result |
+|---|---|---|
+| e42b2d5, short | The 18 scenarios; a soak of 6 minutes | 573,115 and 361,714 requests |
+| e42b2d5, short | `bench --random-faults` with conditional changes, 6 minutes | Failed with 159 refusals that no fault permits; see below |
+| a07ca00, and short | Two soaks of 30 minutes | 1,742,186 and 1,776,693 requests |
+| a07ca00 | `test/health`, 24 seeds of 10 rounds | Passed |
+| a07ca00 | `-all-scenarios` | 501,304 requests. One expiry scenario timed out waiting for repair; see below |
+| a07ca00 | `bench --workload contended --keys 5000 --rate 400 --duration 420s --mix get=76,head=4,put=12,tag=19,delete=1,put-if=8,delete-if=1 --allow-refusals` on 13 machines with 2 cores | 550,868 operations. All but about 90 of the 21,556 refusals fell into a split, two power losses of all storage machines, and the isolation of a proxy. The others came singly, also without a fault; the one that was sampled was a race. |
+| 7580c19 | The fault run of the testing page | 6,293,187 operations. Failed the bound on disk use; see below |
+| f12f35b | `-all-scenarios`, on two machines | 532,732 requests |
+| 2365143 | Eight scenarios, on a busy machine with 32 cores | 287,026 requests |
+
+**The 159 refusals were a false alarm.** Three cuts of 8 servers reproduced 128, all of them SlowDown of conditional changes from the backlog after the outage. The rule for that needs a late request, and the
+generator recorded every conditional change as on time. It now inherits the lateness of its HEAD.
+
+**The timeout was a fault of the new test.** A self-copy that loses to expiry raises the header time of the tombstone, which then stays unconfirmed until repair gets to it, about 10 s later.
+Without any fault, 20 servers therefore counted 14 to 101 unsettled keys in every poll from the tenth second on. The races now stop after 14 s of such a wait, which still requires empty backlogs.
+
+**Open: 1.453 times the coded size, against the bound of 1.3.** The directories were gone before anyone looked. In a run of 100 s, two corrupted servers kept 30 MB in `states.damaged` and `index.damaged`,
+0.017 of the coded size each. In the failed run, the last loss of 7 servers had been a corruption, and 3 more had restored disks, which would account for 0.12 to 0.17. That is an estimate, and the bound was left as it is.
