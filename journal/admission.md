@@ -1,5 +1,7 @@
 # Shedding load
 
+The rules for floods, uploads and listings below have been replaced: see [isolation.md](isolation.md).
+
 ## Problem
 
 The first limit was 8,192 operations in progress per proxy. Under overload it bounded memory, but the

@@ -316,5 +316,96 @@ generator recorded every conditional change as on time. It now inherits the late
 **The timeout was a fault of the new test.** A self-copy that loses to expiry raises the header time of the tombstone, which then stays unconfirmed until repair gets to it, about 10 s later.
 Without any fault, 20 servers therefore counted 14 to 101 unsettled keys in every poll from the tenth second on. The races now stop after 14 s of such a wait, which still requires empty backlogs.
 
-**Open: 1.453 times the coded size, against the bound of 1.3.** The directories were gone before anyone looked. In a run of 100 s, two corrupted servers kept 30 MB in `states.damaged` and `index.damaged`,
-0.017 of the coded size each. In the failed run, the last loss of 7 servers had been a corruption, and 3 more had restored disks, which would account for 0.12 to 0.17. That is an estimate, and the bound was left as it is.
+**1.453 times the coded size, against the bound of 1.3.** The directories were gone before anyone looked. In a run of 100 s, two corrupted servers kept 30 MB in `states.damaged` and `index.damaged`,
+0.017 of the coded size each. In the failed run, the last loss of 7 servers had been a corruption, and 3 more had restored disks, which would account for 0.12 to 0.17. That was an estimate, and two more runs kept their directories:
+
+| Build | Ratio | Segments, state logs, `*.damaged` (MiB) | Refusals that no fault permits |
+|---|---|---|---|
+| ebf5e02 | 1.396 | 910, 181, 130 | 37 |
+| About f27ddc2 | 1.224 | 925, 142, 0 | 4 |
+
+A server now deletes the two directories once it has caught up, which gains 0.15. State log files also end at 1 MiB instead of 8, because the compacted prefix of the oldest stays. That gained 0.04, in this one pair of runs.
+
+**Those refusals.** In both runs the sampled ones were writes within 20 ms, through the proxy that restarts during the cut of 8 servers after about 175 s. In the second, that proxy logged a burst of SlowDown
+in that episode, so they may be punctual requests that were shed with the backlog. The log is limited to 100 lines, and does not prove it.
+[A scripted run](fault-runs.md#punctual-requests-in-a-backlog) later confirmed it.
+
+## Fifth audit
+
+It covered what followed a07ca00: the fragment log, catch-up from one feed, direct rebuilds, overtaken versions, the annex, the trimmed catalog log, frame groups, striped connections,
+strings that alias pooled buffers, the HTTP worker pool with its own epoll instance, spooled reads and the isolation of flows.
+
+### Findings
+
+**A connection could occupy a processor until it closed.** The HTTP poller looked up each event by its descriptor. If a socket was closed, and its descriptor reused, between `epoll_pwait`
+and that lookup, the new socket got the old one's event. A comment called that harmless, which holds for input but not for a hang-up: that flag is permanent, so the worker found the socket
+readable after every `EAGAIN`. It was found by reading. With 32 goroutines that open and reset connections, 99 of 518,311 got a false hang-up. An event now carries the generation of its socket, and none of 589,026 did.
+Clearing the flag at `EAGAIN` would have raced with a real hang-up.
+
+**`ecstore bench` counted processes as servers.** With two disks in each process, faults on three of them gave 119 refusals that it called not permitted, although six servers were impaired. For the same reason an
+episode could wipe 20 disks. It now counts disks.
+
+**The audit's load reached few of the new paths.** 40 clients never put 32 new keys in one group commit, pace a flusher, or draw 60,000 replies a second from one host.
+`scripts/build-low-thresholds` lowers those limits, as the fourth audit did for the reclaim age. It fails if the text that it replaces is gone, which the earlier `sed` command did not.
+
+### Hypotheses that did not hold
+
+| Hypothesis | Check |
+|---|---|
+| A segment of the fragment log is freed while the log tail refers to it, or after a replay and before its checkpoint | Read: sealing a segment, and every start, hold it until the next checkpoint |
+| One feed misses a key that changes on another source during its backlog scan, or a tombstone that only the feed source has reclaimed | Read: the last page has every record that existed when it began, and that source reports the missed tombstone |
+| `repair accept-loss` makes a voter that lacks complete states | Read: it makes a witness, and a witness among the sources brings back all feeds |
+| A request's strings, a key in a payload, or the end of a listing round outlives its pooled buffer | Read, for every use. The builds under test overwrite released buffers. |
+| A change asks whether its client has gone after the worker has taken another connection | Read: every such call precedes the result |
+| A restore from a backup in the trimmed part of the catalog's log writes old checkpoints there | Read: it applies the snapshot first |
+| The new concurrency has data races at a peak | `bench --random-faults` for 200 s on a build with `-race` and low thresholds, with a new connection for every 5 requests: no report |
+| Pipelined, chunked or unread bodies reach another request or connection through a pooled reader, or through the buffer that is lent to TLS | 470,000 echoed requests in random pieces, over HTTP, TLS 1.2 and TLS 1.3, beside aborted connections, a fifth of them with `-race`. A million runs of `FuzzReadHead`. |
+| The release's data does not open after a crash under load | SIGKILL of all its processes, then this build on the same directories: 20,000 keys read back with no violation, all with 14 fragments |
+| A command, flag or metric of the release is gone | Its 290 commands and flags, and the 55 metric families of a running cluster, all exist with their types |
+
+### Changed tests from a07ca00 on
+
+| Test | Verdict |
+|---|---|
+| `order`, and the `failed_change` rule of `ecstore bench` | Stricter: a failed change may no longer replace a later conditional one |
+| `TestLaggingPartitionsDoNotFailReadsOfOthers` | Stricter: reads of the lagging partitions are checked too |
+| `RebuiltIndexes` requires that `REBUILD` is gone, not that `index.damaged` exists | As strict: only a finished rebuild removes the file |
+| `TestWipedAndOldDisksAreRepaired` counts the catalog's log entries | As strict: the number of rebuilt fragments is still exact |
+| The simulator excuses a paused proxy for up to 1.2 s before its deadline, not 0.4 s | Looser, and narrow: the request must have awaited a prompt reply from the pause to the deadline |
+| It permits a refusal after a search on more than 4 former holders | Looser: a new [permitted refusal](../docs/design/protocol.md#permitted-refusals). The read must have used all 28 requests, and the current version must be unreadable. |
+| It no longer excuses an update by the bound of 28 | Stricter |
+| It permits a refusal where only an overtaken version is readable | Follows the design, and a new check fails the write-back of such a version |
+| A server that inherits a rolled-back slot counts among the 5 that have lost data | Fewer schedules. The documented assumption says the same. |
+| The tests of floods and of pacing | Replaced with the design. The other bucket's bound is the same, and no request may be refused. The floods no longer begin with the proxy, which the manual now lists as a limit, and no test lasts a simulated day. |
+| `TestPollCostFollowsTheChanges` expects one more read | As strict: the count is exact, and the new read is that of the snapshot |
+| `TestUnfinishedPutCoversTheChosenProposal` waits longer | Stricter: it had begun to pass without its rule |
+| `TestBatchedReplyToAPacingClientWaitsForAnotherWrite` blocks its handler | As strict: the bound is the same, and the reader's own flush no longer races with it |
+| The engine's damage tests choose the index file of the keys, and keep the damaged state record live | As strict: both now make sure that the damage is read |
+| The disk bound of `--audit` allows 6,500 bytes per object | Looser below a coded size of 21.7 kB. The fault run's objects have about 50 kB. |
+| `backlog_after_outage` pairs a punctual refusal with a late answer | Looser, and narrow: a proxy cannot tell the two apart. In a run with an unlimited log, all 1,555 refusals of the restarted proxy were SlowDown. |
+| The test of a flow's drain rate offers 4,000 requests a second, not 3,000 | Stricter, and a new test covers the load that fits |
+
+### Runs of the fifth audit
+
+All passed. "Low" is the build with low thresholds. Two changes of the product followed a902be0: 32eebac, of collection beside open ballots, and 32b6fa8, of admission.
+The runs of 25 and 30 minutes were repeated after them only in shorter forms.
+
+| Commit | Run | Result |
+|---|---|---|
+| 9373ce2 | `-all-scenarios`; a soak of 8 minutes on 24 servers; the rolling upgrade | 422,633 and 253,227 requests |
+| fcb41f2, low | `-all-scenarios`; a soak of 12 minutes on 24 servers | 416,070 and 431,189 requests |
+| 0c69331, low | `bench --random-faults --audit` for 5 minutes, with two disks in each process | 666,811 operations |
+| 3c182ad | The rolling upgrade | |
+| a902be0, and low | Two soaks of 30 minutes | 1,595,956 and 1,545,786 requests; 285 and 452 permitted refusals |
+| a902be0 | The fault run of the testing page | 6,293,415 operations; 70,786 permitted refusals |
+| a902be0, 32b6fa8 | `test/health`, 24 seeds of 10 rounds each | |
+| a902be0, 32eebac | On 13 machines with one core | 903,258 and 805,978 operations |
+| 32eebac, low | A soak of 20 minutes | 1,005,588 requests |
+| 32b6fa8 | The 18 scenarios; that fault run for 5 minutes | 367,316 requests; 1,294,062 operations |
+
+The runs on 13 machines used `scripts/run-on-host` with `--commit-interval 20ms`, so that their load reached the fragment log. `bench --workload cold --keys 240000 --size 3KiB --clients 500 --duration 0`
+met power losses of 10 and of 4 storage machines, which followed each other within 6 s. The contended load of the fourth audit came next, at 300 requests a second from each proxy, and then a read of the 240,000 keys.
+No server logged damage.
+
+**Not traced.** In the first of those runs, one GET passed its deadline while 4 servers were cut off, 54 s after 4 others had restarted. Its history was not saved. At the same point of the second run,
+about 10,000 fragments were still missing, which would permit such a refusal. That run had none.

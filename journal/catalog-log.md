@@ -32,11 +32,26 @@ change of that secret, only a newer backup has the older keys.
 
 - Entries are stored in order. While the partition of the next entry refuses writes, every change of the catalog takes effect but
   is answered with an error.
-- Entries are never removed: one small object per change.
 - A change that was never acknowledged, and never flushed, is lost with the control plane, even if a proxy has seen it. Its
   number is used again, so that proxy misses the new entry until it reaches the restored control plane.
 - Cluster version 1 has no log, because old proxies would not write it. It keeps the records and their cost. A restore there applies
   the revocations and configurations, and makes a fenced bucket private, but finds no newer bucket or key.
+
+## Trimming
+
+At first no entry was ever removed: one small object per change, and as many reads for a proxy without a copy. A reader takes a missing
+entry for the end of the log, so deleting one silently hides the revocations after it. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Delete by age, or below the oldest proxy's copy | Nobody knows the age of the backup that will be restored |
+| A ring of 256 keys | A paused flusher overwrites a newer entry, and a reader that is behind still needs a checkpoint |
+| A checkpoint at every 256th number, kept for ever | Grows faster than the log once the catalog has more than 256 entries |
+| **One snapshot under a fixed key, replaced by a conditional PUT** | Chosen. A poll without a lease takes 3 reads instead of 2. |
+
+Each flush deletes what has left the last 256, oldest first, and rewrites the snapshot only if that lacks one of those: once per 256 changes. A failure
+fails no change, so that an unavailable partition cannot delay a revocation; the next flush walks back to the first missing entry.
+A series that `resume --force` abandons keeps its last 256 entries.
 
 ## Unknown names
 

@@ -52,6 +52,28 @@ A refresh connects to about 150 peers, which for 1,000 servers on one machine is
 therefore driven by local changes and not by a timer: 50,000 changes bound the next catch-up at about 250,000
 entries, or 1.5 s at the rate above.
 
+## One feed instead of five
+
+After 1 s of outage under load, the feeds hold 15 to 20 s of changes: the age of the cursor, the deadline wait and the spreading. Five sources sent them all, and an
+empty disk got every key five times.
+
+| Option | Outcome |
+|---|---|
+| The server sends digests of its own changes | Not built. Each store has its own digest key, and the server would still read every changed record. |
+| Sources skip what became complete after the server's start | Not built. A restored whole copy gives an old complete state a new sequence. |
+| More frequent cursors | Not built: a fifth fewer entries by arithmetic, and nothing for an empty disk |
+| **Five backlogs and one feed** (365bdff, d4501d5) | Chosen. Listing the feeds for an empty disk of 400,000 keys took 1.6 CPU-s instead of 7.6, and for 4 restarts 0.5 instead of 1.1. |
+
+A state is complete only after one operation has seen it on all 14 slots. If that operation saw the earlier boot, it ended before the scans began, so every voter has the
+state. Otherwise the present boot has it. The scans therefore need no order among them. Three cases needed care, and each has a script and a mutant:
+
+- A stale source may have lost the state too, so without 5 voters all feeds are read.
+- A closed ballot is on 10 servers and in no backlog. The other four sources list the keys with a consensus, from a flag that took one bit of the sequence in the key tables.
+  A high-water mark in memory would have been simpler, but is unknown after a restart, and so would help only a benchmark.
+- When the feed's source fails, its replacement starts over.
+
+The feed is still proportional to the changes since the cursor and not to the missed ones. The server dismisses those that it has by their digests, without a read.
+
 ## Unrebuildable markers
 
 Adopting "the oldest current state" spreads an unrebuildable marker when too few voters are left to prove an

@@ -46,6 +46,7 @@ Expiry depends on tags, and tag updates take no ballot. It is mutual exclusion, 
 | A conditional completion proposed after 12 links, which are unverified, and not after all 14 | Reading the code, and 8 of 320,000 seeds lost redundancy at such a commit | It uses the landing rule of its write |
 | A rule added beside this work, to spare a link that is committed while its collection is delayed, also kept the fragment of a restored disk that had only a confirm. So did the rule for proposals. That fragment stopped the floors for ever. | 10 seeds in a million, and then 1 | Neither applies to a confirm that was already there, or is below the reclaimed timestamp |
 | The date was taken after a second read, and could be in a later second than the header timestamp: a wrong 304 | The audit. The simulator does not check dates. | It is at most the ballot's round |
+| A loser discarded its fragments while a third writer surveyed them, and the winner's confirm had not arrived: 503 without a fault | One failure of the counter test on a busy machine. A script reproduces this cause; that it was the test's is an inference. | A failed survey is final only in the next ballot |
 | Four older mutations survived, because the floors now stop their scripts first | The mutation test | Three run at cluster version 1, and one raises the floors |
 
 Ten more failures in those 160,000 seeds were the checker's: it had not seen the reads of a claim, and so dropped the DELETE that they had observed.
@@ -65,8 +66,3 @@ With 8 clients on one key, 504 of 3,961 swaps succeeded in 6 s, the others got 4
 Other operations get no new message or field. Their state IDs grow by 8 bytes in memory. The mix `get=80,put=12,tag=20` at 3,000 operations/s, on 14 servers
 in memory and 8 cores, took 1,349 CPU-µs per operation before and 1,364 after, as the means of 10 alternating runs. That is 1.1% more, but the runs range from
 1,223 to 1,448, so the 95% interval is about ±5% and does not prove the target of 2%. The fastest of 8 runs of `BenchmarkHealthyRead` took 3,478 ns before and 3,207 after.
-
-## Not done: two racing self-copies
-
-A self-copy that replaces the headers can still undo a concurrent change of the checksum algorithm. As a guarded conditional write of a new version, that change would give racing
-tag updates 503 and make their tags visible for a moment. A compare-and-swap on the headers needs a lineage of header values, or an outbid proposer cannot tell whether it took effect.

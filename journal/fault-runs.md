@@ -236,3 +236,45 @@ Thirty minutes each on 8 cores; both passed. Two runs at 324634d were stopped af
 | 14 | 213 | 217,161 | 22.9, 56.6 s | 4.1, 6.6 s |
 
 A request that is 10 s late fails the run, so 8 cores leave little margin. The 22.9 s was not traced.
+
+## Punctual requests in a backlog
+
+Two runs of 25 minutes with seed 7 [failed with 37 and 4 refusals](audit.md), through a proxy that restarted during a cut of 8 servers. The first 195 s of that seed
+passed at a8f6fb7, with 2,862 requests shed from the backlog. A scripted run of four such episodes failed with 13, all in its first:
+
+```sh
+ecstore bench --cluster $CLUSTER --rate 4000 --duration 20s --mix get=76,head=4,put=12,tag=19,delete=1,put-if=4,delete-if=1 \
+  --fault at=2s,for=7s,kind=kill,ids=proxy-0 --fault at=2.3s,for=7s,kind=cut,direction=out,servers=5 --fault at=2.7s,for=4s,kind=cut,direction=in,servers=3
+```
+
+Its history shows the cause. The 13 were changes, sent 1.3 s after the cut ended, at most 2 ms late, and refused in 2 to 29 ms. Their proxy then had 1,537 to 1,670 requests in flight,
+of which 1,361 to 1,549 were late. The generator had caught up, but the backlog was now in the proxy, which shed it as [documented](../docs/overload.md#queues).
+The checker permitted the refusal of a late request only, and no proxy can know which those are. The original runs saved no history, so their cause is inferred from the same signature.
+
+| Option | Outcome |
+|---|---|
+| Shed only the oldest waiters | Not built. Those are punctual too at the end of a backlog, and refusing arrivals is cheaper. |
+| Shed only above 2,048 waiters | Not built. That is the generator's connection limit, so it would fit a default to the test. |
+| Permit every 503 for some time after an outage | Not built. It would hide a proxy that keeps refusing without a backlog. |
+| Pair each punctual refusal with its own late request that the same proxy had in flight, and answered | **Chosen.** Exchanging the outcomes of each pair gives a history that the old rule permits. All 13 have such a pair. |
+
+The new rule thus accepts histories that the old one failed. The run of 25 minutes was not repeated with it.
+
+## The disk bound for small objects
+
+`--workload atlas --keys 10000 --audit` failed without faults, at 2.1 to 2.3 times the coded size of 62 MiB. There were two causes, and no unbounded leak:
+over six rounds of 20,000 changes, settled segments stayed at 72 to 74 MiB, and state logs took 31, 63 and then 69 MiB four times.
+
+1. **The bound ignored the fixed cost.** 14 key states of 226 bytes are half of such a tile's coded size. The audit now also accepts the target for small objects, 6,500 bytes each above the coded size.
+   From a mean coded size of 21.7 kB, which includes `tiles`, the bound is unchanged. Below that, it accepts disk use that the old bound failed. Adding the two terms would have loosened it for `tiles` too.
+2. **The store missed that target too, with 8,500 bytes.** One checkpoint put all 2.2 MB of a server's states in one file, and its compacted prefix stayed. Compaction now finishes a file
+   that ends within the checkpoint's limit. The same rounds gave state logs of 31, 38 and then 43 to 44 MiB, and about 5,900 bytes per object. The effect on write throughput was not measured.
+
+Splitting a checkpoint over several files would complicate the retry of a failed write, and punching a hole would give a concurrent reader zeros. Neither was built.
+
+Three runs of the command in a row then passed at 1.989, 1.980 and 1.743, each the first sample within the bound of about 2.01. The margin is small, because each server may keep 1 MiB of
+garbage in its segments, which is 1,470 bytes per object at this size.
+
+**Wrong guess:** samples of 13 to 23 times the coded size looked like a leak. They were taken 15 s after the load, and with the default timeout the rounds settled within 18 s.
+
+The later runs are in [the journal of the audit](audit.md).

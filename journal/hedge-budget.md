@@ -113,3 +113,22 @@ unmeasured: the pacer's signal is also true under any CPU load, and would hold t
 A tile could wait behind 64 MiB of pieces. A priority in each request would need a second queue with its own barriers. Instead `take` leaves behind
 the bulk records beyond one group, with whatever follows on their keys, so a tile waits for the running group and its own. The groups keep their size.
 Only tests cover this; its effect on write latency was not measured.
+
+## Spikes every few seconds near the limit of the disks
+
+The `disks` sweep drained its backlog in 3 s, but still missed cells, because single seconds had a p99 of 30 to 290 ms. A log of the marks and the debt, every 10 ms, showed one sequence.
+The 2 s of congestion end. Hedges make disks late, their servers are marked, and reads avoid their whole copies at ten reads each, which no budget covers. Within 50 ms half of the
+disks are marked, and congestion begins again. One stall of all servers, about 10 s after each preload and not explained, thus caused 731 refusals at 75% without any burst.
+
+Two machines with 8 cores, `slow-disk` with 640 reads/s, 25 s without the first. The last column has fast disks, no cache and 4,000 operations/s.
+
+| Rule | Seconds above 25 ms, of 48, at 5,400 and 3,600 GETs/s | p99 of the half second in which 3 servers begin to lag, or their disks get 100 ms |
+|---|---|---|
+| Before | 17, 5 | 4 to 30 ms |
+| The hedge delay also follows the 99.7th percentile of fetches, up to 20 ms | Not counted: two sweeps had the same spikes | Not run |
+| A mark counts only once it has lasted, unless the budget is nearly full | 5, 0 | **6 to 100 ms**, mostly above 30; 223 in a disturbed run |
+| The same, with a reserve of 64 | 10, 0; nine of them in one disturbed run | **29 to 118 ms** |
+| **Both, but only for 30 s after the median of fetches showed queues** (chosen) | 3, 0 | 6 to 29 ms |
+
+**Wrong guess: the hedges themselves cause the spikes.** The second row made them rare and changed nothing. The budget is no sign of scarce disks either, since a real lag empties it at once.
+With the chosen rule, two sweeps passed all nine cells, in at most 3 s. The stall now gives 19 to 36 ms at 25%, instead of 93 to 289.

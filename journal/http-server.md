@@ -95,3 +95,5 @@ The same runs repeated the first comparison: fasthttp.Server (bf782f1) took 33.3
 31.0 and 31.3. The ranges overlap, as they did then, so speed alone does not justify the loop. It stays for the behaviour in the
 table above, and because three later rules need the socket: acknowledged bytes count as progress, a change whose client has gone is
 not started, and TLS handshakes must be shed under overload.
+
+The goroutine per connection was later replaced by [workers](http-workers.md), and fasthttp's parser by [a strict one](proxy-hot-path.md#garbage-and-first-touches-again) with recycled strings.

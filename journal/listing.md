@@ -165,3 +165,53 @@ They were measured together. CPU-ms per page of 1,000 prefixes, alternating at 1
 
 At 600 servers, the runs with no repeated request cost about 350. In the others the busy machine made the hedge at 100 ms ask the spare servers too.
 Seeks are now 45% of the servers' time, and only an index of prefixes would remove them.
+
+## Garbage and pauses
+
+16 listers raised the GET p99 of `atlas` from 4.9 to 12.6 ms. In a profile, reading records was only a fifth of a scan. Much of the rest was allocation: each key allocated its
+buffers, and the reply grew by doubling. The servers' resident memory rose from 190 to 490 MiB, and the proxies' from 320 to 760.
+
+| Change | Reason |
+|---|---|
+| A server encodes each entry from a reused buffer, and merges the example keys as it goes | No list of entries |
+| The proxy recycles replies, and decodes them on the listing's goroutine | About 2 MB less garbage per page |
+| A scan pauses after each millisecond, as compaction does | Go polls the network only on an idle processor |
+| The hedge waits twice the usual time of a round | A fixed 100 ms asked 14 servers instead of 6 as soon as scans queued |
+
+14 servers, 1 million keys and 6,000 operations/s on one busy virtual machine of 8 cores, alternating. Listers got 19 to 23 pages a second, except 32 and 59 in the first runs of the
+last two rows. The first run of the last row had a slow disk and idle processors.
+
+| GET p99, ms | Without → with 16 listers |
+|---|---|
+| Before | 12.2 → 63, 11.6 → 38, 16.0 → 43 |
+| All but the pauses | 9.7 → 15.7, 13.6 → 26, 13.3 → 27 |
+| All | 3.6 → 15.1, 10.8 → 18.0, 15.4 → 21 |
+
+`BenchmarkPage` with 600 servers in hosts of 10, on that machine without other work, CPU-ms:
+
+| | Before | After |
+|---|---|---|
+| 1,000 keys | 88, 90, 88 | 62, 62, 69 |
+| 1,000 prefixes of 100 keys | 215, 197, 210 | 199, 201, 215 |
+
+So the 350 to 590 ms above were the busy machine, and prefixes gained nothing: their cost is the seeks.
+
+**That benchmark understates large prefixes.** Each server has 2 keys of a prefix, so a seek stays within an index block. With 500 keys per prefix on each server (`-keys 1000000` on 14),
+every seek loads a block, and a page takes 96 CPU-ms, or 16 on each server that is asked. On 600 servers that extrapolates to 4.5 CPU-s for prefixes of 21,000 keys or more.
+Such a page covers 21 million keys, so 2 billion keys have at most 100 of them at each depth. An index of prefixes would remove the seeks, but adds an entry per
+directory to the write path and needs a rule for removal. It was not built.
+
+## Hosts with ten disks
+
+A page reaches all disks of a host at once, and a pause of one scan only runs the next. The scans of a process therefore share one permit per four processors.
+15 hosts with one core and 10 disks served 1,000 operations/s, while one client listed pages of 1,000 prefixes for 12 s. Seven alternating runs; the median of three intervals:
+
+| | GET p99, ms | Median page, ms |
+|---|---|---|
+| Without permits | 18, 21, 30, 20, 24, 16, 20 | 67 to 99, and once 228 |
+| With | 14, 13, 53, 17, 9, 10, 8 | 107 to 136 |
+
+Without the lister it was 7 to 23 ms. The cause of the 53 is unknown.
+
+`healthy@20000+listers@20000` of `scripts/run-benchmarks`, with 400,000 keys of `atlas` on 16 cores, not alternating: GET p99 went from 6.6 to 16.0 ms before these changes. After the first four it went from
+17.5 to 15.9, 7.6 to 9.7 and 10.3 to 10.8. With the permits and the proxy's new rate limits it went from 8.7 to 8.1, at 74 pages a second instead of 30.

@@ -79,3 +79,16 @@ waiting in the cluster: 6,600 of 8,192 on a 3-core cluster at 18,000/s, which sh
 traffic. `tcpi_bytes_acked` of the storage servers' connections has neither problem. A 256 KiB range moved 1.26 times
 its bytes with 2 clients (five chunks of 64 KiB), 1.35 times with 64 clients on 32 cores, and 1.98 times with 64 clients
 on 3 cores. The excess is presumably stripes decoded from ten chunks because a server was late; that was not confirmed.
+
+## Third round: cold memory
+
+The sessions of a loop now share one signing state, a loop prefetches its next task, a guide table narrows the search for a Zipf key, and a closed loop
+with 100 tasks sleeps between batches as an open one does. These were timed only together, on 8 cores beside the cluster, in three alternating runs:
+
+| CPU-µs per answer | Before | After |
+|---|---|---|
+| 1,024 clients | 27.7, 22.8, 28.0 | 22.9, 22.6, 25.9 |
+| 12,000/s | 39.5, 32.6, 43.6 | 35.9, 29.9, 41.7 |
+
+**Wrong guess: one more thread lowers the measured p99.** At 30,000/s on 16 cores, three threads first gave 7.9, 7.6 and 6.0 ms against 12.5, 9.2 and 11.7 for two.
+In another order they gave 6.4, 9.2 and 12.0 against 8.6, 9.0 and 9.3, so the count stays.

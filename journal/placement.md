@@ -59,3 +59,30 @@ every partition got one slot on each, and 6 in the first rack: the cluster survi
 Attainable includes capacity: no domain must need more than 1.5 times its share by weight, or the first machine of a fourth rack
 would receive two slots of every partition and fill. Corrective moves ignore the 3% limit on a destination's load that other
 moves for the spread have. Taking the first eligible destination, as those did, would then overfill one server, so all take the least loaded.
+
+## A lost disk goes to several hosts
+
+With 60 hosts of 10 disks in 12 racks, `node replace` put all slots of a disk on its own host. That host is its group's only one in its rack, so any other raised
+the overlap. One process then rebuilt 6,000 small fragments a second, and one link would carry 9.3 TB.
+
+| Option | Result |
+|---|---|
+| Any host now, and planned moves restore the spread | Not built: with 14 racks the cluster would survive 3 of them instead of 4 for hours |
+| Keep the overlap, and leave the group | Only the 5 hosts of the rack qualify, and every slot moves a second time. Kept as the last resort |
+| **Keep the partition's tolerances, and give a host at most a sixth** | A third pair of slots in one rack still survives 2 racks, so 7 or 8 hosts share the disk. Six are the group's emptiest |
+
+The rule starts from the old choice and only accepts a node with the same or better tolerances at every level. Hosts that receive the 13 to 26 slots of a disk, from
+`go test ./internal/placement -run LostDisk -v`:
+
+| Racks | 4 | 10 | 12 | 13 | 14 | 20 |
+|---|---|---|---|---|---|---|
+| Hosts | 9 to 12 | 9 to 11 | 7 or 8 | 5 or 6 | 4 or 5 | 11 to 13 |
+
+**The guess that this gives one hour at 10 Gbit/s was wrong.** The sources then set the time: decoding 9.3 TB moves 93 TB, and a partition's other 13 slots are on
+13 of only 14 hosts. That is 7.2 TB for a host, or 1.8 hours instead of 2.4. One hour needs 24 source hosts.
+
+| Option for more sources | Why not |
+|---|---|
+| Groups of 30 hosts: 49 minutes | A proxy that serves one group gets twice the connections, which costs GET latency all the time. The probability of loss is negligible either way |
+| Each disk in two overlapping groups of 15 hosts | Keeps the proxies' connections, but doubles the peers and needs a new map format and balancer. Not built |
+| A code with cheaper repair, such as Hitchhiker | A new fragment format. Not built |

@@ -136,6 +136,34 @@ None of these changes is committed, except the last.
 A new cluster gains about 15% over its first two minutes, which is more than any row, so only adjacent runs can be compared. Confirms inside other
 requests were not built: queueing them is 1.5% of a proxy, and the servers' work in applying them would stay.
 
-**Open.** `tiles` costs 14% more than in 47b30e3, in both roles. `atlas` at 90,000/s collapses with 8,192 connections, while a run with 2,048 completed that rate
+**Open at that time.** `tiles` costs 14% more than in 47b30e3, in both roles. `atlas` at 90,000/s collapses with 8,192 connections, while a run with 2,048 completed that rate
 at a GET p99 of 43 ms. The proxies then exceed their memory limit, so continuous collection is the suspect. With 1 million keys at 31c04a6 it did not recur, even at
 120,000/s, where collections came every 2.7 s. `wide` has a write p99 of 440-660 ms instead of 21, also at that commit; the pacer of uploads is the untested suspect.
+
+## Garbage and first touches, again
+
+The collapse with many connections is explained in [http-workers.md](http-workers.md). Together with its workers, these changes were timed only as a group:
+
+- A strict head parser instead of fasthttp's, which needed as much code around it. `FuzzReadHead` compares it with net/http.
+- The head of the three frequent operations is recycled, for the third time. It was a quarter of the garbage, and nearly all of a refusal's. Builds with the race detector poison it.
+- A read keeps its copy of the cache entry in the pooled call. A change does not, because a commit may outlive the call.
+- The cache's index is an array of chains instead of a map, and the state and blocks of an entry are prefetched together.
+
+| Side by side, 16 cores, 1,024 clients, four runs of 4 s | Before | After |
+|---|---|---|
+| `atlas` with 50,000 keys, proxy CPU-µs | 78.2, 91.6, 78.0, 83.9 | 76.1, 85.3, 76.3, 81.8 |
+| `tiles` | 95.3, 94.6, 93.7, 110.1 | 91.9, 91.5, 91.6, 105.3 |
+| Garbage per `atlas` operation | 1,250 bytes | 520 bytes |
+| GETs above 10 ms inside the proxy at 35,000/s, one run each of `atlas` and `tiles` | 1.2%, 2.8% | 0.5%, 1.2% |
+
+Afterwards a tag update stopped copying the cached bytes, which was 1.3 to 1.9% of the profile. These were tried and removed:
+
+| Change | Result |
+|---|---|
+| Prefetching the stack, request, worker and connection when a read wakes | 0.8 to 1.3% less CPU at saturation |
+| One round of reads per key instead of two | Rounds per GET on `tiles` fall from 0.81 to 0.75 at saturation, and from 0.97 to 0.93 at half of that. The same CPU, and a higher mean latency in four runs of six. `atlas` has 0.92 |
+| A goroutine that prefaults 12 MiB ahead of a growing heap | Slightly fewer GETs above 5 ms in most runs (4.2% against 4.7%), and only until the heap has grown |
+
+What remains of a proxy on `tiles`: 17% in the response's one `sendmsg`, of which half is the client's receive path on loopback; 4% in one `recvfrom` and the poller;
+about 40% in RPC and the protocol; 6% in the scheduler; 5% in the cache; 5% in parsing and authentication. Entering a system call and finding its descriptor is a
+tenth of its cost, which bounds the gain of io_uring at about 2%. The remaining garbage is mostly the Reed-Solomon library's matrix, decoded markers, metadata strings and keys.

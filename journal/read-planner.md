@@ -204,3 +204,58 @@ repeat that, but pausing one further server did: its keys join the queue of lagg
 
 One run each. The wait is now 1.5 s, which covers the 0.5 s after which a server counts as silent; a longer pause is a fifth lagging server. A read does not wait if the
 marks already outlast that. `-long` adds the pauses of 0.3 s to the test, which then failed in one of three runs before and in none of three after. A test inside the proxy's package did not fail without the change, because 16 readers never make the queue grow.
+
+## Spooling lagging reads
+
+The wait above, and the shedding of 63% of the reads with five lagging servers, had one cause: 300 reads of 600 KB need 252 MB for 3 s, and the budget is 192 MiB. Promise 3
+does not permit those refusals, since a server that answers within the deadline is reachable.
+
+| Option | Outcome |
+|---|---|
+| Ask the lagging servers first, and the others only when one has answered | Not built. The late replies come in a burst, all reads claim their memory at once, and a reply handler cannot wait. |
+| Keep single fragments instead of a whole stripe | Not built. Nine prompt fragments are still 540 of the 840 KB. |
+| A read beyond the lagging share writes its verified chunks to an unlinked file, and waits for ordinary memory only to decode (ed558f7, chosen) | No refusal in 1,346 and in 861 reads of keys with five lagging servers, nor in 47,825 others |
+
+Nothing queues for the lagging share any more, so the poll after a refusal is gone. A wrong mark now costs a file, and a mark ends at the server's next prompt reply.
+The test always pauses further servers, for 0.3 to 1.8 s, and checks every read. Its closed-loop clients make fewer reads than before, because they now wait for the slow ones.
+The files are bounded at ten times the memory, about 2,200 reads. They are written by the goroutine that delivers replies, and a slow disk under them was not measured.
+
+## One ranking, and four more wastes
+
+Five million seeds had left [two refusals](simulator.md#runs-of-five-million-seeds). At that rate seeds cannot compare two planners, so finding failures came first.
+
+| Method | Failures of the old planner | Verdict |
+|---|---|---|
+| Seeds with dense faults and no final checks | 1 in about a million | Hardly better than ordinary seeds |
+| The same with a budget of 24 | 15 in about 250,000 | Mostly reads that use 25 to 28 requests by design |
+| Count the refusals that a fault during the read excuses | 250 times as many | Mostly corruption. Of eight variants of the planner, only verifying always changed the count by over 3%. |
+| Importance splitting on the number of requests | 0 in 150,000 seeds | Spares make easy reads look hard |
+| The same on requests, former holders, rounds, silent slots and time (kept) | 4 in under 120,000 seeds, about 4,700 core-seconds | Seeds take about 36,000 for one. The four were all different. |
+
+| Waste | Rule now |
+|---|---|
+| A conditional PUT's read stopped at 28 requests, one write-back short | The promise is about reads. The read of a change gets 84. |
+| A conditional GET spent five votes without bytes before seven former holders | Beside three former holders every vote fetches, as it already verified |
+| Without a plan, a read asked 13 slots for a lost version at once, and all showed a newer one | Such rounds begin with two slots and double |
+| A late vote showed an old marker, and every empty slot was asked again | Only if no earlier reply has listed a fragment of it. If none has, early fetches skip the former holders. |
+
+Completions and searches had separate rankings. `choosePlan` now ranks both by cost plus risk, and the files follow the three stages. The rules were not measured apart, but each has a script that fails without it.
+
+| Planner | Hill climbing, 5,000 seeds | Scripts |
+|---|---|---|
+| Old | 14 refusals | |
+| A search of 38 lines without costs or tiers (912d8b4) | 36, although a fifth of its seeds ended early on a fragment that it fetched twice | 11 fail |
+| New | 11, of which two were an error of the check | |
+
+So hill climbing shows no clear gain. Seven of the other nine need probes of an unfinished large version during a move, with four slots silent. Verifying every vote while a slot is joining would serve six,
+but a hot layer with a failed upload would then read up to 256 MiB per server for each range. That was judged the greater risk.
+
+Splitting does show one: 2 failures in about 35,000 core-seconds at 15073b0, and five million fresh seeds passed on their first run. In 9300068250 five probes were out when a newer version appeared, and the vote
+of a joining slot then fetched the oldest target instead of that one, so the read was one request short. Seed 9348045102 has an outdated map, nine former holders and an unfinished write. Both are open.
+
+Wrong guesses: ranking a former holder at a risk of 2 requests put it before probes that nearly always succeed. Asking joining slots only on demand saved 1.6 requests per hard read and no refusal.
+Doubling the rounds of every search, and distrusting the slot list of a confirmed version, gained nothing. A stricter test for guesses changed no script once guesses ranked last, and was removed.
+
+**The aim of half the size was missed again.** The nine files have 1,257 lines, or 997 without comments and blank lines. Recording replies, following epochs and the safety rules take 715 before any
+planning, which is already above the 475 that were asked. Planning is 542: 71 for the top level, 143 for votes, 165 for completions and the cover, and 163 for the search.
+`BenchmarkHealthyRead` took 1.9 to 2.6 µs against 1.8 to 2.3, in five alternating runs on shared cores, with medians of 2.0 for both. Its requests are unchanged.

@@ -13,8 +13,8 @@ wake-up at the source. For large fragments the server received ten times what it
 | Peers decode through the streams of `internal/fetch` | Not built. It spreads the ten requests per fragment, and saves none. |
 | One stateless request for many spans, which its receiver reads, computes from a whole copy, or decodes with the same request to 9 others (bc071bf) | **Chosen.** It also serves moves and handoff fragments. |
 | Spans of one stripe instead of four (0c14497) | Removed. The guess was that bursts of 2.3 MB on the decoder's link set the clients' p99. On links of 500 Mbit/s, p99 was 93 and 88 ms against 87, 101 and 68, and the rebuild took 23 and 24 s against 22, 22 and 25. A timeline then showed outliers of 100 ms before the rebuild began, on a machine that was busy with other work. |
-| Skip the second inventory query of a rebuilt key | Not built. It would save 13 of about 33 lookups, but "complete" drops handoff fragments and needs recent evidence. |
-| Digests from four of the five sources of catch-up | Not built. Catch-up adopts 65,000 keys a second, and is a sixth of the time. |
+| Skip the second inventory query of a rebuilt key | Rejected at first, because "complete" drops handoff fragments. A server without any can [copy the flag](#direct-rebuilds). |
+| Digests from four of the five sources of catch-up | Not built. Those sources now [omit their feeds](catch-up.md#one-feed-instead-of-five). |
 
 Spans have no retries, hedges or pins. Any failure hands the rest of that fragment to the fetcher, which already copes with damage in different stripes. A
 source stops reading after 1 s and answers with what it has, because a timeout would make it count as down.
@@ -54,7 +54,52 @@ for saturated links and shared processors, which permits do not see. The adaptiv
 On one machine with 16 shared cores at 20,000 operations/s, a wipe on tmpfs raised GET p99 from 6 ms to 12 to 38. On the disk, while other work saturated it (the preload took
 three times as long), p99 rose from 24 ms to 950 and the proxies shed 10,380 writes. Probes do not see a busy disk, so repair may have added to that. It was not repeated on a quiet disk.
 
+## Direct rebuilds
+
+With 3 million keys at 40,000 operations/s, a rebuild raised GET p99 from 5 to 18 ms. In a profile on 8 cores with 400,000 keys, fetching and storing fragments was
+2.0 of 30 CPU-s of background work. Feeds took 7.6, answering inventory queries 6.1, and health reports 4.5.
+
+| Change | Gain by itself |
+|---|---|
+| Assume the home fragments, and copy the complete flag from one peer (365bdff) | 1 lookup per key instead of 28. With the single feed, redundancy under load took 28 s instead of 43. |
+| Remember the oldest key of each backlog (365bdff). Each report passed over every key table three times. | Reports took 1.8 to 2.0 CPU-s instead of 2.9 |
+| Queries name the known state, and are answered from the key tables (0d303d0) | 0.6 CPU-s instead of 1.5 |
+| Reads avoid a server that refills its disk (d4501d5) | Not measured apart. An uncached read of a key with that copy slot takes one round instead of two. |
+
+Without clients, `scripts/measure-repair BINARY wipe --workload atlas --keys 200000` on 8 cores reached redundancy in 14.8, 16.8 and 18.1 s at ebf5e02, and in 9.0, 8.6 and
+9.2 s at 0f8bc12, alternately. Less the 5 s of waiting, that is 17,000 against 50,000 fragments/s. The engine changed between the two as well.
+
+A direct rebuild cannot order the keys of a page by their surviving fragments. Objects above 128 KiB keep the queries, which cost little beside their bytes.
+
+## What the clients wait for
+
+Runs on these machines differ by more than any change, so one run switched between variants by the wall clock, and the proxies kept a histogram of their reads for each.
+The figures are the p99 in ms of the two proxies, on 16 cores at 16,000 operations/s and on 8 cores at 6,000.
+
+| Variant, 300 ms at a time | 16 cores | 8 cores | Another 8 cores |
+|---|---|---|---|
+| No background steps | 6.2, 4.9 | 10, 11 | 11, 11 |
+| Unchanged | 15, 14 | 20, 22 | 22, 24 |
+| Scans sleep every 200 µs | 15, 29 | 22, 27 | 23, 23 |
+| Scans call `sched_yield` every 100 µs | 9.3, 13 | 22, 25 | 23, 22 |
+
+**Wrong guess: reads wait behind a long goroutine on a server with two threads.** Slicing gained nothing that repeats, and late replies were spread evenly over all 14
+servers, with the load generator 5 ms late too. That points to the run queues of the shared machine, whose kernel is started with `sched_vcpu_pack`. No hedge was postponed.
+Kernel slices of 100 and 500 µs for all processes were within the noise again. What remains is the amount of work:
+
+| Slowdown, 2 s at a time | Keys/s on 16 cores | Queueing of the probes, ms | p99 on 16 cores | p99 on 8 cores |
+|---|---|---|---|---|
+| No background steps | | | 5.1, 4.9 | 16, 14 |
+| 1 | About 65,000 | 2.4 | 9.1, 9.7 | 21, 21 |
+| 3 | 25,000 | 1.3 | 7.3, 7.3 | 16, 16 |
+| 8 | 9,000 | 1.0 | 7.5, 7.9 | 13, 12 |
+| 16 | 6,000 | 0.6 | 4.6, 5.0 | 13, 12 |
+
+The least target of 2 ms allowed nearly the first of those rates, so it is now 1 ms (d727b62). The catch-up of an empty server yields too (4464c82): with 800,000 keys under load it
+votes everywhere after 15 to 17 s, against 11 s with 500,000 before. Below 10,000 keys/s little is left to gain, so a step of an announced rebuild yields for at most 167 ms (98dba3a).
+That floor follows from arithmetic, and was not measured on separate machines.
+
 ## Open
 
 - Sources were in the page cache. A source does not sort its reads by disk position, which would matter on hard disks.
-- No run had more than 400,000 keys. Each page of a scan passes over the hash table of its partition, which grows with the keys.
+- No run had more than 1 million keys. Each page of a scan passes over the hash table of its partition, which grows with the keys.

@@ -108,9 +108,48 @@ So the sixth shows no gain in latency there. It stays for the packets: by count 
 14 servers on separate machines, 400,000 keys, 12,000 operations/s, 4 down for 5 s: GET p99 went from 15 to 20 ms to at most 44 before, and from 10 to 17 ms
 to at most 35 after. On one machine of 16 cores that other work also used, the worst second was 289 ms before and 152 after, and the healthy seconds varied from 5 to 88.
 
+## Millions of keys
+
+With 3 million keys at 40,000 operations/s, 4 restarts raised GET p99 from 5 to 31 ms. Reads [wait for processors in general](rebuild-rate.md#what-the-clients-wait-for), so the
+changes remove work. [One feed](catch-up.md#one-feed-instead-of-five) and [direct rebuilds](rebuild-rate.md#direct-rebuilds) came first. The CPU times below are from one profile each of
+3 servers paused for 6 s, on 16 cores at 20,000 operations/s, unless stated.
+
+| Finding | Change | Effect by itself |
+|---|---|---|
+| Two servers queried every missed key while the restarted ones were about to adopt it | They wait 10 s longer (365bdff) | With direct rebuilds, answering queries after 4 restarts on 8 cores took 0.2 CPU-s instead of 0.7 |
+| Every server read each missed key in every pass | A cursor over the settled records (6080260) | **Little:** listing still took 5.0 of 16 CPU-s. Handoff fragments and stale table entries stop a cursor. |
+| | The listing omits settled records by their table entries (0d303d0) | 2.5 CPU-s instead of 4.7 |
+| A query read and sent 14 equal states | It names the state (0d303d0) | 1.7 CPU-s instead of 3.0 |
+| All passes on standby fell into the same two of four seconds | Each has its own phase (0d303d0) | Their CPU time is even |
+| All servers built their health reports at once | The monitor spreads its probes | Not measured apart |
+| Each published incarnation made every process write its copy of the map, and every disk pass over all partitions | Only a new map does (edcb2ce) | The writes were 105 CPU-ms for one host of 14; not measured apart |
+| Suspect: reads of whole copies from a server that has just returned | Avoid it for 9 s | **None**, and not committed. With one proxy of each kind and 140 servers, the p99 of the first 2 s was 27 against 24 ms, and 61 against 61. |
+
+GET p99 in ms on `atlas`, with the faults of `scripts/run-benchmarks`. The rest of the system also changed between the two commits.
+
+| Cluster | Commit | Healthy | 4 restart | 3 paused | 1 wiped |
+|---|---|---|---|---|---|
+| 16 cores, 20,000/s, 500,000 keys | ebf5e02 | 11.3 | 23 | | 46 |
+| The same, 600,000 keys with a median of 600 bytes | edcb2ce | 10.2, 7.1, 12.5 | 5.5, 4.9, 11.7 | 10.2, 7.4, 9.7 | 7.7, 7.1, 11.7 |
+| 8 cores, 7,000/s, 1.8 million keys of 100 bytes | ebf5e02 | 9.2, 91 | 24, 142 | 16, 53 | 45, 53 |
+| | edcb2ce | 11.5, 9.0 | 23, 13 | 17, 21 | 19, 16 |
+
+Other work shared the 16 cores' machine, and their healthy run directly follows the load, which flatters the ratios. In the quietest run, single seconds had 2 to 3 ms before the
+restart and 5 to 8 during catch-up. On 8 cores the worst seconds of the new commit are those in which the four servers replay their logs on 8 threads. No run had a refusal.
+The wiped server with 1.8 million keys was whole after 48 and 45 s, against 116 and over 120 s; the load ended after 12 s. The second run of ebf5e02 was on a busy host.
+
+With 140 servers on 14 hosts, TLS and 2,000 operations/s on 8 cores, one host was down for 3 s. The commits alternated:
+
+| | Healthy | With the restart | The second of the return |
+|---|---|---|---|
+| ebf5e02 | 6.8, 5.2, 4.1 | 47, 31, 36 | 55 and 61 in the first two |
+| edcb2ce | 1.4, 2.5, 1.8 | 13, 16, 8.2 | 32, 22, 11 |
+
+That is still five times the healthy value or more. The work there is per partition and not per key, and all hosts share the 8 cores.
+
 ## Open
 
 - On one machine the permits bound each process, and not their sum.
-- Five sources send the same entries to a catch-up, and most are states that it has. Digests from the key tables would save their disk reads.
+- The cause of the spike in the second of a host's return was not isolated.
 - Two servers query the inventory of every key that a down server has missed, although they can only confirm that it is missing.
 - With 410 slots per disk on 2 cores, a host sometimes needed 25 to 30 s to vote instead of 10 (35 to 40 before). The cause was not isolated.

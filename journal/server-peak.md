@@ -113,3 +113,39 @@ A table that is 84% to 93% full takes up to 270 MiB more than 32 bytes per key a
 and 1,844 to 1,868 after.
 
 The key limit counts keys, not bytes, because a table shrinks only when it is half empty. It refuses commits too, 1/32 later than lands: a server that refuses a fragment still gets the marker.
+
+## A second pass over the cache misses
+
+Side by side on B, with 0.7 to 3 million keys and one run each unless more are listed. The first server of a run is about 2% slower.
+
+| Change | CPU per message | Kept |
+|---|---|---|
+| Prefetch the partition view, the table header and the change list; one warm buffer for state reads; 16 state files instead of 64; one-byte varints first | 4.2%, with the old build first | Yes |
+| The state log is written in aligned chunks of 2 MiB, for larger folios | 1.3%, likewise, so not proven. It also saves disk operations. | Yes |
+| Tables below 4 MiB are in the heap, on its huge pages | 4.0% and 3.7% | Yes. The earlier attempts needed an allocator of their own. |
+| Both compactions prefetch the table entries of their next 32 records | 2.7%, with the old build first | Yes |
+| No allocation for the key of a message, and no hash for its partition | 5.1%, 1.7% and 3.5% | Yes |
+| A [fragment log](fragment-log.md) for overwrites | -0.8% | No |
+| A timer slack of 250 µs, so that the runtime's monitor thread polls less during a sync | 0.8%, and -2.3% on `tiles`, although the thread has 4% of the samples | No |
+
+All together, with each build in each position once, a message cost 6,687, 6,589 and 6,121 ns instead of 7,811, 7,423 and 6,815: 10% to 14% less. The lag p99 was 4.4, 3.6 and 2.6 ms
+instead of 9.2, 5.2 and 3.9. That is still 2.3 times the roofline. The largest parts are the scheduler with its monitor thread (12%), `preadv2` (9%), applying groups (7%), sending (5%) and decoding (5%).
+While a store grows, the first touch of page cache takes another 8% on these machines.
+
+Recycling evicted entries would save at most 2% by the profile. It was not built, because scans hold keys that alias them.
+
+## Memory and disk space after a load
+
+A server had reached 712 MiB with 3 million keys in an overloaded cluster, against a limit of 604. **That figure was not reproduced:** one saturated server with 3 million keys
+peaked at 590 MiB. Two runs with 480,000 keys did pass their limit of 527, both after the load had ended and compaction had begun. Each row is one run of 5 minutes.
+
+| Change, with those above it | Peak under load, MiB | Afterwards |
+|---|---|---|
+| A checkpoint holds at most 20 MiB of copied states, instead of about 100 | 502 | 539 |
+| No huge pages in the last 64 MiB of the heap, because `khugepaged` refills what the runtime has released | 495 | 544, within 15 s, but then no slow growth |
+| Those copies are allocated at once, and the heap limit is 32 MiB lower | 469 | 476 |
+
+With 1 million keys and 1.5 times the capacity offered, the last one peaked at 499 MiB of 543.
+
+After overwrites, an object took 7,080 bytes beyond 2.3 times its size (1 million tiles, 30 s after the load), and the limits allowed about 7,200. An idle state log is now compacted
+to a fifth of garbage instead of half. It reads 8 MiB per checkpoint, so that takes minutes.

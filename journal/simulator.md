@@ -178,14 +178,36 @@ during its inventory query, and took "no timestamp before, confirmed now" as the
 landing sets the timestamp, so every pass spared this fragment. Collection now also checks whether the record had the confirm before the query.
 Setting the timestamp at the landing was the alternative, but would not free the fragments in existing records.
 
-## Three runs of five million seeds
+## Runs of five million seeds
 
 | Commit, first seed | Seeds | Failures |
 |---|---|---|
 | a07ca00, 8000000001 | 5,000,004 | 32. In 28, a delete that depends on tags kept losing its ballot beside lagging servers, whose unanswered requests held all its message tags; it then reported a missing quorum. A step now waits for free tags. The other four are above and in `read-planner.md`. |
 | 64ebbee, 8100000001 | 4,662,313, stopped early | 1, an error of the redundancy check |
-| 2f0753e, 8400000001 | 5,000,016 | 2 refusals at the deadline, both open |
+| 2f0753e, 8400000001 | 5,000,016 | 2 refusals at the deadline, both unavoidable |
+| 06912f4, 9200000001 plus 0 to 4 and 47 to 51 million | 5,000,000 | 0. The new case of former holders below excused none of them. |
+| edcb2ce, 9400000001 likewise | 5,000,000 | 1 refusal, 9401253440. With all slots believed slow, 14 votes left at once without verifying. An outdated map and five probes then left one of two write-backs. Such votes now verify, as at a hedge. |
+| 86413aa, 9400500001 likewise | 2,873,171, stopped early | No refusal, but the two failures at the end of this page |
 
-In 8400209803 a read has 7 former holders and four slots down. It asks three former holders only after the reply timeout, and then turns to a newer, unfinished version whose
-write-back does not finish. In 8400764490 the proxy is paused for 4.56 s, just short of what the check excuses, and a header update still needs a write-back and a commit with exactly 10 slots.
-Neither is diagnosed further.
+In 8400209803 the confirmed version had nine reachable fragments, and any of 7 former holders could have had the tenth, so promise 3 made the read ask them all. That left 7 requests.
+The only readable version was an unfinished one with one marker, which needs 9 write-backs. No planner can do both, and promise 4 permits the refusal. The check already accepted it
+whenever one of the queries happened to verify. It now also does if more than 4 went to former holders.
+
+In 8400764490 the proxy resumed 423 ms before the deadline of a header update. The reply to a write-back was then lost, 388 ms before the deadline, and so within the 400 ms in which a server
+still counts as reachable. The check allowed for one round after a pause, and an update has up to three. It now also accepts a pause that ends within 1.2 s of the deadline, if from then on the request
+always awaited a reply that was not yet late. Aimed pauses still fail it about 6 times in 100,000 seeds with a million pauses, in which a lost message or a silent former holder had to be replaced in the last half second.
+Ordinary seeds have an estimated 600 such pauses per million, which makes that about one failure in 300 million seeds.
+
+Two more changes of the check came with these. An update is no longer excused by its number of requests, since it may send 84. And a former holder that had got a slot back counted as reachable even
+when that slot was silent, because the read rightly never asks its second source. That was three of the failures of the searches.
+
+## Two failures with proposals
+
+These are the first diagnoses. `open-ballots.md` has the fixes, neither of which is the one suggested here.
+
+**9448655023, `durability`.** A conditional PUT's proxy died after its accept had reached a few servers. All of those lost their slots, so the 14 voters showed the version as abandoned, and a former
+holder dropped its fragment. Three acceptors then got their slots back with the proposal, and repair committed it with 13 fragments. The check had promised 4 tolerated losses. Nothing was lost, but more drops
+could leave as few as the 10 that the adoption verifies. Not tried: a returning server discards its proposal, like a leftover marker.
+
+**9449637935, `convergence`.** A key has a proposal without fragments, and three markers of a failed PUT that a conditional version has overtaken. Every 6 s a resolution accepts the proposal again instead of cancelling it.
+The likely cycle is that the markers prevent the cancellation, and each accept renews the records, so `forgetAbandoned` never finds them aged. Not tried: an expired fragment of the marker's version counts as its age.

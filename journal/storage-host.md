@@ -71,9 +71,9 @@ A later comparison of 12 and 25 ms, on 14 hosts with 2 cores at 12,000 operation
 `dev --nodes 600` is limited by its one disk, on which `fdatasync` waits in the kernel's write-back throttle. On 16 cores of a busy machine at an offered 20,000/s, 4,000 syncs/s
 instead of 10,000 gave 17,900 answers/s at 583 CPU-µs instead of 14,100 at 873. But a PUT then takes 470 ms and the proxies shed writes, so it was not adopted.
 
-## The final run
+## The first run on 92 machines
 
-[Scale](../docs/scale.md#separate-machines) has the figures. Each is one run, because 92 machines were available for half an hour.
+GET p99 was 33 ms by group and 60 without on 600 servers, and 42 by group on 1,020; `docs/scale.md` at ebf5e02 has all figures. Each is one run, because 92 machines were available for half an hour.
 
 - **The machines were noisier than in the earlier runs.** Empty processes had a p99 of 17 ms by group instead of 11, and ecstore 33 instead of 24. The ratio is about the same.
 - **CPU per operation did not fall.** It is 815 µs at 112,000/s and 190 µs at 769,000/s on the same machines, so three quarters of it are wake-ups, packets and syncs that a higher rate would share. The closed loop had a quarter of the keys.
@@ -84,11 +84,29 @@ instead of 10,000 gave 17,900 answers/s at 583 CPU-µs instead of 14,100 at 873.
   With 15 racks, or none, the same code used 96 servers on 15 hosts. The earlier estimate of 12 minutes had also given each disk a link of its own. A replacement that first takes any host, and moves back later, would help the narrow case.
 - One run was discarded. Generators that began their next run while generator 0 was still checking the previous one did not join it, and a later run of theirs did.
 
+## The second run on 92 machines
+
+[Scale](../docs/scale.md#separate-machines) has the figures, of commit cf33af5.
+
+- **GET p99 by group fell from 2.0 times that of empty processes to 1.2 to 1.8,** and the servers' CPU time from 567 µs to 386. This run waited for repair after the preload, and had
+  [spare votes](jitter.md) and a new engine, so the shares of the three are unknown.
+- **The noise drifts.** Stolen time rose from 355 µs per operation to 470, and the empty processes from 13 ms to 24. The 1,020 servers came later, so most of their gap to 600 is probably that.
+  The fault run also polled every server's `/status` each second.
+- **The return of 50 servers no longer shows,** though against a healthy p99 of 39 ms.
+- **HAProxy: the hop, its cores and its configuration all count.** The hop alone doubles the median. HAProxy alone leaves the median, but takes 100 µs per operation from machines that already lose much to the
+  hypervisor. Three settings together halved the p99, in one run, and were not measured apart. On two lightly loaded machines they changed nothing (47 ms against 45), the hop alone gave 43, and HAProxy alone 29 against 27.
+  The example therefore stays as it is. HAProxy on machines of its own was not run.
+- **Groups of 30 hosts cost less than guessed.** With the proxies in two pools instead of four, alternating for 8 s on 300,000 keys, the median was 6.7 and 7.3 ms against 5.8 and 5.2, p99 58 and 43 against 52 and 43, and an operation took
+  30 segments instead of 23. Empty processes had 20 and 18 ms against 18 and 18. Such groups would [rebuild a disk in 49 minutes](placement.md#a-lost-disk-goes-to-several-hosts), so the choice deserves a quieter network.
+- **A rebuild has a long tail.** A machine with five empty disks had 90% of its 473,000 fragments after 22 s, at up to 42,000 a second, and the rest after 46 s. The cause was not isolated.
+- The CPU time of a listing page is the difference to the 5 s before, in which the servers still used 10 cores after a load.
+- Two closed loops ran while three hosts still lagged, by mistake, and were repeated. By group it gave 738,000/s. The other ended in its preload of 32,768 writers, when a generator exited while its proxy was shedding PUTs.
+- Four of the seven small clusters were stopped before their check had ended, and are left out.
+
 ## Open
 
 - **The batching may cost 14 servers latency near saturation.** At 80,000 operations/s on tmpfs, on 32 cores shared with other work, four pairs of
   4 s runs had a GET median of 5.7, 4.2, 5.8 and 10 ms before and 6.4, 27, 6.9 and 76 ms after. The p99 was 64, 13, 68 and 111 ms against 44, 188, 47
   and 136, and the CPU 231 to 245 µs against 217 to 240. It needs a quiet machine.
 - Two earlier runs of `dev --nodes 600` at 40,000/s, under heavier outside load, answered only 12,200/s on disk and 14,700/s on tmpfs.
-- One goroutine on each side handles a connection, which limits it to about 140,000 messages/s. `dev --disks-per-host 14` therefore saturates at 19,600 operations/s.
-- Requests for one disk are rarely adjacent on a shared connection, so they lose the prefetching of their key states.
+- One goroutine on each side handles a connection, which limits it to about 140,000 messages/s. `dev --disks-per-host 14` therefore saturated at 19,600 operations/s, until [connections were striped](message-cost.md).

@@ -111,13 +111,14 @@ func (o *benchOptions) addFaultFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&options.RandomKinds, "fault-kinds", nil, "kinds that --random-faults may use (default all)")
 	flags.Uint64Var(&options.Seed, "fault-seed", options.Seed, "seed of the random schedule and of the choice of servers")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on the time to full redundancy after the last fault, and on the audit")
-	flags.BoolVar(&o.config.Audit, "audit", false, "finally require 14 fragments of every object, and a disk use of at most 1.3 times the coded size")
+	flags.BoolVar(&o.config.Audit, "audit", false, "finally require 14 fragments of every object, and a disk use of at most 1.3 times the coded size, or 6,500 bytes per object above it")
 }
 
 func (o *benchOptions) addOutputFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.SaveHistoryPath, "save-history", "", "write the history to this file")
 	flags.StringVar(&o.config.ResumeHistoryPath, "resume-history", "", "continue and verify a saved history instead of preloading")
 	flags.BoolVar(&o.config.SkipFinalRead, "skip-final-read", false, "leave the read of every key to a run that resumes the saved history")
+	flags.BoolVar(&o.config.SkipCheck, "skip-check", false, "leave the check of the history to a run that resumes it")
 	flags.DurationVar(&o.config.TimelineInterval, "interval", o.config.TimelineInterval, "resolution of the timeline")
 	flags.BoolVar(&o.printTimeline, "timeline", false, "print the timeline in the summary")
 	flags.StringVar(&o.jsonPath, "json", "", `write the report as JSON to this file, or to standard output for "-"`)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/base/descriptor"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/base/security"
@@ -129,10 +130,11 @@ func (p *process) addCommonFlags(command *cobra.Command) {
 	markFlagsRequired(command, "secret-file")
 }
 
-// prepareProcess sets up the default logger and loads the credentials.
+// prepareProcess sets up the default logger and the descriptor table, and loads the credentials.
 func (p *process) prepareProcess(logAttributes ...any) (err error) {
 	p.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.logLevel})).With(logAttributes...)
 	slog.SetDefault(p.logger)
+	go descriptor.ReserveTable()
 	p.credentials, err = security.LoadCredentials(p.secretFile)
 	return err
 }

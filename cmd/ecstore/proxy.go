@@ -26,6 +26,8 @@ const (
 	// A stalled server holds at most this much of a proxy's memory per lane.
 	proxyQueuedBytes      = 24 << 20
 	proxyOutstandingCalls = 16384
+	// proxyReplyRate is 25% to 60% of what one connection to a storage host can carry, depending on the processor.
+	proxyReplyRate = 60_000
 
 	proxyShutdownTimeout = 10 * time.Second
 )
@@ -67,7 +69,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	if err != nil {
 		return err
 	}
-	client := p.newRPCClient(ctx, rpc.ClientConfig{MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls})
+	client := p.newRPCClient(ctx, rpc.ClientConfig{MaxQueuedBytes: proxyQueuedBytes, MaxOutstandingCalls: proxyOutstandingCalls, MaxReplyRate: proxyReplyRate})
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
 	store := proxy.New(proxy.Config{

@@ -14,8 +14,9 @@ import (
 	"ecstore/internal/storage/engine"
 )
 
-// storageOverhead is the Go heap that a storage server may use beyond its cache.
-const storageOverhead = 192 << 20
+// storageOverhead is the Go heap that a storage server may use beyond its cache. With the default cache, 512 MiB
+// then also hold the program, and the tenth by which a burst of allocations can exceed the limit.
+const storageOverhead = 160 << 20
 
 // minTunedCache keeps the default collector and small pages in the many small processes of a large
 // dev cluster, whose resident memory matters more than their speed.

@@ -19,6 +19,7 @@ import (
 )
 
 func TestStorageHostRestartsEachDiskByItself(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devclustertest.Options{NodeCount: 16, Arguments: []string{"--disks-per-host", "2", "--partitions", "16"}})
 	historyPath := filepath.Join(t.TempDir(), "history")
 	runLoad := func(arguments ...string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"log/slog"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -157,8 +158,27 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 			}
 		}
 		if !outbox.More {
+			if outbox.Count > 0 {
+				d.trimLog(ctx, log, lastSequence)
+			}
 			return nil
 		}
+	}
+}
+
+// trimLog fails no change of the catalog: the flush of the next one repeats it.
+func (d database) trimLog(ctx context.Context, log *mirror.Log, lastSequence int64) {
+	err := log.Trim(lastSequence, func() (catalog.Contents, error) {
+		current, err := d.readCatalog(ctx)
+		if err != nil {
+			return catalog.Contents{}, err
+		} else if current.isReplayPending {
+			return catalog.Contents{}, errReplayPending
+		}
+		return current.catalog, nil
+	})
+	if err != nil {
+		slog.Warn("cannot trim the catalog's log", "last_sequence", lastSequence, "error", err)
 	}
 }
 

@@ -144,6 +144,45 @@ func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
 	require.Equal(t, replayed.Buckets, c.readContents().Buckets)
 }
 
+func TestTrimmedLogRestoresAnOlderBackup(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	path, disconnected := c.takeBackup(), newDisconnectedClient(c.log, c.readContents())
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	insertBuckets := func(prefix string, bucketCount int) (entryCount int) {
+		var writers errgroup.Group
+		writers.SetLimit(16)
+		for index := range bucketCount {
+			writers.Go(func() error { return c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint(prefix, index)}) })
+		}
+		require.NoError(t, writers.Wait())
+		require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+		for sequence := range c.readContents().LogSequence {
+			if _, err := c.store.Get(object.GetRequest{Key: object.FormatLogKey(sequence + 1), MetadataOnly: true}); err == nil {
+				entryCount++
+			}
+		}
+		return entryCount
+	}
+	c.lostKey.Store(object.LogSnapshotKey)
+	require.Equal(t, mirror.RetainedEntryCount+2, insertBuckets("a", mirror.RetainedEntryCount), "no entry is deleted without a snapshot")
+	c.lostKey.Store("")
+	require.Equal(t, mirror.RetainedEntryCount, insertBuckets("b", 1))
+	require.Equal(t, mirror.RetainedEntryCount, insertBuckets("c", mirror.RetainedEntryCount+1))
+	require.Equal(t, mirror.RetainedEntryCount, insertBuckets("d", 1))
+
+	expected := c.readContents()
+	require.NoError(t, disconnected.applyLog())
+	require.Equal(t, expected, disconnected.state.Load().catalog)
+	c.restoreBackup(path)
+	c.lostKey.Store(object.LogSnapshotKey)
+	require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, false), object.ErrUnavailable)
+	c.lostKey.Store("")
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Equal(t, expected, c.readContents())
+}
+
 func TestPollCostFollowsTheChanges(t *testing.T) {
 	l, contents := newTestLog(), catalog.NewContents()
 	contents.LogSequence = 7
@@ -152,12 +191,12 @@ func TestPollCostFollowsTheChanges(t *testing.T) {
 	}
 	client := newDisconnectedClient(l.log, contents)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 2, l.callCount.Load())
+	require.EqualValues(t, 3, l.callCount.Load())
 
 	require.NoError(t, l.log.StoreChange(8, catalog.Change{Contents: catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"3": nil}, LogSequence: 8}}))
 	l.callCount.Store(0)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 3, l.callCount.Load())
+	require.EqualValues(t, 4, l.callCount.Load())
 	_, err := client.GetAccessKey(t.Context(), "3")
 	require.ErrorIs(t, err, errNoLease)
 }

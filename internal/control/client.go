@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type Client struct {
 	// log is nil before FollowCatalogLog.
 	log            *mirror.Log
 	flushSemaphore *semaphore.Weighted
+	// cachedState is what writeCache has last written, or nil.
+	cachedState *state
 
 	subscriberMutex sync.Mutex
 	subscribers     map[chan struct{}]struct{}
@@ -185,7 +188,14 @@ func (c *Client) getCachePath() string { return filepath.Join(c.options.Director
 
 // writeCache only logs a failure: a server with a full disk must keep following the map.
 func (c *Client) writeCache() {
-	if err := writeSnapshot(c.getCachePath(), c.state.Load()); err != nil {
+	current, cached := c.state.Load(), c.cachedState
+	// Each start of a server changes the state in all processes, but no part of their caches.
+	if cached != nil && cached.clusterMap == current.clusterMap && reflect.DeepEqual(cached.settings, current.settings) && reflect.DeepEqual(cached.catalog, current.catalog) {
+		return
+	}
+	c.cachedState = current
+	if err := writeSnapshot(c.getCachePath(), current); err != nil {
+		c.cachedState = nil
 		slog.Warn("cannot write the control cache", "error", err)
 	}
 }

@@ -52,9 +52,14 @@ func (m *monitor) run(ctx context.Context) {
 			sleep(ctx, time.Second) // The controller logs the same error.
 			continue
 		}
-		next := m.runRound(ctx, clusterMap)
 		minInterval := max(minProbeInterval, time.Duration(len(clusterMap.Nodes))*probeIntervalPerNode)
-		sleep(ctx, minInterval)
+		var period time.Duration
+		// Reports are frequent and costly only while there are backlogs.
+		if previous := m.latest.Load(); previous != nil && previous.summary.DegradedPartitions > 0 {
+			period = minInterval / 2
+		}
+		next := m.runRound(ctx, clusterMap, period)
+		sleep(ctx, minInterval-period)
 		select {
 		case <-ctx.Done():
 		case <-changes:
@@ -63,8 +68,8 @@ func (m *monitor) run(ctx context.Context) {
 	}
 }
 
-func (m *monitor) runRound(ctx context.Context, clusterMap *placement.Map) *observation {
-	cluster := health.Assess(clusterMap, m.prober.probeServers(ctx, clusterMap))
+func (m *monitor) runRound(ctx context.Context, clusterMap *placement.Map, period time.Duration) *observation {
+	cluster := health.Assess(clusterMap, m.prober.probeInTurn(ctx, clusterMap, period))
 	previous := cmp.Or(m.latest.Load(), &observation{cluster: new(health.Cluster)})
 	next := &observation{cluster, cluster.Summarize(), previous.liveness}
 	next.liveness.Observe(clusterMap, func(id protocol.NodeID) bool { return cluster.Nodes[id-1].IsWorking() }, time.Since(processStart))

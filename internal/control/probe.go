@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,13 +48,18 @@ func (p *prober) close() { p.getClient("").Close() }
 
 // probeServers asks all servers that are in use for their reports, at once.
 func (p *prober) probeServers(ctx context.Context, m *placement.Map) []health.Probe {
-	client := p.getClient(m.ClusterID)
-	ctx, cancel := context.WithTimeout(ctx, reportReplyTimeout)
-	defer cancel()
+	return p.probeInTurn(ctx, m, 0)
+}
+
+// probeInTurn is probeServers with the requests spread evenly over period. A hedge can avoid one server that is
+// busy with its report, but not all at once.
+func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.Duration) []health.Probe {
+	client, start := p.getClient(m.ClusterID), time.Now()
 	probes := make([]health.Probe, len(m.Nodes))
 	var pending sync.WaitGroup
 	for index, node := range health.ListNodes(m) {
 		if node.Condition != health.ConditionUnused {
+			sleep(ctx, period*time.Duration(index)/time.Duration(len(m.Nodes))-time.Since(start))
 			pending.Go(func() { probes[index].Report, probes[index].Err = fetchReport(ctx, client, m, &m.Nodes[index]) })
 		}
 	}
@@ -62,6 +68,8 @@ func (p *prober) probeServers(ctx context.Context, m *placement.Map) []health.Pr
 }
 
 func fetchReport(ctx context.Context, client *rpc.Client, m *placement.Map, node *placement.Node) (*health.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportReplyTimeout)
+	defer cancel()
 	peer := client.GetPeer(uint32(node.ID), node.Address)
 	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes{byte(wire.MessageHealth)})
 	if err != nil {

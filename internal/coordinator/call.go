@@ -37,37 +37,35 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	e, size := r.event, wire.EstimateRequestSize(request)
 	e.cluster, e.scheduling = r.cluster, wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}
 	if e.request = request; request.Kind.IsOneWay() {
-		return node.Peer.Send(r.lane, e, size, nil, 0) == nil
+		return e.batch.Send(node.Peer, r.lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)
-	if err := node.Peer.Send(r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := e.batch.Send(node.Peer, r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		r.recordError(node, err)
 		return false
 	}
 	r.references++
-	e.lastKind, e.callCount = request.Kind, e.callCount+1
+	e.lastKind, e.lastTag, e.callCount = request.Kind, tag, e.callCount+1
 	r.sentAt[slot] = r.now
 	r.contacted.Add(slot)
 	r.outstanding[class].Add(slot)
 	if r.schedule.isCharged {
-		r.cluster.hedges.debt.Add(getRequestCost(class))
+		r.cluster.hedges.debt.Add(r.cluster.getHedgeCost(class))
 	}
 	if class == classFetch && r.outstanding[classRead] != 0 {
 		class = classRead // findFetchHedge extends the delay if the votes arrive in time.
 	}
-	r.postponeHedge(r.cluster.getHedgeDelay(class))
+	r.postponeHedge(r.cluster.getFirstHedgeDelay(class))
 	return true
 }
 
 // Receive implements rpc.Receiver.
 func (r *Run) Receive(token uint32, payload []byte, err error) {
 	r.mutex.Lock()
-	isEarly := err == nil && r.hold.quota > 0
-	if isEarly {
-		if r.hold.quota--; r.holdReply(callToken(token), payload) {
-			r.mutex.Unlock()
-			return
-		}
+	isEarly := err == nil && r.hold.countReply(callToken(token))
+	if isEarly && r.holdReply(callToken(token), payload) {
+		r.mutex.Unlock()
+		return
 	}
 	r.references++
 	defer r.dropReference()

@@ -40,9 +40,12 @@ type Cluster struct {
 	// readLatency covers classRead and classFetch together.
 	readLatency latencyEstimate
 	hedges      hedgeBudget
+	jitter      jitterDetector
 	_           [prefetch.LineBytes]byte
 	// overloadEnd is the uptime at which the last ReportOverload expires.
 	overloadEnd atomic.Int64
+	// hasJitter is the result of detectJitter.
+	hasJitter atomic.Bool
 	// lagEnd is the latest Node.lagEnd, or 0 once that has passed.
 	lagEnd atomic.Int64
 }
@@ -143,11 +146,8 @@ func (c *Cluster) IsUnresponsive(key string) bool {
 }
 
 // IsLagging reports whether an operation that needs protocol.CommitQuorum servers of key has to wait for one that
-// has recently owed a reply for minLag.
-func (c *Cluster) IsLagging(key string) bool { return c.IsLaggingAfter(key, 0) }
-
-// IsLaggingAfter reports whether the present marks keep IsLagging true for another delay.
-func (c *Cluster) IsLaggingAfter(key string, delay time.Duration) bool {
+// has recently owed a reply for minLag, and has not answered promptly since.
+func (c *Cluster) IsLagging(key string) bool {
 	lagEnd := c.lagEnd.Load()
 	if lagEnd == 0 {
 		return false
@@ -158,7 +158,7 @@ func (c *Cluster) IsLaggingAfter(key string, delay time.Duration) bool {
 		return false
 	}
 	return c.needsAnyNode(key, func(node *Node) bool {
-		return now+int64(delay) < node.lagEnd.Load() || node.hasCondition(conditionDown)
+		return now < node.lagEnd.Load() || node.hasCondition(conditionDown)
 	})
 }
 

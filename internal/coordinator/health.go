@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,13 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *proto
 	}
 	r.answered[class].Add(slot)
 	r.Nodes[slot].observeLatency(class, latency, r.now)
+	if class == classRead || class == classFetch {
+		r.Nodes[slot].clearLagMark(latency)
+		// Servers on this machine share their processors, so none of them is quicker than a late one.
+		if !r.Nodes[slot].isLoopback && rand.Uint32()%latencySampling == 0 {
+			r.cluster.detectJitter(class, latency, r.now)
+		}
+	}
 	// Late replies count too: an operation with spare slots ends before its hedge can fire.
 	switch isLate := latency > r.cluster.getHedgeDelay(class); {
 	case class == classWrite:
@@ -75,8 +83,8 @@ func (r *Run) markStragglers(class trafficClass, answered protocol.SlotSet, slow
 // minLag is far above the latency of a busy server.
 const minLag = 100 * time.Millisecond
 
-// markLagging marks the servers that have owed a read its reply for minLag, although others have answered. A mark
-// outlasts the next hedge timer, which doubles the age, and so ends soon after a short pause.
+// markLagging marks the servers that have owed a read its reply for minLag, although others have answered. Unless
+// clearLagMark ends it, a mark outlasts the next hedge timer, which doubles the age.
 func (r *Run) markLagging() {
 	for slot := range r.outstanding.getReads().All() {
 		if age := r.now - r.sentAt[slot]; age >= minLag && r.answered.getReads() != 0 {
@@ -85,5 +93,13 @@ func (r *Run) markLagging() {
 				lagEnd.Store(max(lagEnd.Load(), int64(r.now+2*age)))
 			}
 		}
+	}
+}
+
+// clearLagMark ends the mark of a server that has answered a read within minLag. Beside a slow disk, such a reply
+// only shows that the read hit a cache.
+func (n *Node) clearLagMark(latency time.Duration) {
+	if n.lagEnd.Load() != 0 && latency < minLag && !n.HasSlowDisk() {
+		n.lagEnd.Store(0)
 	}
 }

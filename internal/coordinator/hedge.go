@@ -15,6 +15,8 @@ const (
 	// A request that may read the disk costs diskCost, and any other voteCost.
 	voteCost, diskCost = 50, 500
 	maxHedgeDebt       = 256 * diskCost
+	// scarceHedgeDebt is not repaid while disks are scarce, since the whole reserve would fill their queues.
+	scarceHedgeDebt = maxHedgeDebt * 3 / 4
 	// A reply repays its cost divided by one of these.
 	repaymentDivisor, congestedRepaymentDivisor = 10, 50
 	// shedBackoff is shorter than the queue of a server that sheds.
@@ -40,18 +42,41 @@ type hedgeBudget struct {
 
 func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeDebt }
 
-func (b *hedgeBudget) repayDebt(amount int64) {
-	if b.debt.Load() > 0 {
+func (b *hedgeBudget) repayDebt(amount, minDebt int64) {
+	if b.debt.Load() > minDebt {
 		b.debt.Add(-amount)
 	}
+}
+
+// mayAvoidCopy reports whether ten reads of fragments may replace that of a whole copy on node. Congested disks have no room for them.
+func (c *Cluster) mayAvoidCopy(node *Node, now time.Duration) bool {
+	if c.isCongested(now) {
+		return node.hasLastingLag(now)
+	}
+	return c.isKnownSlow(node, now)
+}
+
+// isKnownSlow ignores a new mark while disks are scarce. It is then mostly due to a transient queue, and avoiding it would cause more marks.
+func (c *Cluster) isKnownSlow(node *Node, now time.Duration) bool {
+	return node.hasLastingMark(now) || node.hasCondition(conditionSlowReads|conditionSlowDisk) && !c.areDisksScarce(now)
+}
+
+func isMajoritySlow(nodes *[protocol.MaxSourceCount]*Node) bool {
+	slowCount := 0
+	for _, node := range nodes[:protocol.SlotCount] {
+		if node != nil && node.hasCondition(conditionSlowReads|conditionSlowDisk) {
+			slowCount++
+		}
+	}
+	return 2*slowCount > protocol.SlotCount
 }
 
 // decideHedge decides on a hedge against the late sources among nodes. It is free if they are known to be slow and
 // the other servers have room, or if it isOverdue, so the budget never makes a read wait for a lagging server.
 func (c *Cluster) decideHedge(nodes *[protocol.MaxSourceCount]*Node, late protocol.SlotSet, isOverdue bool, now time.Duration) (isAllowed, isCharged bool) {
-	isFree := !c.isCongested(now)
+	isFree := !c.isCongested(now) && !isMajoritySlow(nodes)
 	for source := range late.All() {
-		isFree = isFree && (nodes[source] == nil || nodes[source].hasCondition(conditionSlowReads|conditionSlowDisk|conditionDown))
+		isFree = isFree && (nodes[source] == nil || c.isKnownSlow(nodes[source], now))
 	}
 	isCharged = !isFree && !c.hedges.isExhausted()
 	if isAllowed = isFree || isCharged || isOverdue; isAllowed {
@@ -96,14 +121,14 @@ func (r *Run) claimHedge() bool {
 }
 
 // isDelayGeneral reports whether other servers would be no quicker: none that owes a reply is known to lag,
-// and the disks have queues or no server has answered.
+// and the disks have queues, most servers are slow, or none has answered.
 func (r *Run) isDelayGeneral() bool {
 	for slot := range r.outstanding.getReads().All() {
 		if r.Nodes[slot].hasLastingLag(r.now) {
 			return false
 		}
 	}
-	return r.cluster.isCongested(r.now) || r.answered.getReads() == 0
+	return r.cluster.isCongested(r.now) || isMajoritySlow(&r.Nodes) || r.answered.getReads() == 0
 }
 
 // claimRetry reports whether a read may ask other servers for the bytes that one has shed.

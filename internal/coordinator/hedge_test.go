@@ -97,10 +97,13 @@ func TestCongestionIsARiseOfTheMedianOrAStandingQueue(t *testing.T) {
 		return cluster.isCongested(now)
 	}
 	require.False(t, isCongestedAfter(time.Minute, 8*time.Millisecond))
+	require.False(t, cluster.areDisksScarce(now))
 	require.Greater(t, cluster.getHedgeDelay(classFetch), 10*cluster.getHedgeDelay(classRead))
 	require.True(t, isCongestedAfter(time.Second, 30*time.Millisecond))
 	require.True(t, isCongestedAfter(10*time.Minute, 100*time.Millisecond))
 	require.False(t, isCongestedAfter(2*congestionDuration, 8*time.Millisecond))
+	require.True(t, cluster.areDisksScarce(now))
+	require.False(t, cluster.areDisksScarce(now+scarcityDuration))
 }
 
 func TestPromptPingLeavesTheMarkOfASlowDisk(t *testing.T) {
@@ -141,5 +144,38 @@ func TestLateReadsAreCongestionOnlyIfTheyAreSpreadOverTheDisks(t *testing.T) {
 			f.run.Nodes[slot].ObserveWindowLatency(latency)
 		}
 		require.Equal(t, lateDiskCount == protocol.SlotCount, f.cluster.isCongested(getUptime()), "late_disk_count=%d", lateDiskCount)
+	}
+}
+
+func TestNewMarkAvoidsAWholeCopyUnlessDisksAreScarce(t *testing.T) {
+	for _, mark := range []condition{conditionSlowReads, conditionSlowDisk} {
+		f, copySlot := newFixture(t, 0), protocol.GetCopySlot("key")
+		node, now := f.run.Nodes[copySlot], getUptime()
+		node.pings.isRunning.Store(true)
+		node.diskProbes.isRunning.Store(true)
+		node.setConditions(mark, true)
+		isAvoidedAtAge := func(age time.Duration) bool {
+			node.slowSince.Store(int64(now - age))
+			node.slowDiskSince.Store(int64(now - age))
+			return f.run.Prepare(f.cluster, "key", rpc.LaneInteractive, PurposeRead).Slow.Contains(copySlot)
+		}
+		f.setLoad(true, false)
+		require.True(t, isAvoidedAtAge(-time.Hour))
+		f.cluster.latencies[classFetch].scarcityEnd.Store(int64(now + time.Hour))
+		for age, isLasting := range map[time.Duration]bool{-time.Hour: false, time.Second: true} {
+			require.Equal(t, isLasting, isAvoidedAtAge(age), "mark=%d", mark)
+			isAllowed, _ := f.cluster.decideHedge(&f.run.Nodes, 1<<copySlot, false, now)
+			require.Equal(t, isLasting, isAllowed, "mark=%d", mark)
+		}
+	}
+}
+
+func TestHedgeIsNotFreeWhileMostServersAreSlow(t *testing.T) {
+	f := newFixture(t, 0)
+	f.setLoad(true, false)
+	for slot, node := range f.run.Nodes[:protocol.SlotCount] {
+		node.setConditions(conditionSlowReads, true)
+		isAllowed, _ := f.cluster.decideHedge(&f.run.Nodes, 1, false, getUptime()+time.Second)
+		require.Equal(t, slot < protocol.SlotCount/2, isAllowed, "slow_count=%d", slot+1)
 	}
 }

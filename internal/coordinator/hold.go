@@ -15,7 +15,25 @@ import (
 type replyHold struct {
 	slots protocol.SlotSet
 	// quota is the number of further replies that cannot complete a quorum.
-	quota int32
+	quota int16
+	// If isCommit is set, only the replies with tag count toward the quorum. The others are of an earlier step.
+	isCommit bool
+	tag      protocol.Tag
+}
+
+func (h *replyHold) isOfEarlierStep(token callToken) bool {
+	return h.isCommit && token.getTag() != h.tag
+}
+
+// countReply reports whether the reply to the call token leaves the quorum incomplete.
+func (h *replyHold) countReply(token callToken) (isEarly bool) {
+	if h.isOfEarlierStep(token) {
+		return true
+	}
+	if isEarly = h.quota > 0; isEarly {
+		h.quota--
+	}
+	return isEarly
 }
 
 // heldReply has the size of two cache lines. That suffices for a reply without a marker or fragments.
@@ -32,14 +50,22 @@ func (r *Run) setReplyQuota(e *event) {
 	case e.lastKind == protocol.RequestRead && e.callCount >= protocol.VoteQuorum && r.contacted.Count() == e.callCount:
 		r.hold.quota = protocol.VoteQuorum - 1
 	case e.lastKind != protocol.RequestRead && e.callCount >= protocol.SlotCount:
-		r.hold.quota = protocol.CommitQuorum - 1
+		r.isCommitting = e.lastKind == protocol.RequestCommit
+		r.hold = replyHold{quota: protocol.CommitQuorum - 1, isCommit: r.isCommitting, tag: e.lastTag}
+	case e.callCount == 0 && r.isCommitting && !r.resultSent && !r.hasSlowSlots && r.operation.IsDone():
+		// The confirm waits for the last reply. The caller and this event hold the other two references.
+		unansweredCount := r.references - 2 - r.hold.slots.Count()
+		r.hold.quota, r.hold.isCommit = int16(unansweredCount-1), false
 	}
 }
 
 // holdReply reports whether it kept the reply for releaseHeldReplies.
 func (r *Run) holdReply(token callToken, payload []byte) bool {
 	slot := token.getSlot()
-	if !(protocol.AllSlots &^ r.hold.slots).Contains(slot) || len(payload) > len(heldReply{}.payload) {
+	if r.hold.isOfEarlierStep(token) {
+		slot = protocol.Slot(protocol.SlotCount + (r.hold.slots &^ protocol.AllSlots).Count())
+	}
+	if int(slot) >= len(r.heldReplies) || r.hold.slots.Contains(slot) || len(payload) > len(heldReply{}.payload) {
 		return false
 	}
 	r.hold.slots.Add(slot)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 )
 
 func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
@@ -66,4 +68,36 @@ func TestLongReplyOvertakesHeldOnes(t *testing.T) {
 	f.run.Release()
 	f.deliverReplies(4, 5)
 	require.EqualValues(t, 1, f.recycleCount.Load())
+}
+
+func TestCommitRepliesAfterTheResultWaitForTheLastUnlessASlotIsSlow(t *testing.T) {
+	for hasSlowSlots, expectedCount := range map[bool]protocol.Slot{false: protocol.CommitQuorum, true: protocol.SlotCount - 1} {
+		f := newFixture(t, 0)
+		f.run.hasSlowSlots = hasSlowSlots
+		f.startOperation(protocol.RequestCommit, protocol.SlotCount, protocol.CommitQuorum, protocol.SlotCount)
+		f.deliverReplies(0, protocol.SlotCount-1)
+		<-f.executed
+		f.requireOutcomes(listReplies(expectedCount)...)
+		f.run.Release()
+		f.deliverReplies(protocol.SlotCount-1, protocol.SlotCount)
+		f.requireOutcomes(listReplies(protocol.SlotCount)...)
+		require.EqualValues(t, 1, f.recycleCount.Load())
+	}
+}
+
+func TestRepliesOfAnEarlierStepDoNotCountTowardTheCommitQuorum(t *testing.T) {
+	const earlierCount = protocol.MaxUnavailableSlots
+	f := newFixture(t, 0)
+	f.startOperation(protocol.RequestCommit, protocol.SlotCount, protocol.CommitQuorum+earlierCount, protocol.SlotCount+earlierCount)
+	f.run.mutex.Lock()
+	f.run.references += earlierCount
+	f.run.mutex.Unlock()
+	for slot := range protocol.Slot(earlierCount) {
+		f.run.Receive(packCallToken(slot, 1, classWrite, 0), wire.AppendReply(nil, &protocol.Reply{}), nil)
+	}
+	f.deliverReplies(0, protocol.CommitQuorum-1)
+	f.requireOutcomes()
+	f.deliverReplies(protocol.CommitQuorum-1, protocol.CommitQuorum)
+	<-f.executed
+	f.requireOutcomes(slices.Insert(listReplies(protocol.CommitQuorum), protocol.CommitQuorum-1, listReplies(earlierCount)...)...)
 }

@@ -60,6 +60,8 @@ const (
 	maxHealthyDiskLatency = 20 * time.Millisecond
 	// congestionDuration outlasts the marks that the queues of a congestion have caused.
 	congestionDuration = 2 * time.Second
+	// scarcityDuration is how long disks count as close to their limit after their median has shown queues.
+	scarcityDuration = 30 * time.Second
 	// A late read of a disk that is not marked adds lateSpreadScore, and a prompt one subtracts 1. So congestedSpreadScore
 	// is reached if over 1 in 64 are late, but not by the 12 late reads that mark 4 slow disks.
 	lateSpreadScore, congestedSpreadScore = 64, 16 * 64
@@ -85,7 +87,9 @@ type latencyEstimate struct {
 	congestionEnd atomic.Int64
 	// spreadScore counts the late reads of disks that are not marked as slow.
 	spreadScore atomic.Int64
-	_           [24]byte // Keeps the estimates on separate cache lines.
+	// scarcityEnd is scarcityDuration after the median was last far above base.
+	scarcityEnd atomic.Int64
+	_           [16]byte // Keeps the estimates on separate cache lines.
 }
 
 func (e *latencyEstimate) getMedian() time.Duration { return time.Duration(e.median.Load()) }
@@ -103,6 +107,7 @@ func (e *latencyEstimate) moveMedian(latency time.Duration) {
 func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 	median, base := e.getMedian(), time.Duration(e.base.Load())
 	if median > 2*base+margin {
+		e.scarcityEnd.Store(int64(now + scarcityDuration))
 		e.congestionEnd.Store(int64(now + congestionDuration))
 	}
 	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > baseInterval {
@@ -148,7 +153,11 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 	if c.isCongested(now) {
 		divisor = congestedRepaymentDivisor
 	}
-	c.hedges.repayDebt(latencySampling * getRequestCost(class) / divisor)
+	var minDebt int64
+	if c.areDisksScarce(now) {
+		minDebt = scarceHedgeDebt
+	}
+	c.hedges.repayDebt(latencySampling*getRequestCost(class)/divisor, minDebt)
 	if class != classRead && class != classFetch {
 		return
 	}
@@ -183,6 +192,10 @@ func (c *Cluster) isSlowDiskRead(class trafficClass, latency time.Duration) bool
 // isCongested reports whether most fetches or windows wait in a queue, of a disk or of a link.
 func (c *Cluster) isCongested(now time.Duration) bool {
 	return int64(now) < max(c.latencies[classFetch].congestionEnd.Load(), c.latencies[classWindow].congestionEnd.Load())
+}
+
+func (c *Cluster) areDisksScarce(now time.Duration) bool {
+	return int64(now) < c.latencies[classFetch].scarcityEnd.Load()
 }
 
 // GetWindowHedgeDelay returns how long a healthy server may take for a window.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 )
@@ -20,14 +21,17 @@ const (
 	conditionSlowDisk
 	conditionDown
 	conditionNonVoter
+	// conditionRebuilding is wire.PingReply.IsRebuilding.
+	conditionRebuilding
 
-	conditionsToProbe = conditionSlowReads | conditionDown | conditionNonVoter
+	conditionsToProbe = conditionSlowReads | conditionDown | conditionNonVoter | conditionRebuilding
 )
 
 const (
 	// A late disk read adds lateReadScore to Node.diskScore, and a prompt one subtracts 1. conditionSlowDisk is set at
 	// slowDiskScore and cleared at 0, so it lasts while over a fifth of the reads are late, despite the page cache.
 	lateReadScore, slowDiskScore = 4, 12
+	minSlowDiskDuration          = 250 * time.Millisecond
 	// clockSampleInterval keeps the allowance for drift near a millisecond.
 	clockSampleInterval = 100 * time.Millisecond
 )
@@ -38,8 +42,9 @@ type Node struct {
 	cluster *Cluster
 
 	conditions atomic.Uint32
-	// slowSince is the uptime at which conditionSlowReads was last set.
-	slowSince atomic.Int64
+	isLoopback bool
+	// slowSince and slowDiskSince are the uptimes at which conditionSlowReads and conditionSlowDisk were last set.
+	slowSince, slowDiskSince atomic.Int64
 	// lagEnd is the uptime until which the server counts as lagging.
 	lagEnd    atomic.Int64
 	clock     atomic.Pointer[clockSample]
@@ -56,7 +61,7 @@ type clockSample struct {
 }
 
 func newNode(cluster *Cluster, peer *rpc.Peer) *Node {
-	node := &Node{Peer: peer, cluster: cluster}
+	node := &Node{Peer: peer, cluster: cluster, isLoopback: placement.IsLoopback(peer.Address())}
 	node.clock.Store(&clockSample{})
 	return node
 }
@@ -106,6 +111,11 @@ func (n *Node) hasLastingLag(now time.Duration) bool {
 	return n.hasCondition(conditionDown) || n.hasCondition(conditionSlowReads) && now-time.Duration(n.slowSince.Load()) > minLag/2
 }
 
+// hasLastingMark also holds for a disk that has been slow for longer than a transient queue takes to drain.
+func (n *Node) hasLastingMark(now time.Duration) bool {
+	return n.hasLastingLag(now) || n.HasSlowDisk() && now-time.Duration(n.slowDiskSince.Load()) > minSlowDiskDuration
+}
+
 // recordDiskRead updates conditionSlowDisk. Concurrent calls may overwrite each other.
 func (n *Node) recordDiskRead(isLate bool) {
 	switch score := n.diskScore.Load(); {
@@ -126,6 +136,9 @@ func (n *Node) setConditions(conditions condition, present bool) {
 	case present && current != conditions:
 		if conditions&^current&conditionSlowReads != 0 {
 			n.slowSince.Store(int64(getUptime()))
+		}
+		if conditions&^current&conditionSlowDisk != 0 {
+			n.slowDiskSince.Store(int64(getUptime()))
 		}
 		n.conditions.Or(uint32(conditions))
 	case !present && current != 0:

@@ -59,6 +59,7 @@ func (p *pingReceiver) Receive(_ uint32, payload []byte, err error) {
 	if sentAt := n.pings.lastEvent; err == nil {
 		n.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: sentAt, Latest: now}, now, false)
 		n.setConditions(conditionNonVoter, !reply.IsVoter)
+		n.setConditions(conditionRebuilding, reply.IsRebuilding)
 		n.setConditions(conditionSlowReads, now-sentAt > n.cluster.getHedgeDelay(classRead))
 		n.latencies[classRead].observeLatency(now-sentAt, now)
 	}

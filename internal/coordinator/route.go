@@ -38,7 +38,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	r.priority = choosePriority(lane, purpose)
 
 	clear(r.Nodes[protocol.SlotCount:])
-	slowness := conditionSlowReads | conditionSlowDisk
+	slowness := conditionSlowReads | conditionSlowDisk | conditionRebuilding
 	if purpose == PurposeWrite {
 		slowness = conditionSlowWrites
 	}
@@ -55,8 +55,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 		if conditions&slowness&conditionSlowDisk != 0 {
 			r.Nodes[slot].probeDiskIfDue(&route, now)
 		}
-		// Congested disks have no room for the ten reads that replace a whole copy.
-		if cluster.isCongested(now) && slot == protocol.GetCopySlot(key) && r.Nodes[slot] != nil && !r.Nodes[slot].hasLastingLag(now) {
+		if slot == protocol.GetCopySlot(key) && r.Nodes[slot] != nil && !cluster.mayAvoidCopy(r.Nodes[slot], now) {
 			conditions &^= conditionSlowDisk | conditionSlowReads
 		}
 		if conditions&conditionDown != 0 {
@@ -79,6 +78,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 			break
 		}
 	}
+	r.hasSlowSlots = route.Slow != 0
 	return route
 }
 

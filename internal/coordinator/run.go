@@ -34,12 +34,14 @@ type Run struct {
 	// event is set while mutex is held for one, and nil otherwise.
 	event *event
 	// references counts outstanding calls and the caller.
-	references int
-	resultSent bool
-	now        time.Duration
-	schedule   schedule
-	sentAt     [protocol.MaxSourceCount]time.Duration
-	contacted  protocol.SlotSet
+	references               int
+	resultSent, isCommitting bool
+	// hasSlowSlots says that the Operation may not wait for all slots.
+	hasSlowSlots bool
+	now          time.Duration
+	schedule     schedule
+	sentAt       [protocol.MaxSourceCount]time.Duration
+	contacted    protocol.SlotSet
 	// reroutes counts the changes of each slot's server, and so identifies the calls to a former one.
 	reroutes    [protocol.MaxSourceCount]uint8
 	outstanding slotsByClass
@@ -56,7 +58,8 @@ type Run struct {
 	result    chan struct{}
 	timer     *time.Timer
 
-	heldReplies [protocol.SlotCount]heldReply
+	// heldReplies has an entry for each slot, and further ones for the late replies of an earlier step.
+	heldReplies [protocol.SlotCount + protocol.MaxUnavailableSlots]heldReply
 
 	// Nodes is set by Prepare, Reroute and BindSource. An entry is nil if the map lacks that server.
 	Nodes [protocol.MaxSourceCount]*Node
@@ -72,9 +75,11 @@ type event struct {
 	scheduling wire.Scheduling
 	request    *protocol.Request
 	reply      protocol.Reply
-	// callCount calls have been made, the last of them of lastKind.
+	batch      rpc.Batch
+	// callCount calls have been made, the last of them with lastKind and lastTag.
 	callCount int
 	lastKind  protocol.RequestKind
+	lastTag   protocol.Tag
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
@@ -94,7 +99,7 @@ func (r *Run) Execute(operation protocol.Operation) error {
 	timing := r.cluster.config.Timing
 	r.beginEvent()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
-	r.outstanding, r.answered = slotsByClass{}, slotsByClass{}
+	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
@@ -146,6 +151,7 @@ func (r *Run) endEvent() {
 	if r.operation != nil {
 		r.setReplyQuota(e)
 	}
+	e.batch.Flush()
 	clear(e.reply.Fragments)
 	r.event, e.request, e.callCount = nil, nil, 0
 	events.Put(e)

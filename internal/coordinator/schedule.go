@@ -71,6 +71,7 @@ func (r *Run) handleTimer() {
 	s.armed = 0
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
+		r.hasSlowSlots = true
 		r.releaseHeldReplies()
 	}
 	switch {
@@ -115,7 +116,7 @@ func (r *Run) handleHedgeTimer() {
 func (r *Run) findFetchHedge() (due time.Duration) {
 	if r.outstanding[classRead]|r.outstanding[classWrite] == 0 {
 		for slot := range r.outstanding[classFetch].All() {
-			due = max(due, r.sentAt[slot]+r.cluster.getHedgeDelay(classFetch))
+			due = max(due, r.sentAt[slot]+r.cluster.getFirstHedgeDelay(classFetch))
 		}
 	}
 	return due

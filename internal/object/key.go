@@ -49,6 +49,9 @@ func FormatConfigurationKey(bucket string, created time.Time) string {
 // FormatLogKey returns the store key of one entry of the catalog's log.
 func FormatLogKey(sequence int64) string { return fmt.Sprintf("%s/log/%d", mirrorNamespace, sequence) }
 
+// LogSnapshotKey is the store key of the record that replaces the trimmed entries of the catalog's log.
+const LogSnapshotKey = mirrorNamespace + "/log/snapshot"
+
 // FormatRevocationKey returns the store key of the record that an access key is revoked.
 func FormatRevocationKey(accessKeyID string) string {
 	return mirrorNamespace + "/revoked/" + accessKeyID

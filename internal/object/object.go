@@ -60,7 +60,7 @@ type GetRequest struct {
 	// depend only on its argument.
 	NeedsBody func(Info) bool
 	// SelectRange, if not nil, returns the only bytes of a version that the caller will write. It is called
-	// at most once, before Get returns, and must not depend on Info.Headers or Info.Tags.
+	// only before Get returns, and must not depend on Info.Headers or Info.Tags.
 	SelectRange func(Info) (offset, length int64)
 }
 
@@ -178,7 +178,13 @@ type MetadataRequest struct {
 	AdvanceDate    func(headers string, date time.Time) string
 	IsAmendment    bool
 	Tags           *string
+	// Annex, if not empty, follows AnnexSeparator in Info.Headers until another replaces it. A Store that cannot keep
+	// it ignores it, so the result of ComputeHeaders must have the same information.
+	Annex string
 }
+
+// AnnexSeparator precedes MetadataRequest.Annex, which must not contain it.
+const AnnexSeparator = protocol.AnnexSeparator
 
 // ListRequest asks for live keys in byte order.
 type ListRequest struct {

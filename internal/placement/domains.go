@@ -52,6 +52,12 @@ func parseAddress(text string) (address, error) {
 	return address{host, port, host == "localhost"}, nil
 }
 
+// IsLoopback reports whether the address of a node is on the caller's machine.
+func IsLoopback(nodeAddress string) bool {
+	parsed, _ := parseAddress(nodeAddress)
+	return parsed.isLoopback
+}
+
 // ValidateNode checks a new or changed node against the other nodes of the map.
 func (m *Map) ValidateNode(node *Node) error {
 	if node.Name == "" {
@@ -127,20 +133,24 @@ func (m *Map) GetDomainTolerances() (tolerances DomainTolerances) {
 	for level := range levelCount {
 		tolerance := DomainTolerance{Level: levelNames[level], ToleratedLosses: protocol.MaxUnavailableSlots}
 		for index := range m.Partitions {
-			// counts has the slots of each domain at the index of its first slot.
-			var counts [protocol.SlotCount]int
-			holders := m.Partitions[index].Nodes[:]
-			for _, id := range holders {
-				counts[slices.IndexFunc(holders, func(other protocol.NodeID) bool { return members[other].domains[level] == members[id].domains[level] })]++
-			}
-			slices.SortFunc(counts[:], func(a, b int) int { return b - a })
-			lossCount := 0
-			for lostSlots := counts[0]; lostSlots <= protocol.MaxUnavailableSlots; lostSlots += counts[lossCount] {
-				lossCount++
-			}
-			tolerance.MaxSlots, tolerance.ToleratedLosses = max(tolerance.MaxSlots, counts[0]), min(tolerance.ToleratedLosses, lossCount)
+			maxSlots, lossCount := measureTolerance(members, &m.Partitions[index].Nodes, level)
+			tolerance.MaxSlots, tolerance.ToleratedLosses = max(tolerance.MaxSlots, maxSlots), min(tolerance.ToleratedLosses, lossCount)
 		}
 		tolerances = append(tolerances, tolerance)
 	}
 	return tolerances
+}
+
+// measureTolerance returns DomainTolerance.MaxSlots and ToleratedLosses for one partition.
+func measureTolerance(members []*member, holders *[protocol.SlotCount]protocol.NodeID, level domainLevel) (maxSlots, lossCount int) {
+	// counts has the slots of each domain at the index of its first slot.
+	var counts [protocol.SlotCount]int
+	for _, id := range holders {
+		counts[slices.IndexFunc(holders[:], func(other protocol.NodeID) bool { return members[other].domains[level] == members[id].domains[level] })]++
+	}
+	slices.SortFunc(counts[:], func(a, b int) int { return b - a })
+	for lostSlots := counts[0]; lostSlots <= protocol.MaxUnavailableSlots; lostSlots += counts[lossCount] {
+		lossCount++
+	}
+	return counts[0], lossCount
 }

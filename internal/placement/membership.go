@@ -79,30 +79,6 @@ func (p *planner) isLost(id protocol.NodeID) bool {
 	return p.members[id].State.IsLost()
 }
 
-// replaceLostSlots gives the slots of dead and removed nodes to other nodes, with no copy step.
-func (p *planner) replaceLostSlots() {
-	for partition := range p.Partitions {
-		assignment := &p.Partitions[partition]
-		for slot := range protocol.AllSlots.All() {
-			if p.isLost(assignment.Nodes[slot]) && p.canReplace(assignment, slot) {
-				p.replaceHolder(protocol.PartitionID(partition), slot)
-			}
-		}
-	}
-}
-
-// replaceHolder reports whether it has found a node for slot.
-func (p *planner) replaceHolder(partition protocol.PartitionID, slot protocol.Slot) bool {
-	assignment, destination := &p.Partitions[partition], p.selectReplacement(partition, slot)
-	if destination != nil {
-		p.members[assignment.Nodes[slot]].countSlot(slot, -1)
-		destination.countSlot(slot, 1)
-		p.incomingCounts[destination.ID]++
-		assignment.ChangeHolder(slot, destination.ID)
-	}
-	return destination != nil
-}
-
 // canReplace reports whether a new holder of slot could join with the servers that respond. Safety
 // does not depend on that, because the old holder stays listed.
 func (p *planner) canReplace(assignment *protocol.Assignment, slot protocol.Slot) bool {

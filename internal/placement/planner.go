@@ -33,10 +33,12 @@ type planner struct {
 	// incomingCounts is indexed by protocol.NodeID.
 	incomingCounts []int
 	moving         map[protocol.PartitionID]bool
+	// rebuilds is indexed by the host domain of the lost nodes.
+	rebuilds map[int]*rebuild
 }
 
 func newPlanner(m *Map, down, full map[protocol.NodeID]bool) *planner {
-	p := &planner{Map: m, down: down, full: full}
+	p := &planner{Map: m, down: down, full: full, rebuilds: map[int]*rebuild{}}
 	p.countSlots()
 	return p
 }

@@ -41,6 +41,8 @@ type ConditionalChange struct {
 	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
 	own       *Proposal
 	ownBallot Ballot
+	// unrebuildable is the latest proposal of another writer whose survey has failed.
+	unrebuildable Version
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -93,8 +95,10 @@ func (c *ConditionalChange) Start() {
 
 // readsMetadata reports whether the base is a state rather than a version.
 func (c *ConditionalChange) readsMetadata() bool {
-	return c.check.DependsOnMetadata || c.computeTags != nil || c.resolution != nil
+	return c.check.DependsOnMetadata || !c.writesVersion()
 }
+
+func (c *ConditionalChange) writesVersion() bool { return c.computeTags == nil && c.resolution == nil }
 
 func (c *ConditionalChange) readBase(next func()) {
 	var read *clockedRead
@@ -199,21 +203,31 @@ func (c *ConditionalChange) prepare() {
 		prepare.Guarded, required = c.base.ID.Version, new(c.base.ID)
 	}
 	c.runBallotRound(prepare, required, func(promises *ballotRound) {
-		if c.promises = promises; promises.confirmsBase(&c.base.ID, c.readsMetadata()) || mutation.IsDisabled("the base is read after the promises") {
+		c.promises = promises
+		switch unfinished, exists := promises.findUnfinished(&c.base.ID); {
+		case mutation.IsDisabled("the base is read after the promises"):
 			c.selectProposal()
-			return
+		case exists && c.writesVersion() && !mutation.IsDisabled("a proposer commits an unfinished version that the promises show"):
+			c.commitUnfinished(unfinished, c.rereadBase)
+		case promises.confirmsBase(&c.base.ID, c.readsMetadata()):
+			c.selectProposal()
+		default:
+			c.rereadBase()
 		}
-		checked := c.base.ID.Version
-		c.readBase(func() {
-			switch {
-			case !c.checkBase():
-				c.closeBallot()
-			case c.base.ID.Version != checked:
-				c.prepare()
-			default:
-				c.selectProposal()
-			}
-		})
+	})
+}
+
+func (c *ConditionalChange) rereadBase() {
+	checked := c.base.ID.Version
+	c.readBase(func() {
+		switch {
+		case !c.checkBase():
+			c.closeBallot()
+		case c.base.ID.Version != checked:
+			c.prepare()
+		default:
+			c.selectProposal()
+		}
 	})
 }
 
@@ -231,7 +245,7 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 	var round *ballotRound
 	c.startStep(func(route Route) Operation {
 		round = &ballotRound{consensus: request, required: required, landing: c.write.options.Version}
-		round.Route, round.replaced = route, c.write.replaced
+		round.Route, round.replaced, round.awaitsHealthySlots = route, c.write.replaced, round.isPrepare() && c.writesVersion()
 		return round
 	}, func(err error) {
 		switch c.highest = c.highest.Max(round.highest).Max(c.ballot.Round); err {
@@ -333,18 +347,16 @@ func (c *ConditionalChange) adoptProposal(proposal *Proposal) {
 		finish()
 		return
 	}
-	var survey *fragmentSurvey
-	c.startStep(func(route Route) Operation {
-		survey = &fragmentSurvey{proposal: proposal, base: c.base.ID.Version}
-		survey.Route, survey.replaced = route, c.write.replaced
-		return survey
-	}, func(err error) {
-		switch r := c.resolution; {
+	c.surveyFragments(fragmentSurvey{version: proposal.State.ID.Version, state: &proposal.State}, func(survey *fragmentSurvey, err error) {
+		r := c.resolution
+		switch mayCancel := r != nil && r.MinUptime != 0; {
 		case err == nil:
 			finish()
-		case survey.isOutdated:
+		case survey.isOutdated, !mayCancel && c.unrebuildable != survey.version:
+			// The writer discards its fragments once it has lost, which only another ballot shows.
+			c.unrebuildable = survey.version
 			c.backOff()
-		case r == nil || r.MinUptime == 0:
+		case !mayCancel:
 			c.write.end(err)
 		case c.promises.accepted.Accepted == r.Expired && survey.provesUnpublished(r.MinUptime) || mutation.IsDisabled("only an expired, unpublished proposal is cancelled"):
 			c.acceptEmpty()
@@ -355,12 +367,26 @@ func (c *ConditionalChange) adoptProposal(proposal *Proposal) {
 	})
 }
 
-func (c *ConditionalChange) commitAdopted(proposal *Proposal) {
+// surveyFragments runs a copy of template.
+func (c *ConditionalChange) surveyFragments(template fragmentSurvey, next func(*fragmentSurvey, error)) {
+	var survey *fragmentSurvey
+	c.startStep(func(route Route) Operation {
+		survey = new(template)
+		survey.Route, survey.replaced, survey.base = route, c.write.replaced, c.base.ID.Version
+		return survey
+	}, func(err error) { next(survey, err) })
+}
+
+func (c *ConditionalChange) commitOther(state *State, next func(error)) {
 	c.startStep(func(route Route) Operation {
 		commit := new(adoptedCommit)
-		commit.Route, commit.replaced, commit.state = route, c.write.replaced, proposal.State
+		commit.Route, commit.replaced, commit.state = route, c.write.replaced, *state
 		return commit
-	}, func(err error) {
+	}, next)
+}
+
+func (c *ConditionalChange) commitAdopted(proposal *Proposal) {
+	c.commitOther(&proposal.State, func(err error) {
 		if err == nil && c.resolution == nil {
 			c.readBase(c.evaluateBase)
 			return

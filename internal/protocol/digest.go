@@ -24,12 +24,15 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	if mutation.IsDisabled("a digest covers the metadata") {
 		headers, tags = MetadataTimestamp{}, MetadataTimestamp{}
 	}
-	input := append(make([]byte, 0, 64), id.Version.ID[:]...)
+	input := append(make([]byte, 0, 80), id.Version.ID[:]...)
 	for _, word := range [...]uint64{
 		siphash.Hash(k[0], k[1], buffer.AliasBytes(key)), id.Version.Timestamp.dataNanos,
 		headers.metadataNanos, headers.writer, tags.metadataNanos, tags.writer,
 	} {
 		input = binary.LittleEndian.AppendUint64(input, word)
+	}
+	if annex := id.Metadata[RegisterAnnex]; id.hasAnnex() {
+		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, annex.metadataNanos), annex.writer)
 	}
 	return siphash.Hash(k[0], k[1], input)
 }

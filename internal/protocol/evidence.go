@@ -61,7 +61,10 @@ func (e *evidence) findHolders(id *StateID) (holders SlotSet) {
 // isCommitted reports whether no later read can return a state older than id. Each register may
 // prove that with a quorum of its own.
 func (e *evidence) isCommitted(id *StateID) bool {
-	for register := range RegisterCount {
+	if e.confirmed.Covers(id) {
+		return true
+	}
+	for register := range TimestampCount {
 		single := StateID{Version: id.Version}
 		single.Metadata[register] = id.Metadata[register]
 		if !e.confirmed.Covers(&single) && e.findHolders(&single).Count() < CommitQuorum {

@@ -88,9 +88,10 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 	if !f.hasQuorum(false) && f.hasQuorum(true) && !mutation.IsDisabled("witnesses propose a target if there are too few voters") {
 		proposers = f.witnesses
 	}
+	floor := f.findFloor(RegisterHeaders, true)
 	for slot := range proposers.All() {
 		state := &f.entries[slot].State
-		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) {
+		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.isOvertaken(state.ID.Version, floor) {
 			continue
 		}
 		stored := f.findReachable(state.ID.Version.ID, (*ScanEntry).findStored)
@@ -223,6 +224,12 @@ func (f *KeyInventory) IsAbandoned(version VersionID) bool {
 	for _, entry := range f.entries {
 		if c := entry.Consensus; c != nil && c.Proposal != nil && !mutation.IsDisabled("the fragments of a proposal are not collected") &&
 			(c.Proposal.State.ID.Version.ID == version || c.Proposal.Base.Version.Compare(newest) > 0) {
+			return false
+		}
+	}
+	// The accept of an open promise may be on a former holder, which can get a slot again. Only a higher accept voids it.
+	for _, entry := range f.entries {
+		if c := entry.Consensus; c != nil && c.Promise != c.Accepted && !mutation.IsDisabled("no fragment is collected while a promise lacks its accept") {
 			return false
 		}
 	}

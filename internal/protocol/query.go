@@ -70,7 +70,7 @@ func QueryPosition(executor Executor, key string) (VersionPosition, error) {
 func readState(executor Executor, key string) (*State, error) {
 	read := new(Read)
 	err := executor.Execute(key, func(route Route) Operation {
-		read.Init(route, ReadOptions{})
+		read.Init(route, ReadOptions{precedesChange: true})
 		return read
 	})
 	return read.Result(), err

@@ -17,6 +17,9 @@ const (
 	tagLand Tag = 16
 )
 
+// maxChangeReadRequests allows a first request, a probe and a write-back to every source.
+const maxChangeReadRequests = 3 * MaxSourceCount
+
 // FragmentSink keeps the bytes of a Read, which itself only counts indexes.
 type FragmentSink interface {
 	// NeedsBytes reports whether returning the live state takes fragments. It does not if the
@@ -46,6 +49,8 @@ type ReadOptions struct {
 	ExpectsCopy bool
 	// versionOnly accepts any register values of a current, committed version.
 	versionOnly bool
+	// precedesChange says that the read is a step of a change, to which the promise of MaxReadRequests does not apply.
+	precedesChange bool
 	// needsWallClock sets Request.NeedsWallClock in first requests.
 	needsWallClock bool
 }
@@ -58,8 +63,9 @@ type candidate struct {
 	describers SlotSet
 	// isRecent says that one of them sent Reply.IsRecent.
 	isRecent bool
-	// earlier holds the slots that had reported a timer event before the first description, and so perhaps before the landing.
-	earlier SlotSet
+	// outdated holds the slots whose reports probably precede the landing: all that had reported a timer event before the
+	// first description, unless one of them has listed a fragment.
+	outdated SlotSet
 	// received holds the accepted indexes. checksummed leaves out those that were merely opened as
 	// streams, and retired ones, which will not last.
 	received, checksummed SlotSet
@@ -92,6 +98,9 @@ func (r *Read) Init(route Route, options ReadOptions) {
 	r.Route, r.options, r.confirmed = route, options, options.Known.ID
 	r.inventory, r.candidates, r.targets = inventory, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
+	if r.sources.maxRequestCount = MaxReadRequests; options.precedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
+		r.sources.maxRequestCount = maxChangeReadRequests
+	}
 	r.NonVoters |= route.Assignment.Joining
 	if options.UsesFormat2 && options.Sink != nil {
 		r.wholeCopy.slot = GetCopySlot(route.Key)
@@ -239,7 +248,8 @@ func (r *Read) sendBatch(batch *requestBatch) {
 			request.Kind, request.State = RequestCommit, batch.target.state
 		} else {
 			request.Describe, request.AllowsDigest = true, digestSlots.Contains(source)
-			request.Verify = batch.verifies || source < SlotCount && s.requestCounts[source] == 0 && r.lacksProbeBudget()
+			request.Verify = batch.verifies || source < SlotCount && s.requestCounts[source] == 0 && r.isBudgetTight() &&
+				!mutation.IsDisabled("beside many former holders every vote verifies")
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
 		}
 		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
@@ -337,8 +347,23 @@ func (r *Read) addCandidate(state *State) *candidate {
 			break
 		}
 	}
-	r.candidates = slices.Insert(r.candidates, index, candidate{described: *state, earlier: r.sources.reportedAtTimer})
+	outdated := r.sources.reportedAtTimer
+	isListed := r.findEmpty(outdated, state.ID.Version.ID) != outdated && !mutation.IsDisabled("a listed fragment shows that the landing preceded the replies")
+	if isListed || mutation.IsDisabled("slots that replied before the landing precede former holders") {
+		outdated = 0
+	}
+	r.candidates = slices.Insert(r.candidates, index, candidate{described: *state, outdated: outdated})
 	return &r.candidates[index]
+}
+
+// findEmpty returns those of sources whose report lists no fragment of version.
+func (r *Read) findEmpty(sources SlotSet, version VersionID) (empty SlotSet) {
+	for source := range sources.All() {
+		if r.findListed(source, version) == 0 {
+			empty.Add(source)
+		}
+	}
+	return empty
 }
 
 func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentData) {
@@ -356,59 +381,6 @@ func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentD
 		if (len(f.Data) > 0 || mutation.IsDisabled("an opened stream is not verified")) &&
 			(r.findListed(source, c.described.ID.Version.ID).Contains(f.Index) || mutation.IsDisabled("a read does not count a retired copy as intact")) {
 			c.checksummed.Add(f.Index)
-		}
-	}
-}
-
-// bindFormerHolders adds the former holders as sources, the latest first. A server that holds a slot again is asked only
-// as that slot, because a request to its other source would return the same fragments.
-func (r *Read) bindFormerHolders() {
-	if !mutation.IsDisabled("a former holder that returns to a slot is asked once") {
-		r.sources.excludeSlotHolders(&r.Assignment.Nodes)
-	}
-	for _, node := range slices.Backward(r.Assignment.GetFormerHolders()) {
-		if source, isNew := r.sources.addFormerHolder(node); isNew && r.Sender.BindSource(source, node) && !mutation.IsDisabled("a read asks former holders") {
-			r.sources.setState(1<<source, sourceUnasked)
-		}
-	}
-}
-
-// followEpoch follows screenReply. Each slot whose holder is no longer the one in previous loses its vote and
-// is asked anew. What that server has said about its fragments passes to its source as a former holder.
-// The result is the source that now stands for the server of replying.
-func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {
-	s := &r.sources
-	r.bindFormerHolders()
-	for slot := range r.reroute().All() {
-		former, isListed := s.findFormerHolder(previous[slot])
-		var moved SlotSet
-		if isListed && s.byState[sourceUnasked].Contains(former) && (slot == replying || s.reported.Contains(slot)) {
-			moved, r.reports[former], s.requestCounts[former] = 1<<former, r.reports[slot], 1
-			if s.setState(moved, sourceReady); slot == replying {
-				s.setState(moved, sourcePending)
-				replying = former
-			}
-		}
-		moveSource(slot, moved, &s.reported, &s.fetching, &s.writing, &r.verified)
-		s.readOnly.Remove(slot)
-		if !mutation.IsDisabled("the digest of a replaced server is discarded") {
-			r.digests.unmatched.Remove(slot)
-		}
-		for i := range r.candidates {
-			r.candidates[i].describers.Remove(slot)
-			moveSource(slot, moved, &r.candidates[i].delivered, &r.candidates[i].queried)
-		}
-		r.discardVotes(1 << slot)
-		r.endRequest(slot, sourceUnasked)
-	}
-	return replying
-}
-
-// moveSource replaces source by replacement in each of sets that contains it.
-func moveSource(source Slot, replacement SlotSet, sets ...*SlotSet) {
-	for _, set := range sets {
-		if set.Contains(source) {
-			*set = *set&^(1<<source) | replacement
 		}
 	}
 }

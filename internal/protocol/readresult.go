@@ -19,7 +19,7 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 	if !r.hasQuorum(isExhausted) {
 		return targets, false
 	}
-	floors := [RegisterCount]*State{r.findFloor(RegisterHeaders, isExhausted), r.findFloor(RegisterTags, isExhausted)}
+	floors := r.findFloors(isExhausted)
 	for i := range r.candidates {
 		c := &r.candidates[i]
 		version := c.described.ID.Version
@@ -42,7 +42,9 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 			*result = t.state
 			return targets, true
 		}
-		targets = append(targets, t)
+		if t.isCommitted || !r.isOvertaken(version, floors[0]) {
+			targets = append(targets, t)
+		}
 	}
 	return targets, false
 }

@@ -7,41 +7,100 @@ import (
 	"ecstore/internal/base/mutation"
 )
 
-// This file has the part of planRequests that runs only when all votes are in or have timed out, and
-// no target has a completion.
+// planSearch returns the fewest queries that can give t a completion on more than sources: those that verify a fragment,
+// that reach another source, or that may find a home fragment which was not listed.
+func (r *Read) planSearch(t *target, sources SlotSet, mayCommit bool) (_ plan, isSufficient bool) {
+	s, need := &r.sources, demand{indexes: AllSlots}
+	open := (s.getIdle() | s.getOutstanding()) &^ (t.queried &^ t.requested)
+	if !t.isCommitted {
+		holders := r.findHolders(&t.state.ID) | sources&r.replied&^s.readOnly
+		need.holderCount, need.writable = CommitQuorum-holders.Count(), AllSlots&^holders&^s.readOnly
+	}
+	obtainable, unverified := t.received, SlotSet(0)
+	for source := range (open | sources).All() {
+		var held SlotSet
+		if s.reported.Contains(source) {
+			held = r.findHeld(source, t.candidate, true)
+		}
+		if need.offers[source] = held; (held == 0 || t.outdated.Contains(source)) && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
+			// For a former holder, this bit stands for an unknown index.
+			need.offers[source].Add(source)
+		}
+		if sources.Contains(source) {
+			if obtainable |= held; held != 0 {
+				unverified.Add(source)
+			}
+		}
+	}
+	if t.lacksBytes {
+		need.indexes &= obtainable
+	}
+	if !mayCommit {
+		need.indexes &= r.findIntact(t, sources)
+	}
+	p := plan{requestBatch: r.buildBatch(t, 0), isSearch: true, risk: searchRisk}
+	asked := s.getOutstanding() & (t.requested | ^sources)
+	preferred := ^r.findReporters(t.state.ID.Version) &^ r.findUnlikely(t)
+	var promised SlotSet
+	for _, tier := range [...]struct {
+		sources SlotSet
+		// risk is that of each chosen source. From SlotCount on, it outweighs the cost of any probes.
+		risk int
+	}{
+		{asked & s.byState[sourcePending], 0},
+		{unverified &^ asked, 0}, // Probes.
+		{asked & sources, 0},     // Late probes.
+		{t.outdated &^ asked, 2},
+		{s.byState[sourceUnasked], SlotCount}, // Former holders and joining slots.
+		{s.getIdle() &^ r.replied, SlotCount}, // Resends.
+		{asked & s.byState[sourceLate], 2},
+		{^asked, 3 * SlotCount}, // Guesses.
+		{asked, 3 * SlotCount},
+	} {
+		for source := range need.cover(tier.sources&open&^p.sources, preferred).All() {
+			p.sources.Add(source)
+			p.risk, promised = p.risk+tier.risk, promised|need.offers[source]
+		}
+	}
+	completion, _ := r.planCompletion(t, sources, promised, true)
+	p.cost, p.verifies = (p.sources&^asked).Count()+completion.cost, !mayCommit
+	return p, need.isCovered()
+}
 
-// planSearch returns the requests that may still find a result when the reports show none.
-func (r *Read) planSearch(targets []target) requestBatch {
+// findUnlikely returns the joining slots, or the former holders if only those have reported without a fragment of t. A
+// version is on the first if it was written after the change of holders, and otherwise on the second.
+func (r *Read) findUnlikely(t *target) SlotSet {
+	empty := r.findEmpty(r.sources.reported, t.state.ID.Version.ID)
+	if empty&^AllSlots != 0 && empty&r.Assignment.Joining == 0 && !mutation.IsDisabled("an empty former holder yields to joining slots") {
+		return ^AllSlots
+	}
+	return r.Assignment.Joining
+}
+
+// mayHoldUnlisted reports whether source has yet to report, or a fragment of t may have been landing or retired
+// at its report.
+func (r *Read) mayHoldUnlisted(source Slot, t *target) bool {
+	return !r.sources.reported.Contains(source) || source < SlotCount && r.reports[source].confirmed != t.state.ID.Version.ID
+}
+
+// planSearchStep returns the queries to send now, given that no target has an affordable completion.
+func (r *Read) planSearchStep(targets []target, best *plan) requestBatch {
 	s := &r.sources
-	var best plan
+	batch, limit := best.requestBatch, s.getBudget()
 	followUps := s.getOutstanding() &^ s.byState[sourceOverdue] & (s.reported | ^AllSlots)
-	if mutation.IsDisabled("outstanding follow-ups keep the budget of their next step") {
-		followUps = 0
-	}
-	spareCount := s.getBudget()
-	for i := range targets {
-		if probes := followUps & s.reported; probes != 0 && targets[i].requested&probes == 0 {
-			continue
+	switch isAffordable := best.cost <= limit; {
+	case isAffordable && !r.isStalled(best):
+		if batch.sources &= s.getIdle(); s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
+			batch.sources |= r.limitSources(s.byState[sourceUnasked]&^batch.sources, limit-best.cost)
 		}
-		switch p, isSufficient := r.planDiscovery(&targets[i]); {
-		case !isSufficient:
-		case p.sources&(s.getIdle()|s.getExpected()) != 0:
-			r.keepBetterPlan(&best, &p)
-		case followUps != 0 && p.cost <= s.getBudget():
-			spareCount = min(spareCount, s.getBudget()-p.cost)
-		}
-	}
-	if best.target != nil && best.cost <= s.getBudget() {
-		if best.sources &= s.getIdle(); s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
-			best.sources |= r.limitSources(s.byState[sourceUnasked]&^best.sources, s.getBudget()-best.cost)
-		}
-		return best.requestBatch
-	}
-	if followUps&s.getExpected() != 0 || s.byState[sourcePending] != 0 {
+		return batch
+	case followUps&s.getExpected() != 0 || s.byState[sourcePending] != 0:
 		return requestBatch{}
+	case isAffordable && followUps != 0 && !mutation.IsDisabled("outstanding follow-ups keep the budget of their next step"):
+		limit -= best.cost
 	}
-	batch := r.planFallback(targets, &best)
-	batch.sources = r.limitSources(batch.sources&s.getIdle(), spareCount)
+	batch = r.planFallback(targets, best)
+	batch.sources = r.limitSources(batch.sources&s.getIdle(), limit)
 	return batch
 }
 
@@ -66,10 +125,18 @@ func (r *Read) planFallback(targets []target, unaffordable *plan) requestBatch {
 		return requestBatch{sources: r.findUnjoined()}
 	}
 	t := &targets[len(targets)-1]
-	// A former holder may have several fragments, which no plan assumes.
-	batch := r.buildBatch(t, cmp.Or(s.byState[sourceUnasked], ^t.queried))
+	// A former holder may have several fragments, which no plan assumes. A slot may have got a newer version, which
+	// then needs the budget, so those rounds begin small and double.
+	batch := r.buildBatch(t, cmp.Or(s.byState[sourceUnasked], r.limitSources(s.getIdle()&^t.queried, r.getRequeryLimit(t))))
 	batch.verifies = !r.mayCommit(t, s.reported)
 	return batch
+}
+
+func (r *Read) getRequeryLimit(t *target) int {
+	if r.sources.timeoutCount > 1 || mutation.IsDisabled("queries without a plan begin small") {
+		return MaxSourceCount
+	}
+	return 2 + (t.queried & AllSlots).Count()
 }
 
 // findUnjoined returns the slots whose only reply came while they were joining.
@@ -80,93 +147,6 @@ func (r *Read) findUnjoined() (slots SlotSet) {
 		}
 	}
 	return slots
-}
-
-// planDiscovery returns the fewest queries that can give t a completion: those that verify a fragment, that reach
-// another source, or that may find a home fragment which was not listed.
-func (r *Read) planDiscovery(t *target) (_ plan, isSufficient bool) {
-	s := &r.sources
-	sources := r.getUsable() | s.byState[sourceDisconnected]&s.reported
-	mayCommit := r.mayCommit(t, sources)
-	if p, isSufficient := r.planCompletion(t, sources, 0, true); isSufficient && mayCommit {
-		return p, true
-	}
-	need := demand{indexes: AllSlots}
-	open := (s.getIdle() | s.getOutstanding()) &^ (t.queried &^ t.requested)
-	if !t.isCommitted {
-		holders := r.findHolders(&t.state.ID) | sources&r.replied&^s.readOnly
-		need.holderCount, need.writable = CommitQuorum-holders.Count(), AllSlots&^holders&^s.readOnly
-	}
-	obtainable, unverified := t.received, SlotSet(0)
-	for source := range (open | sources).All() {
-		var held SlotSet
-		if s.reported.Contains(source) {
-			held = r.findHeld(source, t.candidate, true)
-		}
-		if need.offers[source] = held; (held == 0 || t.earlier.Contains(source)) && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
-			// For a former holder, this bit stands for an unknown index.
-			need.offers[source].Add(source)
-		}
-		if sources.Contains(source) {
-			if obtainable |= held; held != 0 {
-				unverified.Add(source)
-			}
-		}
-	}
-	if t.lacksBytes {
-		need.indexes &= obtainable
-	}
-	if !mayCommit {
-		need.indexes &= r.findIntact(t, sources)
-	}
-	p := plan{requestBatch: r.buildBatch(t, 0)}
-	asked := s.getOutstanding() & (t.requested | ^sources)
-	earlier, preferred := t.earlier, ^r.findReporters(t.state.ID.Version)&^r.findUnlikely(t)
-	if mutation.IsDisabled("slots that replied before the landing precede former holders") {
-		earlier = 0
-	}
-	for risk, tier := range [...]SlotSet{
-		asked & s.byState[sourcePending],
-		unverified &^ asked, // Probes.
-		earlier &^ asked,
-		s.byState[sourceUnasked], // Former holders and joining slots.
-		s.getIdle() &^ r.replied, // Resends.
-		asked & s.byState[sourceLate],
-		^asked, // Guesses.
-		asked,
-	} {
-		if chosen := need.cover(tier&open&^p.sources, preferred); chosen != 0 {
-			p.sources, p.risk = p.sources|chosen, risk
-		}
-	}
-	var promised SlotSet
-	for source := range p.sources.All() {
-		promised |= need.offers[source]
-	}
-	completion, _ := r.planCompletion(t, sources, promised, true)
-	p.cost, p.verifies = (p.sources&^asked).Count()+completion.cost, !mayCommit
-	return p, need.isCovered()
-}
-
-// findUnlikely returns the joining slots, or the former holders if only those have reported without a fragment of t. A
-// version is on the first if it was written after the change of holders, and otherwise on the second.
-func (r *Read) findUnlikely(t *target) SlotSet {
-	var empty SlotSet
-	for source := range r.sources.reported.All() {
-		if r.findListed(source, t.state.ID.Version.ID) == 0 {
-			empty.Add(source)
-		}
-	}
-	if empty&^AllSlots != 0 && empty&r.Assignment.Joining == 0 && !mutation.IsDisabled("an empty former holder yields to joining slots") {
-		return ^AllSlots
-	}
-	return r.Assignment.Joining
-}
-
-// mayHoldUnlisted reports whether source has yet to report, or a fragment of t may have been landing or retired
-// at its report.
-func (r *Read) mayHoldUnlisted(source Slot, t *target) bool {
-	return !r.sources.reported.Contains(source) || source < SlotCount && r.reports[source].confirmed != t.state.ID.Version.ID
 }
 
 // planNewerVersion asks one slot for the marker of a version that only the reply to a write-back has shown.

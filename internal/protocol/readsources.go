@@ -36,10 +36,10 @@ type sourceTable struct {
 	// reportedAtTimer holds the slots that had reported at the last timer event.
 	reportedAtTimer SlotSet
 	// fetching and writing hold the sources whose last request asked for bytes, or was a write-back.
-	fetching, writing          SlotSet
-	requestCount, timeoutCount int
-	requestCounts              [MaxSourceCount]uint8
-	formerHolders              [MaxSourceCount - SlotCount]NodeID
+	fetching, writing                           SlotSet
+	requestCount, maxRequestCount, timeoutCount int
+	requestCounts                               [MaxSourceCount]uint8
+	formerHolders                               [MaxSourceCount - SlotCount]NodeID
 }
 
 func (s *sourceTable) setState(sources SlotSet, state sourceState) {
@@ -50,7 +50,7 @@ func (s *sourceTable) setState(sources SlotSet, state sourceState) {
 }
 
 // getBudget returns the number of requests that the read may still send.
-func (s *sourceTable) getBudget() int { return MaxReadRequests - s.requestCount }
+func (s *sourceTable) getBudget() int { return s.maxRequestCount - s.requestCount }
 
 // getSpareBudget returns what remains after a request to each unasked source, and 10 fetches.
 func (s *sourceTable) getSpareBudget() int {
@@ -62,6 +62,16 @@ func (s *sourceTable) getExpected() SlotSet { return s.byState[sourcePending] | 
 
 func (s *sourceTable) getOutstanding() SlotSet {
 	return s.getExpected() | s.byState[sourceStalled] | s.byState[sourceOverdue]
+}
+
+// getPromptVotes returns the slots that owe their first reply, and are not late.
+func (s *sourceTable) getPromptVotes() SlotSet {
+	return s.byState[sourcePending] &^ s.reported & AllSlots
+}
+
+// getUsable returns the sources that have reported, and can be expected to reply again.
+func (s *sourceTable) getUsable() SlotSet {
+	return s.reported & (s.byState[sourceReady] | s.getExpected())
 }
 
 // getIdle returns the sources that can take a request.

@@ -17,7 +17,7 @@ type clockedRead struct {
 func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
 	read := new(clockedRead)
 	read.clock.origin = origin
-	read.Init(route, ReadOptions{UsesFormat2: true, versionOnly: versionOnly, needsWallClock: origin.UsesServerClocks})
+	read.Init(route, ReadOptions{UsesFormat2: true, versionOnly: versionOnly, precedesChange: true, needsWallClock: origin.UsesServerClocks})
 	return read
 }
 
@@ -73,11 +73,15 @@ type ballotRound struct {
 	required *StateID
 	// landing is the version whose fragments are the proposer's own.
 	landing VersionID
+	// awaitsHealthySlots delays the success until only slow slots owe a reply.
+	awaitsHealthySlots bool
 
 	granted, witnesses, voters SlotSet
 	isContended                bool
 	// highest is the highest round or floor that a ballot has to exceed.
 	highest DataTimestamp
+	// voterStates holds the state of each voter that has replied, whether or not it has granted the ballot.
+	voterStates [SlotCount]StateID
 
 	// The remaining fields summarize the granted replies. accepted has their highest proposal, and newest covers
 	// their states, their confirmed states and the bases of their proposals.
@@ -102,6 +106,9 @@ func (r *ballotRound) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := r.receiveReply(slot, reply); usable && replicaState != ReplicaJoining && reply.Consensus != nil {
 		ballot, floor := r.consensus.Promise, reply.CreateFloor.Max(reply.Reclaimed)
 		r.highest = r.highest.Max(floor).Max(reply.Consensus.Promise.Round)
+		if replicaState == ReplicaVoter {
+			r.voterStates[slot] = reply.State.ID
+		}
 		switch {
 		case reply.Consensus.Promise != ballot && !mutation.IsDisabled("outbid proposal is not chosen"),
 			// The floor stands in for the promises that the server has reclaimed.
@@ -140,8 +147,10 @@ func (r *ballotRound) HandleTimer(timer Timer) {
 	r.advance()
 }
 
+func (r *ballotRound) isPrepare() bool { return r.consensus.Accepted != r.consensus.Promise }
+
 func (r *ballotRound) hasQuorum(others SlotSet) bool {
-	granted, isPrepare := r.granted|others, r.consensus.Accepted != r.consensus.Promise
+	granted, isPrepare := r.granted|others, r.isPrepare()
 	if isPrepare && mutation.IsDisabled("a prepare needs 10 promises") {
 		return (r.voters | others).Count() >= VoteQuorum
 	}
@@ -151,7 +160,9 @@ func (r *ballotRound) hasQuorum(others SlotSet) bool {
 func (r *ballotRound) advance() {
 	switch {
 	case r.hasQuorum(0):
-		r.finish(nil)
+		if !r.awaitsHealthySlots || r.pending&^r.Slow == 0 || mutation.IsDisabled("a prepare waits for all healthy slots") {
+			r.finish(nil)
+		}
 	case r.isContended && !r.hasQuorum(r.pending&^r.Slow):
 		r.finish(ErrContended)
 	case !r.hasQuorum(r.pending):
@@ -166,13 +177,16 @@ func (r *ballotRound) confirmsBase(base *StateID, withMetadata bool) bool {
 	return isCurrent && r.voters == r.granted && !r.hasMixedFloors
 }
 
-// fragmentSurvey applies the write-back rule to another proposer's version.
+// fragmentSurvey applies the write-back rule to another writer's version.
 type fragmentSurvey struct {
 	broadcast
-	proposal *Proposal
-	base     Version
+	version, base Version
+	// state has version. If it is nil, the survey takes it from a reply.
+	state *State
+	// skipsSlowSlots fails the survey once CommitQuorum slots have replied, and only slow ones have not.
+	skipsSlowSlots bool
 
-	intact SlotSet
+	replied, intact SlotSet
 	// isOutdated says that a state above base is confirmed.
 	isOutdated bool
 	// unaware holds the voters without a version above base, and minUptime is the least of their uptimes.
@@ -189,9 +203,12 @@ func (s *fragmentSurvey) Start() {
 
 func (s *fragmentSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := s.receiveReply(slot, reply); usable {
+		if s.replied.Add(slot); s.state == nil && reply.State.ID.Version == s.version && reply.State.Marker != nil {
+			s.state = new(reply.State)
+		}
 		if reply.IsVerified {
 			entry := ScanEntry{State: reply.State, Held: reply.Held, Inventory: reply.Inventory}
-			s.intact |= entry.findStored(s.proposal.State.ID.Version.ID)
+			s.intact |= entry.findStored(s.version.ID)
 		}
 		s.isOutdated = s.isOutdated || reply.Confirmed.Version.Compare(s.base) > 0
 		if replicaState == ReplicaVoter && reply.State.ID.Version.Compare(s.base) <= 0 {
@@ -216,9 +233,9 @@ func (s *fragmentSurvey) HandleTimer(timer Timer) {
 
 func (s *fragmentSurvey) advance() {
 	// The server of a confirmed version lists its fragments without verifying them.
-	if !s.isOutdated && s.intact.Count() >= DataFragmentCount {
+	if !s.isOutdated && s.state != nil && (!s.state.IsLive() || s.intact.Count() >= DataFragmentCount) {
 		s.finish(nil)
-	} else if s.isOutdated || s.pending == 0 || s.isTimedOut {
+	} else if s.isOutdated || s.pending == 0 || s.isTimedOut || s.skipsSlowSlots && s.replied.Count() >= CommitQuorum && s.pending&^s.Slow == 0 {
 		s.finish(ErrFewFragments)
 	}
 }
@@ -228,7 +245,7 @@ func (s *fragmentSurvey) provesUnpublished(minUptime time.Duration) bool {
 	return s.unaware == AllSlots && s.minUptime >= minUptime && s.Assignment.Joining == 0
 }
 
-// adoptedCommit commits another proposer's chosen state. It is done only once it has confirmed that.
+// adoptedCommit commits another writer's state. It is done only once it has confirmed that.
 type adoptedCommit struct{ committer }
 
 func (c *adoptedCommit) Start()       { c.startCommit(c.state) }

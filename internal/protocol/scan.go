@@ -26,10 +26,14 @@ type ScanRequest struct {
 	Assignment Assignment
 	ScanResume
 	Keys []string
+	// Known is empty, or has for each of Keys a state that the sender has. It allows abbreviated entries, and needs format 2.
+	Known []StateID
 	// Changes are commits and confirms to execute first.
 	Changes []Request
 	// Floors are merged into the server's before it reports any key.
 	Floors Floors
+	// OmitsComplete limits ScanChanges to the keys with a Consensus. It needs format 2.
+	OmitsComplete bool
 }
 
 // IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
@@ -49,6 +53,10 @@ type ScanEntry struct {
 	JoinEpoch Epoch
 	Consensus *Consensus
 }
+
+// IsAbbreviated reports whether the entry has only Held and Complete. It then stands for a holder's record that IsSettled
+// with the state in ScanRequest.Known, and has no Consensus.
+func (e *ScanEntry) IsAbbreviated() bool { return e.Key == "" && e.Held != 0 }
 
 // IsConfirmed reports whether the entry has a marker that its server vouches for as committed.
 func (e *ScanEntry) IsConfirmed() bool {

@@ -20,11 +20,15 @@ type SelfCopy struct {
 	IsAmendment bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
+	// Annex, if not empty, replaces the annex in the same commit. Without UsesFormat2, only an existing one is replaced.
+	Annex       string
+	UsesFormat2 bool
 }
 
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags}
+	options.annex, options.createsAnnex = c.Annex, c.UsesFormat2
 	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {
 			return present.amend(uint32(options.Writer) | 1), nil
@@ -43,8 +47,9 @@ func (c *SelfCopy) Run(executor Executor) (*State, error) {
 // publishDate amends the headers of committed unless they have been replaced. A failure only leaves
 // them with their earlier date.
 func (c *SelfCopy) publishDate(executor Executor, committed *State, date time.Time) *State {
-	headers := c.AdvanceDate(committed.Values[RegisterHeaders], date)
-	if headers == committed.Values[RegisterHeaders] {
+	undated := committed.SplitValues()[RegisterHeaders]
+	headers := c.AdvanceDate(undated, date)
+	if headers == undated {
 		return committed
 	}
 	amendment, err := runUpdate(executor, c.Key, UpdateOptions{

@@ -50,21 +50,24 @@ func (v Version) Compare(other Version) int {
 	return cmp.Or(v.comparePosition(other), bytes.Compare(v.ID[:], other.ID[:]))
 }
 
-// Register names one of the two metadata registers of a version.
+// Register names one of the metadata registers of a version.
 type Register uint8
 
-// The registers are merged separately, so an update of one never undoes an update of the other.
+// The registers are merged separately, so an update of one never undoes an update of another.
 const (
 	RegisterHeaders Register = iota
 	RegisterTags
-	RegisterCount
+	RegisterAnnex
+	// TimestampCount counts all registers, and RegisterCount those with their own element of State.Values.
+	TimestampCount
+	RegisterCount = RegisterAnnex
 )
 
 // StateID identifies a State. IDs form a lattice: a newer version is above every state of an older
 // one, and within one version each register is ordered by itself.
 type StateID struct {
 	Version  Version
-	Metadata [RegisterCount]MetadataTimestamp
+	Metadata [TimestampCount]MetadataTimestamp
 }
 
 // compareRegister totally orders IDs by version, then by one register.
@@ -85,7 +88,8 @@ func (id *StateID) Covers(other *StateID) bool {
 		return order > 0
 	}
 	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
-		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0
+		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0 &&
+		id.Metadata[RegisterAnnex].Compare(other.Metadata[RegisterAnnex]) >= 0
 }
 
 // Merge raises id to the least ID that covers both, and reports whether id changed.
@@ -107,7 +111,7 @@ func (id *StateID) Merge(other *StateID) bool {
 
 // allowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
 func (id *StateID) allowsDeltaCommit() bool {
-	return id.Metadata[RegisterHeaders] == MetadataTimestamp{}
+	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasAnnex()
 }
 
 // Holder is one entry of a marker's slot list.
@@ -166,7 +170,7 @@ func (s *State) IsCommittable() bool {
 // Merge raises s to the least state that covers both, and reports whether s changed. It is
 // commutative and idempotent, so reordered and duplicated commits converge.
 func (s *State) Merge(other *State) bool {
-	before := s.ID
+	before, values := s.ID, s.SplitValues()
 	if !s.ID.Merge(&other.ID) {
 		return false
 	}
@@ -174,11 +178,12 @@ func (s *State) Merge(other *State) bool {
 		*s = *other
 		return true
 	}
-	for register, timestamp := range s.ID.Metadata {
-		if timestamp != before.Metadata[register] {
-			s.Values[register] = other.Values[register]
+	for register, value := range other.SplitValues() {
+		if s.ID.Metadata[register] != before.Metadata[register] {
+			values[register] = value
 		}
 	}
+	s.joinValues(&values)
 	return true
 }
 
@@ -189,9 +194,10 @@ func (s *State) replaceKnown(known *StateID, source *State) {
 		return
 	}
 	s.Marker = source.Marker
-	for register, timestamp := range s.ID.Metadata {
-		if timestamp == known.Metadata[register] {
-			s.Values[register] = source.Values[register]
-		}
+	if s.ID.Metadata[RegisterHeaders] == known.Metadata[RegisterHeaders] && s.ID.Metadata[RegisterAnnex] == known.Metadata[RegisterAnnex] {
+		s.Values[RegisterHeaders] = source.Values[RegisterHeaders]
+	}
+	if s.ID.Metadata[RegisterTags] == known.Metadata[RegisterTags] {
+		s.Values[RegisterTags] = source.Values[RegisterTags]
 	}
 }

@@ -15,12 +15,15 @@ var testMarkers = [...]*Marker{{Size: 0}, {Size: 1}, {Size: 2}, tombstone}
 var stateGenerator = rapid.Custom(func(t *rapid.T) State {
 	index := rapid.IntRange(0, len(testMarkers)-1).Draw(t, "version")
 	state := State{ID: StateID{Version: Version{Timestamp: NewDataTimestamp(uint64(1 + index/2)), ID: VersionID{byte(1 + index)}}}, Marker: testMarkers[index]}
-	for register := range RegisterCount {
+	var values [TimestampCount]string
+	for register := range TimestampCount {
 		if state.IsLive() {
 			state.ID.Metadata[register] = NewMetadataTimestamp(rapid.Uint64Range(0, 3).Draw(t, "nanos"), rapid.Uint64Range(0, 1).Draw(t, "writer"))
-			state.Values[register] = fmt.Sprint(index, register, state.ID.Metadata[register])
+			values[register] = fmt.Sprint(index, register, state.ID.Metadata[register])
 		}
 	}
+	values[RegisterHeaders] += AnnexSeparator // Headers may contain it.
+	state.joinValues(&values)
 	return state
 })
 

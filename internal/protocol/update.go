@@ -8,7 +8,7 @@ type UpdateOptions struct {
 	Register Register
 	// Value is the new value, unless ComputeValue is set.
 	Value string
-	// ComputeValue derives the new value from the current version. Its error fails the Update.
+	// ComputeValue derives the new value from the current version, without the annex. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
 	// Known and UsesFormat2 have the meaning that they have in ReadOptions.
 	Known       State
@@ -18,6 +18,9 @@ type UpdateOptions struct {
 
 	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
 	tags *string
+	// annex, if not empty, replaces RegisterAnnex in that commit. Without createsAnnex, only an existing one is replaced.
+	annex        string
+	createsAnnex bool
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
 	// of from the time. Its error fails the Update.
 	chooseTimestamp func(present MetadataTimestamp) (MetadataTimestamp, error)
@@ -46,7 +49,7 @@ func (u *Update) Err() error {
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.origin = options.Origin
-	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, needsWallClock: u.origin.UsesServerClocks})
+	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, precedesChange: true, needsWallClock: u.origin.UsesServerClocks})
 }
 
 // Start implements Operation.
@@ -147,9 +150,14 @@ func (u *Update) buildState() (state State, err error) {
 	if options.chooseTimestamp != nil && err == nil {
 		timestamp, err = options.chooseTimestamp(timestamps[options.Register])
 	}
-	state.Values[options.Register], timestamps[options.Register] = value, timestamp
+	values := state.SplitValues()
+	values[options.Register], timestamps[options.Register] = value, timestamp
 	if options.tags != nil {
-		state.Values[RegisterTags], timestamps[RegisterTags] = *options.tags, timestamps[RegisterTags].advance(u.getTime(), options.Writer)
+		values[RegisterTags], timestamps[RegisterTags] = *options.tags, timestamps[RegisterTags].advance(u.getTime(), options.Writer)
 	}
+	if options.annex != "" && (options.createsAnnex || state.ID.hasAnnex()) {
+		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, timestamps[RegisterAnnex].advance(u.getTime(), options.Writer)
+	}
+	state.joinValues(&values)
 	return state, err
 }

@@ -91,6 +91,15 @@ func (v *votes) findFloor(register Register, exhausted bool) *State {
 	return floor
 }
 
+// findFloors returns findFloor of each register.
+func (v *votes) findFloors(exhausted bool) [TimestampCount]*State {
+	floor := v.findFloor(RegisterHeaders, exhausted)
+	if !v.hasDisagreed {
+		return [...]*State{floor, floor, floor}
+	}
+	return [...]*State{floor, v.findFloor(RegisterTags, exhausted), v.findFloor(RegisterAnnex, exhausted)}
+}
+
 // selectOldest returns the rank-th oldest first reply among slots, or nil if there are fewer.
 func (v *votes) selectOldest(slots SlotSet, rank int, register Register) *State {
 	if slots.Count() < rank {
@@ -159,15 +168,20 @@ func (v *votes) provesAbsence(version Version) bool {
 
 // assembleState returns the oldest current state of version, which must be at or above the floors. The
 // oldest is the one most likely to be committed. If no first reply has version, the result is probed.
-func (v *votes) assembleState(version Version, floors *[RegisterCount]*State, probed *State) State {
+func (v *votes) assembleState(version Version, floors *[TimestampCount]*State, probed *State) State {
+	if !v.hasDisagreed && floors[0].ID.Version == version {
+		return *floors[0]
+	}
+	var values [TimestampCount]string
 	state := State{ID: StateID{Version: version}}
-	for register := range RegisterCount {
+	for register := range TimestampCount {
 		source := floors[register]
 		if source.ID.Version != version {
 			source = cmp.Or(v.selectOldest(v.findReporters(version), 1, register), probed)
 		}
 		state.Marker = source.Marker
-		state.ID.Metadata[register], state.Values[register] = source.ID.Metadata[register], source.Values[register]
+		state.ID.Metadata[register], values[register] = source.ID.Metadata[register], source.SplitValues()[register]
 	}
+	state.joinValues(&values)
 	return state
 }

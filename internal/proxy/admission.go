@@ -11,27 +11,15 @@ import (
 	"ecstore/internal/object"
 )
 
-// Costs and capacities are in units of one read.
-const (
-	writeCost   = 2
-	listingCost = 32
-	// An upload costs one unit per bytesPerCost, up to maxUploadCost.
-	bytesPerCost, maxUploadCost = 64 << 10, 64
-)
-
 const (
 	// A refusal costs a sixth of an answer, so clients that retry at once could occupy every processor. Refusals
-	// are therefore paced, beyond minRefusalRate and refusalsPerAdmission times the throughput. While floods are
-	// limited, only their throughput above that of the other buckets counts. Otherwise a reserve of refusalReserve times the
+	// are therefore paced, beyond minRefusalRate and refusalsPerAdmission times the throughput. A reserve of refusalReserve times the
 	// peak throughput lets a burst be refused at once, since whatever waits for its refusal, or in its client, prolongs the burst.
 	refusalsPerAdmission = 2
 	minRefusalRate       = 2000
 	maxRefusalDelay      = time.Second
 	minRefusalReserve    = 32
 	refusalReserve       = 32 * time.Second
-	// minFloodRefusalRate replaces minRefusalRate while floods delay the other buckets even at their lowest limit. A refused
-	// client sends its next request to another proxy, which has no backlog and so does not limit it.
-	minFloodRefusalRate = 250
 )
 
 // operationPolicy absorbs a pause of a second. Its Memory spans the time that the backlog of one overload spends at other proxies.
@@ -39,55 +27,63 @@ var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 
 
 // operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
 // That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
+// Before that queue, an operation passes the limit of its flow.
 type operationLimiter struct {
 	*admission.Semaphore
-	getReplyLatency   func() time.Duration
-	reportOverload    func(time.Duration)
-	refusalRate       *rate.Limiter
-	uploads, listings *pacer
+	flows           admission.Isolator
+	getReplyLatency func() time.Duration
+	reportOverload  func(time.Duration)
+	refusalRate     *rate.Limiter
+	// isAdjusting is set while runAdjustments runs, which resets hasRefused for each loadSample.
+	isAdjusting, hasRefused atomic.Bool
+}
 
-	floods floodTable
-	// isAdjusting is set while runAdjustments runs, which resets the fields below for each loadSample.
-	isAdjusting, hasRefused                                                  atomic.Bool
-	floodCompletionCount, otherCompletionCount, tileReadCount, tileByteCount atomic.Int64
+// operationPermit is what an operation holds while it runs.
+type operationPermit struct {
+	request admission.Request
+	ticket  admission.Ticket
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
-	l := &operationLimiter{
-		getReplyLatency: getReplyLatency, reportOverload: reportOverload,
-		refusalRate: rate.NewLimiter(minRefusalRate, minRefusalReserve),
-		uploads:     newPacer(minUploadRate, uploadQuantum), listings: newPacer(minListingRate, listingQuantum),
+	return &operationLimiter{
+		getReplyLatency: getReplyLatency, reportOverload: reportOverload, refusalRate: rate.NewLimiter(minRefusalRate, minRefusalReserve),
+		Semaphore: admission.NewSemaphore(admission.Config{
+			Policy: operationPolicy, Capacity: maxCapacity, Timeout: 5 * time.Second,
+			Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
+		}),
 	}
-	l.Semaphore = admission.NewSemaphore(admission.Config{
-		Policy: operationPolicy, Capacity: maxCapacity, Timeout: 5 * time.Second, IsTenantLimited: l.floods.isFlooding,
-		Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
-	})
-	return l
 }
 
-// acquire must be followed by release if it succeeds.
-func (l *operationLimiter) acquire(request admission.Request) error {
-	if l.Acquire(request) != nil {
+// acquire admits a read or a small change. It must be followed by release if it succeeds.
+func (l *operationLimiter) acquire(request admission.Request) (operationPermit, error) {
+	ticket, err := l.enterInteractiveFlow(request.Tenant, request.Cost)
+	if err == nil {
+		if err = l.acquireCapacity(request); err != nil {
+			ticket.Cancel()
+		}
+	}
+	return operationPermit{request, ticket}, err
+}
+
+func (l *operationLimiter) release(permit operationPermit) {
+	l.Release(permit.request)
+	permit.ticket.Finish()
+}
+
+// acquireCapacity must be followed by Release if it succeeds.
+func (l *operationLimiter) acquireCapacity(request admission.Request) error {
+	if l.startAdjustments(); l.Acquire(request) != nil {
 		return l.refuseOperation()
 	}
-	l.startAdjustments()
 	return nil
-}
-
-func (l *operationLimiter) release(request admission.Request) {
-	if l.Release(request); l.floods.isFlooding(request.Tenant) {
-		l.floodCompletionCount.Add(1)
-	} else {
-		l.otherCompletionCount.Add(1)
-	}
 }
 
 // waitForTurn admits work that has its own limit, and that may wait for its client.
 func (l *operationLimiter) waitForTurn(key string, priority admission.Priority, cost int64) error {
 	request := admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost}
-	err := l.acquire(request)
+	err := l.acquireCapacity(request)
 	if err == nil {
-		l.release(request)
+		l.Release(request)
 	}
 	return err
 }
@@ -99,26 +95,16 @@ func (l *operationLimiter) refuseOperation() error {
 	return object.ErrOverloaded
 }
 
-func (l *operationLimiter) paceRefusal(tenant admission.Tenant) {
-	entry, now := l.floods.getEntry(tenant), time.Now()
-	entry.newRefusalCount.Add(1)
+func (l *operationLimiter) paceRefusal() {
+	now := time.Now()
 	reservation := l.refusalRate.ReserveN(now, 1)
 	delay := reservation.DelayFrom(now)
-	if delay == 0 {
-		return
-	} else if delay > maxRefusalDelay {
+	if delay > maxRefusalDelay {
 		reservation.CancelAt(now)
 		// With equal delays, requests that arrived together would keep returning together.
 		delay = maxRefusalDelay + rand.N(maxRefusalDelay)
 	}
-	entry.pendingRefusalCount.Add(1)
 	time.Sleep(delay)
-	entry.pendingRefusalCount.Add(-1)
-}
-
-func (l *operationLimiter) countTileRead(byteCount int) {
-	l.tileReadCount.Add(1)
-	l.tileByteCount.Add(int64(byteCount))
 }
 
 func (l *operationLimiter) startAdjustments() {
@@ -129,49 +115,40 @@ func (l *operationLimiter) startAdjustments() {
 
 // runAdjustments returns once the proxy is idle and every limit is lifted.
 func (l *operationLimiter) runAdjustments() {
-	const idleDuration = 2 * floodMemory
+	const idleDuration = 4 * time.Second
 	defer l.isAdjusting.Store(false)
 	controller := limitController{capacity: maxCapacity}
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
-		sample := l.measureLoad()
-		l.uploads.adjustRate(&sample, sample.tileByteRate/uploadCostFactor)
-		l.listings.adjustRate(&sample, 0)
+		sample := l.adjustFlowsForOneSample()
 		controller.adjustLimits(&sample)
 		l.SetCapacity(controller.capacity)
-		l.SetTenantLimit(controller.floodLimit)
-		if l.adjustRefusalRate(&controller); controller.floodLimit == 0 && sample.hasRefused {
+		l.adjustRefusalRate(&controller)
+		if sample.hasRefused {
 			l.reportOverload(2 * adjustmentInterval)
 		}
-		if controller.capacity < maxCapacity || l.uploads.isLimited() || l.listings.isLimited() || sample.hasBacklog() || sample.otherRate > 0 {
+		if controller.capacity < maxCapacity || sample.hasBacklog() || sample.throughput > 0 {
 			idleTime = 0
 		}
 	}
 }
 
-func (l *operationLimiter) adjustRefusalRate(controller *limitController) {
-	throughput, reserve := max(controller.floodRate-controller.otherRate, 0), 0.0
-	if controller.floodLimit == 0 {
-		throughput = controller.floodRate + controller.otherRate
-		reserve = controller.peakRate * refusalReserve.Seconds()
+// adjustFlowsForOneSample runs the quicker control loop of the flows for one adjustmentInterval.
+func (l *operationLimiter) adjustFlowsForOneSample() loadSample {
+	start, elapsed, finishedCount := time.Now(), time.Duration(0), int64(0)
+	for elapsed < adjustmentInterval {
+		time.Sleep(admission.AdjustmentInterval)
+		duration := time.Since(start) - elapsed
+		elapsed, finishedCount = elapsed+duration, finishedCount+l.flows.AdjustLimits(duration, l.getReplyLatency())
 	}
-	minRate := float64(minRefusalRate)
-	if controller.isLowestLimitInsufficient() {
-		minRate = minFloodRefusalRate
+	return loadSample{
+		replyLatency: l.getReplyLatency(), used: l.GetUsed(), waiterCount: l.GetWaiterCount(),
+		hasRefused: l.hasRefused.Swap(false), throughput: float64(finishedCount) / elapsed.Seconds(),
 	}
-	l.refusalRate.SetLimit(rate.Limit(minRate + refusalsPerAdmission*throughput))
-	l.refusalRate.SetBurst(minRefusalReserve + int(reserve))
 }
 
-func (l *operationLimiter) measureLoad() loadSample {
-	start := time.Now()
-	time.Sleep(adjustmentInterval)
-	sample := loadSample{
-		duration: time.Since(start), replyLatency: l.getReplyLatency(), used: l.GetUsed(), waiterCount: l.GetWaiterCount(),
-		hasRefused: l.hasRefused.Swap(false), hasFlood: l.floods.detectFloods(),
-	}
-	sample.floodRate, sample.otherRate = sample.takeRate(&l.floodCompletionCount), sample.takeRate(&l.otherCompletionCount)
-	sample.tileReadRate, sample.tileByteRate = sample.takeRate(&l.tileReadCount), sample.takeRate(&l.tileByteCount)
-	return sample
+func (l *operationLimiter) adjustRefusalRate(controller *limitController) {
+	l.refusalRate.SetLimit(rate.Limit(minRefusalRate + refusalsPerAdmission*controller.throughput))
+	l.refusalRate.SetBurst(minRefusalReserve + int(controller.peakThroughput*refusalReserve.Seconds()))
 }
 
 // ShedEarly returns object.ErrOverloaded if a read, or a write, in the named bucket would now be shed.
@@ -189,15 +166,16 @@ func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
 	return nil
 }
 
-// PaceRefusal returns when a client of the named bucket may be told of object.ErrOverloaded.
-func (p *Proxy) PaceRefusal(bucketName string) {
-	p.operations.paceRefusal(object.GetTenant(bucketName))
-}
+// PaceRefusal returns when a client may be told of object.ErrOverloaded.
+func (p *Proxy) PaceRefusal() { p.operations.paceRefusal() }
 
 // admitWrite must be followed by a release of its result, if it succeeds.
-func (p *Proxy) admitWrite(key string) (admission.Request, error) {
-	request := admission.Request{Tenant: object.GetTenant(key), Priority: p.chooseWritePriority(key), Cost: writeCost}
-	return request, p.operations.acquire(request)
+func (p *Proxy) admitWrite(key string) (operationPermit, error) {
+	return p.operations.acquire(p.buildWriteRequest(key))
+}
+
+func (p *Proxy) buildWriteRequest(key string) admission.Request {
+	return admission.Request{Tenant: object.GetTenant(key), Priority: p.chooseWritePriority(key), Cost: writeCost}
 }
 
 // chooseWritePriority gives the writes that will wait for lagging servers a share of their own.

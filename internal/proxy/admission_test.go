@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"cmp"
 	"io"
 	"strconv"
 	"sync"
@@ -20,10 +19,8 @@ import (
 // modelCluster serves one operation per serviceTime, in order of arrival, and adds latency to each.
 type modelCluster struct {
 	serviceTime, latency time.Duration
-	// The clients of runClosedLoop use extraTenantCount tenants beside tenant 0.
-	extraTenantCount int
-	tileSize         int
-	limiter          *operationLimiter
+	tileSize             int64
+	limiter              *operationLimiter
 
 	mutex                     sync.Mutex
 	busyEnd                   time.Time
@@ -32,13 +29,13 @@ type modelCluster struct {
 }
 
 func (c *modelCluster) executeRead(tenant admission.Tenant) error {
-	request := admission.Request{Tenant: tenant}
-	if err := c.limiter.acquire(request); err != nil {
-		c.limiter.paceRefusal(tenant)
+	permit, err := c.limiter.acquire(admission.Request{Tenant: tenant})
+	if err != nil {
+		c.limiter.paceRefusal()
 		c.refusalCount.Add(1)
 		return err
 	}
-	defer c.limiter.release(request)
+	defer c.limiter.release(permit)
 	c.mutex.Lock()
 	delay := max(time.Until(c.busyEnd), 0) + c.serviceTime
 	c.busyEnd = time.Now().Add(delay)
@@ -46,26 +43,35 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	time.Sleep(delay + c.latency)
 	c.replyLatency.Store(int64(delay + c.latency))
 	c.answerCount.Add(1)
-	c.limiter.countTileRead(c.tileSize)
+	permit.ticket.AddCost(c.tileSize / bytesPerCost)
+	permit.ticket.CountViewer()
 	return nil
 }
 
-// runClosedLoop runs action while clientCount clients send requests without a pause.
+// startClients starts clientCount clients of tenant, which send requests without a pause.
+func (c *modelCluster) startClients(tenant admission.Tenant, clientCount int) (stopClients func()) {
+	var clients sync.WaitGroup
+	var isStopped atomic.Bool
+	for range clientCount {
+		clients.Go(func() {
+			for !isStopped.Load() {
+				_ = c.executeRead(tenant)
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		clients.Wait()
+	}
+}
+
+// runClosedLoop runs action beside clientCount clients of tenant 0.
 func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
 		c.limiter = newOperationLimiter(func() time.Duration { return time.Duration(c.replyLatency.Load()) }, func(time.Duration) {})
-		var clients sync.WaitGroup
-		var isStopped atomic.Bool
-		for index := range clientCount {
-			clients.Go(func() {
-				for !isStopped.Load() {
-					_ = c.executeRead(admission.Tenant(2 * (index % (1 + c.extraTenantCount))))
-				}
-			})
-		}
+		stopClients := c.startClients(0, clientCount)
 		action(t)
-		isStopped.Store(true)
-		clients.Wait()
+		stopClients()
 		time.Sleep(10 * time.Second)
 		assert.EqualValues(t, maxCapacity, c.limiter.GetCapacity())
 	})
@@ -82,82 +88,54 @@ func (c *modelCluster) readOtherBucket(t *testing.T, duration, interval, maxLate
 	}
 }
 
-// The floods begin with the proxy, which has thus never seen a normal load.
-func TestFloodIsShedWithoutDelayingAnotherBucket(t *testing.T) {
-	for floodCount := 1; floodCount <= 2; floodCount++ {
-		c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond, extraTenantCount: floodCount - 1}
-		runClosedLoop(t, c, 3000, func(t *testing.T) {
-			c.readOtherBucket(t, 3*time.Second, time.Millisecond, time.Second)
-			c.answerCount.Store(0)
-			c.refusalCount.Store(0)
+func TestFloodsDoNotDelayAnotherBucket(t *testing.T) {
+	for _, testCase := range []struct{ floodCount, clientCount int }{{1, 100}, {1, 3000}, {2, 1500}} {
+		c := &modelCluster{serviceTime: 100 * time.Microsecond, latency: 2 * time.Millisecond}
+		runClosedLoop(t, c, 0, func(t *testing.T) {
+			c.readOtherBucket(t, 5*time.Second, time.Millisecond, 2*c.latency)
+			for index := range testCase.floodCount {
+				defer c.startClients(admission.Tenant(10*index), testCase.clientCount)()
+			}
 			c.readOtherBucket(t, 3*time.Second, time.Millisecond, 2*c.latency)
-			floodRate := float64(c.answerCount.Load())/3 - 1000
-			assert.Greater(t, floodRate, 5000.0)
-			assert.InEpsilon(t, minFloodRefusalRate+refusalsPerAdmission*(floodRate-1000), c.refusalCount.Load()/3, 0.1)
+			c.answerCount.Store(0)
+			c.readOtherBucket(t, 3*time.Second, time.Millisecond, 2*c.latency)
+			assert.Greater(t, c.answerCount.Load()/3-1000, int64(5000), "%+v", testCase)
+			assert.Zero(t, c.refusalCount.Load(), "%+v", testCase)
 		})
 	}
 }
 
-func TestProbeLeavesCapacityBesideTwoFloods(t *testing.T) {
-	c := limitController{capacity: maxCapacity}
-	for range (firstProbeDelay + probeDuration - time.Second) / adjustmentInterval {
-		used := 2 * cmp.Or(c.floodLimit, c.capacity/2)
-		c.adjustLimits(&loadSample{replyLatency: time.Duration(used) * 40 * time.Microsecond, used: used, hasFlood: true, otherRate: 1000})
+// detectionDuration includes 0.4 s until the first viewer has its reply, and 0.6 s to serve what was admitted before the limit.
+func TestFloodOfTheBusiestBucketIsLimitedToSaturation(t *testing.T) {
+	for name, testCase := range map[string]struct{ normalDuration, leadDuration, detectionDuration time.Duration }{
+		"with the viewers":    {0, 0, 2 * time.Second},
+		"before the viewers":  {0, 25 * time.Second, 2 * time.Second},
+		"after a normal load": {15 * time.Second, 0, 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &modelCluster{serviceTime: 400 * time.Microsecond, latency: 2 * time.Millisecond}
+			runClosedLoop(t, c, 1, func(t *testing.T) {
+				const interval = 4 * time.Millisecond
+				c.readOtherBucket(t, testCase.normalDuration, interval, 2*c.latency)
+				defer c.startClients(0, 2000)()
+				time.Sleep(testCase.leadDuration)
+				c.readOtherBucket(t, testCase.detectionDuration, interval, time.Second)
+				c.answerCount.Store(0)
+				c.refusalCount.Store(0)
+				c.readOtherBucket(t, 3*time.Second, interval, saturatedCapacity/4*c.serviceTime)
+				assert.InEpsilon(t, 7500, c.answerCount.Load(), 0.02)
+				assert.Zero(t, c.refusalCount.Load())
+			})
+		})
 	}
-	require.Greater(t, c.floodLimit, int64(minProbeLimit))
-	require.Less(t, 2*c.floodLimit, c.capacity*7/8)
-}
-
-func TestOnlySustainedRefusalsAreAFlood(t *testing.T) {
-	var floods floodTable
-	detectAfterRefusals := func(refusalCount int32) bool {
-		floods.getEntry(1).newRefusalCount.Add(refusalCount)
-		return floods.detectFloods()
-	}
-	for range 10 * floodSampleCount {
-		require.False(t, detectAfterRefusals(1000))
-		require.False(t, detectAfterRefusals(floodRefusalCount-1))
-	}
-	for range floodSampleCount - 1 {
-		require.False(t, detectAfterRefusals(floodRefusalCount))
-	}
-	require.True(t, detectAfterRefusals(floodRefusalCount))
-	require.True(t, floods.isFlooding(1))
-}
-
-func TestFloodStaysLimitedForADay(t *testing.T) {
-	c := limitController{capacity: maxCapacity}
-	measureDelayedTime := func(duration, idleLatency time.Duration) (delayedTime time.Duration) {
-		for range duration / adjustmentInterval {
-			used := cmp.Or(c.floodLimit, c.capacity)
-			latency := idleLatency + time.Duration(used)*40*time.Microsecond
-			c.adjustLimits(&loadSample{replyLatency: latency, used: used, hasFlood: true, floodRate: float64(used) / latency.Seconds(), otherRate: 1000})
-			if latency > 2*idleLatency {
-				delayedTime += adjustmentInterval
-			}
-		}
-		return delayedTime
-	}
-	delayedTime := measureDelayedTime(24*time.Hour, 2*time.Millisecond)
-	require.Less(t, delayedTime, 30*time.Second)
-	require.Greater(t, delayedTime, probeDuration)
-
-	for range time.Second / adjustmentInterval {
-		c.adjustLimits(&loadSample{replyLatency: time.Second, used: saturatedCapacity, hasFlood: true, otherRate: 10_000})
-	}
-	require.Zero(t, measureDelayedTime(time.Minute, 2*time.Millisecond), "after the start of a second flood")
-
-	// A temporary slowdown of the cluster must not loosen the limit for good.
-	measureDelayedTime(10*time.Second, 20*time.Millisecond)
-	require.Less(t, measureDelayedTime(time.Hour, 2*time.Millisecond), 30*time.Second)
 }
 
 func TestRefusalReserveOutlastsADropInThroughput(t *testing.T) {
 	const rate = 10_000
 	limiter, controller := newOperationLimiter(nil, nil), limitController{capacity: maxCapacity}
-	for _, otherRate := range []float64{rate, rate / 10} {
+	for _, throughput := range []float64{rate, rate / 10} {
 		for range time.Second / adjustmentInterval {
-			controller.adjustLimits(&loadSample{otherRate: otherRate})
+			controller.adjustLimits(&loadSample{throughput: throughput})
 			limiter.adjustRefusalRate(&controller)
 		}
 		require.InEpsilon(t, rate*refusalReserve.Seconds(), limiter.refusalRate.Burst(), 0.1)
@@ -198,9 +176,8 @@ func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
 	})
 }
 
-// A proxy that has not seen the normal load may hold it below its rate until the first probe.
-func TestRetryingBucketRecoversFromTheLimitOnFloods(t *testing.T) {
-	for normalDuration, maxRecovery := range map[time.Duration]time.Duration{30 * time.Second: 5 * time.Second, 0: firstProbeDelay + probeDuration} {
+func TestRetryingBucketRecoversBesideAnother(t *testing.T) {
+	for _, normalDuration := range []time.Duration{30 * time.Second, 0} {
 		c := &modelCluster{serviceTime: 400 * time.Microsecond, latency: time.Millisecond}
 		runClosedLoop(t, c, 0, func(t *testing.T) {
 			offerLoad := func(duration time.Duration, mainCountPerStep int) {
@@ -218,8 +195,8 @@ func TestRetryingBucketRecoversFromTheLimitOnFloods(t *testing.T) {
 			}
 			offerLoad(normalDuration, 3)
 			offerLoad(3*time.Second, 12)
-			assert.True(t, c.limiter.floods.isFlooding(0))
-			offerLoad(maxRecovery, 3)
+			assert.Positive(t, c.refusalCount.Load())
+			offerLoad(5*time.Second, 3)
 			c.refusalCount.Store(0)
 			offerLoad(2*time.Second, 3)
 			assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount(), "normal_duration=%s", normalDuration)
@@ -227,7 +204,7 @@ func TestRetryingBucketRecoversFromTheLimitOnFloods(t *testing.T) {
 	}
 }
 
-func TestBucketThatIsNotRefusedIsNeverLimited(t *testing.T) {
+func TestBusiestBucketKeepsTheThroughputBesideAnother(t *testing.T) {
 	c := &modelCluster{serviceTime: 200 * time.Microsecond}
 	runClosedLoop(t, c, 900, func(t *testing.T) {
 		c.readOtherBucket(t, 5*time.Second, time.Millisecond, time.Second)
@@ -271,24 +248,29 @@ func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
 func TestBulkUploadsYieldOnlyToDelayedViewers(t *testing.T) {
 	const readRate, largeTileSize = 1000, 600_000
 	for _, testCase := range []struct {
-		viewerCount, tileSize int
-		expectedRate          float64
+		viewerCount  int
+		tileSize     int64
+		expectedRate float64
 	}{
-		{0, 0, 1000 * uploadQuantum},
-		{50, 20_000, minUploadRate},
-		{50, largeTileSize, readRate * largeTileSize / uploadCostFactor},
+		{0, 0, 1000 * transferQuantum},
+		{50, 20_000, 512 * streamedBytesPerCost},
+		{50, largeTileSize, readRate * largeTileSize / 8},
 	} {
 		c := &modelCluster{serviceTime: time.Second / readRate, tileSize: testCase.tileSize}
 		runClosedLoop(t, c, testCase.viewerCount, func(t *testing.T) {
-			measureRate := func() (byteCount float64) {
-				for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-					c.limiter.uploads.waitForShare("b/layer", uploadQuantum)
-					byteCount += uploadQuantum
-				}
-				return byteCount
+			const size = 10 * transferQuantum
+			body := &pacedBody{limiter: c.limiter, key: "b/layer", pendingBytes: 2 * size, Reader: ioFunc(func(data []byte) (int, error) {
+				time.Sleep(time.Millisecond)
+				return len(data), nil
+			})}
+			time.Sleep(2 * time.Second)
+			quantum := make([]byte, transferQuantum)
+			_, _ = body.Read(quantum)
+			start := time.Now()
+			for range size / transferQuantum {
+				_, _ = body.Read(quantum)
 			}
-			measureRate()
-			assert.InEpsilon(t, testCase.expectedRate, measureRate(), 0.15, "%+v", testCase)
+			assert.InEpsilon(t, testCase.expectedRate, size/time.Since(start).Seconds(), 0.15, "%+v", testCase)
 		})
 	}
 }
@@ -297,8 +279,8 @@ func TestOperationsThatAwaitLaggingServersDoNotBlockALightLoad(t *testing.T) {
 	c := &modelCluster{serviceTime: 100 * time.Microsecond}
 	runClosedLoop(t, c, 0, func(t *testing.T) {
 		for range 4 * saturatedCapacity {
-			require.NoError(t, c.limiter.acquire(admission.Request{}))
-			defer c.limiter.release(admission.Request{})
+			require.NoError(t, c.limiter.acquireCapacity(admission.Request{}))
+			defer c.limiter.Release(admission.Request{})
 		}
 		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 			assert.NoError(t, c.executeRead(0))

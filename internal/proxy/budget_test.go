@@ -174,7 +174,7 @@ func TestUncachedReadsWaitForAssemblyMemory(t *testing.T) {
 	for index := range keyCount {
 		require.NoError(t, putBody(p, strconv.Itoa(index), bytes.NewReader(body), len(body)))
 	}
-	p.assemblyBudget = transfer.NewAssemblyBudget(6 * protocol.SlotCount * erasure.MaxChunkLength)
+	p.assemblyBudget = transfer.NewAssemblyBudget(6*protocol.SlotCount*erasure.MaxChunkLength, t.TempDir())
 	var group sync.WaitGroup
 	for index := range 2 * keyCount {
 		group.Go(func() { checkContent(t, p, strconv.Itoa(index%keyCount), body, func(int) {}) })

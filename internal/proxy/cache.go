@@ -8,12 +8,13 @@ import (
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/transfer"
 )
 
 const (
 	// minHeadroom is about two seconds of garbage at the peak load.
 	minHeadroom = 64 << 20
-	// A shard has about cacheShardBytes, which bounds the time for which repackBlocks locks it.
+	// A shard has about cacheShardBytes, which bounds the time for which compactChains locks it.
 	cacheShardBytes    = 8 << 20
 	minCacheShardCount = 16
 )
@@ -81,7 +82,7 @@ func (c *cache) evictEntries() {
 			shard = other
 		}
 		c.changeShard(shard, func() {
-			if len(shard.indexes) != 0 {
+			if shard.entryCount != 0 {
 				shard.removeSlot(shard.chooseVictim())
 			}
 		})
@@ -100,15 +101,29 @@ func (c *cache) visitSlot(key string, visit func(shard *cacheShard, index int32)
 }
 
 // find returns the entry of key, or nil.
-func (c *cache) find(key string) (entry *cacheEntry) {
+func (c *cache) find(key string) *cacheEntry { return c.loadEntry(key, nil) }
+
+// loadEntry is find with memory for the entry of a small object, which may be nil. The marker of a large
+// one is always new, because a transfer retains it.
+func (c *cache) loadEntry(key string, memory *cacheEntry) (entry *cacheEntry) {
 	now := time.Since(c.started)
 	c.visitSlot(key, func(shard *cacheShard, index int32) {
-		if now-shard.states[index].validated <= c.expiry {
-			entry = &cacheEntry{cache: c, key: key}
-			shard.copyEntry(index, entry)
+		state := &shard.states[index]
+		if now-state.validated > c.expiry {
+			return
 		}
+		if entry = memory; entry == nil || !transfer.IsInline(&protocol.Marker{Size: state.size, Parts: shard.slots[index].parts}) {
+			entry = new(cacheEntry)
+		}
+		entry.cache, entry.key = c, key
+		shard.copyEntry(index, entry)
 	})
 	return entry
+}
+
+func (c *cache) hasKey(key string) (isCached bool) {
+	c.visitSlot(key, func(*cacheShard, int32) { isCached = true })
+	return isCached
 }
 
 // getState returns the zero State for a nil entry.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
 
@@ -17,6 +18,10 @@ const (
 	// Up to maxBlockStoredBytes are copied into blocks, and out of them at each read. Larger ones are
 	// shared with the readers, and are too few to slow a collection.
 	maxBlockStoredBytes = 16 << 10
+	// textSlack lets the tags grow a little without a copy of the bytes behind them.
+	textSlack = 16
+	// maxPrefetchBytes covers a typical tile. The processor prefetches longer ones by itself.
+	maxPrefetchBytes = 4 << 10
 )
 
 // cacheShard keeps its entries in arrays and links them by index, so that a small entry is no object
@@ -25,15 +30,16 @@ const (
 // Eviction is SIEVE: a hand moves from the oldest entry to the newest, and evicts the first one that
 // has not been read since the hand last passed.
 type cacheShard struct {
-	mutex   sync.Mutex
-	indexes map[uint64]int32
+	mutex sync.Mutex
+	// buckets starts the chains through cacheSlot.nextInBucket. Its length is a power of two, and at least twice entryCount.
+	buckets []int32
 	// slots[0] is the head of the circular list. states is separate because it has no pointers.
 	slots   []cacheSlot
 	states  []cachedState
 	blocks  blockPool
 	scratch []byte
 	// firstFree starts a chain through cacheSlot.newer, which ends with 0.
-	hand, firstFree int32
+	hand, firstFree, entryCount int32
 	// weight changes under mutex.
 	weight atomic.Int64
 }
@@ -41,12 +47,12 @@ type cacheShard struct {
 type cacheSlot struct {
 	hash uint64
 	// chain has the key up to keyEnd, then the attributes, the headers and the tags up to textEnd, and
-	// then, with hasChainedBytes, the bytes.
-	chain                      blockChain
-	keyEnd, textEnd            int32
-	older, newer               int32
-	hasChainedBytes, isVisited bool
-	parts                      []protocol.PartRun
+	// from bytesStart, with hasChainedBytes, the bytes.
+	chain                       blockChain
+	keyEnd, textEnd, bytesStart int32
+	older, newer, nextInBucket  int32
+	hasChainedBytes, isVisited  bool
+	parts                       []protocol.PartRun
 	// bytes is recycled, not collected: on a hot cache it would be most of the process's garbage.
 	bytes *buffer.Shared
 }
@@ -69,20 +75,46 @@ func (s *cacheSlot) getWeight() int64 {
 
 // findIndex returns 0 for a miss. It requires s.mutex, as do the other methods.
 func (s *cacheShard) findIndex(hash uint64, key string) int32 {
-	index := s.indexes[hash]
+	if s.entryCount == 0 {
+		return 0
+	}
+	index := *s.findLink(hash)
 	if index == 0 {
 		return 0
 	}
+	s.blocks.prefetchBytes(s.slots[index].chain, s.slots[index].textEnd)
 	if s.scratch = s.blocks.appendBytes(s.scratch[:0], s.slots[index].chain, 0, s.slots[index].keyEnd); string(s.scratch) != key {
 		return 0
 	}
 	return index
 }
 
+// findLink returns the reference to the slot that has hash, or the 0 that ends its bucket.
+func (s *cacheShard) findLink(hash uint64) *int32 {
+	// The low bits of hash have selected the shard.
+	link := &s.buckets[hash>>32&uint64(len(s.buckets)-1)]
+	for ; *link != 0; link = &s.slots[*link].nextInBucket {
+		if prefetch.LoadValue(&s.states[*link]); s.slots[*link].hash == hash {
+			break
+		}
+	}
+	return link
+}
+
+func (s *cacheShard) growBuckets() {
+	s.buckets = make([]int32, max(2*len(s.buckets), 1))
+	for index := s.slots[0].newer; index != 0; index = s.slots[index].newer {
+		*s.findLink(s.slots[index].hash), s.slots[index].nextInBucket = index, 0
+	}
+}
+
 // addSlot adds the newest entry, as cache.insert describes. No entry may have hash.
 func (s *cacheShard) addSlot(hash uint64, key string, state *protocol.State, bytes *buffer.Shared, now time.Duration) {
-	if s.indexes == nil {
-		s.indexes, s.slots, s.states = make(map[uint64]int32), make([]cacheSlot, 1), make([]cachedState, 1)
+	if s.slots == nil {
+		s.slots, s.states = make([]cacheSlot, 1), make([]cachedState, 1)
+	}
+	if s.entryCount++; 2*int(s.entryCount) > len(s.buckets) {
+		s.growBuckets()
 	}
 	if s.firstFree == 0 {
 		s.firstFree, s.slots, s.states = int32(len(s.slots)), append(s.slots, cacheSlot{}), append(s.states, cachedState{})
@@ -90,7 +122,7 @@ func (s *cacheShard) addSlot(hash uint64, key string, state *protocol.State, byt
 	index, newest := s.firstFree, s.slots[0].older
 	s.firstFree = s.slots[index].newer
 	s.slots[index] = cacheSlot{hash: hash, bytes: bytes, older: newest}
-	s.slots[newest].newer, s.slots[0].older, s.indexes[hash] = index, index, index
+	s.slots[newest].newer, s.slots[0].older, *s.findLink(hash) = index, index, index
 	var chainedBytes []byte
 	if slot := &s.slots[index]; bytes != nil && len(bytes.GetBytes()) <= maxBlockStoredBytes {
 		defer bytes.Release()
@@ -102,7 +134,11 @@ func (s *cacheShard) addSlot(hash uint64, key string, state *protocol.State, byt
 
 // removeSlot removes the entry that has hash, if any.
 func (s *cacheShard) removeSlot(hash uint64) {
-	index := s.indexes[hash]
+	if s.entryCount == 0 {
+		return
+	}
+	link := s.findLink(hash)
+	index := *link
 	if index == 0 {
 		return
 	}
@@ -114,22 +150,11 @@ func (s *cacheShard) removeSlot(hash uint64) {
 	s.weight.Add(-slot.getWeight())
 	slot.bytes.Release()
 	s.blocks.freeChain(slot.chain)
-	delete(s.indexes, hash)
+	*link, s.entryCount = slot.nextInBucket, s.entryCount-1
 	*slot, s.firstFree = cacheSlot{newer: s.firstFree}, index
 	if s.blocks.isSparse() {
-		s.repackBlocks()
+		s.blocks.compactChains(s.slots)
 	}
-}
-
-// repackBlocks returns memory when the limit has fallen, or larger entries have displaced small ones.
-func (s *cacheShard) repackBlocks() {
-	var packed blockPool
-	for index := range s.slots {
-		chain := &s.slots[index].chain
-		s.scratch = s.blocks.appendBytes(s.scratch[:0], *chain, 0, chain.length)
-		*chain = packed.storeBytes(s.scratch)
-	}
-	s.blocks = packed
 }
 
 // chooseVictim returns the hash of the entry to evict. The shard must have an entry.
@@ -153,9 +178,14 @@ func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, n
 			data = binary.LittleEndian.AppendUint64(data, ancestor)
 		}
 	}
-	s.scratch = append(s.blocks.appendBytes(data, slot.chain, slot.textEnd, slot.chain.length), newBytes...)
+	if slot.keyEnd, slot.textEnd = int32(len(key)), int32(len(data)); slot.textEnd <= slot.bytesStart && newBytes == nil {
+		s.blocks.overwritePrefix(slot.chain, data)
+		return
+	}
+	data = append(data, make([]byte, textSlack)...)
+	s.scratch = append(s.blocks.appendBytes(data, slot.chain, slot.bytesStart, slot.chain.length), newBytes...)
 	s.blocks.freeChain(slot.chain)
-	slot.chain, slot.keyEnd, slot.textEnd = s.blocks.storeBytes(s.scratch), int32(len(key)), int32(len(data))
+	slot.chain, slot.bytesStart = s.blocks.storeBytes(s.scratch), int32(len(data))
 	s.weight.Add(slot.getWeight() - previousWeight)
 }
 
@@ -179,5 +209,6 @@ func (s *cacheShard) retainBytes(index int32) *buffer.Shared {
 	if !slot.hasChainedBytes {
 		return slot.bytes.Retain(1)
 	}
-	return buffer.WrapShared(s.blocks.appendBytes(buffer.Get(int(slot.chain.length - slot.textEnd))[:0], slot.chain, slot.textEnd, slot.chain.length))
+	s.blocks.prefetchBytes(slot.chain, min(slot.chain.length, maxPrefetchBytes))
+	return buffer.WrapShared(s.blocks.appendBytes(buffer.Get(int(slot.chain.length - slot.bytesStart))[:0], slot.chain, slot.bytesStart, slot.chain.length))
 }

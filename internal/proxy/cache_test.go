@@ -173,3 +173,14 @@ func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 	require.Greater(t, cachedCount, 1000)
 	require.Less(t, blockBytes, capacity/4)
 }
+
+// The limit falls when the heap has no room, so a copy of the remaining entries would exceed the memory limit.
+func TestCacheShrinksWithoutAllocation(t *testing.T) {
+	const capacity = 32 << 20
+	c := newCache(capacity, time.Hour)
+	for index := range capacity / 4000 {
+		c.insert(strconv.Itoa(index), buildState(1), buffer.NewShared(make([]byte, 4000)))
+	}
+	require.Zero(t, testing.AllocsPerRun(20, func() { c.adjustLimit(minHeadroom - capacity/32) }))
+	require.Less(t, c.weight.Load(), int64(capacity/2))
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
@@ -21,6 +20,8 @@ type readCall struct {
 	run   coordinator.Run
 	read  budgetedRead
 	entry *cacheEntry
+	// entryMemory may back entry, and so the marker of the result.
+	entryMemory cacheEntry
 	// cachedBytes or, for a large object, cachedRange may refer to the bytes of cachedVersion.
 	cachedBytes   *buffer.Shared
 	cachedRange   *transfer.CachedRange
@@ -63,13 +64,13 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 
 // Get implements object.Store.
 func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error) {
-	permit := admission.Request{Tenant: object.GetTenant(request.Key)}
-	if err := p.operations.acquire(permit); err != nil {
+	permit, err := p.operations.acquire(admission.Request{Tenant: object.GetTenant(request.Key)})
+	if err != nil {
 		return object.Object{}, err
 	}
 	defer p.operations.release(permit)
 	read := func(streak *overwriteStreak) (result object.Object, err error) {
-		_, err = p.readObject(&request, streak, &result)
+		err = p.readObject(&request, streak, &result, nil)
 		return result, err
 	}
 	if request.MetadataOnly || request.NeedsBody != nil {
@@ -78,21 +79,18 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 		result, err = p.readSharer.shareRound(request.Key, read)
 	}
 	p.spareVotes.observeRequests(result.BackendRequests)
-	// Listings and multipart uploads must not yield to their own reads.
-	if result.Body == nil && !request.MetadataOnly && object.GetPlacementKey(request.Key) == request.Key {
-		p.operations.countTileRead(len(result.Bytes.GetBytes()))
-	}
+	chargeRead(permit.ticket, &request, &result)
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
 		err = p.inlineBudget.GetAccount(request.Key, admission.PriorityInteractive).AdmitResponse(&result)
 	}
 	return result, err
 }
 
-// readObject fills in result, and returns the marker of its version.
-func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, result *object.Object) (*protocol.Marker, error) {
+// readObject fills in result and, unless it is nil, marker.
+func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, result *object.Object, marker *protocol.Marker) error {
 	call := readCalls.Get().(*readCall)
 	call.Reset(p.assemblyBudget)
-	call.entry, call.needsBody = p.cache.find(request.Key), request.NeedsBody
+	call.entry, call.needsBody = p.cache.loadEntry(request.Key, &call.entryMemory), request.NeedsBody
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
@@ -110,8 +108,11 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		if err := p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional); err != nil {
 			call.entry, call.needsBody = nil, nil
 			call.Recycle()
-			return nil, err
+			return err
 		}
+	}
+	if p.cluster.HasJitter() {
+		options.SpareVotes = max(options.SpareVotes, chooseJitterSpareVotes(options.KnownBytes))
 	}
 	defer call.release()
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
@@ -130,7 +131,9 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		}
 	}
 	if err == nil {
-		result.Info = buildInfo(state)
+		if result.Info = buildInfo(state); marker != nil {
+			*marker = *state.Marker
+		}
 		if !request.MetadataOnly && call.isBodyRequired(state) {
 			err = p.attachBody(request.Key, call, result)
 		}
@@ -138,7 +141,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if _, isDownload := result.Body.(*transfer.Download); !isDownload && call.HasStreams() {
 		call.CloseStreams(call.getStreams())
 	}
-	return state.Marker, classifyError(err)
+	return classifyError(err)
 }
 
 // admitFetch waits for the memory of a read without cached bytes.
@@ -157,24 +160,7 @@ func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool)
 			return err
 		}
 	}
-	if err := call.WaitForMemory(key, true); err == nil || !p.waitUntilLagEnds(key) {
-		return err
-	}
-	return call.WaitForMemory(key, false)
-}
-
-// waitUntilLagEnds keeps a short pause of a fifth server from failing the reads of key. It reports false at
-// once if the marks of a longer lag outlast its timeout.
-func (p *Proxy) waitUntilLagEnds(key string) bool {
-	// A pause is marked until three times its length has passed, so this covers one of 0.5 s.
-	const timeout, pollInterval = 1500 * time.Millisecond, 50 * time.Millisecond
-	for remaining := timeout; p.cluster.IsLagging(key); remaining -= pollInterval {
-		if remaining == 0 || p.cluster.IsLaggingAfter(key, remaining) {
-			return false
-		}
-		time.Sleep(pollInterval)
-	}
-	return true
+	return call.WaitForMemory(key, true)
 }
 
 // release frees the buffers at once, although a slow server may hold on to the call much longer.

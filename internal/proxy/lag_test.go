@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
@@ -18,7 +19,7 @@ import (
 	"ecstore/internal/storage/storagetest"
 )
 
-func TestReadsOfLaggingPartitionLeaveMemoryForOthers(t *testing.T) {
+func TestReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.StartCluster(t, protocol.SlotCount+1, 16)
 	p := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
@@ -42,7 +43,7 @@ func TestReadsOfLaggingPartitionLeaveMemoryForOthers(t *testing.T) {
 			return err == nil && result.BackendRequests == protocol.DataFragmentCount
 		}, time.Minute, time.Millisecond)
 	}
-	p.assemblyBudget = transfer.NewAssemblyBudget(12 * erasure.MaxStripeLength)
+	p.assemblyBudget = transfer.NewAssemblyBudget(12*erasure.MaxStripeLength, t.TempDir())
 	for _, node := range cluster.Nodes[:laggingCount] {
 		node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 3000})
 	}
@@ -51,7 +52,9 @@ func TestReadsOfLaggingPartitionLeaveMemoryForOthers(t *testing.T) {
 	for range 16 {
 		slowReads.Go(func() {
 			// A condition keeps the reads from sharing a round.
-			if result, err := p.Get(object.GetRequest{Key: keys[laggingCount], NeedsBody: func(object.Info) bool { return true }}); err == nil {
+			result, err := p.Get(object.GetRequest{Key: keys[laggingCount], NeedsBody: func(object.Info) bool { return true }})
+			if assert.NoError(t, err) {
+				assert.True(t, bytes.Equal(body, result.Bytes.GetBytes()))
 				result.Close()
 			}
 		})

@@ -12,6 +12,6 @@ func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
 	}
 	page, err := p.lister.List(request)
 	// A page asks every server, and its cost is known only now.
-	p.operations.listings.waitForShare(request.Prefix, len(page.Entries)+len(p.cluster.GetMap().Nodes))
+	p.operations.paceFlow(request.Prefix, admission.PriorityListing, int64(len(page.Entries)+len(p.cluster.GetMap().Nodes))/entriesPerCost)
 	return page, classifyError(err)
 }

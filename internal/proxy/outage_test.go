@@ -26,11 +26,12 @@ func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 		cluster.Nodes[index].Stop()
 		p.cluster.GetNode(cluster.Nodes[index].ID).MarkDown()
 	}
-	// The budget has estimates for three lagging reads, and two are in progress.
-	p.assemblyBudget = transfer.NewAssemblyBudget(18 * erasure.MaxStripeLength)
-	var sinks [2]transfer.Sink
+	// The budget has an estimate for one lagging read and spools for 40, and 22 are in progress.
+	p.assemblyBudget = transfer.NewAssemblyBudget(4*protocol.SlotCount*erasure.MaxChunkLength, t.TempDir())
+	var sinks [22]transfer.Sink
 	for index := range sinks {
 		sinks[index].Reset(p.assemblyBudget)
+		defer sinks[index].Reset(nil)
 		require.NoError(t, sinks[index].WaitForMemory(key, true))
 	}
 	// An upload whose body has been read holds more than half of the other budget.
@@ -46,7 +47,7 @@ func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 	stopServer(protocol.MaxUnavailableSlots)
 	require.ErrorIs(t, validateObject(), object.ErrOverloaded)
 	require.ErrorIs(t, putObject(), object.ErrOverloaded)
-	sinks[0].Reset(nil)
+	sinks[1].Reset(nil)
 	encoder.Close()
 	require.NotErrorIs(t, validateObject(), object.ErrOverloaded)
 	require.NotErrorIs(t, putObject(), object.ErrOverloaded)

@@ -78,7 +78,7 @@ func New(config Config) *Proxy {
 	if config.CacheBytes > 0 {
 		p.stripes = transfer.NewStripeCache(p.cache)
 	}
-	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory)
+	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory, config.SpoolDirectory)
 	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
 	registerLimiterMetrics(config.Registerer, p.operations)
 	if config.Registerer != nil {

@@ -47,13 +47,20 @@ func (p *Proxy) writeVersion(
 	marker := options.Marker
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
-		budget, body = p.streamBudget, &pacedBody{Reader: body, pacer: p.operations.uploads, key: request.Key, pendingBytes: marker.Size}
+		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, key: request.Key, pendingBytes: marker.Size}
 		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}
 	} else if marker.Size > maxInteractiveUpload {
 		// A lane of its own does not help where all connections share one queue of the network.
-		p.operations.uploads.waitForShare(request.Key, int(marker.Size))
+		p.operations.paceFlow(request.Key, admission.PriorityBulk, writeCost+marker.Size/bytesPerCost)
+	} else {
+		// An upload waits for its flow before it takes memory.
+		ticket, err := p.operations.enterInteractiveFlow(object.GetTenant(request.Key), writeCost+marker.Size/bytesPerCost)
+		if err != nil {
+			return object.Info{}, err
+		}
+		defer ticket.Finish()
 	}
 	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
@@ -72,9 +79,9 @@ func (p *Proxy) writeVersion(
 	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)
 	// An upload takes its share of the operations only now, because its client may have been slow.
 	if err == nil && transfer.IsInline(marker) {
-		var permit admission.Request
-		if permit, err = p.admitWrite(request.Key); err == nil {
-			defer p.operations.release(permit)
+		permit := p.buildWriteRequest(request.Key)
+		if err = p.operations.acquireCapacity(permit); err == nil {
+			defer p.operations.Release(permit)
 		}
 	}
 	if err == nil && completeOptions != nil {
@@ -145,7 +152,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
-	if transfer.IsInline(options.Marker) && p.cache.find(key) != nil {
+	if transfer.IsInline(options.Marker) && p.cache.hasKey(key) {
 		p.cache.insert(key, write.Result(), buffer.NewShared(call.encoder.GetLastStripe()))
 	}
 	return buildInfo(write.Result()), nil

@@ -22,6 +22,15 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	return 0
 }
 
+// chooseJitterSpareVotes returns the least spare votes while replies are often late. A read without cached bytes
+// gains less, since it needs the whole copy, and each further vote can cost it a disk read. See journal/jitter.md.
+func chooseJitterSpareVotes(hasCachedBytes bool) int {
+	if hasCachedBytes {
+		return 2
+	}
+	return 1
+}
+
 func (p *spareVotePolicy) observeRequests(requestCount int) {
 	p.meanRequests.observeValue(float64(requestCount))
 }

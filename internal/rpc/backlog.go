@@ -2,7 +2,7 @@ package rpc
 
 // CountUnsentBytes returns the bytes of lane that wait for room on the network. It makes a system call.
 func (p *Peer) CountUnsentBytes(lane Lane) int {
-	channel := p.channels[lane].Load()
+	channel := p.loadChannel(lane)
 	if channel == nil {
 		return 0
 	}

@@ -1,11 +1,17 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"ecstore/internal/base/prefetch"
+)
 
 // Below its reply delay, a call id has a generation and a slot index of fieldBits each.
 const (
 	fieldBits = replyDelayShift / 2
 	fieldMask = 1<<fieldBits - 1
+	// maxCallCount keeps half of the slots of the largest table free.
+	maxCallCount = fieldMask / 2
 )
 
 // pendingCall is a call that awaits its outcome.
@@ -13,8 +19,7 @@ type pendingCall struct {
 	// receiver is nil in a free slot.
 	receiver Receiver
 	channel  *clientChannel
-	// token of a free slot is the index of the next free one.
-	token uint32
+	token    uint32
 	// generation distinguishes the successive calls that use one slot. It is
 	// never 0, because call id 0 marks a notification.
 	generation uint32
@@ -28,22 +33,37 @@ type pendingCall struct {
 // index, so a late or duplicate reply never reaches another call.
 type callTable struct {
 	slots []pendingCall
-	// freeIndex starts the list of free slots, which ends with len(slots).
-	freeIndex, callCount uint32
+	// nextIndex is where the search for a free slot starts. Consecutive calls thus use adjacent memory.
+	nextIndex, callCount uint32
 }
 
 func (t *callTable) countCalls() int { return int(t.callCount) }
 
 func (t *callTable) addCall(call pendingCall) (callID uint64) {
-	index := t.freeIndex
-	if int(index) == len(t.slots) {
-		t.slots = append(t.slots, pendingCall{token: index + 1})
+	index := t.nextIndex
+	for int(index) == len(t.slots) || t.slots[index].receiver != nil {
+		switch {
+		case int(index) < len(t.slots):
+			index++
+		case 2*t.countCalls() < len(t.slots):
+			index = 0
+		default:
+			t.slots = append(t.slots, pendingCall{})
+		}
 	}
 	slot := &t.slots[index]
-	t.freeIndex, t.callCount = slot.token, t.callCount+1
+	t.nextIndex, t.callCount = index+1, t.callCount+1
+	t.prefetchSlot(uint64(index) + 3)
 	call.generation = max(1, (slot.generation+1)&fieldMask)
 	*slot = call
 	return uint64(call.generation)<<fieldBits | uint64(index)
+}
+
+// prefetchSlot starts to load the slot of callID.
+func (t *callTable) prefetchSlot(callID uint64) {
+	if index := int(callID & fieldMask); index < len(t.slots) {
+		prefetch.OwnValue(&t.slots[index])
+	}
 }
 
 // findCall returns the pending call with callID, or nil.
@@ -75,8 +95,8 @@ func (t *callTable) takeCalls(matches func(*pendingCall) bool) (calls []pendingC
 
 func (t *callTable) releaseSlot(index uint32) pendingCall {
 	call := t.slots[index]
-	t.slots[index].receiver, t.slots[index].token = nil, t.freeIndex
-	t.freeIndex, t.callCount = index, t.callCount-1
+	t.slots[index].receiver = nil
+	t.callCount--
 	call.channel.callCount--
 	return call
 }

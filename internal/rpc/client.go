@@ -37,6 +37,9 @@ type ClientConfig struct {
 	MaxQueuedBytes int
 	// MaxOutstandingCalls limits the unanswered calls per peer and lane. Default: 32,768.
 	MaxOutstandingCalls int
+	// MaxReplyRate is the number of replies per second above which LaneInteractive to a Host is striped over more
+	// connections. When a peer changes its connection, its messages can overtake earlier ones. Default: no limit.
+	MaxReplyRate int
 	// StallTimeout closes a connection that has outstanding calls and receives
 	// no byte. Default: 10 s.
 	StallTimeout time.Duration
@@ -76,6 +79,7 @@ type peerKey struct {
 type dialKey struct {
 	hostName string
 	lane     Lane
+	stripe   int
 }
 
 type pendingDial struct {
@@ -141,30 +145,31 @@ func (c *Client) Close() {
 	for _, connection := range connections {
 		connection.closeLink(ErrClosed)
 	}
+	c.flushers.closeStagingQueues()
 	c.goroutines.Wait()
 }
 
 // replaceChannel opens a channel for lane, unless another goroutine has
 // already replaced previous, which is nil or closed.
-func (c *Client) replaceChannel(peer *Peer, lane Lane, previous *clientChannel) (*clientChannel, error) {
+func (c *Client) replaceChannel(peer *Peer, lane Lane, stripe int, previous *clientChannel) (*clientChannel, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return nil, ErrClosed
 	}
-	if current := peer.channels[lane].Load(); current != previous {
+	if current := peer.getChannelSlot(lane, stripe).Load(); current != previous {
 		return current, nil
 	}
-	channel := c.shareConnectionLocked(peer, lane)
+	channel := c.shareConnectionLocked(peer, lane, stripe)
 	if channel == nil {
-		channel = c.startConnectionLocked(peer, lane)
+		channel = c.startConnectionLocked(peer, lane, stripe)
 	}
-	peer.channels[lane].Store(channel)
+	peer.getChannelSlot(lane, stripe).Store(channel)
 	return channel, nil
 }
 
-func (c *Client) startConnectionLocked(peer *Peer, lane Lane) *clientChannel {
-	connection := &clientConnection{config: &c.config}
+func (c *Client) startConnectionLocked(peer *Peer, lane Lane, stripe int) *clientChannel {
+	connection := &clientConnection{config: &c.config, stripe: stripe, load: stripeLoad{windowStartTime: readClock(), lastBusyTime: readClock()}}
 	connection.initializeLink(lane, c.config.StallTimeout)
 	connection.dialed = connection.addChannelLocked(peer)
 	c.connections[connection] = struct{}{}
@@ -184,7 +189,7 @@ func (c *Client) startConnectionLocked(peer *Peer, lane Lane) *clientChannel {
 
 // planDialLocked returns the function that connects connection, or merges it into another.
 func (c *Client) planDialLocked(connection *clientConnection) func() error {
-	key, now := dialKey{connection.dialed.peer.hostName, connection.lane}, readClock()
+	key, now := dialKey{connection.dialed.peer.hostName, connection.lane, connection.stripe}, readClock()
 	if earlier := c.dials[key]; earlier != nil && now < earlier.expiry {
 		return func() error {
 			if err := c.shareDial(connection, earlier); err != nil {

@@ -7,26 +7,32 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/prefetch"
 )
 
 var errServerClosed = fmt.Errorf("%w: the server has stopped", ErrConnectionLost)
 
-// clientChannel is one lane of one Peer. The channels to the servers of one Host share a connection.
+// clientChannel is one stripe of one lane of a Peer. The channels to the servers of one Host share a connection.
 // The fields from id on change under the mutex of the connection.
 type clientChannel struct {
 	peer       *Peer
 	connection *clientConnection
 
+	// failure is set if the channel was closed without its connection.
+	failure atomic.Pointer[error]
+	// stagingFlusher is set while the channel is interactive, connected and below half of its limits.
+	stagingFlusher atomic.Pointer[flusher]
+
 	// id is dialedChannel, incarnation is 0 and blocker is inactive until bindRouteLocked.
 	id          channelID
 	incarnation uint64
 	blocker     blocker
-	callCount   int
+	// The padding puts the fields that every call changes on a cache line of their own.
+	_         [prefetch.LineBytes]byte
+	callCount int
 	// waitingSince is the readClock value of the last reply or the first outstanding call, whichever is later.
 	waitingSince time.Duration
-	// failure is set if the channel was closed without its connection.
-	failure atomic.Pointer[error]
+	_            [24]byte
 }
 
 // getError returns why the channel is closed, or nil.
@@ -47,12 +53,19 @@ func (c *clientChannel) bindRouteLocked(target route) {
 
 // enqueueMessage takes ownership of draft unless it returns an error.
 func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, token uint32) error {
-	connection, config := c.connection, c.connection.config
+	connection := c.connection
 	connection.mutex.Lock()
 	err := c.getError()
-	if err == nil && (connection.queuedSize.Load() >= int64(config.MaxQueuedBytes*len(connection.channels)) ||
-		receiver != nil && (c.callCount >= config.MaxOutstandingCalls || connection.calls.countCalls() > fieldMask)) {
+	var stagingFlusher *flusher
+	switch {
+	case err != nil:
+	case connection.lane == LaneInteractive && !c.exceedsLimitsLocked(2):
+		stagingFlusher = connection.flusher
+	case c.exceedsLimitsLocked(1) && (receiver != nil || c.exceedsSizeLimitLocked(1)):
 		err = ErrQueueFull
+	}
+	if c.stagingFlusher.Load() != stagingFlusher {
+		c.stagingFlusher.Store(stagingFlusher)
 	}
 	if err != nil {
 		connection.mutex.Unlock()
@@ -65,6 +78,16 @@ func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, toke
 		connection.scheduleFlushAndUnlock()
 	}
 	return nil
+}
+
+// exceedsSizeLimitLocked reports whether factor times the queued bytes reach their limit.
+func (c *clientChannel) exceedsSizeLimitLocked(factor int) bool {
+	return factor*int(c.connection.queuedSize.Load()) >= c.connection.config.MaxQueuedBytes*len(c.connection.channels)
+}
+
+// exceedsLimitsLocked is exceedsSizeLimitLocked that also covers the outstanding calls.
+func (c *clientChannel) exceedsLimitsLocked(factor int) bool {
+	return c.exceedsSizeLimitLocked(factor) || factor*c.callCount >= c.connection.config.MaxOutstandingCalls || factor*c.connection.calls.countCalls() >= maxCallCount
 }
 
 func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver, token uint32) {
@@ -84,10 +107,8 @@ func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver,
 			callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
 		}
 	}
-	if c.blocker.shouldDropOutbound() {
-		buffer.Put(draft.data)
-	} else {
-		connection.enqueueLocked(draft.finishFrame(kind, c.id.tagCallID(callID)))
+	if !c.blocker.shouldDropOutbound() {
+		connection.enqueueLocked(draft, kind, c.id.tagCallID(callID))
 	}
 }
 
@@ -124,8 +145,8 @@ func (c *Client) dropRoute(connection *clientConnection, id channelID) {
 }
 
 // shareConnectionLocked returns a channel to peer on an established connection, or nil.
-func (c *Client) shareConnectionLocked(peer *Peer, lane Lane) *clientChannel {
-	connection, known := c.findRouteLocked(peer, lane)
+func (c *Client) shareConnectionLocked(peer *Peer, lane Lane, stripe int) *clientChannel {
+	connection, known := c.findRouteLocked(peer, lane, stripe)
 	if connection == nil {
 		return nil
 	}
@@ -138,9 +159,9 @@ func (c *Client) shareConnectionLocked(peer *Peer, lane Lane) *clientChannel {
 
 // findRouteLocked returns an established connection that reaches peer, or nil. The route must
 // have the peer's host name and port, so that a copy of the server at another address stays unused.
-func (c *Client) findRouteLocked(peer *Peer, lane Lane) (*clientConnection, route) {
+func (c *Client) findRouteLocked(peer *Peer, lane Lane, stripe int) (*clientConnection, route) {
 	for connection := range c.connections {
-		if !connection.isShareable(peer, lane) {
+		if !connection.isShareable(peer, lane, stripe) {
 			continue
 		}
 		for _, known := range connection.routes {
@@ -163,14 +184,14 @@ func (c *Client) shareDial(connection *clientConnection, earlier *pendingDial) e
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if established, known := c.findRouteLocked(connection.dialed.peer, connection.lane); established != nil && established.absorbConnection(connection, known) {
+	if established, known := c.findRouteLocked(connection.dialed.peer, connection.lane, connection.stripe); established != nil && established.absorbConnection(connection, known) {
 		return errMerged
 	}
 	return nil
 }
 
-func (c *clientConnection) isShareable(peer *Peer, lane Lane) bool {
-	return c.hostID != 0 && c.lane == lane && c.dialed.peer.hostName == peer.hostName && c.lifetime.Err() == nil
+func (c *clientConnection) isShareable(peer *Peer, lane Lane, stripe int) bool {
+	return c.hostID != 0 && c.lane == lane && c.stripe == stripe && c.dialed.peer.hostName == peer.hostName && c.lifetime.Err() == nil
 }
 
 // admitConnection starts to use connection, whose handshake has returned server. If the client already
@@ -185,14 +206,14 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 	c.observeIncarnationLocked(peer.id, server.Incarnation)
 	dialed := route{routeHeader{Channel: server.Channel, Incarnation: server.Incarnation}, server.name}
 	for established := range c.connections {
-		if established.hostID == server.HostID && established.isShareable(peer, connection.lane) && established.absorbConnection(connection, dialed) {
+		if established.hostID == server.HostID && established.isShareable(peer, connection.lane, connection.stripe) && established.absorbConnection(connection, dialed) {
 			established.routes = server.routes
 			return errMerged
 		}
 	}
 	connection.hostID, connection.routes = server.HostID, server.routes
 	connection.mutex.Lock()
-	connection.attachSocketLocked(socket, &c.flushers)
+	connection.attachSocketLocked(socket, &c.flushers, server.version)
 	if connection.dialed.bindRouteLocked(dialed); connection.dialed.blocker.shouldDropOutbound() {
 		connection.discardFramesLocked()
 		connection.queuedSize.Store(0)
@@ -223,7 +244,7 @@ func (c *clientConnection) absorbConnection(redundant *clientConnection, dialed 
 			channel.appendMessageLocked(draft, call.receiver, call.token)
 		}
 	}
-	channel.peer.channels[c.lane].Store(channel)
+	channel.peer.getChannelSlot(c.lane, c.stripe).Store(channel)
 	c.scheduleFlushAndUnlock()
 	redundant.closeAndUnlock(errMerged)
 	return true

@@ -36,6 +36,7 @@ type clientConnection struct {
 	// dialed is the channel whose Peer has the address of the connection.
 	dialed *clientChannel
 	config *ClientConfig
+	stripe int
 	// hostID and routes are those of the server's latest hello. Client.mutex protects them.
 	hostID uint64
 	routes []route
@@ -55,6 +56,7 @@ type clientConnection struct {
 	tick            int
 	silentSinceTick int
 	lastUseTick     int
+	load            stripeLoad
 }
 
 func (c *clientConnection) restartSilenceLocked(now time.Duration) {

@@ -101,6 +101,6 @@ func (q *delayQueue) releaseBatch(l *link, batch *delayedBatch) {
 	q.mutex.Unlock()
 	q.size.Add(-int64(len(batch.frames)))
 	l.mutex.Lock()
-	l.enqueueLocked(batch.frames)
+	l.attachChunkLocked(batch.frames)
 	l.flushAndUnlock()
 }

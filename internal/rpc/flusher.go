@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"ecstore/internal/base/prefetch"
 )
 
 // linksPerFlusher exceeds the 14 servers of an object, so that one wake-up
@@ -14,8 +16,10 @@ const linksPerFlusher = 16
 // non-blocking system calls. Frames that arrive between two sweeps share a
 // system call; journal/rpc-batching.md compares the alternatives.
 type flusher struct {
-	wakeup chan struct{}
-	pacer  pacer
+	wakeup  chan struct{}
+	pacer   pacer
+	_       [prefetch.LineBytes]byte
+	staging stagingQueue
 
 	mutex      sync.Mutex
 	scheduled  []*link
@@ -31,10 +35,14 @@ func (f *flusher) scheduleLink(l *link) {
 	isFirst := len(f.scheduled) == 1
 	f.mutex.Unlock()
 	if isFirst {
-		select {
-		case f.wakeup <- struct{}{}:
-		default:
-		}
+		f.requestSweep()
+	}
+}
+
+func (f *flusher) requestSweep() {
+	select {
+	case f.wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -86,6 +94,7 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 			return
 		}
 		f.pacer.waitForSweep()
+		f.staging.drainMessages()
 		f.mutex.Lock()
 		links, f.scheduled = f.scheduled, links[:0]
 		f.mutex.Unlock()
@@ -123,6 +132,16 @@ func (p *flusherPool) assignFlusher(lane Lane) *flusher {
 	}
 	f.countLink(lane, 1)
 	return f
+}
+
+// closeStagingQueues follows the closing of all links.
+func (p *flusherPool) closeStagingQueues() {
+	p.mutex.Lock()
+	flushers := p.flushers
+	p.mutex.Unlock()
+	for _, f := range flushers {
+		f.staging.closeQueue()
+	}
 }
 
 // countLink counts the open links that the flusher sweeps.

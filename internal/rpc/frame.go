@@ -10,7 +10,7 @@ import (
 )
 
 // Frame header layout. The checksum covers the payload and then the rest of
-// the header, so that the payload is checksummed before the lock that assigns
+// the header, so that a large payload is checksummed before the lock that assigns
 // the call id is taken.
 const (
 	sizeOffset     = 0 // 24 bits
@@ -19,6 +19,11 @@ const (
 	checksumOffset = 12
 	headerSize     = 16
 )
+
+// From wire version 2 on, consecutive frames may form a group with one checksum, which is in the last frame and
+// first covers all bytes of the others. The first frame then has groupFlag in its kind, and the offset of the last
+// instead of a checksum. Any other frame is a group of one.
+const groupFlag = 0x80
 
 type frameKind uint8
 
@@ -69,56 +74,113 @@ type frame struct {
 	payload []byte
 }
 
-// draftFrame is an encoded payload in a pooled buffer, after an unwritten header.
+// draftFrame is an encoded payload after an unwritten header.
 type draftFrame struct {
-	data            []byte
+	data []byte
+	// payloadChecksum is valid from minAttachSize bytes of data on.
 	payloadChecksum uint32
+	// isBorrowed says that data is not a pooled buffer of its own.
+	isBorrowed bool
 }
 
-// encodeDraft runs encoder, which may be nil, in a buffer of at least capacity bytes.
-func encodeDraft(encoder Encoder, capacity int) (draftFrame, error) {
-	initial := buffer.Get(capacity)[:headerSize]
-	if encoder == nil {
-		return draftFrame{data: initial}, nil
+// appendDraft appends an unwritten header and the payload of encoder, which may be nil.
+func appendDraft(destination []byte, encoder Encoder) ([]byte, error) {
+	payloadOffset := len(destination) + headerSize
+	if destination = append(destination, make([]byte, headerSize)...); encoder != nil {
+		destination = encoder.AppendTo(destination)
 	}
-	data := encoder.AppendTo(initial)
+	if size := len(destination) - payloadOffset; size > MaxMessageSize {
+		return destination, fmt.Errorf("%w: size=%d exceeds limit=%d", ErrMessageTooLarge, size, MaxMessageSize)
+	}
+	return destination, nil
+}
+
+// encodeDraft runs encoder, which may be nil, in a pooled buffer of at least capacity bytes.
+func encodeDraft(encoder Encoder, capacity int) (draftFrame, error) {
+	initial := buffer.Get(capacity)
+	data, err := appendDraft(initial[:0], encoder)
 	if &data[0] != &initial[0] {
 		buffer.Put(initial)
 	}
-	if size := len(data) - headerSize; size > MaxMessageSize {
-		return draftFrame{}, fmt.Errorf("%w: size=%d exceeds limit=%d", ErrMessageTooLarge, size, MaxMessageSize)
+	if len(data) < minAttachSize || err != nil {
+		return draftFrame{data: data}, err
 	}
-	return draftFrame{data, crc32.Checksum(data[headerSize:], castagnoliTable)}, nil
+	return draftFrame{data: data, payloadChecksum: crc32.Checksum(data[headerSize:], castagnoliTable)}, nil
 }
 
-// finishFrame writes the header and returns the complete frame.
+// writeHeader writes all fields of frameData but the checksum.
+func writeHeader(frameData []byte, kind frameKind, callID uint64) {
+	binary.LittleEndian.PutUint32(frameData[sizeOffset:], uint32(len(frameData)-headerSize)|uint32(kind)<<24)
+	binary.LittleEndian.PutUint64(frameData[callIDOffset:], callID)
+}
+
+// finishFrame returns the complete frame, as a group of its own.
 func (d draftFrame) finishFrame(kind frameKind, callID uint64) []byte {
-	binary.LittleEndian.PutUint32(d.data[sizeOffset:], uint32(len(d.data)-headerSize)|uint32(kind)<<24)
-	binary.LittleEndian.PutUint64(d.data[callIDOffset:], callID)
-	binary.LittleEndian.PutUint32(d.data[checksumOffset:], crc32.Update(d.payloadChecksum, castagnoliTable, d.data[:checksumOffset]))
+	if writeHeader(d.data, kind, callID); len(d.data) < minAttachSize {
+		finishGroup(d.data, 0)
+	} else {
+		binary.LittleEndian.PutUint32(d.data[checksumOffset:], crc32.Update(d.payloadChecksum, castagnoliTable, d.data[:checksumOffset]))
+	}
 	return d.data
 }
 
-// decodeFrame decodes the frame at the start of data and returns its encoded
-// size. A size above len(data) means that the frame is incomplete and needs at
-// least that many bytes.
-func decodeFrame(data []byte) (decoded frame, size int, err error) {
+// finishGroup writes the checksum of the frames in group, the last of which starts at lastOffset.
+func finishGroup(group []byte, lastOffset int) {
+	if lastOffset > 0 {
+		group[kindOffset] |= groupFlag
+		binary.LittleEndian.PutUint32(group[checksumOffset:], uint32(lastOffset))
+	}
+	binary.LittleEndian.PutUint32(group[lastOffset+checksumOffset:], computeChecksum(group, lastOffset))
+}
+
+func computeChecksum(group []byte, lastOffset int) (checksum uint32) {
+	if lastOffset > 0 {
+		checksum = crc32.Checksum(group[:lastOffset], castagnoliTable)
+	}
+	last := group[lastOffset:]
+	return crc32.Update(crc32.Update(checksum, castagnoliTable, last[headerSize:]), castagnoliTable, last[:checksumOffset])
+}
+
+func getFrameSize(header []byte) int {
+	return headerSize + int(binary.LittleEndian.Uint32(header[sizeOffset:])&(1<<24-1))
+}
+
+// verifyGroup verifies the group at the start of data and returns its size. A size above len(data)
+// means that the group is incomplete and needs at least that many bytes.
+func verifyGroup(data []byte) (size int, err error) {
 	if len(data) < headerSize {
-		return frame{}, headerSize, nil
+		return headerSize, nil
 	}
-	payloadSize := getPayloadSize(data)
-	kind := frameKind(data[kindOffset])
-	if payloadSize > MaxMessageSize || kind < kindRequest || kind > kindChannelClosed {
-		return frame{}, 0, fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, payloadSize)
+	lastOffset := 0
+	if data[kindOffset]&groupFlag != 0 {
+		if lastOffset = int(binary.LittleEndian.Uint32(data[checksumOffset:])); lastOffset < getFrameSize(data) || lastOffset > MaxMessageSize {
+			return 0, fmt.Errorf("%w: invalid frame group with last_offset=%d first_size=%d", ErrProtocol, lastOffset, getFrameSize(data))
+		}
+		if len(data) < lastOffset+headerSize {
+			return lastOffset + headerSize, nil
+		}
 	}
-	size = headerSize + payloadSize
-	if len(data) < size {
-		return frame{}, size, nil
+	last := data[lastOffset:]
+	if err := checkHeader(last, headerSize+MaxMessageSize); err != nil {
+		return 0, err
 	}
-	payload := data[headerSize:size:size]
-	actual := crc32.Update(crc32.Checksum(payload, castagnoliTable), castagnoliTable, data[:checksumOffset])
-	if expected := binary.LittleEndian.Uint32(data[checksumOffset:]); actual != expected {
-		return frame{}, 0, fmt.Errorf("%w: frame checksum=%08x, expected %08x", ErrProtocol, actual, expected)
+	if size = lastOffset + getFrameSize(last); size > len(data) {
+		return size, nil
 	}
-	return frame{kind, binary.LittleEndian.Uint64(data[callIDOffset:]), payload}, size, nil
+	if actual, expected := computeChecksum(data[:size], lastOffset), binary.LittleEndian.Uint32(last[checksumOffset:]); actual != expected {
+		return 0, fmt.Errorf("%w: frame checksum=%08x, expected %08x", ErrProtocol, actual, expected)
+	}
+	return size, nil
+}
+
+func getFrameKind(header []byte) frameKind { return frameKind(header[kindOffset] &^ groupFlag) }
+
+func checkHeader(header []byte, maxSize int) error {
+	if len(header) < headerSize {
+		return fmt.Errorf("%w: frame group ends with header_size=%d", ErrProtocol, len(header))
+	}
+	if kind, size := getFrameKind(header), getFrameSize(header); size > maxSize || kind < kindRequest || kind > kindChannelClosed {
+		return fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, size-headerSize)
+	}
+	return nil
 }

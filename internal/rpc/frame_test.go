@@ -19,15 +19,52 @@ func TestFrameEncodingMatchesWireVersion1(t *testing.T) {
 	require.Equal(t, "0400000102000000010000005204907d74696c65", hex.EncodeToString(encodeTestFrame(t, kindRequest, 1<<32|2, []byte("tile"))))
 }
 
+// encodeTestGroup returns a group of replies with the given payloads.
+func encodeTestGroup(t testing.TB, payloads ...[]byte) []byte {
+	l := link{groupsFrames: true}
+	for index, payload := range payloads {
+		draft, err := encodeDraft(Bytes(payload), headerSize)
+		require.NoError(t, err)
+		l.enqueueLocked(draft, kindReply, uint64(index))
+	}
+	l.sealTailLocked()
+	return bytes.Join(l.queue, nil)
+}
+
 func TestNoSingleBitErrorYieldsAFrame(t *testing.T) {
-	// The trailing bytes complete the frames whose size field the error has increased.
-	encoded := encodeTestFrame(t, kindReply, 42, []byte("payload"))
-	stream := append(bytes.Clone(encoded), make([]byte, MaxMessageSize)...)
-	for bit := range 8 * len(encoded) {
-		stream[bit/8] ^= 1 << (bit % 8)
-		_, _, err := decodeFrame(stream)
-		require.ErrorIs(t, err, ErrProtocol, "bit=%d", bit)
-		stream[bit/8] ^= 1 << (bit % 8)
+	payload := []byte("payload")
+	for _, encoded := range [][]byte{encodeTestFrame(t, kindReply, 42, payload), encodeTestGroup(t, payload, nil, payload)} {
+		// The trailing bytes complete the frames whose size field the error has increased.
+		stream := append(bytes.Clone(encoded), make([]byte, MaxMessageSize)...)
+		for bit := range 8 * len(encoded) {
+			stream[bit/8] ^= 1 << (bit % 8)
+			_, _, err := (&frameReader{data: stream}).takeFrame()
+			require.ErrorIs(t, err, ErrProtocol, "bit=%d", bit)
+			stream[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestFrameMustEndInsideItsGroup(t *testing.T) {
+	group := encodeTestGroup(t, nil, nil, nil)
+	for _, payloadSize := range []byte{1, headerSize + 1} {
+		group[headerSize+sizeOffset] = payloadSize
+		finishGroup(group, 2*headerSize)
+		_, err := reencodeStream(t, bytes.Repeat(group, 2), readBufferSize)
+		require.ErrorIs(t, err, ErrProtocol, "payload_size=%d", payloadSize)
+	}
+}
+
+func TestGroupsSurviveAnySplitOfTheStream(t *testing.T) {
+	payloads := [][]byte{[]byte("first"), nil, make([]byte, firstChunkSize), make([]byte, minAttachSize), []byte("last"), nil}
+	var expected []byte
+	for index, payload := range payloads {
+		expected = append(expected, encodeTestFrame(t, kindReply, uint64(index), payload)...)
+	}
+	for _, readSize := range []int{1, headerSize + 1, 5000, readBufferSize} {
+		actual, err := reencodeStream(t, bytes.Repeat(encodeTestGroup(t, payloads...), 3), readSize)
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, bytes.Repeat(expected, 3), actual, "read_size=%d", readSize)
 	}
 }
 
@@ -54,6 +91,7 @@ func reencodeStream(t *testing.T, stream []byte, readSize int) (reencoded []byte
 func FuzzFrameReader(f *testing.F) {
 	valid := encodeTestFrame(f, kindRequest, 1, []byte("request"))
 	f.Add(valid, uint32(0), uint16(0))
+	f.Add(encodeTestGroup(f, valid, nil, valid), uint32(0), uint16(7))
 	f.Add(valid[:headerSize+1], uint32(readBufferSize-headerSize), uint16(4000))
 	f.Add(bytes.Repeat([]byte{0xff}, 40), uint32(3*readBufferSize), uint16(65535))
 	f.Fuzz(func(t *testing.T, suffix []byte, payloadSize uint32, readSize uint16) {
@@ -65,6 +103,11 @@ func FuzzFrameReader(f *testing.F) {
 			require.ErrorIs(t, err, ErrProtocol)
 		}
 		require.True(t, bytes.HasPrefix(reencoded, prefix), "a valid frame was lost")
+		for offset := 0; offset < len(reencoded); offset += getFrameSize(reencoded[offset:]) {
+			// A frame of a group differs in its flag and its checksum field.
+			stream[offset+kindOffset] &^= groupFlag
+			copy(stream[offset+checksumOffset:offset+headerSize], reencoded[offset+checksumOffset:])
+		}
 		require.True(t, bytes.HasPrefix(stream, reencoded), "a decoded frame is not in the input")
 	})
 }

@@ -88,8 +88,8 @@ func (h *Host) removeConnection(connection *serverConnection) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.connections, connection)
-	for _, channel := range connection.channels {
-		delete(channel.server.channels, channel)
+	for _, entry := range connection.channels {
+		delete(entry.channel.server.channels, entry.channel)
 	}
 }
 

@@ -56,7 +56,7 @@ func (h *testHost) requireReply(id int, incarnation uint64) {
 }
 
 func (h *testHost) getConnection(id int) *clientConnection {
-	return h.peers[id].channels[LaneInteractive].Load().connection
+	return h.peers[id].loadChannel(LaneInteractive).connection
 }
 
 func TestConcurrentDialsMergeIntoOneConnectionInOrder(t *testing.T) {

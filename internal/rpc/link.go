@@ -6,8 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -19,6 +21,8 @@ const (
 	// The first chunk is small because a client may have 1,000 links with one frame each.
 	firstChunkSize = 4 << 10
 	nextChunkSize  = 32 << 10
+	// tailPrefetchSize covers the next few small frames.
+	tailPrefetchSize = 256
 	// A queue above maxSweepSize gets its own goroutine, so that copying it to
 	// the kernel does not delay the flusher's other links.
 	maxSweepSize = 256 << 10
@@ -52,11 +56,14 @@ type link struct {
 
 	// mutex protects all fields from batch on.
 	mutex sync.Mutex
-	tail  []byte
+	// tail is one group if groupsFrames is set. Its last frame starts at lastOffset.
+	tail       []byte
+	lastOffset int
 	// queuedSize is the length of batch, queue and tail. It may be read without mutex.
-	queuedSize atomic.Int64
-	frameCount int32
-	isClosed   bool
+	queuedSize   atomic.Int64
+	frameCount   int32
+	isClosed     bool
+	groupsFrames bool
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
@@ -78,7 +85,9 @@ func (l *link) initializeLink(lane Lane, writeTimeout time.Duration) {
 }
 
 // attachSocketLocked ends the handshake. The caller must flush what has been queued during it.
-func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
+func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool, version format.Version) {
+	l.sealTailLocked()
+	l.groupsFrames = version >= format.Version2
 	if l.socket = socket; !l.isClosed {
 		l.flusher = flushers.assignFlusher(l.lane)
 	}
@@ -97,34 +106,53 @@ func (l *link) encodeDraft(encoder Encoder, expectedSize int) (draftFrame, error
 	return draft, err
 }
 
-// enqueueLocked takes ownership of data, a pooled buffer of complete frames.
-func (l *link) enqueueLocked(data []byte) {
-	if l.isClosed {
-		buffer.Put(data)
-		return
-	}
-	l.queuedSize.Add(int64(len(data)))
-	l.frameCount++
+// enqueueLocked queues draft as a frame, and takes ownership of it unless it is borrowed.
+func (l *link) enqueueLocked(draft draftFrame, kind frameKind, callID uint64) {
+	size := len(draft.data)
 	// The capacity condition keeps memory proportional to queuedSize.
-	if len(data) >= minAttachSize && 4*len(data) >= cap(data) {
-		l.sealTailLocked()
-		l.queue = append(l.queue, data)
+	if !draft.isBorrowed && size >= minAttachSize && 4*size >= cap(draft.data) {
+		l.attachChunkLocked(draft.finishFrame(kind, callID))
 		return
 	}
-	if l.tail == nil {
-		l.tail = buffer.Get(max(firstChunkSize, len(data)))[:0]
-	} else if cap(l.tail)-len(l.tail) < len(data) {
-		l.sealTailLocked()
-		l.tail = buffer.Get(max(nextChunkSize, len(data)))[:0]
+	if l.isClosed {
+		return
 	}
-	l.tail = append(l.tail, data...)
-	buffer.Put(data)
+	l.queuedSize.Add(int64(size))
+	l.frameCount++
+	if l.tail == nil {
+		l.tail = buffer.Get(max(firstChunkSize, size))[:0]
+	} else if cap(l.tail)-len(l.tail) < size {
+		l.sealTailLocked()
+		l.tail = buffer.Get(max(nextChunkSize, size))[:0]
+	}
+	l.lastOffset, l.tail = len(l.tail), append(l.tail, draft.data...)
+	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(l.tail)))+uintptr(len(l.tail)), uintptr(min(tailPrefetchSize, cap(l.tail)-len(l.tail))))
+	if writeHeader(l.tail[l.lastOffset:], kind, callID); !l.groupsFrames {
+		finishGroup(l.tail[l.lastOffset:], 0)
+	}
+	if !draft.isBorrowed {
+		buffer.Put(draft.data)
+	}
+}
+
+// attachChunkLocked takes ownership of chunk, a pooled buffer of complete groups.
+func (l *link) attachChunkLocked(chunk []byte) {
+	if !l.isClosed {
+		l.queuedSize.Add(int64(len(chunk)))
+		l.frameCount++
+		l.sealTailLocked()
+		l.queue = append(l.queue, chunk)
+	}
 }
 
 func (l *link) sealTailLocked() {
-	if l.tail != nil {
-		l.queue, l.tail = append(l.queue, l.tail), nil
+	if l.tail == nil {
+		return
 	}
+	if l.groupsFrames {
+		finishGroup(l.tail, l.lastOffset)
+	}
+	l.queue, l.tail = append(l.queue, l.tail), nil
 }
 
 func (l *link) hasFramesLocked() bool { return l.frameCount > 0 }

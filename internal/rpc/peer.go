@@ -10,13 +10,17 @@ import (
 
 // Peer is a Client's handle for one server. It is safe for concurrent use.
 type Peer struct {
+	// stripe and stripeDepth apply to LaneInteractive.
+	stripe, stripeDepth atomic.Int32
+	// channels holds the other lanes, and then the stripes of LaneInteractive.
+	channels [laneCount - 1 + 1<<maxStripeDepth]atomic.Pointer[clientChannel]
+
 	client  *Client
 	id      uint32
 	address string
 	// hostName and port are the parts of address.
 	hostName string
 	port     uint16
-	channels [laneCount]atomic.Pointer[clientChannel]
 }
 
 // ID returns the node id that the server must have.
@@ -32,20 +36,20 @@ func (p *Peer) Call(lane Lane, encoder Encoder, receiver Receiver, token uint32)
 	if receiver == nil {
 		panic("rpc: receiver is nil")
 	}
-	return p.Send(lane, encoder, 0, receiver, token)
+	return p.sendAfterStaged(lane, encoder, receiver, token)
 }
 
 // Notify queues a one-way message, which is lost if the connection fails. It
 // is sent with the lane's next request, or after 20 to 40 ms. It never blocks.
 func (p *Peer) Notify(lane Lane, encoder Encoder) error {
-	return p.Send(lane, encoder, 0, nil, 0)
+	return p.sendAfterStaged(lane, encoder, nil, 0)
 }
 
 // GetOldestCallAge returns how long lane has had outstanding calls without a reply, or 0 if it has none. While
 // the server's Host sends other bytes, the age ends at the latest call that it has answered: on a saturated link the
 // reply may still be on its way. now must come from time.Now.
 func (p *Peer) GetOldestCallAge(lane Lane, now time.Time) time.Duration {
-	channel := p.channels[lane].Load()
+	channel := p.loadChannel(lane)
 	if channel == nil {
 		return 0
 	}
@@ -80,8 +84,18 @@ func (p *Peer) Exchange(ctx context.Context, lane Lane, encoder Encoder) ([]byte
 	}
 }
 
-// Send is Call, or Notify if receiver is nil, for a payload of about expectedSize bytes. 0 means unknown.
-func (p *Peer) Send(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
+// sendAfterStaged is sendMessage for a message that must not overtake those of a flushed Batch.
+func (p *Peer) sendAfterStaged(lane Lane, encoder Encoder, receiver Receiver, token uint32) error {
+	if channel := p.loadChannel(lane); channel != nil {
+		if f := channel.stagingFlusher.Load(); f != nil {
+			f.staging.drainMessages()
+		}
+	}
+	return p.sendMessage(lane, encoder, 0, receiver, token)
+}
+
+// sendMessage is Call, or Notify if receiver is nil, for a payload of about expectedSize bytes. 0 means unknown.
+func (p *Peer) sendMessage(lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
 	channel, err := p.getChannel(lane)
 	if err != nil {
 		return err
@@ -104,7 +118,8 @@ func (p *Peer) Send(lane Lane, encoder Encoder, expectedSize int, receiver Recei
 }
 
 func (p *Peer) getChannel(lane Lane) (*clientChannel, error) {
-	channel := p.channels[lane].Load()
+	stripe := p.getStripe(lane)
+	channel := p.getChannelSlot(lane, stripe).Load()
 	if channel != nil {
 		err := channel.getError()
 		if err == nil {
@@ -114,5 +129,5 @@ func (p *Peer) getChannel(lane Lane) (*clientChannel, error) {
 			return nil, err
 		}
 	}
-	return p.client.replaceChannel(p, lane, channel)
+	return p.client.replaceChannel(p, lane, stripe, channel)
 }

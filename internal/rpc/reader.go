@@ -1,10 +1,16 @@
 package rpc
 
 import (
+	"encoding/binary"
+
 	"ecstore/internal/base/buffer"
 )
 
-const readBufferSize = 64 << 10
+const (
+	readBufferSize = 64 << 10
+	// maxPrefetchCount bounds the frames whose memory is prefetched together.
+	maxPrefetchCount = 64
+)
 
 // frameReader splits a byte stream into frames. It holds a buffer only while
 // the buffer contains unconsumed bytes, so an idle connection holds none.
@@ -12,27 +18,35 @@ type frameReader struct {
 	// data[offset:] is received and not yet consumed.
 	data   []byte
 	offset int
-	// nextFrameSize is a lower bound on the size of the frame at offset.
-	nextFrameSize int
+	// nextGroupSize is a lower bound on the size of the incomplete group at offset.
+	nextGroupSize int
+	// verifiedSize is the remainder of the current group.
+	verifiedSize int
 }
 
 // takeFrame returns the next buffered frame, whose payload is valid until the
 // next call of fillBuffer. ok is false if no complete frame is buffered.
 func (r *frameReader) takeFrame() (next frame, ok bool, err error) {
-	next, size, err := decodeFrame(r.data[r.offset:])
-	if err != nil || size > len(r.data)-r.offset {
-		r.nextFrameSize = size
+	data := r.data[r.offset:]
+	if r.verifiedSize == 0 {
+		if r.nextGroupSize, err = verifyGroup(data); err != nil || r.nextGroupSize > len(data) {
+			return frame{}, false, err
+		}
+		r.verifiedSize = r.nextGroupSize
+	}
+	if err := checkHeader(data, r.verifiedSize); err != nil {
 		return frame{}, false, err
 	}
-	r.offset += size
-	return next, true, nil
+	size := getFrameSize(data)
+	r.offset, r.verifiedSize = r.offset+size, r.verifiedSize-size
+	return frame{getFrameKind(data), binary.LittleEndian.Uint64(data[callIDOffset:]), data[headerSize:size:size]}, true, nil
 }
 
 // fillBuffer calls read once. takeFrame must have consumed all complete frames.
 func (r *frameReader) fillBuffer(read func([]byte) (int, error)) error {
 	// A read for a large frame stops after the following header. The next
 	// payload is then read directly into a buffer that fits it, with no copy.
-	limit := max(readBufferSize, r.nextFrameSize+headerSize)
+	limit := max(readBufferSize, r.nextGroupSize+headerSize)
 	unconsumed := r.data[r.offset:]
 	if cap(r.data) < limit {
 		grown := append(buffer.Get(limit)[:0], unconsumed...)

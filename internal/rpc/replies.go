@@ -16,33 +16,25 @@ type receivedReply struct {
 	call pendingCall
 }
 
-func (c *clientConnection) receiveReplies() error {
-	for {
-		if err := c.socket.WaitAndRead(); err != nil {
-			return err
+func (c *clientConnection) receiveReplies() (err error) {
+	var replies []receivedReply
+	for err == nil {
+		if len(replies) < maxPrefetchCount {
+			if err := c.socket.WaitAndRead(); err != nil {
+				return err
+			}
 		}
-		if err := c.deliverBufferedReplies(); err != nil {
-			return err
-		}
-	}
-}
-
-// deliverBufferedReplies takes the calls of many replies under one lock.
-func (c *clientConnection) deliverBufferedReplies() error {
-	var storage [maxPrefetchCount]receivedReply
-	for {
-		replies, err := c.takeReplies(storage[:0])
+		replies, err = c.takeReplies(replies[:0])
 		c.takeCalls(replies)
 		c.deliverReplies(replies)
-		if err != nil || len(replies) < len(storage) {
-			return err
-		}
+		clear(replies)
 	}
+	return err
 }
 
-// takeReplies fills replies up to its capacity. Those before an error are valid.
+// takeReplies appends up to maxPrefetchCount buffered frames to replies. Those before an error are valid.
 func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply, error) {
-	for len(replies) < cap(replies) {
+	for len(replies) < maxPrefetchCount {
 		reply, ok, err := c.socket.reader.takeFrame()
 		if !ok {
 			return replies, err
@@ -59,6 +51,9 @@ func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply
 func (c *clientConnection) takeCalls(replies []receivedReply) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for index := range replies {
+		c.calls.prefetchSlot(replies[index].callID)
+	}
 	now, hasReceived := readClock(), len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
 		if call := c.calls.findCall(replies[index].callID); call == nil || !call.channel.blocker.shouldDropInbound() {
@@ -71,6 +66,11 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 	if hasReceived {
 		c.lastUseTick = c.tick
 		c.restartSilenceLocked(now)
+	}
+	if c.lane == LaneInteractive && c.config.MaxReplyRate > 0 {
+		if depthChange := c.load.recordReplies(len(replies), c.config.MaxReplyRate, now); depthChange != 0 {
+			c.restripeLocked(depthChange)
+		}
 	}
 }
 

@@ -3,7 +3,7 @@
 // docs/design/wire-format.md specifies the protocol.
 //
 // Messages to one peer on one lane are handled in the order in which they were
-// accepted, for as long as the connection lasts. Nothing is retransmitted: a
+// accepted, while the peer uses one connection. Nothing is retransmitted: a
 // call that fails after it was accepted may or may not have been executed.
 package rpc
 
@@ -73,8 +73,8 @@ type Handler interface {
 
 // Prefetcher is an optional interface of a Handler.
 type Prefetcher interface {
-	// Prefetch gets the payloads of the next Handle calls, before their checksums are verified. It
-	// must not block, retain payloads, or have any effect other than on processor caches.
+	// Prefetch gets the payloads of the next Handle calls. It must not block, retain payloads,
+	// or have any effect other than on processor caches.
 	Prefetch(payloads [][]byte)
 }
 

@@ -202,7 +202,11 @@ func TestReplyBatchAnswersSeveralConnections(t *testing.T) {
 
 func TestBatchedReplyToAPacingClientWaitsForAnotherWrite(t *testing.T) {
 	calls := make(chan Call, 1)
-	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, _ []byte) { calls <- call }))
+	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, _ []byte) {
+		calls <- call
+		// The reader flushes all queued replies when Handle returns.
+		<-t.Context().Done()
+	}))
 	tcp, callID := dialAuthenticated(t, address), encodeReplyDelay(maxReplyDelay)|1
 	_, err := tcp.Write(encodeTestFrame(t, kindRequest, callID, nil))
 	require.NoError(t, err)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
 )
 
@@ -19,19 +18,27 @@ type serverChannel struct {
 	// mutex is held during each call of handler, which is nil once the Server is closed.
 	mutex   sync.Mutex
 	handler Handler
+	// nextPayloads is the argument of Prefetch. It belongs to the reader goroutine.
+	nextPayloads [][]byte
+}
+
+// channelEntry repeats the id of channel, so that a search loads no other channel.
+type channelEntry struct {
+	id      channelID
+	channel *serverChannel
 }
 
 // findChannel returns the channel that callID addresses, or nil. Only the reader goroutine calls it.
 func (c *serverConnection) findChannel(callID uint64) *serverChannel {
 	id := c.resolveChannelID(callID)
-	for _, channel := range c.channels {
-		if channel.id == id {
-			return channel
+	for _, entry := range c.channels {
+		if entry.id == id {
+			return entry.channel
 		}
 	}
 	channel := c.dialed.host.openChannel(c, id)
 	if channel != nil {
-		c.channels = append(slices.DeleteFunc(c.channels, (*serverChannel).isClosed), channel)
+		c.channels = append(slices.DeleteFunc(c.channels, channelEntry.isClosed), channelEntry{id, channel})
 	}
 	return channel
 }
@@ -45,13 +52,23 @@ func (c *serverConnection) resolveChannelID(callID uint64) channelID {
 
 // announceClosedChannel makes the client fail the calls of channel id, and stop using it.
 func (c *serverConnection) announceClosedChannel(id channelID) {
-	data := draftFrame{data: buffer.Get(headerSize)}.finishFrame(kindChannelClosed, id.tagCallID(0))
 	c.mutex.Lock()
-	c.enqueueLocked(data)
+	c.enqueueLocked(draftFrame{data: make([]byte, headerSize)}, kindChannelClosed, id.tagCallID(0))
 	c.flushAndUnlock()
 }
 
-func (c *serverChannel) isClosed() bool { return c.server.lifetime.Err() != nil }
+func (e channelEntry) isClosed() bool { return e.channel.server.lifetime.Err() != nil }
+
+// prefetchPayloads consumes nextPayloads.
+func (c *serverChannel) prefetchPayloads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if prefetcher, isPrefetcher := c.handler.(Prefetcher); isPrefetcher {
+		prefetcher.Prefetch(c.nextPayloads)
+	}
+	clear(c.nextPayloads)
+	c.nextPayloads = c.nextPayloads[:0]
+}
 
 // handleRequest reports false if the Server is closed. callID is 0 for a notification.
 func (c *serverChannel) handleRequest(callID uint64, payload []byte) bool {

@@ -1,26 +1,11 @@
 package rpc
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
-)
-
-const (
-	// readPauseSize is the size of unsent replies at which a connection stops
-	// handling requests, which passes back-pressure to a client that reads slowly.
-	readPauseSize = 4 << 20
-	// maxReplyHoldTime limits how long the reader accumulates inline replies.
-	// It is checked between Handle calls.
-	maxReplyHoldTime = time.Millisecond
-	// blockedHandlerFlushDelay is the same limit while a Handle call blocks. It
-	// needs a timer, which wakes a thread at this period on a busy server.
-	blockedHandlerFlushDelay = 10 * time.Millisecond
 )
 
 // Call identifies a received message. It may be copied and retained.
@@ -51,9 +36,18 @@ func (c Call) Reply(encoder Encoder) {
 		return
 	}
 	if c.isFlushedByReader() {
-		c.channel.connection.mutex.Unlock()
+		c.channel.connection.holdRepliesAndUnlock()
 	} else {
 		c.channel.connection.scheduleFlushAndUnlock()
+	}
+}
+
+// holdRepliesAndUnlock leaves the queued replies to the reader, and has them sent even if its next Handle call blocks.
+func (c *serverConnection) holdRepliesAndUnlock() {
+	if c.hasMoreRequests.Load() {
+		c.deferFlushAndUnlock(blockedHandlerFlushDelay)
+	} else {
+		c.mutex.Unlock()
 	}
 }
 
@@ -68,13 +62,13 @@ func (c Call) enqueueReplyAndLock(encoder Encoder) bool {
 	if c.IsOneWay() || connection.lifetime.Err() != nil || c.channel.blocker.shouldDropOutbound() {
 		return false
 	}
-	data := c.channel.encodeReply(c.id, encoder)
+	draft, kind := c.channel.encodeReply(encoder)
 	if delay := c.channel.server.config.Faults.GetReplyDelay(); delay > 0 {
-		c.channel.delayed.delayFrame(&connection.link, data, delay)
+		c.channel.delayed.delayFrame(&connection.link, draft.finishFrame(kind, c.id), delay)
 		return false
 	}
 	connection.mutex.Lock()
-	connection.enqueueLocked(data)
+	connection.enqueueLocked(draft, kind, c.id)
 	return true
 }
 
@@ -95,8 +89,12 @@ func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 		call.channel.connection.deferFlushAndUnlock(delay)
 		return
 	}
+	if call.isFlushedByReader() {
+		call.channel.connection.holdRepliesAndUnlock()
+		return
+	}
 	call.channel.connection.mutex.Unlock()
-	if !slices.Contains(b.connections, call.channel.connection) && !call.isFlushedByReader() {
+	if !slices.Contains(b.connections, call.channel.connection) {
 		b.connections = append(b.connections, call.channel.connection)
 	}
 }
@@ -119,89 +117,27 @@ type serverConnection struct {
 	clientName string
 	version    format.Version
 	// channels belongs to the reader goroutine.
-	channels []*serverChannel
+	channels []channelEntry
 	// handledCallID is the call inside Handle, or 0. The reader goroutine
 	// flushes the reply to that call.
 	handledCallID atomic.Uint64
 	// holdStartTime is the readClock value of the reader's last read or flush.
 	holdStartTime time.Duration
-	// nextPayloads is the reusable argument of Prefetch.
-	nextPayloads [][]byte
-}
-
-func (c *serverConnection) receiveRequests() error {
-	for {
-		if err := c.socket.WaitAndRead(); err != nil {
-			return err
-		}
-		c.holdStartTime = readClock()
-		if err := c.handleBufferedRequests(); err != nil {
-			return err
-		}
-		if c.queuedSize.Load() > 0 {
-			c.mutex.Lock()
-			c.flushAndUnlock()
-		}
-	}
-}
-
-func (c *serverConnection) handleBufferedRequests() error {
-	for prefetchedCount := 0; ; prefetchedCount-- {
-		if prefetchedCount <= 0 {
-			prefetchedCount = c.prefetchRequests()
-		}
-		request, ok, err := c.socket.reader.takeFrame()
-		if !ok {
-			return err
-		}
-		callID := request.callID
-		if request.kind == kindNotification {
-			callID -= getChannelID(callID).tagCallID(0)
-		}
-		if request.kind > kindNotification || (request.kind == kindNotification) != (callID == 0) {
-			return fmt.Errorf("%w: client sent frame kind=%d call_id=%d", ErrProtocol, request.kind, request.callID)
-		}
-		if err := c.prepareForHandler(); err != nil {
-			return err
-		}
-		if channel := c.findChannel(request.callID); channel == nil || !channel.handleRequest(callID, request.payload) {
-			c.announceClosedChannel(c.resolveChannelID(request.callID))
-		}
-	}
-}
-
-// prepareForHandler ensures that queued replies are sent even if the next
-// Handle call blocks, and waits while too many are unsent.
-func (c *serverConnection) prepareForHandler() error {
-	queuedSize := c.queuedSize.Load()
-	if queuedSize == 0 {
-		return nil
-	}
-	now := readClock()
-	c.mutex.Lock()
-	if queuedSize < maxSweepSize && now-c.holdStartTime < maxReplyHoldTime {
-		c.deferFlushAndUnlock(blockedHandlerFlushDelay)
-		return nil
-	}
-	c.holdStartTime = now
-	c.flushAndUnlock()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for c.queuedSize.Load() >= readPauseSize && !c.isClosed {
-		c.drained.Wait()
-	}
-	return context.Cause(c.lifetime)
+	// hasMoreRequests says that the reader calls Handle again before it flushes.
+	hasMoreRequests atomic.Bool
+	// requests holds those that the reader has prefetched.
+	requests []receivedRequest
 }
 
 // encodeReply returns the reply frame, or a frame that fails the call.
-func (c *serverChannel) encodeReply(callID uint64, encoder Encoder) []byte {
+func (c *serverChannel) encodeReply(encoder Encoder) (draftFrame, frameKind) {
 	failure := kindReplyQueueFull
 	if c.connection.queuedSize.Load()+c.delayed.size.Load() < int64(c.server.config.MaxQueuedBytes) {
 		draft, err := c.connection.encodeDraft(encoder, 0)
 		if err == nil {
-			return draft.finishFrame(kindReply, callID)
+			return draft, kindReply
 		}
 		failure = kindReplyTooLarge
 	}
-	return draftFrame{data: buffer.Get(headerSize)}.finishFrame(failure, callID)
+	return draftFrame{data: make([]byte, headerSize)}, failure
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"ecstore/internal/base/buffer"
@@ -61,10 +62,12 @@ func (s *socket) fillReader() error {
 // readRecords decrypts all available records. crypto/tls treats EAGAIN as
 // temporary and repeats any other error on the next call.
 func (s *socket) readRecords(destination []byte) (total int, err error) {
+	s.bridge.isDrained = false
 	for err == nil && total < len(destination) {
 		var count int
 		count, err = s.tls.Read(destination[total:])
 		total += count
+		s.bridge.isDrained = total > 0 && s.bridge.wasReadShort
 	}
 	if total > 0 {
 		return total, nil
@@ -94,6 +97,8 @@ type tlsBridge struct {
 	net.Conn
 	// socket is nil during the handshake.
 	socket *socket
+	// isDrained saves the system call that would return EAGAIN after a short read, if readRecords has a result anyway.
+	isDrained, wasReadShort bool
 	// mutex protects records, because the reading goroutine can write an alert.
 	mutex   sync.Mutex
 	records []byte
@@ -103,7 +108,12 @@ func (b *tlsBridge) Read(destination []byte) (int, error) {
 	if b.socket == nil {
 		return b.Conn.Read(destination)
 	}
-	return b.socket.ReadAvailable(destination)
+	if b.isDrained {
+		return 0, syscall.EAGAIN
+	}
+	count, err := b.socket.ReadAvailable(destination)
+	b.wasReadShort = count < len(destination)
+	return count, err
 }
 
 func (b *tlsBridge) Write(record []byte) (int, error) {

@@ -63,6 +63,8 @@ const (
 var (
 	atlasKeyCount = flag.Int("atlas-keys", 3_000_000, "number of keys of BenchmarkAtlasMessages")
 	warmupTime    = flag.Duration("warmup", 3*time.Second, "load before the measurement of a benchmark")
+	tickDuration  = flag.Duration("tick", time.Millisecond, "time in which a benchmark offers one millisecond of the peak; 0 saturates the servers")
+	maxInFlight   = flag.Int64("max-in-flight", 4000, "limit on the operations in flight of a benchmark")
 	// Servers that get the same messages at the same time share the noise of the machine.
 	serverExecutables = flag.String("servers", strings.Join(slices.Repeat(os.Args[:1], 4), ","), "builds of this test to compare, one for each server of a benchmark")
 )
@@ -83,7 +85,7 @@ func serveUntilEOF(directory string) error {
 	if err != nil {
 		return err
 	}
-	const cacheBytes, overheadBytes = 256 << 20, 192 << 20
+	const cacheBytes, overheadBytes = 256 << 20, 160 << 20
 	heap.Configure(cacheBytes + overheadBytes)
 	server, err := storage.Open(storage.Config{PartitionCount: peakPartitionCount, Store: engine.Options{Directory: directory}})
 	if err != nil {
@@ -105,6 +107,7 @@ func serveUntilEOF(directory string) error {
 // peakDriver sends every message to all servers, through one of two clients.
 type peakDriver struct {
 	b          *testing.B
+	directory  string
 	processIDs []int
 	boots      []protocol.BootID
 	peers      [2][]*rpc.Peer
@@ -127,6 +130,7 @@ func startPeakDriver(b *testing.B, keyCount, fragmentBytes int) *peakDriver {
 	}
 	var addresses []string
 	root := b.TempDir()
+	d.directory = root
 	require.NoError(b, security.GenerateSecretFile(filepath.Join(root, "secret")))
 	credentials, err := security.LoadCredentials(filepath.Join(root, "secret"))
 	require.NoError(b, err)
@@ -315,8 +319,8 @@ func (d *peakDriver) waitForInFlight(limit int64) {
 func (d *peakDriver) offerTicks(tickCount int, offerTick func()) {
 	start := time.Now()
 	for tick := range tickCount {
-		time.Sleep(time.Until(start.Add(time.Duration(tick) * time.Millisecond)))
-		d.waitForInFlight(4000)
+		time.Sleep(time.Until(start.Add(time.Duration(tick) * *tickDuration)))
+		d.waitForInFlight(*maxInFlight)
 		offerTick()
 	}
 	d.waitForInFlight(0)
@@ -330,6 +334,30 @@ func (d *peakDriver) getServerCPUTimes() (times []time.Duration) {
 		times = append(times, time.Duration(value.Nano()))
 	}
 	return times
+}
+
+// getResidentMiB returns the peak resident size of a server.
+func (d *peakDriver) getResidentMiB(serverIndex int) float64 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", d.processIDs[serverIndex]))
+	require.NoError(d.b, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes float64
+	_, err = fmt.Sscan(field, &kibibytes)
+	require.NoError(d.b, err)
+	return kibibytes / 1024
+}
+
+// getDiskMB returns the size of the segments, the state log and the index of a server.
+func (d *peakDriver) getDiskMB(serverIndex int) int64 {
+	paths, err := filepath.Glob(fmt.Sprintf("%s/%d/*/*", d.directory, serverIndex))
+	require.NoError(d.b, err)
+	var byteCount int64
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount / 1e6
 }
 
 // BenchmarkPeakMessages reports the CPU time of server processes, each under the message rate that
@@ -363,11 +391,18 @@ func runPeakMessages(b *testing.B, d *peakDriver, offerTick func(), tickMessageC
 		latencies.Reset()
 	}
 	startTimes := d.getServerCPUTimes()
-	for b.Loop() {
-		d.offerTicks(1000, offerTick)
+	diskSamples := make([][]int64, len(d.processIDs))
+	for iteration := 0; b.Loop(); iteration++ {
+		if d.offerTicks(1000, offerTick); iteration%30 == 29 {
+			for index := range diskSamples {
+				diskSamples[index] = append(diskSamples[index], d.getDiskMB(index))
+			}
+		}
 	}
+	b.Log("MB on the disk of each server, after every 30 iterations:", diskSamples)
 	for index, endTime := range d.getServerCPUTimes() {
 		b.ReportMetric(float64(endTime-startTimes[index])/float64(b.N*1000*tickMessageCount), fmt.Sprintf("server%d-ns/message", index))
+		b.ReportMetric(d.getResidentMiB(index), fmt.Sprintf("server%d-peak-RSS-MiB", index))
 		b.ReportMetric(float64(loadTimes[index])/float64(len(d.keys)), fmt.Sprintf("server%d-ns/loaded-key", index))
 		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99)), fmt.Sprintf("server%d-lag-p99-us", index))
 		b.ReportMetric(float64(d.readLatencies[index].ValueAtQuantile(99.9)), fmt.Sprintf("server%d-lag-p99.9-us", index))

@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -26,7 +27,9 @@ type pendingChange struct {
 	// landed and headerTimestamp select the unfinished writes that the reply lists.
 	landed          protocol.VersionID
 	headerTimestamp protocol.MetadataTimestamp
-	key             string
+	// key is in inlineKey if it fits.
+	key       []byte
+	inlineKey [64]byte
 }
 
 var pendingChanges = new(prefetch.Pool[pendingChange])
@@ -46,7 +49,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 		c.server, c.call, c.view, c.admitted = s, call, view, now.Uptime
 		c.kind, c.partition, c.epoch, c.fetch = request.Kind, request.Partition, request.Epoch, request.Fetch
 		c.landed, c.headerTimestamp = request.Fragment.Version, request.State.ID.Metadata[protocol.RegisterHeaders]
-		c.key, c.needsWallClock, completion = request.Key, request.NeedsWallClock, c
+		c.key, c.needsWallClock, completion = append(c.inlineKey[:0], request.Key...), request.NeedsWallClock, c
 	}
 	if request.Fragment.HasCopy && !s.acceptsCopies() {
 		request.Fragment.DiscardCopy()
@@ -73,10 +76,10 @@ func (c *pendingChange) Complete(state *protocol.KeyState, err error) engine.Flu
 	e := s.newExchange(c.call, getScheduling(c.call, nil))
 	e.request = protocol.Request{Kind: c.kind, Partition: c.partition, Epoch: c.epoch, Fetch: c.fetch, NeedsWallClock: c.needsWallClock}
 	e.request.Fragment.Version, e.request.State.ID.Metadata[protocol.RegisterHeaders] = c.landed, c.headerTimestamp
-	e.request.Key = c.key
+	e.request.Key = buffer.AliasString(c.key)
 	e.view, e.batch = c.view, &s.committedReplies
 	c.call = rpc.Call{}
-	pendingChanges.Put(c)
+	defer pendingChanges.Put(c)
 	if err != nil {
 		e.refuse(s.classifyError(e.request.Key, err))
 		return &s.committedReplies

@@ -1,12 +1,13 @@
 package storage
 
 import (
-	"slices"
 	"strings"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
 
@@ -14,9 +15,8 @@ import (
 const (
 	maxScanRecords    = 50_000
 	maxListReplyBytes = 2 << 20
-	// scanEntryOverhead bounds the encoding of an entry without its strings.
-	scanEntryOverhead      = 128
-	maxPreallocatedEntries = 128
+	// spareEntryBytes lets nearly every entry be appended within a pooled buffer.
+	spareEntryBytes = 4 << 10
 )
 
 // scan is one protocol.ListRequest in progress.
@@ -24,7 +24,14 @@ type scan struct {
 	server  *Server
 	call    rpc.Call
 	request protocol.ListRequest
-	reply   protocol.ListReply
+	views   map[protocol.PartitionID]*protocol.Partition
+	// reply has no Entries: entries holds the encoding of entryCount of them, up to lastKey.
+	reply      protocol.ListReply
+	entries    []byte
+	entryCount int
+	lastKey    string
+	processor  *background.Processor
+	stepCount  int
 }
 
 func (s *Server) handleList(call rpc.Call, payload []byte) error {
@@ -41,18 +48,20 @@ func (c *scan) shed() { c.finish(protocol.StatusOverloaded) }
 
 // run implements task.
 func (c *scan) run() {
-	views := make(map[protocol.PartitionID]*protocol.Partition, len(c.request.Partitions))
+	c.views = make(map[protocol.PartitionID]*protocol.Partition, len(c.request.Partitions))
 	for _, requested := range c.request.Partitions {
-		views[requested.Partition] = c.server.GetPartition(requested.Partition)
+		c.views[requested.Partition] = c.server.GetPartition(requested.Partition)
 	}
+	c.processor = background.NewListingProcessor()
+	c.processor.Acquire()
+	defer c.processor.Release()
 	keys, err := c.server.store.NewListingIterator(c.request.Start)
 	if err == nil {
-		c.collectEntries(keys, views)
-		c.addExampleKeys(keys, views)
+		c.collectEntries(keys)
 		err = keys.Close()
 	}
 	for _, requested := range c.request.Partitions {
-		if exception, exists := protocol.FindListException(requested, views[requested.Partition], c.server.GetPartition(requested.Partition)); exists {
+		if exception, exists := protocol.FindListException(requested, c.views[requested.Partition], c.server.GetPartition(requested.Partition)); exists {
 			c.reply.Exceptions = append(c.reply.Exceptions, exception)
 		}
 	}
@@ -60,31 +69,29 @@ func (c *scan) run() {
 }
 
 // collectEntries sets the entries and the end of the reply.
-func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
-	replyBytes := 0
-	c.reply.Entries = make([]protocol.ListEntry, 0, min(c.request.Limit, maxPreallocatedEntries))
+func (c *scan) collectEntries(keys *engine.KeyIterator) {
+	remainingCount := c.request.Limit
 	for recordCount := 1; ; recordCount++ {
-		if !c.skipPrefixes(keys) {
-			return
+		c.countStep()
+		key, exists := "", c.skipPrefixes(keys)
+		if exists {
+			key, exists = keys.NextKey()
 		}
-		item, exists := keys.Next()
-		if !exists || !strings.HasPrefix(item.Key, c.request.Prefix) {
+		if !c.addExampleKeys(keys, protocol.Bound(key)) || !exists || !strings.HasPrefix(key, c.request.Prefix) {
 			return
 		}
 		// The scan continues at next, or at the following key if next is empty.
 		var next protocol.Bound
-		if views[item.Partition] != nil {
-			entry := item.State.GetListEntry(item.Key)
-			c.reply.Entries = append(c.reply.Entries, entry)
-			replyBytes += estimateEntryBytes(&entry)
-			if prefix, isFolded := c.request.FindCommonPrefix(item.Key); isFolded && entry.IsFinal() {
+		if isAdded, isFinal := c.addEntry(keys, key); isAdded {
+			remainingCount--
+			if prefix, isFolded := c.request.FindCommonPrefix(key); isFolded && isFinal {
 				if next = protocol.GetPrefixEnd(prefix); next == "" {
 					return
 				}
 			}
 		}
-		if len(c.reply.Entries) == c.request.Limit || replyBytes > maxListReplyBytes || recordCount == maxScanRecords {
-			c.reply.End = max(next, protocol.GetKeyEnd(item.Key))
+		if remainingCount == 0 || c.isFull() || recordCount == maxScanRecords {
+			c.reply.End = max(next, protocol.GetKeyEnd(key))
 			return
 		}
 		if next != "" {
@@ -93,33 +100,49 @@ func (c *scan) collectEntries(keys *engine.KeyIterator, views map[protocol.Parti
 	}
 }
 
-func estimateEntryBytes(entry *protocol.ListEntry) int {
-	return scanEntryOverhead + len(entry.Key) + len(entry.Attributes) + len(entry.Headers)
+// countStep renews the processor's permit before a scan from memory could outlast it.
+func (c *scan) countStep() {
+	const stepsPerPermit = 128
+	if c.stepCount++; c.stepCount%stepsPerPermit == 0 {
+		c.processor.Release()
+		c.processor.Acquire()
+	}
 }
 
-// addExampleKeys inserts the entries of the request's ExampleKeys, and lowers the end of the reply if they do not fit.
-func (c *scan) addExampleKeys(keys *engine.KeyIterator, views map[protocol.PartitionID]*protocol.Partition) {
-	reply, exampleBytes := &c.reply, 0
-	for _, key := range c.request.ExampleKeys {
-		if key < c.request.Start || !reply.End.Includes(key) {
-			continue
+// addEntry encodes the entry of key, if it is listed and in a requested partition.
+func (c *scan) addEntry(keys *engine.KeyIterator, key string) (isAdded, isFinal bool) {
+	keys.ViewKey(key, func(partition protocol.PartitionID, state *protocol.KeyState) {
+		if c.views[partition] != nil {
+			entry := state.GetListEntry(key)
+			c.entries = wire.AppendListEntry(buffer.Grow(c.entries, spareEntryBytes), &entry)
+			c.entryCount++
+			c.lastKey, isAdded, isFinal = key, true, entry.IsFinal()
 		}
-		index, isReported := slices.BinarySearchFunc(reply.Entries, key, func(entry protocol.ListEntry, key string) int { return strings.Compare(entry.Key, key) })
-		if item, isListed := keys.ReadItem(key); isListed && !isReported && views[item.Partition] != nil {
-			reply.Entries = slices.Insert(reply.Entries, index, item.State.GetListEntry(key))
-			if exampleBytes += estimateEntryBytes(&reply.Entries[index]); exampleBytes > maxListReplyBytes {
-				reply.Entries, reply.End = reply.Entries[:index+1], protocol.GetKeyEnd(key)
+	})
+	return isAdded, isFinal
+}
+
+func (c *scan) isFull() bool {
+	return len(c.entries) > maxListReplyBytes || c.entryCount == wire.MaxListEntries
+}
+
+// addExampleKeys adds the request's remaining ExampleKeys below end. If they fill the reply, it ends that and returns false.
+func (c *scan) addExampleKeys(keys *engine.KeyIterator, end protocol.Bound) bool {
+	for examples := &c.request.ExampleKeys; len(*examples) > 0 && end.Includes((*examples)[0]); *examples = (*examples)[1:] {
+		if key := (*examples)[0]; key >= c.request.Start && key > c.lastKey {
+			if c.addEntry(keys, key); c.isFull() {
+				c.reply.End = protocol.GetKeyEnd(key)
+				return false
 			}
 		}
 	}
-	if len(reply.Entries) > wire.MaxListEntries {
-		reply.Entries, reply.End = reply.Entries[:wire.MaxListEntries], protocol.Bound(reply.Entries[wire.MaxListEntries].Key)
-	}
+	return true
 }
 
 // skipPrefixes moves keys to the next key outside the request's SkippedPrefixes, and reports whether there can be one.
 func (c *scan) skipPrefixes(keys *engine.KeyIterator) bool {
 	for skipped := &c.request.SkippedPrefixes; len(*skipped) > 0; *skipped = (*skipped)[1:] {
+		c.countStep()
 		key, exists := keys.PeekKey()
 		if !exists || key < (*skipped)[0] {
 			return exists
@@ -137,13 +160,14 @@ func (c *scan) skipPrefixes(keys *engine.KeyIterator) bool {
 
 func (c *scan) finish(status protocol.Status) {
 	if status != protocol.StatusOK {
-		c.reply = protocol.ListReply{Status: status}
+		c.reply, c.entries, c.entryCount = protocol.ListReply{Status: status}, c.entries[:0], 0
 	}
 	c.server.metrics.countRequest(c.call.Lane(), classList, status)
 	c.call.Reply(c)
+	buffer.Put(c.entries)
 }
 
 // AppendTo implements rpc.Encoder.
 func (c *scan) AppendTo(destination []byte) []byte {
-	return wire.AppendListReply(destination, &c.reply)
+	return append(wire.AppendListReplyHeader(destination, &c.reply, c.entryCount), c.entries...)
 }

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"strings"
 	"sync"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -13,8 +15,9 @@ import (
 // exchange is one protocol.Request in progress. One goroutine owns it at a time: the connection's
 // reader, the store's committer or a worker. finish returns it to the pool.
 type exchange struct {
-	server     *Server
-	call       rpc.Call
+	server *Server
+	call   rpc.Call
+	// The key of request aliases the payload or a pendingChange, until a worker gets the exchange.
 	request    protocol.Request
 	scheduling wire.Scheduling
 	// view is the partition view that was loaded before the key's state.
@@ -49,7 +52,7 @@ func (s *Server) newExchange(call rpc.Call, scheduling wire.Scheduling) *exchang
 
 func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) error {
 	e := s.newExchange(call, getScheduling(call, payload))
-	if err := wire.DecodeRequest(payload, &e.request); err != nil {
+	if err := wire.DecodeAliasedRequest(payload, &e.request); err != nil {
 		return err
 	}
 	if e.request.Assignment != nil && mayHold && s.tryHold(call, payload, &e.request) {
@@ -80,9 +83,10 @@ func (s *Server) Prefetch(payloads [][]byte) {
 	defer prefetchHints.Put(pooled)
 	hints := pooled[:0]
 	for _, payload := range payloads {
-		if key, kind, needsMarker := wire.PeekRequest(payload); key != nil {
+		if key, partition, kind, needsMarker := wire.PeekRequest(payload); key != nil && int(partition) < len(s.partitions.views) {
+			prefetch.LoadValue(s.GetPartition(partition))
 			hints = append(hints, engine.PrefetchHint{
-				Key: buffer.AliasString(key), NeedsValues: needsMarker,
+				Key: buffer.AliasString(key), Partition: partition, NeedsValues: needsMarker,
 				IsChange: kind != protocol.RequestRead,
 			})
 		}
@@ -106,6 +110,7 @@ func (e *exchange) advance(mayBlock bool) {
 	}
 	switch {
 	case !isDone:
+		e.request.Key = strings.Clone(e.request.Key)
 		request := buildAdmissionRequest(e.scheduling, e.request.Key)
 		request.HasStarted, e.batch = e.request.Kind != protocol.RequestRead, nil
 		e.server.workers.submitTask(e, request)
@@ -210,7 +215,7 @@ func (e *exchange) finish() {
 }
 
 func (e *exchange) release() {
-	e.buffers, e.call, e.request.Fragment = e.buffers[:0], rpc.Call{}, protocol.Upload{}
+	e.buffers, e.call, e.request.Key, e.request.Fragment = e.buffers[:0], rpc.Call{}, "", protocol.Upload{}
 	exchanges.Put(e)
 }
 

@@ -45,8 +45,9 @@ type Server struct {
 	started     time.Time
 	getWallTime func() time.Time
 
-	partitions partitionTable
-	joins      joinQueue
+	partitions   partitionTable
+	isRebuilding atomic.Bool
+	joins        joinQueue
 	// admission is held shared from the admission of a change until the store has ordered it, and
 	// exclusively to publish a view or to begin a barrier.
 	admission        sync.RWMutex
@@ -161,7 +162,12 @@ type pingEncoder Server
 // AppendTo implements rpc.Encoder.
 func (p *pingEncoder) AppendTo(destination []byte) []byte {
 	held, voting := p.partitions.getCounts()
-	return wire.AppendPingReply(destination, wire.PingReply{Clock: (*Server)(p).Now(), IsVoter: voting == held})
+	return wire.AppendPingReply(destination, wire.PingReply{Clock: (*Server)(p).Now(), IsVoter: voting == held, IsRebuilding: p.isRebuilding.Load()})
+}
+
+// SetRebuilding sets wire.PingReply.IsRebuilding.
+func (s *Server) SetRebuilding(isRebuilding bool) {
+	s.isRebuilding.Store(isRebuilding && s.store.GetFormat() >= format.Version2)
 }
 
 // classifyError converts an error of the store to a status.

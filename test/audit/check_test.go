@@ -113,6 +113,10 @@ func (s script) refuseAfterEffect(change func()) {
 // refuseLongAgo is refuseAfterEffect, after which the recorder's clock skips failedChangeWindow.
 func (s script) refuseLongAgo(change func()) {
 	s.refuseAfterEffect(change)
+	s.skipFailedChangeWindow()
+}
+
+func (s script) skipFailedChangeWindow() {
 	s.Recorder.started = s.Recorder.started.Add(-failedChangeWindow)
 }
 
@@ -227,6 +231,14 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		{"refused delete removes a later write", RuleOrder, func(s script) {
 			s.refuseLongAgo(s.deleteKey)
 			s.putKey()
+			s.answerNext(newStatus(404))
+			s.getKey()
+		}},
+		{"refused delete removes a later conditional write", RuleOrder, func(s script) {
+			current := s.getKey().getCondition()
+			s.refuseWithoutEffect(s.deleteKey)
+			s.skipFailedChangeWindow()
+			s.putKeyIf(current)
 			s.answerNext(newStatus(404))
 			s.getKey()
 		}},

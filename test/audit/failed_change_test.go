@@ -57,6 +57,20 @@ func TestResumedProxyExecutesNoDeadRequest(t *testing.T) {
 }
 
 func TestFailedDeleteOfAFastProxyRemovesNoLaterWrite(t *testing.T) {
+	runAfterFailedDeletes(t, (*cluster).putTiles)
+}
+
+func TestFailedDeleteRemovesNoLaterConditionalWrite(t *testing.T) {
+	runAfterFailedDeletes(t, func(c *cluster) {
+		time.Sleep(failedChangeWindow)
+		c.sendToTiles(http.StatusOK, func(_ int, key string) *Request {
+			return c.clients[0].PutObjectIf(key, 1000, c.clients[0].HeadObject(key).getCondition())
+		})
+	})
+}
+
+// runAfterFailedDeletes calls overwrite while the only two servers with the tombstones of the tiles are down.
+func runAfterFailedDeletes(t *testing.T, overwrite func(*cluster)) {
 	runScript(t, 14, func(c *cluster) {
 		c.putTiles()
 		c.waitUntilHealthy()
@@ -72,7 +86,7 @@ func TestFailedDeleteOfAFastProxyRemovesNoLaterWrite(t *testing.T) {
 			c.Kill(reached...)
 			c.clearFaults(failing...)
 		})
-		c.putTiles()
+		overwrite(c)
 		c.Restart(reached...)
 	})
 }

@@ -46,8 +46,7 @@ type keyState struct {
 	// hasOfferedSuccessor and hasOfferedRemoval stand for the offered changes whose If-Match is etag.
 	hasOfferedSuccessor, hasOfferedRemoval bool
 	// offerExpiry is the latest expiry of an offered change. versionStart is the latest start of a write
-	// or a delete that has taken effect, and changeStart that of any change. A conditional change counts
-	// for neither: it directly follows the state that it checked, so a refused change can still replace it.
+	// or a delete that has taken effect, and changeStart that of any change.
 	offerExpiry, versionStart, changeStart time.Duration
 }
 
@@ -59,7 +58,12 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 			return s, false
 		}
 		if next.request.isConditionalChange() {
-			return s.applyConditionalChange(next)
+			if next.request.IfNoneMatch != "" {
+				s = s.makeAbsent()
+			}
+			if s.etag != next.request.IfMatch || s.offeredDeletes < 0 {
+				return s, false
+			}
 		}
 		s = s.replaceVersion(next.etag, next.value)
 		s.versionStart, s.changeStart = max(s.versionStart, start), max(s.changeStart, start)
@@ -102,13 +106,6 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 		}
 	}
 	return s, s.offeredWrites >= 0 && s.offeredDeletes >= 0
-}
-
-func (s keyState) applyConditionalChange(next step) (keyState, bool) {
-	if next.request.IfNoneMatch != "" {
-		s = s.makeAbsent()
-	}
-	return s.replaceVersion(next.etag, next.value), s.etag == next.request.IfMatch && s.offeredDeletes >= 0
 }
 
 func (s keyState) replaceVersion(etag, value string) keyState {

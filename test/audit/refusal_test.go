@@ -60,7 +60,7 @@ func TestStaleConditionalGetsBesideFiveLaggingServers(t *testing.T) {
 	}
 }
 
-// Reads that wait for a lagging server may be shed, but must leave memory for the others.
+// Reads that wait for a lagging server must succeed too, although together they exceed the buffer memory.
 func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 	requireAllScenarios(t)
 	c := startCluster(t, 28)
@@ -71,22 +71,15 @@ func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 	for index, key := range keys {
 		laggingCounts[index] = len(slices.DeleteFunc(c.findServers(key), func(name string) bool { return !slices.Contains(lagging, name) }))
 	}
-	unchecked := *c.clients[uncachedProxy]
-	unchecked.Recorder = NewRecorder()
 	c.setFaults(fault.Settings{ReplyDelayMilliseconds: 3000}, lagging...)
-	if *isLongRun {
-		var pauses sync.WaitGroup
-		defer pauses.Wait()
-		pauses.Go(func() { c.pauseOtherServersBriefly(lagging) })
-	}
+	var pauses sync.WaitGroup
+	defer pauses.Wait()
+	pauses.Go(func() { c.pauseOtherServersBriefly(lagging) })
 	var mutex sync.Mutex
 	var getCounts, refusalCounts [impairedCount + 1]int
 	repeatConcurrently(len(keys), 15*time.Second, func(int) {
-		index, client := rand.IntN(len(keys)), c.clients[uncachedProxy]
-		if laggingCounts[index] == impairedCount {
-			client = &unchecked
-		}
-		r := client.GetObject(keys[index], GetOptions{})
+		index := rand.IntN(len(keys))
+		r := c.clients[uncachedProxy].GetObject(keys[index], GetOptions{})
 		mutex.Lock()
 		defer mutex.Unlock()
 		if getCounts[laggingCounts[index]]++; r.Status != http.StatusOK {
@@ -98,13 +91,13 @@ func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 	require.NotEqual(t, make([]int, impairedCount), getCounts[:impairedCount])
 }
 
-// pauseOtherServersBriefly gives the keys with four lagging servers a fifth, for 0.3 s at a time.
+// pauseOtherServersBriefly gives the keys with four lagging servers a fifth, for 0.3 to 1.8 s at a time.
 func (c *cluster) pauseOtherServersBriefly(lagging []string) {
 	others := slices.DeleteFunc(slices.Clone(c.servers), func(name string) bool { return slices.Contains(lagging, name) })
-	for _, name := range others[:9] {
+	for index, name := range others[:6] {
 		time.Sleep(1200 * time.Millisecond)
 		assert.NoError(c.t, c.GetProcess(name).SignalGroup(syscall.SIGSTOP))
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(time.Duration(index+1) * 300 * time.Millisecond)
 		assert.NoError(c.t, c.GetProcess(name).SignalGroup(syscall.SIGCONT))
 	}
 }

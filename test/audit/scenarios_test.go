@@ -247,7 +247,8 @@ func rebuildIndexes(c *cluster) {
 		c.Restart(group...)
 		c.waitUntilRepaired()
 		for _, name := range group {
-			require.DirExists(c.t, filepath.Join(c.GetProcess(name).DataDirectory, "store", "index.damaged"))
+			// Only a finished rebuild removes the file.
+			require.NoFileExists(c.t, filepath.Join(c.GetProcess(name).DataDirectory, "store", "REBUILD"))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -33,7 +34,7 @@ func TestGenerateArchive(t *testing.T) {
 		t.Skip("-generate is not set")
 	}
 	require.NoFileExists(t, *archivePath)
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--proxies", "1", "--partitions", "8"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--proxies", "1", "--partitions", "8", "--storage-flag=--commit-interval=30ms"}})
 	g := &generator{manifest: manifest{Objects: map[string]*expectedObject{}}, t: t, client: cluster.NewS3Client(0)}
 	g.createBucket()
 	g.putLifecycle()
@@ -51,6 +52,7 @@ func TestGenerateArchive(t *testing.T) {
 	cluster.Launch()
 	cluster.RunCommand("repair", "status", "--wait")
 	g.client = cluster.NewS3Client(0)
+	g.putConcurrently("loaded/")
 	g.writeObjects("log/")
 	g.putObject("later/overwritten", 3000)
 	g.putTag("later/tagged")
@@ -101,16 +103,36 @@ func (g *generator) recordObject(key string, expected *expectedObject) {
 
 func (g *generator) putObject(key string, size int, conditions ...func(*s3.PutObjectInput)) {
 	expected := &expectedObject{Seed: fmt.Sprint(key, size), Size: size, ContentType: "image/png", Tags: "render=1"}
+	require.NoError(g.t, g.sendObject(key, expected, conditions...))
+	g.recordObject(key, expected)
+}
+
+func (g *generator) sendObject(key string, expected *expectedObject, conditions ...func(*s3.PutObjectInput)) error {
 	input := &s3.PutObjectInput{
-		Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(generateBody(expected.Seed, size)),
+		Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(generateBody(expected.Seed, expected.Size)),
 		ContentType: &expected.ContentType, Tagging: &expected.Tags, ChecksumAlgorithm: types.ChecksumAlgorithmSha256,
 	}
 	for _, setCondition := range conditions {
 		setCondition(input)
 	}
 	_, err := g.client.PutObject(g.t.Context(), input)
-	require.NoError(g.t, err)
-	g.recordObject(key, expected)
+	return err
+}
+
+// putConcurrently puts so many new keys in one group commit that their fragments go to the fragment log.
+func (g *generator) putConcurrently(prefix string) {
+	var group errgroup.Group
+	objects := map[string]*expectedObject{}
+	for index := range 64 {
+		key := fmt.Sprint(prefix, index)
+		expected := &expectedObject{Seed: key, Size: 10, ContentType: "image/png", Tags: "render=1"}
+		objects[key] = expected
+		group.Go(func() error { return g.sendObject(key, expected) })
+	}
+	require.NoError(g.t, group.Wait())
+	for key, expected := range objects {
+		g.recordObject(key, expected)
+	}
 }
 
 func (g *generator) putTag(key string) {

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/control/usage"
+	"ecstore/internal/object"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -75,6 +76,16 @@ func (h *harness) waitUntilSettled(names ...string) {
 	}, waitTimeout, 100*time.Millisecond)
 }
 
+// countCatalogLogEntries returns 2 if a proxy has started the log before the bucket was created, and otherwise 1.
+func (h *harness) countCatalogLogEntries() int {
+	_, err := h.newProxy(0).Get(object.GetRequest{Key: object.FormatLogKey(2), MetadataOnly: true})
+	if err == nil {
+		return 2
+	}
+	require.ErrorIs(h.t, err, object.ErrNotFound)
+	return 1
+}
+
 func TestWipedAndOldDisksAreRepaired(t *testing.T) {
 	h := startHarness(t)
 	all, old, wiped := formatServerNames(0, 14), formatServerNames(0, 2), formatServerNames(2, 2)
@@ -101,8 +112,7 @@ func TestWipedAndOldDisksAreRepaired(t *testing.T) {
 	h.requireRoundUsage()
 	h.requireRound(2)
 	h.waitUntilSettled(all...)
-	const catalogLogEntryCount = 1
-	require.EqualValues(t, recoveryKeyCount+catalogLogEntryCount, h.getStorageStatus(t, wiped[0]).Repair.RebuiltFragments)
+	require.EqualValues(t, recoveryKeyCount+h.countCatalogLogEntries(), h.getStorageStatus(t, wiped[0]).Repair.RebuiltFragments)
 
 	h.Kill(all[4:8]...)
 	h.requireRoundUsage()

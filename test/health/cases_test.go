@@ -98,6 +98,14 @@ func (h *harness) listUnreadableKeys() []string {
 	return keys
 }
 
+// putObjectsWithoutWholeCopies makes five lost disks lose an object. Repair rebuilds a smaller one from its whole copy,
+// whose slot depends on the random ID of the bucket.
+func (h *harness) putObjectsWithoutWholeCopies() {
+	h.repeatCount = 10_000
+	h.putAllObjects()
+	h.waitForState(health.StateOK)
+}
+
 // resolveLostObjects requires that exactly the unreadable objects are reported, until they are replaced.
 func (h *harness) resolveLostObjects() {
 	require.ErrorContains(h.t, h.tryCommand("scrub", "--wait"), "list-unreadable")
@@ -130,6 +138,7 @@ func TestFiveWipedServersLeaveUnfoundObjects(t *testing.T) {
 
 func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 	h := startHarness(t, 20)
+	h.putObjectsWithoutWholeCopies()
 	var report inspect.Report
 	require.NoError(t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, "0", "--json")), &report))
 	var names []string
@@ -149,9 +158,7 @@ func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 
 func TestAcceptLossRestoresTheQuorumOfTheSurvivors(t *testing.T) {
 	h := startHarness(t, 14)
-	h.repeatCount = 10_000 // No object then has a whole copy, which could survive.
-	h.putAllObjects()
-	h.waitForState(health.StateOK)
+	h.putObjectsWithoutWholeCopies()
 	h.Kill(formatNames(0, 14)...)
 	h.removeDirectories(formatNames(0, 11)...)
 	h.Restart(formatNames(0, 14)...)

@@ -26,15 +26,13 @@ type Config struct {
 	Timeout time.Duration
 	// Shares has the fraction of the capacity at which a priority gets no more. 0 means no bound.
 	Shares [PriorityCount]float64
-	// IsTenantLimited selects the tenants to which SetTenantLimit applies. It must not block or use the Semaphore.
-	IsTenantLimited func(Tenant) bool
 }
 
 // Semaphore is a weighted semaphore whose waiters are in a Queue. While nothing waits, it takes no lock.
 type Semaphore struct {
-	config                             Config
-	capacity, tenantLimit, waiterCount atomic.Int64
-	total                              usage
+	config                Config
+	capacity, waiterCount atomic.Int64
+	total                 usage
 	// byPriority counts only the priorities that have a share.
 	byPriority [PriorityCount]usage
 
@@ -125,12 +123,6 @@ func (s *Semaphore) SetCapacity(capacity int64) {
 	s.dispatchIfWaiting()
 }
 
-// SetTenantLimit gives a tenant that Config.IsTenantLimited selects no more while it holds limit. 0 means no limit.
-func (s *Semaphore) SetTenantLimit(limit int64) {
-	s.tenantLimit.Store(limit)
-	s.dispatchIfWaiting()
-}
-
 // GetCapacity returns the current capacity.
 func (s *Semaphore) GetCapacity() int64 { return s.capacity.Load() }
 
@@ -142,9 +134,6 @@ func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
-	if limit := s.tenantLimit.Load(); limit > 0 && s.config.IsTenantLimited(request.Tenant) && s.total.getTenantCost(request.Tenant) >= limit {
-		return false
-	}
 	capacity := s.capacity.Load()
 	if share := s.config.Shares[request.Priority]; share > 0 && !s.byPriority[request.Priority].hasRoom(request.Tenant, int64(share*float64(capacity))) {
 		return false

@@ -15,52 +15,64 @@ var ErrMalformed = errors.New("malformed encoding")
 // decoder checks once, with Finish.
 type Reader struct {
 	data []byte
-	err  error
+	// offset exceeds len(data) after a read past the end. Such a read makes no call, so that it can be inlined.
+	offset uint
+	err    error
 }
 
 // NewReader returns a Reader at the start of data.
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
+// Reset is NewReader in place.
+func (r *Reader) Reset(data []byte) { r.data, r.offset, r.err = data, 0, nil }
+
 // Fail records an error, unless there is one already.
 func (r *Reader) Fail(format string, arguments ...any) {
-	if r.err == nil {
-		r.data, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+	if r.Err() == nil {
+		r.offset, r.err = uint(len(r.data)), fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
 }
 
+var errTruncated = fmt.Errorf("%w: input ends inside a fixed-size field", ErrMalformed)
+
 // Err returns the first error.
-func (r *Reader) Err() error { return r.err }
-
-// Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
-
-// Finish returns the first error. Unread bytes are an error.
-func (r *Reader) Finish() error {
-	if len(r.data) != 0 {
-		r.Fail("trailing_byte_count=%d", len(r.data))
+func (r *Reader) Err() error {
+	if r.err == nil && r.offset > uint(len(r.data)) {
+		return errTruncated
 	}
 	return r.err
 }
 
-// ReadRaw returns the next length bytes, which alias the buffer, or nil after an error.
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return max(len(r.data)-int(r.offset), 0) }
+
+// Finish returns the first error. Unread bytes are an error.
+func (r *Reader) Finish() error {
+	if r.Len() != 0 {
+		r.Fail("trailing_byte_count=%d", r.Len())
+	}
+	return r.Err()
+}
+
+func (r *Reader) getUnread() []byte { return r.data[min(r.offset, uint(len(r.data))):] }
+
+// ReadRaw returns the next length bytes, which alias the buffer, or no bytes after an error.
 func (r *Reader) ReadRaw(length int) []byte {
-	if uint(length) > uint(len(r.data)) {
-		r.Fail("length=%d exceeds remaining_bytes=%d", length, len(r.data))
+	unread := r.getUnread()
+	if uint(length) > uint(len(unread)) {
+		r.Fail("length=%d exceeds remaining_bytes=%d", length, len(unread))
 		return nil
 	}
-	raw := r.data[:length:length]
-	r.data = r.data[length:]
-	return raw
+	r.offset += uint(length)
+	return unread[:length:length]
 }
 
 // ReadUint8 reads one byte.
-func (r *Reader) ReadUint8() uint8 {
-	if len(r.data) == 0 {
-		r.Fail("input ends before a 1-byte field")
-		return 0
+func (r *Reader) ReadUint8() (value uint8) {
+	if r.offset < uint(len(r.data)) {
+		value = r.data[r.offset]
 	}
-	value := r.data[0]
-	r.data = r.data[1:]
+	r.offset++
 	return value
 }
 
@@ -87,13 +99,10 @@ func AppendUint64(buffer []byte, value uint64) []byte {
 
 // ReadUint64 reverses AppendUint64.
 func (r *Reader) ReadUint64() uint64 {
-	if len(r.data) < 8 {
-		r.Fail("input ends inside an 8-byte field")
+	if r.offset += 8; r.offset > uint(len(r.data)) {
 		return 0
 	}
-	value := binary.LittleEndian.Uint64(r.data)
-	r.data = r.data[8:]
-	return value
+	return binary.LittleEndian.Uint64(r.data[r.offset-8 : r.offset])
 }
 
 // AppendUvarint appends value in 1 to 10 bytes.
@@ -101,17 +110,25 @@ func AppendUvarint(buffer []byte, value uint64) []byte { return binary.AppendUva
 
 // ReadUvarint reverses AppendUvarint.
 func (r *Reader) ReadUvarint() uint64 {
-	value, length := binary.Uvarint(r.data)
+	if r.offset < uint(len(r.data)) && r.data[r.offset] <= maxOneByteVarint {
+		return uint64(r.ReadUint8())
+	}
+	value, length := binary.Uvarint(r.getUnread())
 	if length <= 0 {
 		r.Fail("varint is truncated or exceeds 64 bits")
 		return 0
 	}
-	r.data = r.data[length:]
+	r.offset += uint(length)
 	return value
 }
 
+const maxOneByteVarint = 0x7f
+
 // ReadBounded reads a varint that must not exceed limit. name appears in the error.
 func (r *Reader) ReadBounded(name string, limit uint64) uint64 {
+	if r.offset < uint(len(r.data)) && uint64(r.data[r.offset]) <= min(limit, maxOneByteVarint) {
+		return uint64(r.ReadUint8())
+	}
 	value := r.ReadUvarint()
 	if value > limit {
 		r.Fail("%s=%d exceeds limit=%d", name, value, limit)
@@ -129,7 +146,7 @@ func (r *Reader) ReadSize() int64 { return int64(r.ReadBounded("size", math.MaxI
 // ReadCount reads the length of a list. Every element takes at least one byte, so the input bounds
 // the memory that a decoder allocates.
 func (r *Reader) ReadCount(name string, limit int) int {
-	return int(r.ReadBounded(name, uint64(min(limit, len(r.data)))))
+	return int(r.ReadBounded(name, uint64(min(limit, r.Len()))))
 }
 
 // AppendBytes appends value with its length.
@@ -152,9 +169,9 @@ func (r *Reader) ReadString(limit int) string { return string(r.ReadBytes(limit)
 
 // SkipByte consumes the next byte and returns true if it equals value.
 func (r *Reader) SkipByte(value byte) bool {
-	isNext := len(r.data) > 0 && r.data[0] == value
+	isNext := r.offset < uint(len(r.data)) && r.data[r.offset] == value
 	if isNext {
-		r.data = r.data[1:]
+		r.offset++
 	}
 	return isNext
 }

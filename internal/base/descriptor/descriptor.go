@@ -20,10 +20,14 @@ type Quota struct {
 // ClientQuota is the process's quota for its clients.
 var ClientQuota = &Quota{Limit: computeClientLimit()}
 
-func computeClientLimit() int64 {
+func getProcessLimit() int64 {
 	var limits syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limits) // It fails only for an invalid argument.
-	limit := int64(min(limits.Cur, math.MaxInt32))
+	return int64(min(limits.Cur, math.MaxInt32))
+}
+
+func computeClientLimit() int64 {
+	limit := getProcessLimit()
 	return limit - max(limit/8, min(limit/2, minReserve))
 }
 

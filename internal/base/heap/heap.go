@@ -12,6 +12,9 @@ const (
 	// blockSize bounds the memory that adviseHugePages touches: the runtime clears a whole
 	// allocation if any of its pages was used before.
 	blockSize = 16 << 20
+	// unadvisedSize bytes at the end of the heap, where the runtime releases memory first, get no huge pages. The
+	// kernel makes released parts of huge pages resident again, and the runtime does not count them.
+	unadvisedSize = 64 << 20
 	// growthPercent makes collections rare, because each one delays the requests in progress.
 	growthPercent = 400
 )
@@ -19,7 +22,7 @@ const (
 // Configure keeps the memory of the Go runtime within limit bytes. Call it once, at start-up.
 func Configure(limit int64) {
 	debug.SetGCPercent(-1)
-	adviseHugePages(limit)
+	adviseHugePages(limit - min(limit/4, unadvisedSize))
 	debug.SetGCPercent(growthPercent)
 	SetLimit(limit)
 }

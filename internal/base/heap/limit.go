@@ -22,7 +22,15 @@ func SetLimit(limit int64) {
 	applyLimit()
 }
 
-// Charge counts byteCount bytes outside the Go heap against the limit, up to half of it. A negative count returns them.
+// HasLimit reports whether SetLimit has been called.
+func HasLimit() bool {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	return budget.limit != 0
+}
+
+// Charge counts byteCount bytes outside the Go heap against the limit, up to half of it. A negative count returns
+// them, or exempts bytes in the heap.
 func Charge(byteCount int64) {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()

@@ -10,7 +10,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func connectPair(t *testing.T) (stream *Stream, local, remote net.Conn) {
+// socketReader is a Socket that reads as an io.Reader.
+type socketReader struct {
+	Socket
+	destination []byte
+	count       int
+}
+
+func (s *socketReader) Read(destination []byte) (int, error) {
+	s.destination, s.count = destination, 0
+	err := s.WaitAndRead()
+	return s.count, err
+}
+
+func connectPair(t *testing.T) (stream *socketReader, local, remote net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -19,8 +32,11 @@ func connectPair(t *testing.T) (stream *Stream, local, remote net.Conn) {
 	remote, err = listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { local.Close(); remote.Close() })
-	stream, err = NewStream(local)
-	require.NoError(t, err)
+	stream = new(socketReader)
+	require.NoError(t, stream.Init(local, func() (err error) {
+		stream.count, err = stream.ReadAvailable(stream.destination)
+		return err
+	}))
 	return stream, local, remote
 }
 

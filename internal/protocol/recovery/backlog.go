@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -13,13 +14,15 @@ const (
 	maxStaggerRank = 5
 	// degradedRanks servers examine a confirmed key that cannot become complete yet.
 	degradedRanks = 2
+	// catchUpDeadlines is how much longer work that any server can do waits while one catches up, which does most of it.
+	catchUpDeadlines = 2
 	// standbyIntervals is the recovery intervals between the passes of a server that waits for others.
 	standbyIntervals = 4
 	// longOutageDeadlines is how long slots are unreachable before handoff fragments replace theirs.
 	longOutageDeadlines = 12
 	// maxRetryDeadlines bounds the delay between two examinations of a key that stays unsettled.
 	maxRetryDeadlines = 12
-	// maxRecentKeys bounds repairState.recent.
+	// maxRecentKeys bounds repairState.recent and repairState.unfinishedSince.
 	maxRecentKeys = 4096
 )
 
@@ -54,6 +57,7 @@ type repairPass struct {
 	hasQueried, hasRebuilds          bool
 	deferredRebuilds, failedRebuilds bool
 	recent                           map[protocol.VersionID]time.Duration
+	unfinishedSince                  map[unfinishedID]time.Duration
 	summary                          BacklogSummary
 }
 
@@ -77,6 +81,8 @@ type repairState struct {
 	// recent holds since when the server lacks its fragment of versions whose records keep changing,
 	// as under tag updates.
 	recent map[protocol.VersionID]time.Duration
+	// unfinishedSince holds the uptime from which trackAge counts.
+	unfinishedSince map[unfinishedID]time.Duration
 
 	// isSupplied says that the server has no rebuild ahead of it.
 	isSupplied bool
@@ -98,7 +104,7 @@ func (r *Recovery) continueRepair(p *protocol.Partition) error {
 			return err
 		}
 	}
-	records, more, err := r.host.ListBacklog(pass.after, repairPageSize)
+	records, more, err := r.listRepairPage(p)
 	if err != nil {
 		return err
 	}
@@ -114,6 +120,23 @@ func (r *Recovery) continueRepair(p *protocol.Partition) error {
 	return err
 }
 
+// listRepairPage omits the records with only work that any server can do, from where none of that is due. Every server
+// has the keys that one has missed, and would otherwise read them in each pass.
+func (r *Recovery) listRepairPage(p *protocol.Partition) (records []protocol.Record, more bool, _ error) {
+	s, pass := &r.repair, &r.repair.pass
+	dueSequence := pass.probeSequence
+	if pass.hasProbed {
+		if dueSequence = pass.sharedSequence; s.peers.ready != protocol.AllSlots && !r.examinesWhileDegraded(p) {
+			dueSequence = 0
+		}
+	}
+	if pass.after < dueSequence {
+		return r.host.ListBacklog(pass.after, repairPageSize)
+	}
+	pass.skippedAged = pass.skippedAged || !pass.hasProbed && pass.after < pass.agedSequence
+	return r.host.ListUnsettled(p.Slot, pass.after, repairPageSize)
+}
+
 // beginPass starts behind the keys that have been examined, unless a retry is due. A backlog that
 // only waits for a server therefore costs a probe, whatever its size.
 func (r *Recovery) beginPass(p *protocol.Partition) error {
@@ -122,14 +145,17 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	// Every server lists the keys that one has missed. All probing at once would connect all to all.
 	turn := time.Duration(r.getTurn(p)) * r.timing.GetRecoveryInterval()
 	s.pass.probeSequence = r.host.FindSequence(r.timing.GetDeadlineWait() + turn)
-	if s.isWaiting {
-		oldest, _, err := r.host.ListBacklog(0, 1)
-		if err != nil {
-			return err
-		}
-		s.isWaiting = len(oldest) > 0 && oldest[0].Sequence <= max(s.examinedAged, s.adoptedSequence)
+	feedEnd := r.host.GetPosition().Sequence
+	oldest, _, err := r.host.ListBacklog(0, 1)
+	if err != nil {
+		return err
 	}
-	if s.isWaiting {
+	// No record of the backlog has a sequence up to start.
+	start := feedEnd
+	if len(oldest) > 0 {
+		start = min(oldest[0].Sequence-1, feedEnd)
+	}
+	if s.isWaiting = s.isWaiting && len(oldest) > 0 && start < max(s.examinedAged, s.adoptedSequence); s.isWaiting {
 		if err := r.probePeers(p); err != nil {
 			return err
 		}
@@ -146,6 +172,7 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	if !s.pass.isRetry {
 		s.pass.after = min(s.examinedAged, s.examinedShared)
 	}
+	s.pass.after, s.pass.hasRecords = max(s.pass.after, start), len(oldest) > 0
 	return nil
 }
 
@@ -175,9 +202,11 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 		pass.sharedSequence = 0
 	}
 	s.examinedAged, s.examinedShared = pass.agedSequence, max(s.examinedShared, pass.sharedSequence)
-	s.recent, s.summary, s.isSupplied = pass.recent, pass.summary, !pass.deferredRebuilds
+	s.recent, s.unfinishedSince = pass.recent, pass.unfinishedSince
+	s.summary, s.isSupplied = pass.summary, !pass.deferredRebuilds
 	if r.isOnStandby(p) {
-		interval *= standbyIntervals
+		// An outage puts all partitions on standby at once, so each gets its own phase.
+		interval *= standbyIntervals - (now/interval+time.Duration(r.partition)+time.Duration(p.Slot))%standbyIntervals
 	}
 	s.nextPass, pass.isActive = now+interval, false
 	r.progress.Wait, r.progress.Idle = interval, !pass.hasRecords && !s.isWaiting
@@ -210,6 +239,9 @@ func (r *Recovery) probePeers(p *protocol.Partition) error {
 	}
 	if !s.pass.hasProbed {
 		stagger := time.Duration(min(r.getRank(p), maxStaggerRank)) * r.timing.GetRecoveryInterval()
+		if s.peers.reachable != s.peers.voters {
+			stagger += catchUpDeadlines * r.timing.Deadline
+		}
 		s.pass.hasProbed, s.pass.sharedSequence = true, r.host.FindSequence(r.timing.GetDeadlineWait()+stagger)
 	}
 	return nil
@@ -271,6 +303,7 @@ func (r *Recovery) getRank(p *protocol.Partition) (rank int) {
 // recordNeeds is what a record says about itself, before any peer is asked.
 type recordNeeds struct {
 	isAged, needsRebuild, hasExpiredFragments bool
+	hasOverdueMarker, hasOverdueBallot        bool
 }
 
 func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) error {
@@ -280,7 +313,7 @@ func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) 
 	isOverdue := false
 	for i := range records {
 		needs[i] = r.assessRecord(p, &records[i], now)
-		isOverdue = isOverdue || needs[i].needsRebuild || needs[i].hasExpiredFragments ||
+		isOverdue = isOverdue || needs[i].needsRebuild || needs[i].hasExpiredFragments || needs[i].hasOverdueMarker || needs[i].hasOverdueBallot ||
 			needs[i].isAged && (pass.hasProbed || records[i].Sequence <= pass.probeSequence)
 		if records[i].Abstention != protocol.ReplicaVoter && now.Uptime >= r.abstentionEnd {
 			abstaining = append(abstaining, records[i].Key)
@@ -293,18 +326,25 @@ func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) 
 	if err := r.probePeers(p); err != nil {
 		return err
 	}
-	r.resolveBallots(p, records)
-	var due []*protocol.Record
+	r.resolveBallots(p, records, needs)
+	var due, withAgedMarker []*protocol.Record
 	for i := range records {
 		if r.isDue(p, &records[i], needs[i]) {
 			due = append(due, &records[i])
+			if needs[i].isAged || needs[i].hasOverdueMarker {
+				withAgedMarker = append(withAgedMarker, &records[i])
+			}
 		}
 	}
 	if len(due) == 0 {
 		return nil
 	}
 	pass.hasQueried = true
-	return r.repairKeys(p, due)
+	due, err := r.rebuildDirectly(p, due)
+	if len(due) == 0 {
+		return err
+	}
+	return errors.Join(err, r.repairKeys(p, due, withAgedMarker))
 }
 
 // assessRecord leaves a record alone while it is younger than a deadline: its writer may still
@@ -312,6 +352,9 @@ func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) 
 func (r *Recovery) assessRecord(p *protocol.Partition, record *protocol.Record, now protocol.Instant) recordNeeds {
 	s, pass := &r.repair, &r.repair.pass
 	needs := recordNeeds{isAged: record.Sequence <= pass.agedSequence}
+	if record.Sequence > s.examinedShared {
+		needs.hasOverdueMarker, needs.hasOverdueBallot = r.trackMarkerAge(p, record, now), r.trackBallotAge(p, record, now)
+	}
 	if record.Abstention != protocol.ReplicaVoter {
 		pass.summary.AbstainingKeys++
 	}
@@ -351,7 +394,7 @@ func (r *Recovery) assessRecord(p *protocol.Partition, record *protocol.Record, 
 func (r *Recovery) isDue(p *protocol.Partition, record *protocol.Record, needs recordNeeds) bool {
 	s, pass := &r.repair, &r.repair.pass
 	isNew := pass.isRetry || record.Sequence > s.examinedAged
-	if isNew && (needs.needsRebuild || needs.hasExpiredFragments && s.peers.voters == protocol.AllSlots) {
+	if isNew && (needs.needsRebuild || (needs.hasExpiredFragments || needs.hasOverdueMarker) && s.peers.voters == protocol.AllSlots) {
 		s.isSupplied, pass.hasRebuilds = s.isSupplied && !needs.needsRebuild, pass.hasRebuilds || needs.needsRebuild
 		return true
 	}
@@ -362,7 +405,12 @@ func (r *Recovery) isDue(p *protocol.Partition, record *protocol.Record, needs r
 	if s.peers.ready == protocol.AllSlots || record.Confirmed != record.State.ID {
 		return isUnseen || pass.isRetry
 	}
+	return isUnseen && r.examinesWhileDegraded(p)
+}
+
+// examinesWhileDegraded reports whether this server examines the confirmed keys that cannot become complete yet.
+func (r *Recovery) examinesWhileDegraded(p *protocol.Partition) bool {
+	peers := &r.repair.peers
 	// When probes time out, as under overload, every server finds itself first among the few that replied.
-	hasTurn := r.getRank(p) < degradedRanks && s.peers.reachable.Count() >= protocol.VoteQuorum
-	return isUnseen && (s.peers.needsHandoffs || hasTurn)
+	return peers.needsHandoffs || r.getRank(p) < degradedRanks && peers.reachable.Count() >= protocol.VoteQuorum
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ type recentBacklogHost struct {
 	Host
 	slot    protocol.Slot
 	records []protocol.Record
+	// listedCount, if not nil, counts the records that ListBacklog returns.
+	listedCount *int
 }
 
 func (recentBacklogHost) Now() protocol.Instant {
@@ -23,14 +26,39 @@ func (recentBacklogHost) Now() protocol.Instant {
 func (recentBacklogHost) GetMove() (protocol.Slot, bool)    { return 0, false }
 func (recentBacklogHost) FindSequence(time.Duration) uint64 { return 0 }
 
+func (recentBacklogHost) GetPosition() protocol.Position { return protocol.Position{Sequence: 1 << 20} }
+
+func (h recentBacklogHost) ListUnsettled(_ protocol.Slot, after uint64, limit int) ([]protocol.Record, bool, error) {
+	h.records = slices.DeleteFunc(slices.Clone(h.records), func(record protocol.Record) bool { return record.IsSettled() })
+	return h.ListBacklog(after, limit)
+}
+
 func (recentBacklogHost) GetClusterVersion() format.Version { return format.Latest }
 
 func (h recentBacklogHost) GetPartition() *protocol.Partition {
 	return &protocol.Partition{Assignment: protocol.Assignment{Epoch: 1}, IsHolder: true, Slot: h.slot, ReplicaState: protocol.ReplicaVoter}
 }
 
-func (h recentBacklogHost) ListBacklog(uint64, int) ([]protocol.Record, bool, error) {
-	return h.records, false, nil
+func (h recentBacklogHost) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
+	records := slices.DeleteFunc(slices.Clone(h.records), func(record protocol.Record) bool { return record.Sequence <= after })
+	if h.listedCount != nil {
+		*h.listedCount += min(len(records), limit)
+	}
+	return records[:min(len(records), limit)], len(records) > limit, nil
+}
+
+func TestPassReadsNoSettledRecordThatIsNotDue(t *testing.T) {
+	const recordCount, defectiveIndex = 100, 90
+	host := recentBacklogHost{listedCount: new(int)}
+	for index := range recordCount {
+		record := protocol.Record{Sequence: uint64(index + 1), KeyState: protocol.KeyState{State: protocol.State{Marker: &protocol.Marker{}}}}
+		if index != defectiveIndex {
+			record.Fragments = []protocol.Fragment{{}}
+		}
+		host.records = append(host.records, record)
+	}
+	require.True(t, NewRecovery(host, protocol.DefaultTiming, 0).Step().Rebuilding)
+	require.Equal(t, 2, *host.listedCount, "the oldest record, and the defective one")
 }
 
 func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
@@ -38,7 +66,7 @@ func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {
 		slot              protocol.Slot
 		hasFragment       bool
 		expectedIntervals time.Duration
-	}{{degradedRanks - 1, true, 1}, {degradedRanks, true, standbyIntervals}, {degradedRanks, false, 1}} {
+	}{{degradedRanks - 1, true, 1}, {degradedRanks + 1, true, standbyIntervals}, {degradedRanks + 2, true, standbyIntervals - 1}, {degradedRanks + 1, false, 1}} {
 		record := protocol.Record{Sequence: 1, KeyState: protocol.KeyState{State: protocol.State{Marker: &protocol.Marker{}}}}
 		if test.hasFragment {
 			record.Fragments = []protocol.Fragment{{Index: test.slot}}

@@ -8,11 +8,12 @@ import (
 )
 
 // resolveBallots finishes the ballots that have been open for a deadline. A failure leaves its key in the backlog.
-func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Record) {
+func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Record, needs []recordNeeds) {
 	s, pass := &r.repair, &r.repair.pass
 	var open []protocol.Record
-	for _, record := range records {
-		if record.Consensus.IsOpen() && record.Sequence <= pass.sharedSequence && (pass.isRetry || record.Sequence > s.examinedShared) {
+	for i, record := range records {
+		isOverdue := needs[i].hasOverdueBallot && s.peers.reachable == s.peers.voters
+		if isOverdue || record.Consensus.IsOpen() && record.Sequence <= pass.sharedSequence && (pass.isRetry || record.Sequence > s.examinedShared) {
 			open = append(open, record)
 		}
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -13,6 +14,10 @@ import (
 // of a current quorum holds such a state. If the state is not complete there, it is in the source's
 // backlog. If it is, it either became so after the cursor, and is in the change feed, or before,
 // and then this server held it before it stored the cursor on the same disk.
+//
+// A state that is complete on one source has been acknowledged by every slot, so every voter has it. Either
+// that was before the scans began, or this server has acknowledged it in its present boot. The feed of one voter
+// therefore suffices, except for a Consensus, which only a quorum has.
 
 // sourceScan is the progress of scanning one peer.
 type sourceScan struct {
@@ -22,6 +27,8 @@ type sourceScan struct {
 	replicaState protocol.ReplicaState
 	next         protocol.ScanResume
 	isDone       bool
+	// omitsComplete says that a page was requested with OmitsComplete.
+	omitsComplete bool
 }
 
 // catchUpState is the progress of catch-up in one epoch.
@@ -30,6 +37,8 @@ type catchUpState struct {
 	scans [protocol.SlotCount]sourceScan
 	// asked and failed belong to the present attempt. started outlives it, with the scans.
 	asked, failed, started protocol.SlotSet
+	// feedSources holds the sources that are scanned without OmitsComplete.
+	feedSources protocol.SlotSet
 
 	missedTombstones bool
 	// oldRecords holds the local records from when missedTombstones was set, unless hasManyOldRecords.
@@ -53,6 +62,7 @@ func (r *Recovery) continueCatchUp(p *protocol.Partition) error {
 	if !hasQuorum {
 		return r.probeSources(p)
 	}
+	r.selectFeedSources(p, sources)
 	if pending := c.findPending(sources); pending != 0 {
 		return r.scanSources(p, pending)
 	}
@@ -92,6 +102,33 @@ func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.Sl
 		witnesses.Add(p.Slot)
 	}
 	return sources, protocol.HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == protocol.AllSlots)
+}
+
+// selectFeedSources keeps the previous choice while that is among sources, because a new one starts over.
+func (r *Recovery) selectFeedSources(p *protocol.Partition, sources protocol.SlotSet) {
+	c := &r.catchUp
+	needsAll := r.host.GetClusterVersion() < format.Version2
+	for slot := range sources.All() {
+		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every witness")
+	}
+	if c.feedSources &= sources; needsAll {
+		c.feedSources = sources
+	} else if c.feedSources.Count() != 1 {
+		c.feedSources = 1 << r.chooseSlot(p, cmp.Or(c.feedSources, sources))
+	}
+	for slot := range c.feedSources.All() {
+		if scan := &c.scans[slot]; scan.omitsComplete && !mutation.IsDisabled("the replacement of a feed source starts over") {
+			scan.next, scan.isDone, scan.omitsComplete = r.getScanStart(p, slot), false, false
+		}
+	}
+}
+
+func (r *Recovery) getScanStart(p *protocol.Partition, slot protocol.Slot) protocol.ScanResume {
+	start := protocol.ScanResume{Phase: protocol.ScanBacklog}
+	if p.ReplicaState == protocol.ReplicaStale && !p.IgnoresCursors {
+		start.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
+	}
+	return start
 }
 
 func (c *catchUpState) findPending(sources protocol.SlotSet) (pending protocol.SlotSet) {
@@ -135,10 +172,7 @@ func (r *Recovery) probeSources(p *protocol.Partition) error {
 	c.failed |= slots &^ replies.getReplied()
 	for slot := range replies.getReplied().All() {
 		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
-			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: protocol.ScanResume{Phase: protocol.ScanBacklog}}
-			if p.ReplicaState == protocol.ReplicaStale && !p.IgnoresCursors {
-				c.scans[slot].next.Cursor = r.host.GetCursor(p.Assignment.Nodes[slot])
-			}
+			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: r.getScanStart(p, slot)}
 			c.started.Add(slot)
 		}
 	}
@@ -150,7 +184,9 @@ func (r *Recovery) scanSources(p *protocol.Partition, slots protocol.SlotSet) er
 	c := &r.catchUp
 	var requests [protocol.SlotCount]protocol.ScanRequest
 	for slot := range slots.All() {
-		requests[slot].ScanResume = c.scans[slot].next
+		scan := &c.scans[slot]
+		scan.omitsComplete = !c.feedSources.Contains(slot)
+		requests[slot].ScanResume, requests[slot].OmitsComplete = scan.next, scan.omitsComplete
 	}
 	deadline := r.getLocalDeadline()
 	replies, err := r.scanSlots(p, slots, &requests)
@@ -205,6 +241,11 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 	for slot := range replies.getReplied().All() {
 		for i := range replies[slot].Entries {
 			entry := &replies[slot].Entries[i]
+			r.progress.ScannedEntries++
+			if index, _, isMatch := r.host.MatchSettled(entry.Key, &entry.State.ID); isMatch && index == p.Slot &&
+				entry.Consensus == nil && entry.Abstention == protocol.ReplicaVoter {
+				continue
+			}
 			id, isLoaded := held[entry.Key]
 			if !isLoaded {
 				local, err := r.host.GetKey(entry.Key)
@@ -236,7 +277,6 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 				unresolved = append(unresolved, entry.Key)
 			}
 			held[entry.Key] = id
-			r.progress.ScannedEntries++
 		}
 	}
 	if err := r.host.Execute(requests); err != nil {

@@ -36,11 +36,15 @@ type LocalHost interface {
 	ResolvePosition(position protocol.Position) uint64
 
 	GetKey(key string) (protocol.KeyState, error)
+	// MatchSettled does no I/O. isMatch is true only if the record of key IsSettled with the state id, and has no Consensus.
+	MatchSettled(key string, id *protocol.StateID) (index protocol.Slot, isComplete, isMatch bool)
 	// ListChanges returns up to limit records with a sequence above after, in sequence order. If
 	// more is false, they include every such record that existed when the call began.
 	ListChanges(after uint64, limit int) (records []protocol.Record, more bool, err error)
 	// ListBacklog is ListChanges for the records with NeedsRepair.
 	ListBacklog(after uint64, limit int) (records []protocol.Record, more bool, err error)
+	// ListConsensus is ListChanges for the records with a Consensus.
+	ListConsensus(after uint64, limit int) (records []protocol.Record, more bool, err error)
 
 	// Execute admits and executes commits and confirms as if they came from a proxy, waits for all
 	// of them, and fails if any did not get StatusOK.
@@ -60,6 +64,8 @@ type Host interface {
 	Apply(epoch protocol.Epoch, changes []Change) error
 	// ListReclaimable returns up to limit IsReclaimable records with a sequence above after and at most highest, in its order.
 	ListReclaimable(after, highest uint64, limit int) (records []protocol.Record, more bool, err error)
+	// ListUnsettled is ListBacklog that may leave out a record without a Consensus that IsSettled with the fragment home.
+	ListUnsettled(home protocol.Slot, after uint64, limit int) (records []protocol.Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.
 	FindSequence(age time.Duration) uint64
 	// GetClusterVersion returns the highest version that both the cluster and this disk have activated.
@@ -99,6 +105,8 @@ type Rebuild struct {
 	Index protocol.Slot
 	// Sources holds the only fragments that may be used. Another one in a reply may be a retired copy.
 	Sources []protocol.FragmentSource
+	// AssumesSources says that no server has reported Sources. The Host may give up after one attempt, with ErrFewFragments.
+	AssumesSources bool
 	// VerifyOnly stores nothing and ignores Index. It succeeds if every stripe of the version, which
 	// need not be committed, has DataFragmentCount verified chunks.
 	VerifyOnly bool

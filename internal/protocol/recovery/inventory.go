@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -54,7 +55,30 @@ type slotChanges [protocol.SlotCount][]protocol.Request
 // queryInventory has each of peers execute its changes, which may be nil, and then report keys. It
 // waits for all that are reachable.
 func (r *Recovery) queryInventory(p *protocol.Partition, peers peerSet, keys []string, changes *slotChanges) (*inventoryQuery, error) {
+	return r.queryKnownKeys(p, peers, keys, nil, changes)
+}
+
+// queryRecords is queryKnownKeys for local records.
+func (r *Recovery) queryRecords(p *protocol.Partition, peers peerSet, records []*protocol.Record) (*inventoryQuery, error) {
+	keys, known := make([]string, len(records)), make([]*protocol.State, len(records))
+	for i, record := range records {
+		keys[i], known[i] = record.Key, &record.State
+	}
+	r.progress.ExaminedKeys += len(keys)
+	return r.queryKnownKeys(p, peers, keys, known, nil)
+}
+
+// queryKnownKeys is queryInventory with the probable state of each key, unless known is nil. A server that has
+// settled on that state answers from memory.
+func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []string, known []*protocol.State, changes *slotChanges) (*inventoryQuery, error) {
 	s, start := &inventoryQuery{keys: keys}, r.host.Now().Uptime
+	if r.host.GetClusterVersion() < format.Version2 {
+		known = nil
+	}
+	knownIDs := make([]protocol.StateID, len(known))
+	for i, state := range known {
+		knownIDs[i] = state.ID
+	}
 	var pending []*serverReport
 	for _, node := range peers.listNodes(&p.Assignment) {
 		report := &serverReport{node: node}
@@ -70,7 +94,7 @@ func (r *Recovery) queryInventory(p *protocol.Partition, peers peerSet, keys []s
 		for i, report := range pending {
 			calls[i].Node = report.node
 			if calls[i].Request.Changes, report.unsent = splitChanges(report.unsent); len(report.unsent) == 0 {
-				calls[i].Request.Keys = keys[len(report.entries):]
+				calls[i].Request.Keys, calls[i].Request.Known = keys[len(report.entries):], knownIDs[min(len(report.entries), len(known)):]
 			}
 		}
 		if err := r.scanNodes(p, calls, nil); err != nil {
@@ -84,6 +108,7 @@ func (r *Recovery) queryInventory(p *protocol.Partition, peers peerSet, keys []s
 			case len(report.unsent) > 0 || len(report.entries) < len(keys):
 				pending = append(pending, report)
 			default:
+				report.expandEntries(keys, known)
 				s.addReport(p, report)
 			}
 		}
@@ -115,6 +140,14 @@ func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) 
 	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
 	s.reclaimed = reply.Reclaimed
 	return reply.Clock.Boot == s.clock.Boot
+}
+
+func (s *serverReport) expandEntries(keys []string, known []*protocol.State) {
+	for i, state := range known {
+		if entry := &s.entries[i]; entry.IsAbbreviated() {
+			entry.Key, entry.State, entry.Confirmed = keys[i], *state, state.ID
+		}
+	}
 }
 
 func (s *inventoryQuery) addReport(p *protocol.Partition, report *serverReport) {

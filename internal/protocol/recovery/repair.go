@@ -11,23 +11,22 @@ import (
 
 // repairKeys brings the keys of records as close to complete as the reachable slots allow. A server
 // only ever writes fragments to its own disk, so the replacements of a dead server work in parallel.
-func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record) error {
-	keys := make([]string, len(records))
+// withAgedMarker holds the records whose markers are older than a deadline.
+func (r *Recovery) repairKeys(p *protocol.Partition, records, withAgedMarker []*protocol.Record) error {
 	expired := make([][]protocol.Fragment, len(records))
 	now := r.host.Now()
 	for i, record := range records {
-		keys[i], expired[i] = record.Key, record.FindExpiredFragments(now, r.timing)
+		expired[i] = record.FindExpiredFragments(now, r.timing)
 	}
-	r.progress.ExaminedKeys += len(keys)
-	s, err := r.queryInventory(p, peerSet{r.repair.peers.reachable, r.repair.peers.formerHolders}, keys, nil)
+	s, err := r.queryRecords(p, peerSet{r.repair.peers.reachable, r.repair.peers.formerHolders}, records)
 	if err != nil {
 		return err
 	}
 	if s.holders[p.Slot] == nil {
 		return protocol.ErrNoQuorum
 	}
-	inventories := make([]*keyInventory, len(keys))
-	for i := range keys {
+	inventories := make([]*keyInventory, len(records))
+	for i := range records {
 		inventories[i] = s.getKeyInventory(i)
 	}
 	if s.isSettled(p, r.timing) {
@@ -38,7 +37,7 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records []*protocol.Record)
 	if err := r.verifyTargets(p, inventories); err != nil {
 		return err
 	}
-	if err := r.forgetAbandoned(p, inventories, records); err != nil {
+	if err := r.forgetAbandoned(p, inventories, records, withAgedMarker); err != nil {
 		return err
 	}
 	if err := r.writeBack(p, inventories); err != nil {
@@ -80,11 +79,11 @@ func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInvent
 
 // forgetAbandoned removes this server's markers of versions that can no longer be committed. The server
 // then counts as empty on those keys, and not among the MaxStaleServers.
-func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInventory, records []*protocol.Record) error {
+func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInventory, records, withAgedMarker []*protocol.Record) error {
 	var changes []Change
 	for i, f := range inventories {
 		// The writer of an aged marker was past its deadline when the inventory query began.
-		if record := records[i]; record.Sequence <= r.repair.pass.agedSequence && f.query.isSettled(p, r.timing) &&
+		if record := records[i]; slices.Contains(withAgedMarker, record) && f.query.isSettled(p, r.timing) &&
 			f.MayForget(p.Slot, &record.State) && !mutation.IsDisabled("abandoned markers are removed") {
 			changes = r.appendForget(changes, f.key, &record.State, protocol.ReplicaEmpty)
 			r.progress.AbandonedMarkers++
@@ -167,11 +166,11 @@ func (r *Recovery) refreshInventories(p *protocol.Partition, inventories []*keyI
 	if len(indexes) == 0 {
 		return nil
 	}
-	keys := make([]string, len(indexes))
+	keys, targets := make([]string, len(indexes)), make([]*protocol.State, len(indexes))
 	for i, index := range indexes {
-		keys[i] = inventories[index].key
+		keys[i], targets[i] = inventories[index].key, &inventories[index].Target
 	}
-	s, err := r.queryInventory(p, inventories[indexes[0]].query.replied, keys, changes)
+	s, err := r.queryKnownKeys(p, inventories[indexes[0]].query.replied, keys, targets, changes)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, p
 	reply := page.reply
 	reply.Next = protocol.ScanResume{Phase: request.Phase, BacklogSequence: request.BacklogSequence, Cursor: protocol.Position{Boot: reply.Position.Boot, Sequence: cursor}}
 	if request.Phase == protocol.ScanKeys {
-		return page.addKeys(host, request.Keys)
+		return page.addKeys(host, request.Keys, request.Known)
 	}
 	var backlog []protocol.Record
 	if request.Phase == protocol.ScanBacklog {
@@ -64,7 +64,13 @@ func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, p
 		}
 		reply.Next.Phase, backlog = protocol.ScanChanges, records
 	}
-	records, more, err := host.ListChanges(cursor, protocol.MaxScanEntries)
+	listChanges := host.ListChanges
+	if request.OmitsComplete {
+		if listChanges = host.ListConsensus; mutation.IsDisabled("a scan without complete keys lists closed ballots") {
+			return nil
+		}
+	}
+	records, more, err := listChanges(cursor, protocol.MaxScanEntries)
 	page.addRecords(records, more, backlog)
 	return err
 }
@@ -82,11 +88,17 @@ func (p *entryPage) isFull() bool {
 	return p.reply.More
 }
 
-func (p *entryPage) addKeys(host LocalHost, keys []string) error {
+func (p *entryPage) addKeys(host LocalHost, keys []string, known []protocol.StateID) error {
 	p.reply.Entries = slices.Grow(p.reply.Entries, len(keys))
-	for _, key := range keys {
+	for i, key := range keys {
 		if p.isFull() {
 			break
+		}
+		if len(known) > 0 && p.view.IsHolder {
+			if index, isComplete, isMatch := host.MatchSettled(key, &known[i]); isMatch {
+				p.reply.Entries = append(p.reply.Entries, protocol.ScanEntry{Held: 1 << index, Complete: isComplete})
+				continue
+			}
 		}
 		state, err := host.GetKey(key)
 		if err != nil {
@@ -207,6 +219,11 @@ func (r *Recovery) scanSlots(p *protocol.Partition, slots protocol.SlotSet, requ
 // probeSlots makes slots adopt the epoch of p, and returns their replica state.
 func (r *Recovery) probeSlots(p *protocol.Partition, slots protocol.SlotSet) (scanReplies, error) {
 	return r.scanSlots(p, slots, new([protocol.SlotCount]protocol.ScanRequest))
+}
+
+// chooseSlot returns one of slots, which is not empty. The choice differs between partitions and between servers.
+func (r *Recovery) chooseSlot(p *protocol.Partition, slots protocol.SlotSet) protocol.Slot {
+	return slices.Collect(slots.All())[(int(r.partition)+int(p.Slot))%slots.Count()]
 }
 
 // newProbes returns one probe for each of nodes.

@@ -6,6 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +36,12 @@ type Lister struct {
 	cluster    *coordinator.Cluster
 	readObject func(object.GetRequest) (object.Object, error)
 	running    *admission.Semaphore
+	// meanQuorumTime is the moving average of the time.Duration that a round takes to reach its quorums.
+	meanQuorumTime atomic.Int64
+}
+
+func (l *Lister) recordQuorumTime(duration time.Duration) {
+	l.meanQuorumTime.Add((int64(duration) - l.meanQuorumTime.Load()) / 8)
 }
 
 // NewLister returns a Lister that resolves undecided keys with readObject, an object.Store's Get.
@@ -85,14 +95,10 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 				amplification = 1
 			}
 		}
-		items, end, err := l.runRound(ctx, keys, examples, count-len(entries), amplification)
+		present, end, err := l.runRound(ctx, keys, examples, count-len(entries), amplification)
 		if errors.Is(err, errStaleAssignment) {
 			continue
 		} else if err != nil {
-			return entries, err
-		}
-		present, err := l.resolveItems(ctx, items)
-		if err != nil {
 			return entries, err
 		}
 		entries, examples, end = checkExamples(appendFolded(entries, present, &keys), examples, end)
@@ -101,15 +107,17 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	return entries, nil
 }
 
-// resolveItems returns the entry of each item, or nil if the item is absent.
+// resolveItems returns the entry of each item, or nil if the item is absent. The entries share no memory with items.
 func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([]*object.ListEntry, error) {
 	present := make([]*object.ListEntry, len(items))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentResolutions)
 	for i, item := range items {
+		key := strings.Clone(item.Key)
 		if entry := item.Entry; entry != nil {
-			present[i] = &object.ListEntry{Key: item.Key, Info: object.Info{
-				Version: entry.ID.Version.ID, Size: entry.Size, Checksum: entry.Checksum, Attributes: entry.Attributes, Headers: entry.Headers,
+			present[i] = &object.ListEntry{Key: key, Info: object.Info{
+				Version: entry.ID.Version.ID, Size: entry.Size, Checksum: entry.Checksum,
+				Attributes: strings.Clone(entry.Attributes), Headers: strings.Clone(entry.Headers),
 			}}
 			continue
 		}
@@ -117,7 +125,7 @@ func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([
 			if ctx.Err() != nil {
 				return protocol.ErrDeadline
 			}
-			present[i], err = l.readEntry(item.Key)
+			present[i], err = l.readEntry(key)
 			return err
 		})
 	}
@@ -138,6 +146,7 @@ func (l *Lister) readEntry(key string) (*object.ListEntry, error) {
 
 // appendFolded appends the entries that are not nil, each common prefix once.
 func appendFolded(entries []object.ListEntry, present []*object.ListEntry, keys *protocol.KeyRange) []object.ListEntry {
+	entries = slices.Grow(entries, len(present))
 	for _, entry := range present {
 		if entry == nil {
 			continue

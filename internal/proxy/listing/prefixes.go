@@ -43,6 +43,7 @@ func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, lim
 		return nil
 	}
 	r := l.newRound(keys)
+	defer r.releaseResults()
 	if len(r.holdings) < minServersForSample {
 		return nil
 	}
@@ -62,8 +63,8 @@ func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, lim
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(sampled))[:min(len(sampled), limit, wire.MaxListEntries)] {
-		if sampled[name] != "" {
-			examples = append(examples, example{name, sampled[name]})
+		if key := strings.Clone(sampled[name]); key != "" {
+			examples = append(examples, example{key[:len(name)], key})
 		}
 	}
 	return examples
@@ -76,7 +77,7 @@ func (r *round) collectSample(ctx context.Context) (entries []protocol.ListEntry
 	for range len(r.awaited) {
 		select {
 		case outcome := <-r.results:
-			if entries = append(entries, outcome.reply.Entries...); stragglerTimeout == nil && len(entries) > 0 {
+			if entries = append(entries, r.decodeReply(outcome).Entries...); stragglerTimeout == nil && len(entries) > 0 {
 				stragglerTimeout = time.After(max(time.Since(started), minStragglerWait))
 			}
 		case <-stragglerTimeout:

@@ -21,9 +21,9 @@ const (
 	// maxRoundEntries bounds the entries that one round asks of all servers together.
 	maxRoundEntries = 64 << 10
 	// selectedServerCount is how many servers of each partition the first round of a page asks. It asks the
-	// others if those fail, or lack a quorum after hedgeDelay.
+	// others if those fail, or lack a quorum after twice the usual time, and at least minHedgeDelay.
 	selectedServerCount = protocol.VoteQuorum + 1
-	hedgeDelay          = 100 * time.Millisecond
+	minHedgeDelay       = 100 * time.Millisecond
 	// minStragglerWait is the least time that a round with a quorum waits for healthy servers.
 	minStragglerWait = 2 * time.Millisecond
 	// silenceCheckInterval is how long a round without enough voters waits for servers that are known to be silent.
@@ -48,17 +48,13 @@ type round struct {
 	// expectedCount is the number of entries that the page needs from the round.
 	expectedCount, amplification int
 	// results has room for every server, so a reply that nobody awaits does not block its connection.
-	results chan result
+	results chan *result
+	// decoded holds the results that releaseResults recycles.
+	decoded []*result
 	// awaited holds the servers that have not answered, and whether each was healthy when asked.
 	awaited             map[protocol.NodeID]bool
 	awaitedHealthyCount int
 	hasStaleAssignment  bool
-}
-
-// result is the outcome of one call. A failed call has a reply with StatusFailed.
-type result struct {
-	node  protocol.NodeID
-	reply protocol.ListReply
 }
 
 func (l *Lister) newRound(keys protocol.KeyRange) *round {
@@ -74,7 +70,7 @@ func (l *Lister) newRound(keys protocol.KeyRange) *round {
 		}
 	}
 	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
-	r.results = make(chan result, len(r.holdings))
+	r.results = make(chan *result, len(r.holdings))
 	// The disks of a host rarely share a partition, so whole hosts leave more servers spare.
 	hosts := map[string][]protocol.NodeID{}
 	for id := range r.holdings {
@@ -91,9 +87,10 @@ func (l *Lister) newRound(keys protocol.KeyRange) *round {
 	return r
 }
 
-// runRound returns up to limit items, which account for the keys up to end, except in the prefixes of examples.
-func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples []example, limit, amplification int) (_ []protocol.ListItem, end protocol.Bound, _ error) {
+// runRound returns up to limit entries, nil for an absent key, which account for the keys up to end, except in the prefixes of examples.
+func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples []example, limit, amplification int) (_ []*object.ListEntry, end protocol.Bound, _ error) {
 	r := l.newRound(keys)
+	defer r.releaseResults()
 	r.expectedCount, r.amplification, r.exampleKeys = max(limit-len(examples), 1), amplification, map[protocol.NodeID][]string{}
 	for _, next := range examples {
 		r.skippedPrefixes = append(r.skippedPrefixes, next.prefix)
@@ -103,12 +100,16 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 	}
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
-	if err != nil && ctx.Err() != nil {
+	switch {
+	case err == nil:
+		entries, err := l.resolveItems(ctx, items)
+		return entries, end, err
+	case ctx.Err() != nil:
 		err = protocol.ErrDeadline
-	} else if err != nil && r.hasStaleAssignment {
+	case r.hasStaleAssignment:
 		err = errStaleAssignment
 	}
-	return items, end, err
+	return nil, end, err
 }
 
 // selectPartitions returns the partitions that can have a key with prefix.
@@ -178,15 +179,6 @@ func (e *listEncoder) AppendTo(destination []byte) []byte {
 	return wire.AppendListRequest(append(destination, e.header...), &e.request)
 }
 
-// Receive implements rpc.Receiver.
-func (r *round) Receive(token uint32, payload []byte, err error) {
-	outcome := result{node: protocol.NodeID(token)}
-	if err != nil || wire.DecodeListReply(payload, &r.keys, &outcome.reply) != nil {
-		outcome.reply = protocol.ListReply{Status: protocol.StatusFailed}
-	}
-	r.results <- outcome
-}
-
 // collectReplies waits for a quorum in every partition, and then as long again for the healthy
 // servers, whose replies lengthen the covered range and leave fewer keys undecided. It reports
 // whether no more replies are expected. The reply timeout only lets non-voters count: a round without
@@ -194,6 +186,7 @@ func (r *round) Receive(token uint32, payload []byte, err error) {
 func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 	started := time.Now()
 	replyTimeout := r.lister.cluster.GetTiming().GetReplyTimeout()
+	hedgeDelay := max(min(2*time.Duration(r.lister.meanQuorumTime.Load()), replyTimeout/4), minHedgeDelay)
 	silenceCheck := time.NewTicker(silenceCheckInterval)
 	defer silenceCheck.Stop()
 	var stragglerTimeout <-chan time.Time
@@ -204,7 +197,7 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 		}
 		select {
 		case outcome := <-r.results:
-			r.recordResult(&outcome)
+			r.recordResult(outcome)
 		case <-stragglerTimeout:
 			return false
 		case <-ctx.Done():
@@ -216,6 +209,7 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 		}
 		if stragglerTimeout == nil && len(r.results) == 0 && r.HasQuorum(false) {
 			stragglerTimeout = time.After(max(time.Since(started), minStragglerWait))
+			r.lister.recordQuorumTime(time.Since(started))
 		}
 		if stragglerTimeout != nil && r.awaitedHealthyCount == 0 {
 			break
@@ -240,8 +234,9 @@ func (r *round) recordResult(outcome *result) {
 		r.awaitedHealthyCount--
 	}
 	delete(r.awaited, outcome.node)
-	r.AddReply(outcome.node, outcome.reply)
-	for _, exception := range outcome.reply.Exceptions {
+	reply := r.decodeReply(outcome)
+	r.AddReply(outcome.node, *reply)
+	for _, exception := range reply.Exceptions {
 		if exception.Assignment != nil && int(exception.Partition) < len(r.assignments) {
 			r.lister.cluster.LearnAssignment(exception.Partition, exception.Assignment)
 			r.hasStaleAssignment = true

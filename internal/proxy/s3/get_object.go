@@ -11,6 +11,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/proxy/s3/s3err"
@@ -144,9 +145,9 @@ func (r *request) addLastModified(v *version) {
 	lastModified := v.headers.LastModified
 	// RFC 9110 section 8.8.2.1 forbids a date in the future, which a writer's clock can produce.
 	if lastModified.After(r.now) {
-		lastModified = r.now.UTC()
+		lastModified = r.now
 	}
-	r.EndHeader(lastModified.AppendFormat(r.BeginHeader("Last-Modified"), http.TimeFormat))
+	r.EndHeader(httpserver.AppendDate(r.BeginHeader("Last-Modified"), lastModified))
 }
 
 // sendNotModified includes the metadata that can change while the entity tag stays, so that a

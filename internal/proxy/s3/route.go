@@ -34,7 +34,7 @@ type operation struct {
 	action policy.Action
 	// conditions has the preconditions of a write.
 	conditions conditionHeaders
-	// isFrequent marks the operations of the peak load.
+	// isFrequent marks the operations of the peak load. Their handlers must not retain a string of the request.
 	isFrequent bool
 	// index is the position in operations.
 	index int

@@ -60,6 +60,10 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 	update := object.MetadataRequest{
 		Key: source.storeKey, Client: r, ComputeHeaders: computeHeaders, AdvanceDate: metadata.AdvanceDate, IsAmendment: !options.replacesHeaders,
 	}
+	if options.algorithm != checksum.None {
+		// A concurrent self-copy repeats the checksum in the headers that it has read, but leaves the annex.
+		update.Annex = metadata.EncodeChecksum(computed)
+	}
 	if options.replacesTags {
 		update.Tags = &options.tags
 	}

@@ -36,7 +36,7 @@ type Config struct {
 	// ShedEarly, if not nil, lets the frequent operations be refused before their signature is checked.
 	ShedEarly func(bucketName string, isWrite bool) error
 	// PaceRefusal, if not nil, is called before a SlowDown is sent, and may wait.
-	PaceRefusal func(bucketName string)
+	PaceRefusal func()
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
@@ -114,7 +114,7 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	err := s.dispatch(r)
 	if s.config.PaceRefusal != nil && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
 		r.releaseMemory()
-		s.config.PaceRefusal(r.bucketName)
+		s.config.PaceRefusal()
 	}
 	if err != nil {
 		s.sendError(r, err)
@@ -124,7 +124,9 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
-	r.releaseMemory()
+	if r.releaseMemory(); r.operation.isFrequent {
+		r.ReleaseStrings()
+	}
 	s.requests.Put(r)
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A transfer waits at most startTimeout for its first memory, laggingTimeout if it is a read that needs
-	// lagging servers, and resumeTimeout once it has made progress.
+	// A transfer waits at most startTimeout for its first memory, and resumeTimeout once it has made progress.
+	// A read that needs lagging servers waits at most laggingTimeout for a chunkSpool.
 	startTimeout   = 10 * time.Second
 	laggingTimeout = 2 * time.Second
 	resumeTimeout  = timeout.TransferResume

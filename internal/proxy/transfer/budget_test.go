@@ -48,7 +48,7 @@ func TestShortQueueForMemoryIsServedOnASlowMachine(t *testing.T) {
 
 func TestOverdueReadsStayWithinTheAssemblyBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, readCount := NewAssemblyBudget(6*stripeMemory), 0
+		budget, readCount := NewAssemblyBudget(6*stripeMemory, t.TempDir()), 0
 		for range 10 {
 			var sink Sink
 			if sink.Reset(budget); sink.WaitForMemory("b/tile", false) == nil {

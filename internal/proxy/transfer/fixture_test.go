@@ -213,7 +213,7 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 	synctest.Test(t, func(t *testing.T) {
 		s.t, s.started, s.random = t, time.Now(), rand.New(rand.NewPCG(s.seed, 1))
 		var sink Sink
-		sink.Reset(NewAssemblyBudget(8 << 20))
+		sink.Reset(NewAssemblyBudget(8<<20, ""))
 		streams := Streams{ControlLane: rpc.LaneInteractive, DataLane: rpc.LaneBulk}
 		for position := range protocol.AllSlots.All() {
 			slot := (s.firstReporter + position) % protocol.SlotCount

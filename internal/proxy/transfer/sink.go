@@ -6,6 +6,7 @@ import (
 
 	"github.com/minio/crc64nvme"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
@@ -23,8 +24,10 @@ func IsInline(marker *protocol.Marker) bool {
 type assembly struct {
 	version protocol.VersionID
 	present protocol.SlotSet
+	// index is that in Sink.assemblies.
+	index int
 	// Buffer is used for an inline version, and sources for a streamed one. Its memory is nil if
-	// the budget had none.
+	// the budget had none, or the chunks are spooled.
 	fetch.Buffer
 	sources [protocol.SlotCount]protocol.Slot
 }
@@ -36,6 +39,8 @@ type Sink struct {
 	// estimate is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
 	estimate   estimate
 	neededSize int
+	// spool is nil unless it stands in for that memory.
+	spool *chunkSpool
 
 	stream     protocol.StreamID
 	assemblies []assembly
@@ -54,14 +59,25 @@ func (s *Sink) Reset(budget *AssemblyBudget) {
 		s.budget.observeSize(s.neededSize)
 		s.estimate.releaseMemory()
 	}
+	if s.spool != nil {
+		s.spool.closeFile()
+	}
 	clear(s.assemblies)
 	*s = Sink{budget: budget, stream: protocol.StreamID(rand.Uint64() | 1), assemblies: s.assemblies[:0]}
 }
 
-// WaitForMemory precedes a read of key that will probably fetch fragments. It replaces an earlier reservation.
+// WaitForMemory precedes a read of key that will probably fetch fragments. It replaces the reservation of a call without isLagging.
 func (s *Sink) WaitForMemory(key string, isLagging bool) (err error) {
 	s.estimate.releaseMemory()
-	s.estimate, err = s.budget.reserveEstimate(key, isLagging)
+	s.estimate.request = admission.Request{Tenant: object.GetTenant(key), Cost: s.budget.meanSize.Load()}
+	switch {
+	case !isLagging:
+		err = s.estimate.reserveMemory(s.budget.estimates, startTimeout)
+	case s.budget.laggingEstimates.TryAcquire(s.estimate.request):
+		s.estimate.memory = s.budget.laggingEstimates
+	default:
+		s.spool, err = s.budget.openChunkSpool(s.estimate.request.Tenant)
+	}
 	return err
 }
 
@@ -84,6 +100,8 @@ func (s *Sink) AcceptFragment(slot protocol.Slot, state *protocol.State, fragmen
 	} else if !a.StoreChunk(fragment.Index, fragment.Data) {
 		s.CorruptFragments++
 		return false
+	} else if s.spool != nil {
+		s.spool.storeChunk(a, fragment.Index, fragment.Data)
 	}
 	a.present.Add(fragment.Index)
 	return true
@@ -95,12 +113,12 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 			return &s.assemblies[i]
 		}
 	}
-	a := assembly{version: state.ID.Version.ID}
+	a := assembly{version: state.ID.Version.ID, index: len(s.assemblies)}
 	if IsInline(state.Marker) {
 		layout := erasure.NewLayout(state.Marker)
 		a.Stripe = layout.GetFirstStripe()
 		size := fetch.GetStripeMemory(&a.Stripe)
-		if s.neededSize += size; s.budget.claimMemory(size) {
+		if s.neededSize += size; s.spool == nil && s.budget.claimMemory(size) {
 			a.Buffer = fetch.NewBuffer(a.Stripe)
 		}
 	}
@@ -111,6 +129,11 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 // DecodeObject returns the verified bytes of an inline version, with one reference.
 func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 	a := s.getAssembly(state)
+	if s.spool != nil {
+		if err := s.loadSpooledChunks(a); err != nil {
+			return nil, err
+		}
+	}
 	if a.Memory == nil {
 		return nil, fmt.Errorf("%w: reads use all %d bytes of buffer memory", object.ErrOverloaded, s.budget.limit)
 	}
@@ -122,6 +145,17 @@ func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 		return nil, err
 	}
 	return buffer.NewShared(data), nil
+}
+
+// loadSpooledChunks waits for memory as a read that does not lag.
+func (s *Sink) loadSpooledChunks(a *assembly) error {
+	size := fetch.GetStripeMemory(&a.Stripe)
+	s.estimate.request.Cost, s.estimate.request.HasStarted = int64(size), true
+	if err := s.estimate.reserveMemory(s.budget.estimates, resumeTimeout); err != nil || !s.budget.claimMemory(size) {
+		return err
+	}
+	a.Buffer = fetch.NewBuffer(a.Stripe)
+	return s.spool.loadChunks(a)
 }
 
 func verifyChecksum(checksum uint64, marker *protocol.Marker) error {

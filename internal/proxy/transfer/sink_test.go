@@ -13,14 +13,52 @@ import (
 	"ecstore/internal/protocol"
 )
 
-func TestSinkBeyondItsBudgetVerifiesFragmentsAndFailsAsOverloaded(t *testing.T) {
-	body := bytes.Repeat([]byte("tile"), 25_000)
-	state := &protocol.State{Marker: &protocol.Marker{Size: int64(len(body)), Checksum: crc64nvme.Checksum(body)}}
+func encodeObject(body []byte) (state *protocol.State, fragments erasure.Chunks) {
+	state = &protocol.State{Marker: &protocol.Marker{Size: int64(len(body)), Checksum: crc64nvme.Checksum(body)}}
 	layout := erasure.NewLayout(state.Marker)
 	stripe := layout.GetFirstStripe()
-	var fragments erasure.Chunks
 	stripe.Encode(&fragments, body)
-	budget := NewAssemblyBudget(200_000)
+	return state, fragments
+}
+
+func TestSpooledSinkHoldsNoMemoryAndVerifiesItsFile(t *testing.T) {
+	budget := NewAssemblyBudget(4*stripeMemory, t.TempDir())
+	var first, spooled Sink
+	first.Reset(budget)
+	require.NoError(t, first.WaitForMemory("b/tile", true))
+	bodies := [][]byte{bytes.Repeat([]byte("full"), erasure.MaxStripeLength/4), []byte("tile"), {}}
+	receiveVersions := func() (states []*protocol.State) {
+		spooled.Reset(budget)
+		require.NoError(t, spooled.WaitForMemory("b/tile", true))
+		for versionIndex, body := range bodies {
+			state, fragments := encodeObject(body)
+			state.ID.Version.ID[0] = byte(versionIndex)
+			for index := protocol.Slot(protocol.MaxUnavailableSlots); index < protocol.SlotCount; index++ {
+				require.True(t, spooled.AcceptFragment(index, state, &protocol.FragmentData{Index: index, Data: fragments[index]}))
+			}
+			states = append(states, state)
+		}
+		require.Zero(t, budget.used.Load())
+		return states
+	}
+	for versionIndex, body := range bodies {
+		data, err := spooled.DecodeObject(receiveVersions()[versionIndex])
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body, data.GetBytes()))
+	}
+	state := receiveVersions()[0]
+	_, err := spooled.spool.file.WriteAt([]byte("x"), getChunkOffset(&spooled.assemblies[0], 5))
+	require.NoError(t, err)
+	_, err = spooled.DecodeObject(state)
+	require.ErrorIs(t, err, object.ErrUnavailable)
+	spooled.Reset(nil)
+	require.Zero(t, budget.used.Load()+budget.spools.GetUsed()+budget.estimates.GetUsed())
+}
+
+func TestSinkBeyondItsBudgetVerifiesFragmentsAndFailsAsOverloaded(t *testing.T) {
+	body := bytes.Repeat([]byte("tile"), 25_000)
+	state, fragments := encodeObject(body)
+	budget := NewAssemblyBudget(200_000, t.TempDir())
 	assembleObject := func(sink *Sink) ([]byte, error) {
 		sink.Reset(budget)
 		require.False(t, sink.AcceptFragment(0, state, &protocol.FragmentData{Index: 0, Data: fragments[13]}))
@@ -45,7 +83,7 @@ func TestSinkBeyondItsBudgetVerifiesFragmentsAndFailsAsOverloaded(t *testing.T) 
 
 func TestMoreReadsRunAtOnceWhenObjectsProveSmall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewAssemblyBudget(12 * stripeMemory)
+		budget := NewAssemblyBudget(12*stripeMemory, t.TempDir())
 		countConcurrentReads := func() (readCount int) {
 			for ; ; readCount++ {
 				var sink Sink

@@ -34,14 +34,10 @@ func openSpool(account Account, transferLength int64) (*spool, error) {
 		account.releaseRelay(transferLength)
 		return nil, wrapSpoolError(err)
 	}
-	s := &spool{account: account, transferLength: transferLength, file: file, relay: buffer.Get(relayLength)}
-	if err := os.Remove(file.Name()); err != nil {
-		s.Close()
-		return nil, wrapSpoolError(err)
-	}
-	return s, nil
+	return &spool{account: account, transferLength: transferLength, file: file, relay: buffer.Get(relayLength)}, nil
 }
 
+// createSpoolFile returns an unlinked file, which must be passed to closeSpoolFile.
 func createSpoolFile(directory string) (*os.File, error) {
 	if !descriptor.ClientQuota.TryAcquire() {
 		return nil, fmt.Errorf("%w: clients use all their %d file descriptors", object.ErrOverloaded, descriptor.ClientQuota.Limit)
@@ -49,14 +45,23 @@ func createSpoolFile(directory string) (*os.File, error) {
 	file, err := os.CreateTemp(directory, "spool-")
 	if err != nil {
 		descriptor.ClientQuota.Release()
+		return nil, err
 	}
-	return file, err
+	if err := os.Remove(file.Name()); err != nil {
+		closeSpoolFile(file)
+		return nil, err
+	}
+	return file, nil
+}
+
+func closeSpoolFile(file *os.File) {
+	_ = file.Close() // The content is no longer needed.
+	descriptor.ClientQuota.Release()
 }
 
 // Close implements object.Body.
 func (s *spool) Close() {
-	_ = s.file.Close() // The content is no longer needed.
-	descriptor.ClientQuota.Release()
+	closeSpoolFile(s.file)
 	buffer.Put(s.relay)
 	s.account.releaseRelay(s.transferLength)
 }

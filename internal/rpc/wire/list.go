@@ -2,8 +2,10 @@ package wire
 
 import (
 	"math"
+	"slices"
 	"strings"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
@@ -73,8 +75,8 @@ func DecodeListRequest(payload []byte, request *protocol.ListRequest) error {
 	return r.Finish()
 }
 
-// AppendListReply appends reply.
-func AppendListReply(buffer []byte, reply *protocol.ListReply) []byte {
+// AppendListReplyHeader appends reply without its entries. entryCount results of AppendListEntry must follow.
+func AppendListReplyHeader(buffer []byte, reply *protocol.ListReply, entryCount int) []byte {
 	buffer = codec.AppendString(append(buffer, byte(MessageListReply), byte(reply.Status)), string(reply.End))
 	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Exceptions)))
 	for _, exception := range reply.Exceptions {
@@ -84,14 +86,11 @@ func AppendListReply(buffer []byte, reply *protocol.ListReply) []byte {
 			buffer = AppendAssignment(buffer, exception.Assignment)
 		}
 	}
-	buffer = codec.AppendUvarint(buffer, uint64(len(reply.Entries)))
-	for i := range reply.Entries {
-		buffer = appendListEntry(buffer, &reply.Entries[i])
-	}
-	return buffer
+	return codec.AppendUvarint(buffer, uint64(entryCount))
 }
 
-func appendListEntry(buffer []byte, entry *protocol.ListEntry) []byte {
+// AppendListEntry appends one entry of a reply.
+func AppendListEntry(buffer []byte, entry *protocol.ListEntry) []byte {
 	buffer = AppendStateID(codec.AppendString(buffer, entry.Key), &entry.ID)
 	buffer = codec.AppendBool(append(AppendConfirmed(buffer, &entry.Confirmed, &entry.ID), byte(entry.Abstention)), entry.IsLive)
 	if !entry.IsLive {
@@ -102,20 +101,20 @@ func appendListEntry(buffer []byte, entry *protocol.ListEntry) []byte {
 }
 
 // DecodeListReply overwrites reply, and checks that its entries ascend and lie in keys, the range of
-// the request. The strings of the entries share one copy of payload.
+// the request. It reuses reply.Entries, whose strings then share the memory of payload.
 func DecodeListReply(payload []byte, keys *protocol.KeyRange, reply *protocol.ListReply) error {
 	r := NewMessageReader(payload, MessageListReply)
-	*reply = protocol.ListReply{Status: r.ReadStatus(), End: protocol.Bound(r.ReadString(MaxKeyLength + 1))}
+	*reply = protocol.ListReply{Entries: reply.Entries[:0], Status: r.ReadStatus(), End: protocol.Bound(r.ReadString(MaxKeyLength + 1))}
 	if !reply.End.Includes(keys.Start) {
 		r.Fail("end=%q is not above start=%q", reply.End, keys.Start)
 	}
 	for count := r.ReadCount("exception_count", math.MaxInt32); count > 0 && r.Err() == nil; count-- {
 		reply.Exceptions = append(reply.Exceptions, r.readListException())
 	}
-	reply.Entries = make([]protocol.ListEntry, r.ReadCount("entry_count", MaxListEntries))
-	text := string(payload)
+	entryCount := r.ReadCount("entry_count", MaxListEntries)
+	reply.Entries = slices.Grow(reply.Entries, entryCount)[:entryCount]
 	for i := range reply.Entries {
-		r.readListEntry(&reply.Entries[i], text)
+		r.readListEntry(&reply.Entries[i])
 		key := reply.Entries[i].Key
 		if key < keys.Start || !strings.HasPrefix(key, keys.Prefix) || !reply.End.Includes(key) || i > 0 && key <= reply.Entries[i-1].Key {
 			r.Fail("key=%q is out of order or outside the scanned range", key)
@@ -133,18 +132,12 @@ func (r *Reader) readListException() (exception protocol.ListException) {
 	return exception
 }
 
-func (r *Reader) readListEntry(entry *protocol.ListEntry, text string) {
-	entry.Key, entry.ID = r.readSubstring(text, MaxKeyLength), r.ReadStateID()
+func (r *Reader) readListEntry(entry *protocol.ListEntry) {
+	*entry = protocol.ListEntry{}
+	entry.Key, entry.ID = buffer.AliasString(r.ReadBytes(MaxKeyLength)), r.ReadStateID()
 	entry.Confirmed, entry.Abstention, entry.IsLive = r.ReadConfirmed(&entry.ID), r.ReadReplicaState(), r.ReadBool()
 	if entry.IsLive {
 		entry.Size, entry.Checksum = r.ReadSize(), r.ReadUint64()
-		entry.Attributes, entry.Headers = r.readSubstring(text, MaxValueLength), r.readSubstring(text, MaxValueLength)
+		entry.Attributes, entry.Headers = buffer.AliasString(r.ReadBytes(MaxValueLength)), buffer.AliasString(r.ReadBytes(MaxValueLength))
 	}
-}
-
-// readSubstring is ReadString without an allocation. text is a copy of the reader's whole buffer.
-func (r *Reader) readSubstring(text string, limit int) string {
-	length := len(r.ReadBytes(limit))
-	end := len(text) - r.Len()
-	return text[end-length : end]
 }

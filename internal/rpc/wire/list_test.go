@@ -14,13 +14,21 @@ func decodeSampleListReply(payload []byte, reply *protocol.ListReply) error {
 	return DecodeListReply(payload, &sampleRange, reply)
 }
 
+func appendListReply(buffer []byte, reply *protocol.ListReply) []byte {
+	buffer = AppendListReplyHeader(buffer, reply, len(reply.Entries))
+	for index := range reply.Entries {
+		buffer = AppendListEntry(buffer, &reply.Entries[index])
+	}
+	return buffer
+}
+
 func FuzzListRequest(f *testing.F) {
 	adaptCodec(AppendListRequest, DecodeListRequest).fuzz(f,
 		protocol.ListRequest{KeyRange: sampleRange, Limit: 9, SkippedPrefixes: []string{"b/2/", "b/3/"}, ExampleKeys: []string{"b/3/7"}, Partitions: []protocol.PartitionEpoch{{Partition: 300, Epoch: 2}}})
 }
 
 func FuzzListReply(f *testing.F) {
-	adaptCodec(AppendListReply, decodeSampleListReply).fuzz(f, protocol.ListReply{
+	adaptCodec(appendListReply, decodeSampleListReply).fuzz(f, protocol.ListReply{
 		End:        "b/3",
 		Exceptions: []protocol.ListException{{Partition: 3, Status: protocol.StatusNotHolder, Epoch: 2, ReplicaState: protocol.ReplicaStale, Assignment: &protocol.Assignment{Epoch: 2}}},
 		Entries: []protocol.ListEntry{
@@ -38,6 +46,6 @@ func TestListReplyOutsideItsRangeIsRejected(t *testing.T) {
 		{Entries: []protocol.ListEntry{{Key: "b/2"}}, End: "b/2"},
 		{Entries: []protocol.ListEntry{{Key: "b/2"}, {Key: "b/2"}}},
 	} {
-		require.ErrorIs(t, decodeSampleListReply(AppendListReply(nil, &reply), new(protocol.ListReply)), ErrMalformed)
+		require.ErrorIs(t, decodeSampleListReply(appendListReply(nil, &reply), new(protocol.ListReply)), ErrMalformed)
 	}
 }

@@ -14,8 +14,12 @@ const (
 	MessageRecoveryScanReply
 )
 
-// scanRequestFloors is the optional field of a scan request.
-const scanRequestFloors fieldTag = 1
+// The optional fields of a scan request. The second has no value, and the third has one for each key.
+const (
+	scanRequestFloors fieldTag = iota + 1
+	scanRequestOmitsComplete
+	scanRequestKnown
+)
 
 // AppendScanRequest appends request.
 func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
@@ -31,7 +35,12 @@ func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 		change = AppendRequest(change[:0], &request.Changes[i])
 		buffer = codec.AppendBytes(buffer, change)
 	}
-	return appendFloorsField(buffer, scanRequestFloors, &request.Floors)
+	buffer = appendFlagField(appendFloorsField(buffer, scanRequestFloors, &request.Floors), scanRequestOmitsComplete, request.OmitsComplete)
+	buffer = appendFlagField(buffer, scanRequestKnown, len(request.Known) > 0)
+	for i := range request.Known {
+		buffer = AppendStateID(buffer, &request.Known[i])
+	}
+	return buffer
 }
 
 // DecodeScanRequest reverses AppendScanRequest. The result shares no memory with payload, and its
@@ -59,7 +68,13 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 		}
 		request.Changes = append(request.Changes, change)
 	}
-	request.Floors = r.readFloorsField(scanRequestFloors)
+	request.Floors, request.OmitsComplete = r.readFloorsField(scanRequestFloors), r.takeField(scanRequestOmitsComplete)
+	if keyCount > 0 && r.takeField(scanRequestKnown) {
+		request.Known = make([]protocol.StateID, keyCount)
+	}
+	for i := range request.Known {
+		request.Known[i] = r.ReadStateID()
+	}
 	return request, r.Finish()
 }
 

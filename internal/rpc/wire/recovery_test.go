@@ -19,9 +19,9 @@ var (
 
 func FuzzScanRequest(f *testing.F) {
 	messageCodec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
-		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume, Floors: sampleFloors},
+		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume, Floors: sampleFloors, OmitsComplete: true},
 		&protocol.ScanRequest{Assignment: movedAssignment, Changes: []protocol.Request{{Kind: protocol.RequestConfirm, Assignment: &movedAssignment}}},
-		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Changes: sampleRequests[4:]})
+		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Known: []protocol.StateID{olderID, {}}, Changes: sampleRequests[4:]})
 }
 
 func FuzzScanReply(f *testing.F) {

@@ -71,14 +71,17 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 // DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
 // aliases payload. It allocates only for a marker, register values and an assignment.
 func DecodeReply(payload []byte, reply *protocol.Reply) error {
-	return DecodeSimilarReply(payload, reply, &protocol.State{})
+	return DecodeSimilarReply(payload, reply, &noState)
 }
 
 // DecodeSimilarReply is DecodeReply that allocates nothing for the marker and the values that
 // previous already has, as another server's reply about the same key mostly does.
 func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protocol.State) error {
-	r := NewMessageReader(payload, MessageReply)
-	*reply = protocol.Reply{Inventory: reply.Inventory[:0], Fragments: reply.Fragments[:0]}
+	var r Reader
+	r.beginMessage(payload, MessageReply)
+	inventory, fragments := reply.Inventory[:0], reply.Fragments[:0]
+	*reply = protocol.Reply{}
+	reply.Inventory, reply.Fragments = inventory, fragments
 	reply.Status = r.ReadStatus()
 	flags := r.ReadEnum("reply_flags", replyAllFlags)
 	reply.Clock, reply.Epoch = r.ReadInstant(), protocol.Epoch(r.ReadUvarint32())
@@ -88,8 +91,8 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	if reply.Status != protocol.StatusOK {
 		return r.Finish()
 	}
-	reply.State = r.readState(previous)
-	reply.Confirmed = r.ReadConfirmed(&reply.State.ID)
+	r.readStateInto(&reply.State, previous)
+	r.readConfirmedInto(&reply.Confirmed, &reply.State.ID)
 	reply.ReplicaState, reply.Held = r.ReadReplicaState(), r.ReadSlotSet()
 	reply.IsRecent, reply.IsVerified = flags&replyIsRecent != 0, flags&replyIsVerified != 0
 	if flags&replyHasReclaimed != 0 {

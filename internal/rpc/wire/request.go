@@ -2,7 +2,9 @@ package wire
 
 import (
 	"math"
+	"strings"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
@@ -71,28 +73,40 @@ func EstimateRequestSize(request *protocol.Request) int {
 
 // DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.
 func DecodeRequest(payload []byte, request *protocol.Request) error {
-	r := NewMessageReader(payload, MessageRequest)
+	err := DecodeAliasedRequest(payload, request)
+	request.Key = strings.Clone(request.Key)
+	return err
+}
+
+// DecodeAliasedRequest is DecodeRequest, except that request.Key aliases payload too.
+func DecodeAliasedRequest(payload []byte, request *protocol.Request) error {
+	var r Reader
+	r.beginMessage(payload, MessageRequest)
 	*request = protocol.Request{}
 	request.Kind = protocol.RequestKind(r.ReadUint8())
 	request.Partition = protocol.PartitionID(r.ReadUvarint32())
 	request.Epoch = protocol.Epoch(r.ReadUvarint32())
-	request.Key = r.ReadString(MaxKeyLength)
+	request.Key = buffer.AliasString(r.ReadBytes(MaxKeyLength))
 	switch request.Kind {
 	case protocol.RequestRead:
 		flags := r.ReadEnum("read_flags", readDescribes|readVerifies)
-		request.Describe, request.Verify, request.Known = flags&readDescribes != 0, flags&readVerifies != 0, r.ReadStateID()
+		request.Describe, request.Verify = flags&readDescribes != 0, flags&readVerifies != 0
+		r.readStateIDInto(&request.Known)
 		request.Fetch = r.readFetch(request.Known.Version.ID)
 	case protocol.RequestLand:
 		r.readUpload(&request.Fragment)
 	case protocol.RequestCommit:
-		request.Deadline, request.State = r.ReadInstant(), r.ReadState()
-		request.Confirmed = r.ReadConfirmed(&request.State.ID)
+		request.Deadline = r.ReadInstant()
+		r.readStateInto(&request.State, &noState)
+		r.readConfirmedInto(&request.Confirmed, &request.State.ID)
 		request.Fetch = r.readFetch(request.State.ID.Version.ID)
 		if !request.State.IsCommittable() {
 			r.Fail("commit has no data timestamp, or a header timestamp without a marker")
 		}
 	case protocol.RequestConfirm:
-		request.Deadline, request.Confirmed, request.Complete = r.ReadInstant(), r.ReadStateID(), r.ReadBool()
+		request.Deadline = r.ReadInstant()
+		r.readStateIDInto(&request.Confirmed)
+		request.Complete = r.ReadBool()
 	case protocol.RequestBallot:
 		request.Deadline, request.Fragment.Version, request.Consensus = r.ReadInstant(), r.ReadVersionID(), r.readConsensus()
 	case protocol.RequestDiscard:
@@ -114,18 +128,19 @@ func DecodeRequest(payload []byte, request *protocol.Request) error {
 	return r.Finish()
 }
 
-// PeekRequest returns the key of a request as a part of payload, its kind, and whether its reply will
+// PeekRequest returns the key of a request as a part of payload, its partition, its kind, and whether its reply will
 // probably hold a marker. It checks nothing, and returns a nil key for other messages.
-func PeekRequest(payload []byte) (key []byte, kind protocol.RequestKind, needsMarker bool) {
+func PeekRequest(payload []byte) (key []byte, partition protocol.PartitionID, kind protocol.RequestKind, needsMarker bool) {
 	if GetMessageType(payload) != MessageRequest {
-		return nil, 0, false
+		return nil, 0, 0, false
 	}
-	r := NewReader(skipScheduling(payload)[1:])
+	var r Reader
+	r.beginMessage(payload, MessageRequest)
 	kind = protocol.RequestKind(r.ReadUint8())
-	r.ReadUvarint()
+	partition = protocol.PartitionID(r.ReadUvarint())
 	r.ReadUvarint()
 	key = r.ReadBytes(MaxKeyLength)
-	return key, kind, kind == protocol.RequestRead && r.ReadUint8()&readDescribes != 0 && r.ReadUint8()&idHasVersion == 0
+	return key, partition, kind, kind == protocol.RequestRead && r.ReadUint8()&readDescribes != 0 && r.ReadUint8()&idHasVersion == 0
 }
 
 // appendFetch omits a version that equals reference, which the request already carries.

@@ -17,7 +17,7 @@ func TestSchedulingHeaderIsTransparentToDecoders(t *testing.T) {
 		scheduling, _ := GetScheduling(payload)
 		require.Equal(t, Scheduling{admission.PriorityListing, expected}, scheduling)
 		require.Equal(t, MessageRequest, GetMessageType(payload))
-		key, _, _ := PeekRequest(payload)
+		key, _, _, _ := PeekRequest(payload)
 		require.Equal(t, "key", string(key))
 		var decoded protocol.Request
 		require.NoError(t, DecodeRequest(payload, &decoded))

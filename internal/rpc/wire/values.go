@@ -37,8 +37,14 @@ func AppendVersionID(buffer []byte, id protocol.VersionID) []byte { return appen
 
 // ReadVersionID reverses AppendVersionID.
 func (r *Reader) ReadVersionID() (id protocol.VersionID) {
-	copy(id[:], r.ReadRaw(len(id)))
+	r.readVersionIDInto(&id)
 	return id
+}
+
+func (r *Reader) readVersionIDInto(id *protocol.VersionID) {
+	if raw := r.ReadRaw(len(id)); len(raw) == len(id) {
+		*id = protocol.VersionID(raw)
+	}
 }
 
 // AppendDataTimestamp appends 8 bytes.
@@ -65,7 +71,7 @@ func (r *Reader) ReadInstant() protocol.Instant {
 const (
 	idHasVersion = 1 << iota
 	idHasFirstRegister
-	idHasRank  = idHasFirstRegister << protocol.RegisterCount
+	idHasRank  = idHasFirstRegister << protocol.TimestampCount
 	idAllFlags = idHasRank<<1 - 1
 )
 
@@ -81,7 +87,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 			buffer = codec.AppendUint64(buffer, id.Version.Rank)
 		}
 	}
-	for register, timestamp := range id.Metadata {
+	for register, timestamp := range &id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos|writer != 0 {
 			buffer[flagsOffset] |= idHasFirstRegister << register
 			buffer = codec.AppendUint64(codec.AppendUint64(buffer, nanos), writer)
@@ -92,9 +98,17 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
+	r.readStateIDInto(&id)
+	return id
+}
+
+// The functions that end in Into need a zero destination. They avoid the copy of a result, which would stall on its recent stores.
+
+func (r *Reader) readStateIDInto(id *protocol.StateID) {
 	flags := r.ReadEnum("state_id_flags", idAllFlags)
 	if flags&idHasVersion != 0 {
-		id.Version = protocol.Version{Timestamp: r.ReadDataTimestamp(), ID: r.ReadVersionID()}
+		id.Version.Timestamp = r.ReadDataTimestamp()
+		r.readVersionIDInto(&id.Version.ID)
 		if flags&idHasRank != 0 {
 			id.Version.Rank = r.ReadUint64()
 		}
@@ -104,7 +118,6 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 		}
 	}
-	return id
 }
 
 // AppendState appends state, whose marker and values may be absent.
@@ -117,20 +130,25 @@ func AppendState(buffer []byte, state *protocol.State) []byte {
 }
 
 // ReadState reverses AppendState. The result shares no memory with the buffer.
-func (r *Reader) ReadState() protocol.State { return r.readState(&protocol.State{}) }
+func (r *Reader) ReadState() (state protocol.State) {
+	r.readStateInto(&state, &noState)
+	return state
+}
 
-// readState reuses the marker and the values of previous where they are equal to those read.
-func (r *Reader) readState(previous *protocol.State) (state protocol.State) {
-	state.ID = r.ReadStateID()
+// noState is never modified.
+var noState protocol.State
+
+// readStateInto reuses the marker and the values of previous where they are equal to those read.
+func (r *Reader) readStateInto(state, previous *protocol.State) {
+	r.readStateIDInto(&state.ID)
 	state.Marker = r.readMarker(previous.Marker)
-	for register, known := range previous.Values {
+	for register, known := range &previous.Values {
 		if value := r.ReadBytes(MaxValueLength); string(value) == known {
 			state.Values[register] = known
 		} else {
 			state.Values[register] = string(value)
 		}
 	}
-	return state
 }
 
 // How a confirmed ID relates to the state ID beside it.
@@ -148,9 +166,15 @@ func AppendConfirmed(buffer []byte, confirmed, reference *protocol.StateID) []by
 }
 
 // ReadConfirmed reverses AppendConfirmed.
-func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
+func (r *Reader) ReadConfirmed(reference *protocol.StateID) (confirmed protocol.StateID) {
+	r.readConfirmedInto(&confirmed, reference)
+	return confirmed
+}
+
+func (r *Reader) readConfirmedInto(confirmed, reference *protocol.StateID) {
 	if r.ReadEnum("confirmed_form", confirmedExplicit) == confirmedEqual {
-		return *reference
+		*confirmed = *reference
+	} else {
+		r.readStateIDInto(confirmed)
 	}
-	return r.ReadStateID()
 }

@@ -13,7 +13,7 @@ var (
 	sampleClock = protocol.Instant{Boot: 1 << 60, Uptime: -5}
 	sampleID    = protocol.StateID{
 		Version:  protocol.Version{Timestamp: protocol.NewDataTimestamp(100), ID: protocol.VersionID{1}},
-		Metadata: [2]protocol.MetadataTimestamp{1: protocol.NewMetadataTimestamp(200, 3)},
+		Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{1: protocol.NewMetadataTimestamp(200, 3)},
 	}
 	olderID     = protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(50), ID: protocol.VersionID{2}}}
 	sampleState = protocol.State{ID: sampleID, Values: [2]string{"headers", "tags"}, Marker: &protocol.Marker{
@@ -113,7 +113,7 @@ func FuzzPeekRequest(f *testing.F) {
 		f.Add(AppendRequest(nil, &request))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		key, kind, _ := PeekRequest(payload)
+		key, _, kind, _ := PeekRequest(payload)
 		var request protocol.Request
 		if DecodeRequest(payload, &request) == nil {
 			require.Equal(t, request.Key, string(key))
@@ -127,7 +127,7 @@ func FuzzReply(f *testing.F) {
 }
 
 func FuzzPingReply(f *testing.F) {
-	messageCodec[PingReply]{AppendPingReply, DecodePingReply}.fuzz(f, PingReply{sampleClock, true})
+	messageCodec[PingReply]{AppendPingReply, DecodePingReply}.fuzz(f, PingReply{Clock: sampleClock, IsVoter: true}, PingReply{IsRebuilding: true})
 }
 
 func FuzzStreamWindow(f *testing.F) {

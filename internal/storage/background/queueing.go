@@ -8,7 +8,7 @@ import (
 const (
 	// The slowdown grows from 1 at the target queueing delay to maxSlowdown at twice that. Within these
 	// limits, the target lets a round trip take half again as long as it does without background work.
-	minTargetDelay, maxTargetDelay = 2 * time.Millisecond, 12 * time.Millisecond
+	minTargetDelay, maxTargetDelay = time.Millisecond, 12 * time.Millisecond
 	maxSlowdown                    = 16
 	// A probe measures the round trip without background work if none has run for idleTime. One is due
 	// every idleTime until there are idleSampleCount, and then every idleProbeInterval.

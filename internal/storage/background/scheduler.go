@@ -20,6 +20,8 @@ type Class uint8
 const (
 	// ClassCatchUp is a step of a partition in which the server does not vote yet.
 	ClassCatchUp Class = iota
+	// ClassEmptyCatchUp is ClassCatchUp for an empty slot, which compares all keys.
+	ClassEmptyCatchUp
 	// ClassRepair is a step of repair, collection, a move or a drop.
 	ClassRepair
 	// ClassTransfer fetches and stores fragments.
@@ -56,8 +58,9 @@ type classPolicy struct {
 }
 
 var policies = [classCount]classPolicy{
-	// Catch-up does not yield, because clients need its votes.
+	// Catch-up after a restart does not yield, because it is short, and many servers may lack their votes at once.
 	ClassCatchUp:       {maxTasks: 16, scalesWithSlots: true, backsOff: true},
+	ClassEmptyCatchUp:  {maxTasks: 16, scalesWithSlots: true, backsOff: true, minSlowdown: 1},
 	ClassRepair:        {maxTasks: 8, scalesWithSlots: true, backsOff: true, minSlowdown: 1},
 	ClassTransfer:      {maxTasks: 64, minSlowdown: 1},
 	ClassScrub:         {maxTasks: 1, minSlowdown: 1},
@@ -77,6 +80,9 @@ const (
 	maxMultiple      = 4
 	// minClientRate is the requests per second from which a server has clients whose latency counts.
 	minClientRate = 10
+	// rebuildYieldDivisor shortens the longest yield of a step on a server that refills its disk. Its 8 steps
+	// of 256 keys then rebuild 10,000 fragments a second if each takes 40 ms (journal/rebuild-rate.md).
+	rebuildYieldDivisor = 6
 	// catchUpPrecedenceDeadlines is the uptime until which repair waits for catch-up.
 	catchUpPrecedenceDeadlines = 4
 )
@@ -91,6 +97,8 @@ type Scheduler struct {
 	congestion congestionControl
 	queueing   queueingMeter
 	hasClients atomic.Bool
+	// IsRebuilding says that the server refills its disk, and that reads avoid it.
+	IsRebuilding atomic.Bool
 	// requestCount and sampled are those of the latest RecordLoad.
 	requestCount uint64
 	sampled      time.Time
@@ -125,7 +133,7 @@ type Grant struct {
 
 // Acquire waits until task may run. It fails only if ctx ends; otherwise Release must follow.
 func (s *Scheduler) Acquire(ctx context.Context, task Task) (*Grant, error) {
-	// After a start, both compete for the processors. A long catch-up, as of an empty disk, loses its precedence.
+	// After a start, both compete for the processors. A long catch-up loses its precedence.
 	for task.Class == ClassRepair && time.Since(s.started) < catchUpPrecedenceDeadlines*s.timing.Deadline && s.semaphores[ClassCatchUp].isExhausted() {
 		if err := waitForDelay(ctx, s.timing.GetRecoveryInterval()); err != nil {
 			return nil, err
@@ -177,8 +185,12 @@ func (g *Grant) Release() {
 	if s.hasClients.Load() {
 		slowdown = max(slowdown, policies[class].clientSlowdown*s.GetSlowdown())
 	}
+	maxYield := s.timing.GetRecoveryInterval()
+	if class == ClassRepair && s.IsRebuilding.Load() {
+		maxYield /= rebuildYieldDivisor
+	}
 	if slowdown > 1 {
-		time.AfterFunc(min(time.Duration(float64(g.GetDuration())*(slowdown-1)), s.timing.GetRecoveryInterval()), release)
+		time.AfterFunc(min(time.Duration(float64(g.GetDuration())*(slowdown-1)), maxYield), release)
 	} else {
 		release()
 	}

@@ -93,6 +93,25 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 	}
 }
 
+func TestStepsOfARebuildingServerYieldBriefly(t *testing.T) {
+	for class, expectedPause := range map[Class]time.Duration{ClassRepair: time.Second / rebuildYieldDivisor, ClassTransfer: time.Second, ClassEmptyCatchUp: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTestScheduler()
+			s.hasClients.Store(true)
+			s.IsRebuilding.Store(true)
+			s.RecordWork()
+			recordScans(s, true, 1, 0, 0)
+			recordScans(s, true, 200, 13, 20*time.Millisecond)
+			grant := acquireClass(t, s, class)
+			time.Sleep(time.Second)
+			grant.Release()
+			end := time.Now()
+			acquireClass(t, s, class)
+			require.Equal(t, expectedPause, time.Since(end), "class=%d", class)
+		})
+	}
+}
+
 func TestCancelledWaitTakesNoCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestScheduler()

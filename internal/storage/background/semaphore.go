@@ -70,12 +70,11 @@ func (s *prioritySemaphore) admitWaiters() {
 }
 
 func (s *prioritySemaphore) selectQueue() *[]waiter {
-	order := slices.All(s.waiters[:])
-	if s.admissionCount%fairTurnInterval == 0 {
-		order = slices.Backward(s.waiters[:])
-	}
-	for priority, queue := range order {
-		if len(queue) > 0 {
+	for priority := range s.waiters {
+		if s.admissionCount%fairTurnInterval == 0 {
+			priority = LastPriority - priority
+		}
+		if len(s.waiters[priority]) > 0 {
 			return &s.waiters[priority]
 		}
 	}

@@ -188,7 +188,7 @@ type loadShape struct {
 // runPeakLoad offers one millisecond of load per iteration.
 func runPeakLoad(b *testing.B, shape loadShape) {
 	const clientOperationsPerTick = 112
-	heap.Configure(448 << 20)
+	heap.Configure(416 << 20)
 	target := openStore(b, Options{Directory: b.TempDir(), PartitionCount: loadPartitionCount})
 	d := newLoadDriver(target, shape.keyCount, shape.fragmentBytes)
 	fillCPU, _ := getResourceUsage(b)
@@ -203,7 +203,8 @@ func runPeakLoad(b *testing.B, shape loadShape) {
 		var hints [len(indexes)]PrefetchHint
 		for index := range count {
 			indexes[index] = drawKey(skew)
-			hints[index] = PrefetchHint{Key: d.getKey(indexes[index]), IsChange: isChange}
+			key := d.getKey(indexes[index])
+			hints[index] = PrefetchHint{Key: key, Partition: getLoadPartition(key), IsChange: isChange}
 		}
 		target.Prefetch(hints[:count])
 		for _, keyIndex := range indexes[:count] {

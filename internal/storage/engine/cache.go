@@ -33,7 +33,7 @@ func summarizeState(state *protocol.KeyState, partition protocol.PartitionID, se
 	return keySummary{
 		sequence:   sequence,
 		partition:  partition,
-		matches:    [filterCount]bool{!state.IsEmpty(), state.NeedsRepair(), state.IsReclaimable()},
+		matches:    [filterCount]bool{!state.IsEmpty(), state.NeedsRepair(), state.IsReclaimable(), state.Consensus != nil},
 		isListable: state.IsListed(),
 	}
 }
@@ -131,13 +131,10 @@ type cacheShard struct {
 	// evictionIndex is the slot that eviction examines next.
 	evictionIndex int
 	missCount     int64
-	// readMemory and fragments are scratch space for reading a state.
-	readMemory []byte
-	fragments  [2]protocol.Fragment
 	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
-	_     [64]byte
+	_     [32]byte
 	table entryTable
-	_     [72]byte
+	_     [48]byte
 }
 
 // keyCache holds the states that have changed since the last checkpoint, and recently used ones. It is

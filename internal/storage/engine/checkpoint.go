@@ -16,6 +16,10 @@ const (
 	// busyLogBytes per CheckpointInterval put a checkpoint off until it is due by size: under load, it
 	// rewrites the same hot keys however soon it follows the last one.
 	busyLogBytes = 8 << 20
+	// activeLogBytes put it off for up to maxActiveIntervals, because its syncs and its index file cost the same
+	// for few changes as for many (journal/message-cost.md).
+	activeLogBytes     = 32 << 10
+	maxActiveIntervals = 12
 	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
 	backlogFactor = 2
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
@@ -156,7 +160,7 @@ func (s *Store) waitUntilCheckpointDue() bool {
 			return false
 		}
 	}
-	for previousLogBytes := int64(0); ; {
+	for previousLogBytes, remainingCount := int64(0), maxActiveIntervals-1-rand.IntN(maxActiveIntervals/2); ; remainingCount-- {
 		select {
 		case <-time.After(delay):
 		case <-due:
@@ -167,11 +171,17 @@ func (s *Store) waitUntilCheckpointDue() bool {
 		s.mutex.Lock()
 		logBytes := s.dirty.logBytes
 		s.mutex.Unlock()
-		if due == nil || logBytes-previousLogBytes < busyLogBytes || s.disk.Load().isLow {
+		if due == nil || !postponesCheckpoint(logBytes-previousLogBytes, remainingCount) || s.disk.Load().isLow {
 			return true
 		}
 		previousLogBytes = logBytes
 	}
+}
+
+// postponesCheckpoint reports whether an interval with addedLogBytes postpones a checkpoint. An active store
+// may do so remainingCount more times.
+func postponesCheckpoint(addedLogBytes int64, remainingCount int) bool {
+	return addedLogBytes >= busyLogBytes || addedLogBytes >= activeLogBytes && remainingCount > 0
 }
 
 // writeCheckpoint makes every applied change durable without the log. One goroutine calls it at a time.
@@ -192,9 +202,11 @@ func (s *Store) beginCheckpoint() {
 	s.mutex.Lock()
 	allowanceBytes := s.getStateAllowance()
 	s.mutex.Unlock()
-	if err := c.states.copyOldestRecords(s.states, allowanceBytes, s.beginTimeSlice()); err != nil {
+	maxCopiedBytes := max(s.checkpointMemoryBytes/copyMemoryDivisor, minCompactionBytes)
+	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, s.beginTimeSlice()); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
+	s.delayCopies(int64(c.states.copiedBytes))
 	// The batch is allocated in advance, because growing it would copy it under s.mutex. A state
 	// takes about an eighth of the cost of an entry.
 	const costPerBatchByte = 8
@@ -208,6 +220,9 @@ func (s *Store) beginCheckpoint() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c.dirtySet, s.dirty, s.unfinished = s.dirty, s.newDirtySet(s.dirty.generation+1), c
+	if c.states.isCopyLimited {
+		s.dirty.dueMemoryBytes /= copyMemoryDivisor
+	}
 	s.isBacklogged.Store(false)
 	s.checkpointScheduled.clear()
 	s.checkpointDue.clear()

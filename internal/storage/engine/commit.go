@@ -24,7 +24,7 @@ func (s *Store) runCommitter() {
 		status := s.waitForOperations()
 		if status.isEmpty {
 			s.applyMutex.Lock()
-			s.sealSegment(&s.log)
+			s.sealLogSegments(true)
 			s.applyMutex.Unlock()
 			return
 		}
@@ -95,9 +95,7 @@ func (s *Store) commitGroup(group queuedBatch) {
 	}
 	s.applyMutex.Lock()
 	flushers, shouldSeal := s.applyGroup(operations, err)
-	if shouldSeal || int64(s.log.offset) >= s.options.SegmentBytes {
-		s.sealSegment(&s.log)
-	}
+	s.sealLogSegments(shouldSeal)
 	s.applyMutex.Unlock()
 	// This precedes the replies, which cause the confirms.
 	s.queue.appliedBatch.Store(group.number)
@@ -111,6 +109,15 @@ func (s *Store) commitGroup(group queuedBatch) {
 		s.logFailure("group commit failed", err)
 		s.maintenanceWakeup.notify()
 		time.Sleep(failedCommitDelay)
+	}
+}
+
+// sealLogSegments seals the full segments of the committer, or all of them. It requires s.applyMutex.
+func (s *Store) sealLogSegments(sealsAll bool) {
+	for _, w := range [...]*logWriter{&s.log, &s.fragmentLog} {
+		if sealsAll || int64(w.offset) >= s.options.SegmentBytes {
+			s.sealSegment(w)
+		}
 	}
 }
 
@@ -143,15 +150,19 @@ func (s *Store) writeGroup(appliedRecords []byte, operations []*operation) error
 		return nil
 	}
 	start := s.getUptime()
-	err := s.appendGroup(appliedRecords, operations)
+	err := s.separateFragments(operations)
+	logStart := s.getUptime()
+	if err == nil {
+		err = s.appendGroup(appliedRecords, operations)
+	}
 	if s.isCommitFailing.Store(err != nil); err != nil {
 		return err
 	}
 	s.counters.commitCount.Add(1)
 	s.counters.commitRecordCount.Add(int64(recordCount))
-	duration := s.getUptime() - start
-	s.counters.commitNanos.Add(int64(duration))
-	s.pacer.observeSync(duration, len(s.log.buffer))
+	end := s.getUptime()
+	s.counters.commitNanos.Add(int64(end - start))
+	s.pacer.observeSync(end-logStart, len(s.log.buffer))
 	return nil
 }
 
@@ -164,6 +175,7 @@ func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []
 		queuedBytes += o.queuedBytes
 	}
 	s.queue.discharge(queuedBytes)
+	s.prefetchPartitions(len(operations))
 	for index, o := range operations {
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState

@@ -87,3 +87,20 @@ func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
 	writeBatches(2 * maxSublevelCount)
 	require.LessOrEqual(t, getSublevelCount(), int32(maxSublevelCount))
 }
+
+func TestCopiesWaitForACongestedDiskUnlessItNeedsSpace(t *testing.T) {
+	s := openStoppedStore(t, newManualOptions(vfs.NewMem()))
+	s.pacer.isCongested.Store(true)
+	done := make(chan struct{})
+	go func() {
+		s.delayCopies(3600 * congestedBytesPerSecond)
+		close(done)
+	}()
+	select {
+	case <-done:
+		t.Fatal("the copies did not wait")
+	case <-time.After(3 * congestedPollDelay):
+	}
+	s.disk.Store(&diskSpace{isLow: true})
+	<-done
+}

@@ -68,9 +68,13 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	recorder := &crashRecorder{random: rand.New(rand.NewPCG(2, 2))}
 	fileSystem := vfs.NewCrashableMem()
+	bootCount := 0
 	newOptions := func() Options {
 		options := newTestOptions(recorder.wrap(fileSystem))
 		options.SegmentBytes, options.CheckpointInterval = 32<<10, time.Hour
+		// The first and the last boot use the fragment log.
+		bootCount++
+		options.minSeparatedCount = bootCount % 2
 		return options
 	}
 	s, current := openStore(t, newOptions()), newModel()
@@ -140,6 +144,7 @@ func runWithErrors(t *testing.T, seed uint64) {
 		return nil
 	})))
 	options.CacheBytes, options.UploadTimeout = 1<<20, 100*time.Millisecond
+	options.minSeparatedCount = int(seed % 2)
 	s, expected := openStore(t, options), newModel()
 	var clock uint64
 	failureCount := 0
@@ -222,7 +227,7 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	require.NoError(t, s.finishCheckpoint())
 
 	var stored ViewBuffer
-	_, err := s.readState("key", s.states.appendCandidates(nil, s.states.hashKey("key"), "key"), &stored, new([]byte), true)
+	_, err := s.readState("key", s.states.appendCandidates(nil, s.states.hashKey("key"), "key"), &stored, true)
 	require.NoError(t, err)
 	require.Equal(t, newStateID(1), stored.state.State.ID)
 	restarted := openStore(t, newTestOptions(cloneSynced(fileSystem)))

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -223,12 +224,12 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	// A log compaction would load the block into the cache before it is damaged. Large segments prevent it.
 	options.SegmentBytes = 8 << 20
 	s = openStore(t, options)
-	// With everything in one table, no compaction can replace the damaged block.
+	// With all keys in one table, no compaction can replace the damaged block.
 	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
 	require.NoError(t, s.index.current.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
 	levels, err := s.index.current.db.SSTables()
 	require.NoError(t, err)
-	tables := slices.Concat(levels...)
+	tables := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Largest.UserKey[0] < tableListable })
 	require.Len(t, tables, 1)
 	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
 	_, err = s.listItems("", 500)

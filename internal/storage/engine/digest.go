@@ -6,20 +6,33 @@ import "ecstore/internal/protocol"
 // The tables hold no keys, so an absent key can get the result of another key, whose digest matches no
 // state of this one. A false result says nothing about the key.
 func (s *Store) TryGetDigest(key string) (digest protocol.Digest, index protocol.Slot, isFound bool) {
-	shard, hash := s.findShard(key)
 	digest.Key = s.states.digestKey
+	digest.Sum, index, _, isFound = s.findSettled(key)
+	return digest, index, isFound
+}
+
+// MatchSettled reports, without I/O, whether the state of key IsSettled with id and has no Consensus. A false
+// isMatch says nothing about the key.
+func (s *Store) MatchSettled(key string, id *protocol.StateID) (index protocol.Slot, isComplete, isMatch bool) {
+	sum, index, flags, isFound := s.findSettled(key)
+	return index, flags&needsRepairFlag == 0, isFound && flags&consensusFlag == 0 && sum == s.states.digestKey.ComputeDigest(key, id)
+}
+
+// findSettled returns flags in the layout of tableEntry.packed.
+func (s *Store) findSettled(key string) (sum uint64, index protocol.Slot, flags uint64, isFound bool) {
+	shard, hash := s.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e := shard.table.find(hash, key); e != nil {
 		if isFound = e.state.IsSettled(); isFound {
-			digest.Sum, index = digest.Key.ComputeDigest(key, &e.state.State.ID), e.state.Fragments[0].Index
+			sum, index = s.states.digestKey.ComputeDigest(key, &e.state.State.ID), e.state.Fragments[0].Index
 		}
-		return digest, index, isFound
+		return sum, index, e.summary.getFilterFlags(), isFound
 	}
 	var storage [2]tableEntry
 	if candidates := s.states.appendCandidates(storage[:0], hash, key); len(candidates) == 1 {
-		digest.Sum = candidates[0].digest
+		sum, flags = candidates[0].digest, candidates[0].packed
 		index, isFound = candidates[0].getHeldIndex()
 	}
-	return digest, index, isFound
+	return sum, index, flags, isFound
 }

@@ -108,6 +108,18 @@ func (d directory) finishRebuild() error {
 	return d.removeFile(rebuildFileName)
 }
 
+// HasReplacedIndex reports whether the store still has an index or a state log that a rebuild has replaced.
+func (s *Store) HasReplacedIndex() bool {
+	_, indexErr := s.fs.Stat(s.root.getPath(damagedIndexDirectoryName))
+	_, statesErr := s.fs.Stat(s.root.getPath(damagedStateDirectoryName))
+	return indexErr == nil || statesErr == nil
+}
+
+// RemoveReplacedIndex deletes what HasReplacedIndex reports.
+func (s *Store) RemoveReplacedIndex() error {
+	return errors.Join(s.fs.RemoveAll(s.root.getPath(damagedIndexDirectoryName)), s.fs.RemoveAll(s.root.getPath(damagedStateDirectoryName)))
+}
+
 // moveDirectory does nothing if source is missing, or if an interrupted rebuild has created destination.
 func (d directory) moveDirectory(source, destination string) error {
 	_, err := d.fs.Stat(d.getPath(destination))

@@ -22,6 +22,7 @@ func newSampleRecords() []record {
 		{kind: recordFragment, key: "key", mutation: *newLand(1, 2), data: []byte("bytes")},
 		{kind: recordPiece, key: "key", mutation: *newLand(1, 2), blobID: 9, pieceOffset: 7, hasMore: true, movedFrom: location, data: []byte("bytes")},
 		{kind: recordComposition, key: "key", mutation: *newLand(1, 2), blobID: 9, children: []extent{{10, blobID(8).getLocation()}}},
+		{kind: recordReference, target: location},
 		{kind: recordPurge, key: "key"},
 		{kind: recordNamed, key: "name", data: []byte("value")},
 	}

@@ -84,17 +84,24 @@ func decodeBlob(value []byte, b *blob) error {
 }
 
 func appendPartition(buffer []byte, p *partitionState) []byte {
-	for _, count := range p.keyCounts {
+	for _, count := range p.keyCounts[:FilterConsensus] {
 		buffer = codec.AppendUvarint(buffer, uint64(count))
 	}
-	return codec.AppendUvarint(buffer, uint64(p.lastSequence))
+	buffer = codec.AppendUvarint(buffer, uint64(p.lastSequence))
+	// Format 1 has no such key, and no such field.
+	if count := p.keyCounts[FilterConsensus]; count != 0 {
+		buffer = codec.AppendUvarint(buffer, uint64(count))
+	}
+	return buffer
 }
 
 func readPartition(reader *diskformat.Reader, p *partitionState) {
-	for filter := range p.keyCounts {
+	for filter := range FilterConsensus {
 		p.keyCounts[filter] = reader.ReadSize()
 	}
-	p.lastSequence = Sequence(reader.ReadUvarint())
+	if p.lastSequence = Sequence(reader.ReadUvarint()); reader.Len() != 0 {
+		p.keyCounts[FilterConsensus] = reader.ReadSize()
+	}
 }
 
 // appliedPosition is how far the log has been applied.

@@ -45,6 +45,9 @@ type KeyIterator struct {
 	lowerBound string
 	seekKey    []byte
 	err        error
+	// view and slice serve PeekKey and ViewKey, which pause so that a scan leaves its processor to requests.
+	view  ViewBuffer
+	slice timeSlice
 }
 
 // NewKeyIterator returns an iterator whose first key is the least one at or after start.
@@ -59,7 +62,7 @@ func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 }
 
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
-	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1}
+	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1, slice: s.beginTimeSlice()}
 	s.mutex.Lock()
 	unindexed := map[*unindexedKeys][]string{s.dirty.unindexed: s.dirty.unindexed.keys}
 	if c := s.unfinished; c != nil {
@@ -133,7 +136,11 @@ func (i *KeyIterator) ReadItem(key string) (Item, bool) {
 	}
 	item, summary, err := i.store.readItem(key)
 	i.err = err
-	return item, err == nil && summary.exists() && (summary.isListable || !i.isListingOnly)
+	return item, err == nil && i.isVisible(summary)
+}
+
+func (i *KeyIterator) isVisible(summary keySummary) bool {
+	return summary.exists() && (summary.isListable || !i.isListingOnly)
 }
 
 func (i *KeyIterator) findLeastKey() (key string, isFound bool) {

@@ -98,6 +98,8 @@ type ViewBuffer struct {
 	state  protocol.KeyState
 	marker *protocol.Marker
 	text   []byte
+	// record is scratch space for the read.
+	record []byte
 }
 
 // decodeKeyState returns a state that owns its memory.

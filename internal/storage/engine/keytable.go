@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"ecstore/internal/base/heap"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 )
@@ -22,8 +21,6 @@ const (
 	largeResizedLoadPercent, largeMaxLoadPercent = 88, 94
 	// overflowSlotCount vacant slots follow the last entry after a resize.
 	overflowSlotCount = 16
-	// minMappedBytes keeps small tables in the Go heap, because the kernel limits the number of mappings.
-	minMappedBytes = 64 << 10
 	// slotsPerSummary slots share one element of keyTable.summaries.
 	slotsPerSummary = 32
 )
@@ -53,32 +50,9 @@ func getHome(fingerprint uint32, homeCount int) int {
 	return int(uint64(fingerprint) * uint64(homeCount) >> 32)
 }
 
-func getSlotBytes(slots []tableEntry) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slots))), len(slots)*tableEntryBytes)
-}
-
-// allocateSlots keeps large tables outside the Go heap, where they would raise the garbage collector's
-// goal by a multiple of their size.
-func allocateSlots(count int) []tableEntry {
-	if count*tableEntryBytes < minMappedBytes {
-		return make([]tableEntry, count)
-	}
-	heap.Charge(getVacantBytes(count))
-	return unsafe.Slice((*tableEntry)(unsafe.Pointer(unsafe.SliceData(mapAnonymous(count*tableEntryBytes)))), count)
-}
-
-// getVacantBytes returns what the Go heap yields to a table, so that a server needs a fixed amount of memory
-// plus tableEntryBytes per key.
-func getVacantBytes(slotCount int) int64 {
-	return int64(slotCount) * int64(tableEntryBytes) * (100 - largeResizedLoadPercent) / 100
-}
-
 // setSlots frees the previous slots. It requires t.mutex, as do the functions below up to putEntry.
 func (t *keyTable) setSlots(slots []tableEntry, homeCount int) {
-	if memory := getSlotBytes(t.slots); len(memory) >= minMappedBytes {
-		unmapAnonymous(memory)
-		heap.Charge(-getVacantBytes(len(t.slots)))
-	}
+	freeSlots(t.slots)
 	t.slots, t.homeCount, t.summaries = slots, homeCount, make([]atomic.Uint64, (len(slots)+slotsPerSummary-1)/slotsPerSummary)
 	for index := range t.summaries {
 		t.summaries[index].Store(math.MaxUint64)
@@ -224,8 +198,9 @@ func (t *keyTable) appendCandidates(candidates []tableEntry, fingerprint uint32)
 	return append(candidates, t.slots[start:end]...)
 }
 
-// findOldest returns the limit entries with the lowest sequences above start that match filter.
-func (t *keyTable) findOldest(filter Filter, start Sequence, limit int) (oldest []tableEntry) {
+// findOldest returns the limit entries with the lowest sequences above start that match filter, and
+// are not isSettledWith(omitted).
+func (t *keyTable) findOldest(filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (oldest []tableEntry) {
 	truncate := func() {
 		slices.SortFunc(oldest, func(a, b tableEntry) int { return cmp.Compare(a.getSequence(), b.getSequence()) })
 		oldest = oldest[:min(limit, len(oldest))]
@@ -240,7 +215,7 @@ func (t *keyTable) findOldest(filter Filter, start Sequence, limit int) (oldest 
 		exact := uint64(0)
 		for index := run * slotsPerSummary; index < min((run+1)*slotsPerSummary, len(t.slots)); index++ {
 			e := &t.slots[index]
-			if exact = mergeSummaries(exact, e.packed); e.packed&flags != flags || e.getSequence()-start-1 >= width {
+			if exact = mergeSummaries(exact, e.packed); e.packed&flags != flags || e.getSequence()-start-1 >= width || e.isSettledWith(omitted) {
 				continue
 			}
 			if oldest = append(oldest, *e); len(oldest) == 2*limit {
@@ -257,8 +232,13 @@ func (t *keyTable) findOldest(filter Filter, start Sequence, limit int) (oldest 
 	return oldest
 }
 
+// prefetchHeader loads what prefetchEntry and a lookup read first.
+func (t *keyTable) prefetchHeader() {
+	prefetch.OwnRange(uintptr(unsafe.Pointer(t)), unsafe.Offsetof(t.partitions))
+}
+
 func (t *keyTable) prefetchEntry(fingerprint uint32) {
-	const typicalProbeCount = 6
+	const typicalProbeCount = 10
 	home := getHome(fingerprint, int(t.prefetchHomeCount.Load()))
 	prefetch.LoadRange(t.address.Load()+uintptr(home*tableEntryBytes), uintptr(typicalProbeCount*tableEntryBytes))
 }

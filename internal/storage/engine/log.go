@@ -29,6 +29,8 @@ type logWriter struct {
 	// previous is where the log ended when active was begun, or noPredecessor.
 	previous logPosition
 	buffer   []byte
+	// reference is scratch space for appendReference.
+	reference record
 }
 
 // appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
@@ -48,7 +50,7 @@ func (s *Store) appendGroup(appliedRecords []byte, operations []*operation) erro
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
-	err := writeAndSync(w.file, data, int64(w.offset))
+	err := writeAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -78,17 +80,22 @@ func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
 	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (blockBytes - 1)
 }
 
-// writeAndSync starts the writeback of each chunk of data while it copies the next one.
-func writeAndSync(file vfs.File, data []byte, offset int64) error {
-	for ; ; offset += writebackChunkBytes {
-		chunk := data[:min(len(data), writebackChunkBytes)]
+// writeAndSync starts the writeback of each chunk of data while it copies the next one. A chunk ends at a
+// multiple of chunkBytes in the file, because only an aligned write gets a folio of its size in the page cache.
+func writeAndSync(file vfs.File, data []byte, offset, chunkBytes int64) error {
+	for {
+		chunk := data
+		if int64(len(data)) > chunkBytes {
+			chunk = data[:chunkBytes-offset%chunkBytes]
+		}
 		if _, err := file.WriteAt(chunk, offset); err != nil {
 			return err
 		}
 		if data = data[len(chunk):]; len(data) == 0 {
 			return file.SyncData()
 		}
-		startWriteback(file, offset, writebackChunkBytes)
+		startWriteback(file, offset, int64(len(chunk)))
+		offset += int64(len(chunk))
 	}
 }
 
@@ -98,7 +105,9 @@ func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) [
 		group, _ = w.appendRecord(group, encoded)
 	}
 	for index, o := range operations {
-		if prefetchRecords(operations[index:]); o.needsRecord() {
+		if prefetchRecords(operations[index:]); o.isSeparated {
+			group = w.appendReference(group, o.location)
+		} else if o.needsRecord() {
 			group, o.location = w.appendRecord(group, o.encoded)
 		}
 	}
@@ -113,9 +122,14 @@ func (w *logWriter) beginGroup() []byte {
 func (w *logWriter) appendRecord(group, encoded []byte) ([]byte, protocol.Location) {
 	start := len(group)
 	group = append(group, encoded...)
-	location := protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(encoded))}
+	return group, w.bindRecord(group, start)
+}
+
+// bindRecord takes the index of the last record of group.
+func (w *logWriter) bindRecord(group []byte, start int) protocol.Location {
+	location := protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(group) - start)}
 	bindChecksum(group[start:], location)
-	return group, location
+	return location
 }
 
 func (w *logWriter) finishGroup(group []byte) []byte {

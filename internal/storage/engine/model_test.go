@@ -216,16 +216,45 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 		collectKeys(t, iterator, err))
 	for partition := range protocol.PartitionID(modelPartitionCount) {
 		m.requireUsage(t, s, partition)
+		requireSettledKeys(t, s, partition)
 		stats := s.GetPartitionStats(partition)
-		for filter, count := range []int64{stats.KeyCount, stats.NeedsRepairCount, stats.ReclaimableCount} {
+		counts := []int64{stats.KeyCount, stats.NeedsRepairCount, stats.ReclaimableCount}
+		for filter := range filterCount {
 			expected := m.selectKeys(func(key string, summary keySummary) bool {
 				return getModelPartition(key) == partition && summary.matches[filter]
 			})
-			actual, _ := scanKeys(t, s, partition, Filter(filter), Position{}, 4)
+			actual, _ := scanKeys(t, s, partition, filter, Position{}, 4)
 			require.ElementsMatch(t, expected, actual, "partition=%d filter=%d", partition, filter)
-			require.EqualValues(t, len(expected), count)
-			require.Equal(t, count != 0, slices.Contains(s.ListPartitions(Filter(filter)), partition))
+			if filter != FilterConsensus {
+				require.EqualValues(t, len(expected), counts[filter])
+			}
+			require.Equal(t, len(expected) != 0, slices.Contains(s.ListPartitions(filter), partition))
 		}
+	}
+}
+
+// requireSettledKeys compares the answers from the key tables with the records of partition.
+func requireSettledKeys(t testing.TB, s *Store, partition protocol.PartitionID) {
+	t.Helper()
+	scanRecords := func(omitted protocol.SlotSet) (records []protocol.Record) {
+		for page := (Page{HasMore: true}); page.HasMore; records = append(records, page.Records...) {
+			var err error
+			page, err = s.ScanUnsettled(partition, FilterAll, omitted, page.Next, 16)
+			require.NoError(t, err)
+		}
+		return records
+	}
+	omitted := protocol.SlotSet(0b01010101010101) << (partition % 2)
+	unsettled := scanRecords(omitted)
+	for _, record := range scanRecords(0) {
+		index, isComplete, isMatch := s.MatchSettled(record.Key, &record.State.ID)
+		require.Equal(t, record.IsSettled() && record.Consensus == nil, isMatch, "key=%s", record.Key)
+		require.True(t, !isMatch || index == record.Fragments[0].Index && isComplete == record.Complete, "key=%s", record.Key)
+		isListed := slices.ContainsFunc(unsettled, func(other protocol.Record) bool { return other.Key == record.Key })
+		require.Equal(t, !isMatch || !omitted.Contains(index), isListed, "key=%s", record.Key)
+		record.State.ID.Version.ID[0]++
+		_, _, isMatch = s.MatchSettled(record.Key, &record.State.ID)
+		require.False(t, isMatch, "key=%s", record.Key)
 	}
 }
 
@@ -279,7 +308,12 @@ func TestStoreMatchesModel(t *testing.T) {
 
 func runModel(t *testing.T, random *rand.Rand) {
 	fileSystem := vfs.NewCrashableMem()
-	s, expected := openStore(t, newTestOptions(fileSystem)), newModel()
+	newOptions := func() Options {
+		options := newTestOptions(fileSystem)
+		options.minSeparatedCount = random.IntN(4)
+		return options
+	}
+	s, expected := openStore(t, newOptions()), newModel()
 	var clock uint64
 	// follower is kept current through the change feed alone, across restarts.
 	follower, positions := make(map[string]*protocol.KeyState), make([]Position, modelPartitionCount)
@@ -301,12 +335,12 @@ func runModel(t *testing.T, random *rand.Rand) {
 		switch random.IntN(8) {
 		case 0:
 			require.NoError(t, s.Close())
-			s = openStore(t, newTestOptions(fileSystem))
+			s = openStore(t, newOptions())
 			require.Zero(t, s.GetRecovery().ReplayedRecordCount)
 		case 1:
 			fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 			require.NoError(t, s.Close())
-			s = openStore(t, newTestOptions(fileSystem))
+			s = openStore(t, newOptions())
 		}
 		require.NoError(t, s.GetRecovery().Damage)
 		expected.requireScans(t, s)

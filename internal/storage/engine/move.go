@@ -4,14 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
+	"time"
 
 	"ecstore/internal/protocol"
 )
 
-// compactionGroupBytes of copies share one sync.
-const compactionGroupBytes = 2 << 20
+const (
+	// compactionGroupBytes of copies share one sync.
+	compactionGroupBytes = 2 << 20
+	// On a congested disk, compaction copies congestedCopyFactor times the bytes that are logged, or
+	// congestedBytesPerSecond if that is more. If it falls behind, its victims get emptier, and so cheaper.
+	congestedCopyFactor     = 3
+	congestedBytesPerSecond = 2 << 20
+	congestedPollDelay      = 20 * time.Millisecond
+)
 
-// noPredecessor is the groupHeader.previous of a compacted segment, which is not part of the log.
+// noPredecessor is the groupHeader.previous of a segment outside the log: one of compaction or of the fragment log.
 var noPredecessor = logPosition{segment: math.MaxUint64}
 
 // compaction copies the live records of one segment to Store.compacted. Those segments hold nothing
@@ -27,6 +36,9 @@ type compaction struct {
 	copiesRetired bool
 }
 
+// groupReaders keeps the windows, which can be as large as a segment.
+var groupReaders = sync.Pool{New: func() any { return new(groupReader) }}
+
 type recordMove struct{ source, destination protocol.Location }
 
 func (c *compaction) copyLiveRecords(g *segment) error {
@@ -39,7 +51,9 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 	if err != nil {
 		return err
 	}
-	reader := groupReader{file: file, segment: g.id}
+	reader := groupReaders.Get().(*groupReader)
+	defer groupReaders.Put(reader)
+	*reader = groupReader{file: file, segment: g.id, window: reader.window[:0]}
 	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
 		header, isFound, err := reader.findHeader(offset)
 		var group []byte
@@ -53,7 +67,9 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 		if !isFound {
 			break
 		}
+		ahead := c.newLookahead()
 		for location, encoded := range splitRecords(&header, group) {
+			ahead.advance(group[min(int(location.Offset-header.start.offset), len(group)):])
 			if err := c.copyIfLive(location, encoded); err != nil {
 				return err
 			}
@@ -62,6 +78,10 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 		offset = header.getEnd()
 	}
 	return nil
+}
+
+func (c *compaction) newLookahead() lookahead {
+	return lookahead{index: c.store.states, cache: c.store.cache, kind: byte(recordFragment), alignment: 1}
 }
 
 func (c *compaction) hasLiveRecords(g *segment) bool {
@@ -115,6 +135,7 @@ func (c *compaction) flush() error {
 	if c.moves = moves[:0]; len(moves) == 0 {
 		return nil
 	}
+	s.delayCopies(int64(len(c.group)))
 	if err := errors.Join(s.getFailure(), s.waitForCheckpoint()); err != nil {
 		return err
 	}
@@ -123,8 +144,10 @@ func (c *compaction) flush() error {
 		return err
 	}
 	var o operation
+	ahead := c.newLookahead()
 	for _, move := range moves {
 		o.location = move.destination
+		ahead.advance(group[o.location.Offset-start:])
 		err := o.decode(group[o.location.Offset-start:][:o.location.Length])
 		if o.movedFrom = move.source; err == nil && (o.kind != recordFragment || !s.moveTableFragment(&o)) {
 			if err = s.loadDependencies(&o); err == nil {
@@ -142,6 +165,16 @@ func (c *compaction) flush() error {
 		s.sealSegment(w)
 	}
 	return nil
+}
+
+// delayCopies waits until a congested disk can take byteCount bytes of copies, unless writes wait for them.
+func (s *Store) delayCopies(byteCount int64) {
+	deadline := s.getUptime() + time.Duration(byteCount)*time.Second/congestedBytesPerSecond
+	dueBytes := s.counters.commitBytes.Load() + byteCount/congestedCopyFactor
+	for s.pacer.isCongested.Load() && !s.disk.Load().isLow && !s.isBacklogged.Load() && !s.isClosed.Load() &&
+		s.getUptime() < deadline && s.counters.commitBytes.Load() < dueBytes {
+		time.Sleep(congestedPollDelay)
+	}
 }
 
 // moveTableFragment is moveFragment without the key state. It returns false if the table does not have

@@ -90,6 +90,8 @@ type Options struct {
 
 	// snapshotLogBytes of the state log make a snapshot of the tables due.
 	snapshotLogBytes int64
+	// minSeparatedCount fragments in a group are written to the fragment log.
+	minSeparatedCount int
 }
 
 func (o *Options) setDefaults() {
@@ -100,6 +102,7 @@ func (o *Options) setDefaults() {
 	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)
 	o.PartitionCount = max(o.PartitionCount, 1)
 	o.snapshotLogBytes = cmp.Or(o.snapshotLogBytes, 512<<20)
+	o.minSeparatedCount = cmp.Or(o.minSeparatedCount, defaultMinSeparatedCount)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.MaxKeyCount = cmp.Or(o.MaxKeyCount, 1<<sequenceBits)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)

@@ -33,6 +33,8 @@ const (
 	slowReadLimit    = 4
 	readSampleCount  = 256
 	slowReadWindow   = time.Minute
+	// From minCongestedInterval on, the disk counts as congested.
+	minCongestedInterval = 2 * time.Millisecond
 
 	// maxSampleBytes excludes the reads and groups that are slow because of their size.
 	maxSampleBytes = 64 << 10
@@ -53,6 +55,8 @@ type commitPacer struct {
 	readInterval time.Duration
 	// lastMeanRead is meanRead at the previous group. Without a read since then, readInterval only decays.
 	lastMeanRead int64
+	// isCongested makes the reads for changes queue in the store, so that those for clients overtake them.
+	isCongested atomic.Bool
 }
 
 // observeRead takes the time of a read that may have waited for the disk. A race loses one sample.
@@ -73,6 +77,7 @@ func (p *commitPacer) observe(start time.Duration, changeCount int, readCount in
 		p.lastMeanRead = mean
 		p.readInterval = min(slowReadLimit*p.maxInterval, max(p.readInterval, slowReadFactor*(time.Duration(mean)-fastReadDuration)))
 	}
+	p.isCongested.Store(p.readInterval >= minCongestedInterval)
 	p.lastStart, p.lastCount = start, changeCount
 }
 

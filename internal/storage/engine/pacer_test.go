@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,4 +57,34 @@ func TestGroupsStopGrowingAboveFullLoad(t *testing.T) {
 	require.InDelta(t, 0.0015, getInterval(fullLoadRate/2), 1e-6)
 	require.InDelta(t, 0.012, getInterval(fullLoadRate), 1e-6)
 	require.InDelta(t, 0.006, getInterval(2*fullLoadRate), 1e-6)
+}
+
+func TestChangesReadOneAtATimeFromACongestedDisk(t *testing.T) {
+	var readCount, activeCount, overlapCount atomic.Int64
+	options := newManualOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, stateFileSuffix) {
+			readCount.Add(1)
+			overlapCount.Add(activeCount.Add(1) - 1)
+			time.Sleep(time.Millisecond)
+			activeCount.Add(-1)
+		}
+		return nil
+	})))
+	s := openStore(t, options)
+	writeStoredKeys(t, s)
+	require.NoError(t, s.Close())
+	s = openStoppedStore(t, options)
+	s.pacer.meanRead.Store(int64(4 * fastReadDuration))
+	s.pacer.observe(0, 0, 0)
+	readCount.Store(0)
+	for number := uint64(1); number <= congestedLoadsPerGoroutine; number++ {
+		require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newDelete(2*storedKeyCount), nil, nil))
+	}
+	require.Zero(t, readCount.Load(), "Submit must start no read")
+	// No maintenance: if compaction moves a fragment during the read of its key, that read is repeated.
+	s.startWriters()
+	waitForBarrier(t, s)
+	require.EqualValues(t, congestedLoadsPerGoroutine, readCount.Load())
+	require.Zero(t, overlapCount.Load())
+	require.True(t, getState(t, s, formatStoredKey(1)).State.Marker.Deleted)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"unsafe"
 
 	"ecstore/internal/protocol"
 )
@@ -44,6 +45,8 @@ func (s *Store) recordChange(e *entry, before keySummary) {
 		e.unlinkChange()
 		p = s.getPartition(e.summary.partition)
 		e.changeList, e.changeIndex, p.changes = p, len(p.changes), append(p.changes, recentChange{entry: e})
+		storeAddress(&e.addresses.partition, unsafe.Pointer(p))
+		storeAddress(&e.addresses.change, unsafe.Pointer(&p.changes[e.changeIndex]))
 	}
 	if before.exists() && before.partition != p.id {
 		s.countKey(s.getPartition(before.partition), &before, -1)

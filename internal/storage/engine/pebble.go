@@ -98,7 +98,17 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = &i.scheduler
+	options.Experimental.SpanPolicyFunc = splitAtKeyTables
 	return options
+}
+
+// splitAtKeyTables ends a file where a table of keys begins. The file of a checkpoint would otherwise span all
+// keys below its new ones, and its compaction would rewrite them.
+func splitAtKeyTables(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if startKey[0] < tableUnlisted {
+		endKey = []byte{max(tableListable, startKey[0]+1)}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
 }
 
 func (i *indexInstance) getFailure() error { return context.Cause(i.fenced) }

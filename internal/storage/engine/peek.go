@@ -1,7 +1,34 @@
 package engine
 
+import "ecstore/internal/protocol"
+
 // PeekKey returns a key at or below the result of Next, without reading a state, or false at the end.
 func (i *KeyIterator) PeekKey() (string, bool) {
+	i.slice.advance(1)
 	key, isFound := i.findLeastKey()
 	return key, isFound && i.err == nil
+}
+
+// ViewKey is ReadItem without an allocation. visit has the restrictions of Store.TryView.
+func (i *KeyIterator) ViewKey(key string, visit func(protocol.PartitionID, *protocol.KeyState)) {
+	const stepsPerRead = 2
+	if i.slice.advance(stepsPerRead); i.err != nil {
+		return
+	}
+	visitIfVisible := func(summary keySummary, state *protocol.KeyState) {
+		if i.isVisible(summary) {
+			visit(summary.partition, state)
+		}
+	}
+	shard, hash := i.store.findShard(key)
+	var stored storedState
+	isRead := false
+	if shard.mutex.Lock(); shard.table.find(hash, key) == nil {
+		stored, isRead = i.store.tryReadState(shard, hash, key, &i.view)
+	}
+	if shard.mutex.Unlock(); isRead {
+		visitIfVisible(stored.summary, &i.view.state)
+	} else {
+		i.err = i.store.loadEntry(key, false, func(e *entry) { visitIfVisible(e.summary, &e.state) })
+	}
 }

@@ -16,6 +16,8 @@ const MaxPrefetchCount = 32
 type stateAddresses struct {
 	marker  atomic.Uintptr
 	strings [1 + protocol.RegisterCount]atomic.Uintptr
+	// partition is entry.changeList, and change the entry's element of it.
+	partition, change atomic.Uintptr
 }
 
 func (a *stateAddresses) update(state *protocol.State) {
@@ -36,8 +38,10 @@ func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged boo
 
 // PrefetchHint names a key that is about to be viewed or changed.
 type PrefetchHint struct {
-	Key      string
-	IsChange bool
+	Key string
+	// Partition is the one that the hash of Key selects.
+	Partition protocol.PartitionID
+	IsChange  bool
 	// NeedsValues says that the whole marker and the register values will be read.
 	NeedsValues bool
 }
@@ -46,16 +50,21 @@ type PrefetchHint struct {
 // loop follows one pointer for all keys, so that a batch waits for memory three times in total.
 func (s *Store) Prefetch(hints []PrefetchHint) {
 	var hashes [MaxPrefetchCount]uint64
+	var tables [MaxPrefetchCount]*keyTable
 	var entries [MaxPrefetchCount]*entry
 	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
 		for index, hint := range chunk {
 			hashes[index] = s.states.hashKey(hint.Key)
-			s.cache.prefetchSlots(hashes[index])
+		}
+		for index, hash := range hashes[:len(chunk)] {
+			s.cache.prefetchSlots(hash)
+			tables[index] = s.states.getTable(int(chunk[index].Partition))
+			tables[index].prefetchHeader()
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			shard := &s.cache.shards[hash%shardCount]
 			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
-				s.states.findTable(chunk[index].Key).prefetchEntry(getFingerprint(hash))
+				tables[index].prefetchEntry(getFingerprint(hash))
 			} else if chunk[index].IsChange {
 				prefetch.OwnValue(entries[index])
 			} else {
@@ -63,7 +72,9 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 			}
 		}
 		for index, e := range entries[:len(chunk)] {
-			if e != nil {
+			if e != nil && chunk[index].IsChange {
+				e.addresses.prefetchChange()
+			} else if e != nil {
 				e.addresses.prefetchState(chunk[index].NeedsValues)
 			}
 		}
@@ -76,6 +87,13 @@ func (c *keyCache) prefetchSlots(hash uint64) {
 	slots := c.shards[shardIndex].table.getSlots()
 	prefetch.LoadValue(&slots[getHomeIndex(slots, hash)])
 	prefetch.OwnValue(&c.shards[shardIndex].mutex)
+}
+
+// prefetchChange loads what applyMutation needs beside the entry.
+func (a *stateAddresses) prefetchChange() {
+	a.prefetchState(false)
+	prefetch.OwnRange(a.partition.Load(), unsafe.Offsetof(partitionState{}.usage))
+	prefetch.OwnRange(a.change.Load(), unsafe.Sizeof(recentChange{}))
 }
 
 func (a *stateAddresses) prefetchState(needsValues bool) {
@@ -103,6 +121,21 @@ func prefetchRecords(operations []*operation) {
 	}
 }
 
+// prefetchPartitions prepares for applying operationCount changes, if they will touch most of the changed partitions.
+func (s *Store) prefetchPartitions(operationCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if operationCount < len(s.dirty.partitions)/2 {
+		return
+	}
+	for _, p := range s.dirty.partitions {
+		size := unsafe.Sizeof(recentChange{})
+		prefetch.OwnValue(p)
+		prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(p.changes)))+uintptr(len(p.changes))*size, 2*size)
+		prefetch.OwnValue(p.recentUsage)
+	}
+}
+
 // prefetchOperations prepares for applying the operations that follow operations[0].
 func prefetchOperations(operations []*operation) {
 	if len(operations) > 3*prefetchDistance {
@@ -115,7 +148,7 @@ func prefetchOperations(operations []*operation) {
 	}
 	if len(operations) > prefetchDistance {
 		if o := operations[prefetchDistance]; o.entry != nil {
-			o.entry.addresses.prefetchState(false)
+			o.entry.addresses.prefetchChange()
 			prefetch.OwnValue(&o.entry.shard.mutex)
 			prefetch.LoadValue(o.mutation.State.Marker)
 		}

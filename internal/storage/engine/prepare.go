@@ -12,8 +12,9 @@ import (
 
 const (
 	maxLoadConcurrency = 16
-	// loadsPerGoroutine keeps a few lookups, which the block cache usually serves, on one goroutine.
-	loadsPerGoroutine = 4
+	// loadsPerGoroutine keeps a few reads on one goroutine. On a congested disk each concurrent
+	// read delays those of clients, so only a long backlog gets more than one.
+	loadsPerGoroutine, congestedLoadsPerGoroutine = 4, 32
 )
 
 // prepareOperations pins everything that applying operations needs. An operation for which that
@@ -29,7 +30,7 @@ func (s *Store) prepareOperations(operations []*operation) {
 		}
 	}
 	if len(misses) != 0 {
-		runConcurrently(len(misses), func(index int) { misses[index].err = s.loadDependencies(misses[index]) })
+		s.runLoads(len(misses), func(index int) { misses[index].err = s.loadDependencies(misses[index]) })
 	}
 }
 
@@ -73,7 +74,7 @@ func (s *Store) pinBlobFor(o *operation, id blobID) (*blob, error) {
 // depend on the source keys.
 func (s *Store) resolveSources(o *operation) error {
 	fragments, errs := make([]protocol.Fragment, len(o.sources)), make([]error, len(o.sources))
-	runConcurrently(len(o.sources), func(index int) {
+	s.runLoads(len(o.sources), func(index int) {
 		fragments[index], errs[index] = s.findSource(o.sources[index], o.mutation.Fragment.Index)
 	})
 	var size int64
@@ -105,8 +106,12 @@ func (s *Store) findSource(source protocol.Source, index protocol.Slot) (protoco
 	return fragments[position], nil
 }
 
-// runConcurrently calls run for each index below count, and returns when all calls have.
-func runConcurrently(count int, run func(index int)) {
+// runLoads calls run concurrently for each index below count, and returns when all calls have.
+func (s *Store) runLoads(count int, run func(index int)) {
+	goroutineCount := count / loadsPerGoroutine
+	if s.pacer.isCongested.Load() {
+		goroutineCount = count / congestedLoadsPerGoroutine
+	}
 	var next atomic.Int64
 	runRemaining := func() {
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
@@ -114,7 +119,7 @@ func runConcurrently(count int, run func(index int)) {
 		}
 	}
 	var group sync.WaitGroup
-	for range min(count/loadsPerGoroutine, maxLoadConcurrency) - 1 {
+	for range min(goroutineCount, maxLoadConcurrency) - 1 {
 		group.Go(runRemaining)
 	}
 	runRemaining()

@@ -28,6 +28,8 @@ const (
 	recordPurge
 	// recordNamed sets or deletes a named record.
 	recordNamed
+	// recordReference stands for a fragment or a piece in the fragment log. It needs format 2.
+	recordReference
 )
 
 const (
@@ -60,7 +62,9 @@ type record struct {
 	// movedFrom is set when compaction applies the copy of a fragment, a piece or a composition. The
 	// previous release logged its copies with it.
 	movedFrom protocol.Location
-	data      []byte
+	// target is the record that a reference stands for.
+	target protocol.Location
+	data   []byte
 }
 
 func (r *record) isMove() bool { return r.movedFrom.Length != 0 }
@@ -74,7 +78,7 @@ func (r *record) hasKeyState() bool {
 	if r.belongsToBlob() {
 		return !r.hasMore && !r.isMove()
 	}
-	return r.kind != 0 && r.kind != recordNamed
+	return r.kind != 0 && r.kind != recordNamed && r.kind != recordReference
 }
 
 // encode overwrites destination with the encoding of r, and makes r.key and r.data alias it.
@@ -97,6 +101,8 @@ func (r *record) appendTo(destination []byte) []byte {
 		destination = appendMutation(destination, &r.mutation)
 	case recordFragment, recordPiece, recordComposition:
 		destination = r.appendLand(destination)
+	case recordReference:
+		destination = appendLocation(destination, r.target)
 	}
 	destination = append(destination, r.data...)
 	encoded := destination[start:]
@@ -138,6 +144,8 @@ func (r *record) decode(encoded []byte) error {
 		readMutation(&reader, &r.mutation)
 	case recordFragment, recordPiece, recordComposition:
 		r.readLand(&reader)
+	case recordReference:
+		r.target = readLocation(&reader)
 	case recordPurge, recordNamed:
 	default:
 		reader.Fail("unknown record_kind=%d", r.kind)

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -31,7 +33,7 @@ func (s *Store) noteDamage(format string, arguments ...any) {
 // replayLog applies the groups after s.applied. No other goroutine is running yet.
 func (s *Store) replayLog() error {
 	s.isReplaying = true
-	defer func() { s.isReplaying = false }()
+	defer func() { s.isReplaying, s.targetReader = false, groupReader{} }()
 	spans, err := s.findReplaySpans()
 	if err != nil {
 		return err
@@ -55,17 +57,22 @@ func (s *Store) replayLog() error {
 // withGroupReader syncs the segment first: after a process crash the page cache can hold a group
 // that the disk does not, and the replay is about to report it as durable.
 func (s *Store) withGroupReader(id uint64, use func(*groupReader) error) error {
+	return s.withSegmentFile(id, func(file vfs.File) error {
+		if err := file.SyncData(); err != nil {
+			return fmt.Errorf("sync segment=%016x: %w", id, err)
+		}
+		return use(&groupReader{file: file, segment: id})
+	})
+}
+
+// withSegmentFile notes a missing segment as damage, without calling use.
+func (s *Store) withSegmentFile(id uint64, use func(vfs.File) error) error {
 	g, err := s.segments.pin(id)
 	if err == nil {
 		defer g.unpin()
-		reader := groupReader{segment: id}
-		file, openErr := s.segments.getFile(g)
-		if err = openErr; err == nil {
-			if err := file.SyncData(); err != nil {
-				return fmt.Errorf("sync segment=%016x: %w", id, err)
-			}
-			reader.file = file
-			return use(&reader)
+		var file vfs.File
+		if file, err = s.segments.getFile(g); err == nil {
+			return use(file)
 		}
 	}
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {
@@ -84,7 +91,7 @@ func (s *Store) findReplaySpans() (spans []replaySpan, err error) {
 		if id <= checkpoint.segment {
 			break
 		}
-		// After the checkpoint, only a compacted segment can have live records yet.
+		// After the checkpoint, only a segment outside the log can have live records yet.
 		if isLinked && id > expected.segment || s.segments.byID[id].liveBytes != 0 {
 			continue
 		}
@@ -170,6 +177,9 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 	if cause != nil {
 		s.noteDamage("a synced group is damaged: %v", cause)
 	}
+	if operations, err = s.resolveReferences(operations); err != nil {
+		return err
+	}
 	// A composition begins a group, so its children exist before the group is prepared.
 	s.prepareOperations(operations)
 	for _, o := range operations {
@@ -201,16 +211,28 @@ func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operat
 		return nil, nil, err
 	}
 	for location, encoded := range splitRecords(header, group) {
-		invalid, o := verifyChecksum(encoded, location), newOperation(len(encoded))
-		o.encoded, o.location, o.isCorrupt, cause = append(o.encoded, encoded...), location, invalid != nil, cmp.Or(cause, invalid)
-		switch err := o.decode(o.encoded); {
-		case err != nil && !o.isCorrupt:
-			return operations, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
-		case err == nil && (!o.isCorrupt || o.hasFragmentBytes()):
+		o, invalid, err := decodeOperation(encoded, location)
+		if err != nil {
+			return operations, nil, err
+		}
+		if cause = cmp.Or(cause, invalid); o != nil {
 			operations = append(operations, o)
 		}
 	}
 	return operations, cause, nil
+}
+
+// decodeOperation is decodeGroup for one record. It returns nil for a record that is to be discarded.
+func decodeOperation(encoded []byte, location protocol.Location) (_ *operation, cause, err error) {
+	cause, o := verifyChecksum(encoded, location), newOperation(len(encoded))
+	o.encoded, o.location, o.isCorrupt = append(o.encoded, encoded...), location, cause != nil
+	switch err := o.decode(o.encoded); {
+	case err != nil && !o.isCorrupt:
+		return nil, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
+	case err == nil && (!o.isCorrupt || o.hasFragmentBytes()):
+		return o, cause, nil
+	}
+	return nil, cause, nil
 }
 
 // admitCorruptRecord reports whether to apply o, which must displace nothing. It requires s.mutex.

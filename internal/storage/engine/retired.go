@@ -118,11 +118,10 @@ func (s *Store) AppendFragments(fragments []protocol.Fragment, key string, state
 			found.Add(fragment.Index)
 		}
 	}
-	now := s.getUptime()
-	if version == state.State.ID.Version.ID && s.retired.durableExpiries[version[0]].Load() <= int64(now) {
+	if expiry := s.retired.durableExpiries[version[0]].Load(); version == state.State.ID.Version.ID && (expiry == 0 || expiry <= int64(s.getUptime())) {
 		return fragments
 	}
-	return s.retired.appendFragments(fragments, found, key, version, now)
+	return s.retired.appendFragments(fragments, found, key, version, s.getUptime())
 }
 
 // move changes the location of a retired fragment, and returns its expiry, or 0 if none is at source.

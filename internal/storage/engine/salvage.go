@@ -67,7 +67,7 @@ func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
 	return nil
 }
 
-// salvageCompactedSegments lands the records of the segments that compaction has written.
+// salvageCompactedSegments lands the records of the segments that compaction has written, and of the fragment log.
 func (s *Store) salvageCompactedSegments() error {
 	for _, id := range slices.Sorted(maps.Keys(s.segments.byID)) {
 		err := s.withGroupReader(id, func(reader *groupReader) error {

@@ -128,7 +128,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		}}))
 	}
 	d.clock = uint64(time.Now().UnixNano())
-	heap.Configure(448 << 20)
+	heap.Configure(416 << 20)
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0), "reset the peak resident size")
 
 	start := time.Now()
@@ -238,6 +238,7 @@ func measureShare(b *testing.B, d *loadDriver) {
 	b.ReportMetric((readCount-startReadCount)/seconds, "reads/s")
 	b.ReportMetric((writeCount-startWriteCount)/seconds, "writes/s")
 	b.ReportMetric(float64(stats.CommitCount-startStats.CommitCount)/seconds, "syncs/s")
+	b.ReportMetric(float64(stats.CompactedBytes-startStats.CompactedBytes)/1e6/seconds, "compacted-MB/s")
 	b.ReportMetric(float64(latency.ValueAtQuantile(50)), "read-p50-us")
 	b.ReportMetric(float64(latency.ValueAtQuantile(99)), "read-p99-us")
 	b.ReportMetric(float64(d.latency.ValueAtQuantile(99)), "land-p99-us")

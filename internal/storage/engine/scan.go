@@ -38,6 +38,8 @@ const (
 	FilterNeedsRepair
 	// FilterReclaimable selects the keys with KeyState.IsReclaimable.
 	FilterReclaimable
+	// FilterConsensus selects the keys with a KeyState.Consensus.
+	FilterConsensus
 	filterCount
 )
 
@@ -97,11 +99,17 @@ type feedSnapshot struct {
 // after the position, oldest change first. A key that changes during a scan may appear twice, but
 // is never missed. A position of an earlier boot may repeat keys; one of an unknown boot counts as zero.
 func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, after Position, limit int) (Page, error) {
+	return s.ScanUnsettled(partition, filter, 0, after, limit)
+}
+
+// ScanUnsettled is ScanPartition that may leave out, unread, the keys without a Consensus whose state IsSettled
+// with a fragment among omitted.
+func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, after Position, limit int) (Page, error) {
 	if filter >= filterCount || limit <= 0 {
 		return Page{}, fmt.Errorf("%w: filter=%d, limit=%d", ErrInvalid, filter, limit)
 	}
 	start := s.ResolvePosition(after)
-	feed := s.snapshotFeed(partition, filter, start, max(limit, minFeedLength))
+	feed := s.snapshotFeed(partition, filter, omitted, start, max(limit, minFeedLength))
 	page := Page{Next: Position{s.options.Boot, start}, HasMore: true}
 	var memory []byte
 	for index := range feed.changes {
@@ -140,7 +148,19 @@ func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, aft
 	return page, nil
 }
 
-func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, start Sequence, limit int) (feed feedSnapshot) {
+// IsLatestChange reports, without I/O, whether key has not changed since its change with sequence.
+func (s *Store) IsLatestChange(key string, sequence Sequence) bool {
+	shard, hash := s.findShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if e := shard.table.find(hash, key); e != nil {
+		return e.summary.sequence == sequence
+	}
+	var storage [2]tableEntry
+	return slices.ContainsFunc(s.states.appendCandidates(storage[:0], hash, key), func(e tableEntry) bool { return e.getSequence() == sequence })
+}
+
+func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (feed feedSnapshot) {
 	// An entry leaves the list of changes only after the table has its state.
 	s.states.publishMutex.RLock()
 	s.mutex.Lock()
@@ -152,7 +172,10 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, star
 			if !recent.matches[filter] {
 				continue
 			}
-			if matchCount++; recent.sequence > start {
+			if matchCount++; recent.sequence <= start {
+				continue
+			}
+			if k := &recent.entry.state; omitted == 0 || !k.IsSettled() || k.Consensus != nil || !omitted.Contains(k.Fragments[0].Index) {
 				feed.changes = append(feed.changes, change{sequence: recent.sequence, key: recent.entry.key})
 			}
 		}
@@ -162,7 +185,7 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, star
 	s.mutex.Unlock()
 	if needsTables {
 		for _, table := range s.states.partitionTables[partition] {
-			for _, stored := range table.findOldest(filter, start, limit+1) {
+			for _, stored := range table.findOldest(filter, omitted, start, limit+1) {
 				feed.changes = append(feed.changes, change{sequence: stored.getSequence(), stored: stored})
 			}
 		}

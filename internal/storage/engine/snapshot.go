@@ -117,7 +117,7 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 			return 0, ErrClosed
 		}
 		if len(data) >= targetGroupBytes {
-			if err := s.writeSlowly(file, data, byteCount); err != nil {
+			if err := s.writeSlowly(file, data, byteCount, position); err != nil {
 				return 0, err
 			}
 			checksum, byteCount, data = crc32.Update(checksum, castagnoli, data), byteCount+int64(len(data)), data[:0]
@@ -125,24 +125,31 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 	}
 	data = appendNative(data, tableHeader{Index: -1})
 	data = appendNative(data, crc32.Update(checksum, castagnoli, data))
-	return byteCount + int64(len(data)), writeAndSync(file, data, byteCount)
+	return byteCount + int64(len(data)), writeAndSync(file, data, byteCount, stateChunkBytes)
 }
 
-// writeSlowly takes a sixteenth of the time of a disk that is not very slow, because no request waits for a snapshot.
-// It stops pausing once the snapshot is overdue by an eighth, which bounds the time of a restart.
-func (s *Store) writeSlowly(file vfs.File, data []byte, offset int64) error {
-	const pauseFactor, maxPause = 15, 250 * time.Millisecond
-	overdueBytes := max(s.options.snapshotLogBytes, s.counters.tableBytes.Load()/2) * 9 / 8
+// writeSlowly takes a sixteenth of the time of a disk that is not very slow, and less of a congested one, because no
+// request waits for a snapshot. It does not pause while it is behind schedule: it must end before the state log
+// has grown, from position, by an eighth of what makes a snapshot due. That bounds the time of a restart.
+func (s *Store) writeSlowly(file vfs.File, data []byte, offset, position int64) error {
+	const pauseFactor, maxPause, congestedPause = 15, 250 * time.Millisecond, time.Second
+	tableBytes := s.counters.tableBytes.Load()
+	maxGrowthBytes := max(s.options.snapshotLogBytes, tableBytes/2) / 8
 	for chunk := range slices.Chunk(data, targetGroupBytes) {
 		start := s.getUptime()
-		if err := writeAndSync(file, chunk, offset); err != nil {
+		if err := writeAndSync(file, chunk, offset, stateChunkBytes); err != nil {
 			return err
 		}
-		if offset += int64(len(chunk)); s.states.getTailBytes() > overdueBytes {
+		offset += int64(len(chunk))
+		if growthBytes := s.states.getCommitted().end - position; float64(growthBytes)/float64(maxGrowthBytes) > (1+float64(offset)/float64(tableBytes))/2 {
 			continue
 		}
+		pause := min(pauseFactor*(s.getUptime()-start), maxPause)
+		if s.pacer.isCongested.Load() {
+			pause = congestedPause
+		}
 		select {
-		case <-time.After(min(pauseFactor*(s.getUptime()-start), maxPause)):
+		case <-time.After(pause):
 		case <-s.closing:
 			return ErrClosed
 		}

@@ -1,18 +1,23 @@
 package engine
 
 import (
+	"slices"
+
 	"ecstore/internal/protocol"
 )
 
 const (
-	// The state log is compacted while its garbage exceeds half its live bytes plus stateSlackBytes,
+	// The state log is compacted while its garbage exceeds a fraction of its live bytes plus stateSlackBytes,
 	// which exceeds the padding of a checkpoint.
-	stateGarbageDivisor = 2
-	stateSlackBytes     = 4 * blockBytes
+	stateGarbageDivisor, idleStateGarbageDivisor = 2, 5
+	stateSlackBytes                              = 4 * blockBytes
 	// A checkpoint compacts at most minCompactionBytes plus compactionFactor times the new records of the
 	// previous one. That outruns the writes even if every record that it reads is live.
 	minCompactionBytes = 8 << 20
 	compactionFactor   = 2 * (stateGarbageDivisor + 1)
+	// Its copies are in memory until it commits, so they end at 1/copyMemoryDivisor of Store.checkpointMemoryBytes.
+	// The next checkpoint is then due that much earlier, so that compaction still outruns the writes.
+	copyMemoryDivisor = 4
 )
 
 // stateBatch is what one checkpoint appends to the state log, and then changes in the tables.
@@ -26,7 +31,9 @@ type stateBatch struct {
 	updates []tableUpdate
 	// The first copiedBytes of data and the first copyCount updates are those of compaction.
 	copiedBytes, copyCount int
-	value, readMemory      []byte
+	// isCopyLimited says that compaction has ended for lack of memory.
+	isCopyLimited     bool
+	value, readMemory []byte
 }
 
 type tableUpdate struct {
@@ -74,28 +81,41 @@ func (b *stateBatch) addRecord(r *stateRecord, update *tableUpdate) {
 }
 
 func (r stateLogRange) getExcessBytes() int64 {
-	return r.end - r.start - (r.liveBytes + r.liveBytes/stateGarbageDivisor + stateSlackBytes)
+	return r.end - r.start - (r.liveBytes + r.liveBytes/idleStateGarbageDivisor + stateSlackBytes)
 }
 
-// getStateAllowance returns the further garbage that the state log may hold while checkpoints are due by
-// size. It requires s.mutex.
-func (s *Store) getStateAllowance() int64 {
-	if disk := s.disk.Load(); s.dirty.isDue && disk != nil && !disk.isLow {
-		return min(s.states.committed.liveBytes, disk.availableBytes/freeSpaceDivisor/2)
+// getStateAllowance returns the further garbage that the state log may hold while the store is busy, and
+// more while checkpoints are due by size. It requires s.mutex.
+func (s *Store) getStateAllowance() (byteCount int64) {
+	liveBytes := s.states.committed.liveBytes
+	if s.dirty.isDue || s.dirty.logBytes >= busyBytes {
+		byteCount = liveBytes/stateGarbageDivisor - liveBytes/idleStateGarbageDivisor
 	}
-	return 0
+	if disk := s.disk.Load(); s.dirty.isDue && disk != nil && !disk.isLow {
+		byteCount += min(liveBytes, disk.availableBytes/freeSpaceDivisor/2)
+	}
+	return byteCount
 }
 
 // copyOldestRecords resets b, and fills it with the live ones among the oldest records. It must
 // precede the start of the checkpoint, because a copy includes the fragment moves made so far.
 // After an error the batch is valid, with the copies up to there.
-func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64, slice timeSlice) error {
+func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes, maxCopiedBytes int64, slice timeSlice) error {
 	limit := min(x.committed.end, x.committed.start+minCompactionBytes+compactionFactor*int64(len(b.data)-b.copiedBytes))
 	b.reset(x)
+	// Growing by appends would allocate five times as much within a second.
+	if b.next.getExcessBytes() > allowanceBytes+readAheadBytes {
+		b.data = slices.Grow(b.data, int(min(limit-b.next.start, maxCopiedBytes))+readAheadBytes)
+	}
 	reader := stateReader{log: &x.log, position: b.next.start, memory: b.readMemory}
 	var r stateRecord
 	var candidates []tableEntry
-	for b.next.start < limit && b.next.getExcessBytes()+int64(len(b.data)) > allowanceBytes {
+	ahead := lookahead{index: x, kind: byte(stateRecordPut), alignment: stateAlignment}
+	for b.next.start < limit && b.shouldCompact(allowanceBytes, limit) {
+		if b.isCopyLimited = int64(len(b.data)) >= maxCopiedBytes; b.isCopyLimited {
+			break
+		}
+		ahead.advance(reader.window)
 		if err := reader.readRecord(&r); err != nil {
 			return err
 		}
@@ -113,6 +133,24 @@ func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes int64, slic
 		slice.advance(1)
 	}
 	return nil
+}
+
+// shouldCompact reports whether the garbage exceeds allowanceBytes, or b has compacted part of a file that ends at or before limit.
+// Only the deletion of a file frees space, and one checkpoint can put every live record in one file.
+func (b *stateBatch) shouldCompact(allowanceBytes, limit int64) bool {
+	// Half the slack remains for the padding, which would otherwise cause another checkpoint.
+	if b.next.getExcessBytes()+int64(len(b.data)) > allowanceBytes-stateSlackBytes/2 {
+		return true
+	}
+	files := b.index.log.getFiles()
+	index := findFile(files, b.next.start)
+	if b.next.start == b.index.committed.start || b.next.start == files[index].start {
+		return false
+	}
+	if index+1 < len(files) {
+		return files[index+1].start <= limit
+	}
+	return b.index.committed.end <= limit
 }
 
 // write makes the records durable. They count once a checkpoint record has b.next.

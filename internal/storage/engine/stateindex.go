@@ -45,7 +45,7 @@ func newStateIndex(options *Options, root directory) *stateIndex {
 		tables:          make([]atomic.Pointer[keyTable], options.PartitionCount),
 		partitionTables: make(map[protocol.PartitionID][]*keyTable),
 	}
-	x.log.initialize(directory{root.fs, root.getPath(stateDirectoryName)}, options.SegmentBytes/4)
+	x.log.initialize(directory{root.fs, root.getPath(stateDirectoryName)}, min(options.SegmentBytes/4, minStateFileBytes))
 	return x
 }
 

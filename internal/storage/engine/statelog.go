@@ -18,7 +18,11 @@ import (
 const (
 	stateFileSuffix = ".states"
 	// A file ends at this fraction of the log, which bounds both the open files and their unused bytes.
-	stateFileDivisor = 64
+	stateFileDivisor = 16
+	// minStateFileBytes is small, because the compacted prefix of the oldest file stays until that is deleted.
+	minStateFileBytes = 1 << 20
+	// stateChunkBytes is the largest folio. The fewer folios a file has, the fewer cache misses a read of it takes.
+	stateChunkBytes = 2 << 20
 )
 
 // errStateMoved says that compaction has deleted the file of a state record.
@@ -183,7 +187,7 @@ func (l *stateLog) appendRecords(data []byte, committed stateLogRange) (err erro
 		files = l.getFiles()
 	}
 	last := files[len(files)-1]
-	return writeAndSync(last.file, data, committed.end-last.start)
+	return writeAndSync(last.file, data, committed.end-last.start, stateChunkBytes)
 }
 
 // findFile returns the index of the file that contains position, or -1.
@@ -285,4 +289,4 @@ func (s *stateReader) fillWindow(length int) error {
 	return nil
 }
 
-const readAheadBytes = 256 << 10
+const readAheadBytes = 1 << 20

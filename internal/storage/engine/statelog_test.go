@@ -38,7 +38,9 @@ func requireStoredKeys(t *testing.T, s *Store) {
 	}
 }
 
+// writeKeysAndSnapshot gives each key one state record, in the first file.
 func writeKeysAndSnapshot(t *testing.T, s *Store) {
+	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() != 0 })
 	writeStoredKeys(t, s)
 	requestCheckpoint(t, s)
 	waitUntil(t, "a snapshot", func() bool {
@@ -183,6 +185,10 @@ func TestDamagedStateLogLosesNoFragment(t *testing.T) {
 	original := vfs.NewCrashableMem()
 	s := openStore(t, newManualOptions(original))
 	writeKeysAndSnapshot(t, s)
+	// A large live state keeps the move records below the garbage at which compaction would copy the others.
+	large := newCommit(1)
+	large.State.Values[protocol.RegisterHeaders] = strings.Repeat("x", 512<<10)
+	require.NoError(t, s.Apply("large", testPartition, large, nil))
 	require.NoError(t, s.Close())
 	compactAllSegments(t, newManualOptions(original), func() {})
 	const damagedNumber = 500
@@ -193,6 +199,7 @@ func TestDamagedStateLogLosesNoFragment(t *testing.T) {
 	}{
 		"corrupt record": {func(fileSystem vfs.FS) {
 			content := readFiles(t, fileSystem, stateDirectoryName)[firstFile]
+			require.Equal(t, 1, strings.Count(string(content), formatStoredKey(damagedNumber)))
 			flipBit(t, fileSystem, firstFile, int64(strings.Index(string(content), formatStoredKey(damagedNumber))), 0)
 		}, storedKeyCount - 1},
 		"missing file":      {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.Remove(firstFile)) }, 0},
@@ -244,6 +251,23 @@ func TestStateLogGarbageIsBounded(t *testing.T) {
 	requireStoredKeys(t, openStore(t, newManualOptions(fileSystem)))
 }
 
+func TestStateLogKeepsNoCompactedPrefixOfALargeCheckpoint(t *testing.T) {
+	s := openStore(t, newManualOptions(vfs.NewMem()))
+	for round := range uint64(4) {
+		for index := range 5000 {
+			require.NoError(t, s.Submit(fmt.Sprint("hot", index), testPartition, newCommit(round+1), nil, nil))
+		}
+		waitForBarrier(t, s)
+		// The second checkpoint compacts the garbage of the first.
+		requestCheckpoint(t, s)
+		requestCheckpoint(t, s)
+	}
+	require.NoError(t, s.Close())
+	committed := s.states.committed
+	fileBytes := committed.end - s.states.log.getFiles()[0].start
+	require.LessOrEqual(t, fileBytes, committed.liveBytes+committed.liveBytes/idleStateGarbageDivisor+stateSlackBytes)
+}
+
 func TestCopyFlagAndCopyBytesSurviveRecovery(t *testing.T) {
 	fileSystem, land := vfs.NewCrashableMem(), newLand(1, 0)
 	land.Fragment.HasCopy = true
@@ -261,4 +285,49 @@ func TestCopyFlagAndCopyBytesSurviveRecovery(t *testing.T) {
 		writeVersion(t, s, "key", 2, 100)
 		require.Zero(t, s.GetStats().CopyBytes)
 	}
+}
+
+func TestCheckpointBoundsTheMemoryOfItsCopies(t *testing.T) {
+	const keyCount, valueBytes = 80, 256 << 10
+	options := newManualOptions(vfs.NewMem())
+	options.CacheBytes, options.SegmentBytes = 100<<20, 32<<20
+	s, number := openStoppedStore(t, options), uint64(0)
+	commitKeys := func(prefix string) {
+		for index := range keyCount {
+			number++
+			commit := newCommit(number)
+			commit.State.Values[protocol.RegisterHeaders] = string(make([]byte, valueBytes))
+			e, err := s.pinEntry(fmt.Sprint(prefix, index))
+			require.NoError(t, err)
+			s.applyMutation(e, testPartition, commit, 0)
+			e.unpin()
+		}
+		require.NoError(t, s.writeCheckpoint())
+	}
+	// The oldest records stay live, and the later ones become garbage.
+	commitKeys("cold")
+	for s.stateBatch.copiedBytes == 0 {
+		commitKeys("hot")
+	}
+	require.Less(t, s.stateBatch.copiedBytes, minCompactionBytes+2*valueBytes)
+	require.Less(t, s.dirty.dueMemoryBytes, s.checkpointMemoryBytes/2, "compaction must outrun the writes")
+}
+
+func TestIdleStateLogSettlesAtAFifthOfGarbage(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.CacheBytes = 64 << 20
+	s := openStore(t, options)
+	writeStoredKeys(t, s)
+	requestCheckpoint(t, s)
+	for number := uint64(1); number <= storedKeyCount; number += 3 {
+		require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newCommit(number+storedKeyCount), nil, nil))
+	}
+	waitForBarrier(t, s)
+	waitUntil(t, "the last checkpoint", func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return !s.dirty.isScheduled && s.unfinished == nil
+	})
+	committed := s.states.getCommitted()
+	require.LessOrEqual(t, committed.end-committed.start, committed.liveBytes*6/5+2*stateSlackBytes)
 }

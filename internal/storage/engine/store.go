@@ -33,6 +33,7 @@ type Store struct {
 	// isReplaying and isRebuilding are true only during Open.
 	isReplaying, isRebuilding bool
 	salvaged                  map[blobID]*salvagedBlob
+	targetReader              groupReader
 	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
 	checkpointMemoryBytes int64
 
@@ -44,11 +45,11 @@ type Store struct {
 	uploads  uploadTable
 	queue    operationQueue
 
-	// Owned by the committer, except for commitPacer.observeRead.
-	log       logWriter
-	pacer     commitPacer
-	lazyTimer *time.Timer
-	flushers  []Flusher
+	// Owned by the committer, except for commitPacer.observeRead and isCongested.
+	log, fragmentLog logWriter
+	pacer            commitPacer
+	lazyTimer        *time.Timer
+	flushers         []Flusher
 	// completedState is the copy that the current completion receives.
 	completedState protocol.KeyState
 
@@ -109,7 +110,8 @@ func newStore(options Options, root directory) *Store {
 		options: options, fs: options.FS, root: root, opened: time.Now(),
 		checkpointMemoryBytes: entryBytes * 5 / 8,
 
-		cache: newKeyCache(entryBytes), states: newStateIndex(&options, root), compacted: logWriter{previous: noPredecessor},
+		cache: newKeyCache(entryBytes), states: newStateIndex(&options, root),
+		compacted: logWriter{previous: noPredecessor}, fragmentLog: logWriter{previous: noPredecessor},
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
@@ -142,6 +144,12 @@ func newStore(options Options, root directory) *Store {
 }
 
 func (s *Store) start() {
+	s.startWriters()
+	s.background.Go(s.runMaintenance)
+}
+
+// startWriters starts the goroutines that make changes durable.
+func (s *Store) startWriters() {
 	s.measureIndex()
 	s.checkFreeSpace()
 	s.lazyTimer = time.NewTimer(lazyCommitDelay)
@@ -151,7 +159,6 @@ func (s *Store) start() {
 		close(s.committerStopped)
 	})
 	s.background.Go(s.runCheckpointer)
-	s.background.Go(s.runMaintenance)
 	s.background.Go(s.runSnapshotWriter)
 	s.background.Go(s.watchFiles)
 	if s.options.OnFailure != nil {

@@ -94,6 +94,7 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	if o.hasKeyState() && o.entry == nil {
 		o.entry = s.tryPinEntry(o.key)
 	}
+	o.isNewKey = o.kind == recordFragment && o.entry != nil && o.entry.addresses.marker.Load() == 0
 	if o.kind != 0 {
 		o.encoded = o.encode(o.encoded)
 	}

@@ -30,7 +30,8 @@ func getFragmentAddress(state *protocol.KeyState) fragmentAddress {
 
 // The fields of tableEntry.packed, from its lowest bit.
 const (
-	sequenceBits = 48
+	sequenceBits  = 47
+	consensusFlag = 1 << 47
 	// positionShift locates the upper 6 bits of the position.
 	positionShift = 48
 	// sizeShift locates 4 bits: the record has at most minReadBytes << size bytes.
@@ -67,13 +68,23 @@ func (x *stateIndex) newTableEntry(hash uint64, key string, state *protocol.KeyS
 	if state.IsSettled() {
 		e.digest, e.packed = x.digestKey.ComputeDigest(key, &state.State.ID), e.packed|uint64(state.Fragments[0].Index+1)<<heldShift
 	}
-	if summary.matches[FilterNeedsRepair] {
-		e.packed |= needsRepairFlag
-	}
-	if summary.matches[FilterReclaimable] {
-		e.packed |= reclaimableFlag
-	}
+	e.packed |= summary.getFilterFlags()
 	return e
+}
+
+func (k *keySummary) getFilterFlags() (flags uint64) {
+	for filter, isMatch := range k.matches {
+		if isMatch {
+			flags |= filterFlags[filter]
+		}
+	}
+	return flags
+}
+
+// isSettledWith reports whether the state IsSettled with a fragment among indexes, and has no Consensus.
+func (e *tableEntry) isSettledWith(indexes protocol.SlotSet) bool {
+	index, isSettled := e.getHeldIndex()
+	return isSettled && indexes.Contains(index) && e.packed&consensusFlag == 0
 }
 
 func (e *tableEntry) setRecord(position int64, length int) {
@@ -99,4 +110,4 @@ func (e *tableEntry) getHeldIndex() (_ protocol.Slot, isSettled bool) {
 }
 
 // filterFlags has the bits of tableEntry.packed that each Filter requires.
-var filterFlags = [filterCount]uint64{FilterNeedsRepair: needsRepairFlag, FilterReclaimable: reclaimableFlag}
+var filterFlags = [filterCount]uint64{FilterNeedsRepair: needsRepairFlag, FilterReclaimable: reclaimableFlag, FilterConsensus: consensusFlag}

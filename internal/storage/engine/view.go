@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"ecstore/internal/protocol"
 )
@@ -52,6 +53,8 @@ func (s *Store) findShard(key string) (*cacheShard, uint64) {
 	return &s.cache.shards[hash%shardCount], hash
 }
 
+var viewBuffers = sync.Pool{New: func() any { return new(ViewBuffer) }}
+
 // tryPinEntry is pinEntry that returns nil instead of waiting for the disk, and instead of an error.
 func (s *Store) tryPinEntry(key string) *entry {
 	shard, hash := s.findShard(key)
@@ -59,12 +62,18 @@ func (s *Store) tryPinEntry(key string) *entry {
 	defer shard.mutex.Unlock()
 	e := shard.table.find(hash, key)
 	if e == nil {
-		view := ViewBuffer{state: protocol.KeyState{Fragments: shard.fragments[:0]}}
-		stored, isRead := s.tryReadState(shard, hash, key, &view)
+		// A read that misses the page cache starts its I/O even though it does not wait.
+		if s.pacer.isCongested.Load() {
+			return nil
+		}
+		view := viewBuffers.Get().(*ViewBuffer)
+		defer viewBuffers.Put(view)
+		stored, isRead := s.tryReadState(shard, hash, key, view)
 		if !isRead {
 			return nil
 		}
 		e = s.cache.addEntry(shard, hash, key, &view.state, stored)
+		view.marker, view.text = nil, nil // The entry owns them.
 	}
 	e.pinCount.Add(1)
 	return e
@@ -100,8 +109,7 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 		candidates := s.states.appendCandidates(before[:0], hash, key)
 		shard.mutex.Unlock()
 		var view ViewBuffer
-		var memory []byte
-		stored, err := s.readState(key, candidates, &view, &memory, true)
+		stored, err := s.readState(key, candidates, &view, true)
 		s.counters.cacheMissCount.Add(int64(len(candidates)))
 		shard.mutex.Lock()
 		switch e = shard.table.find(hash, key); {
@@ -131,9 +139,9 @@ func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *V
 	const maxRetainedBytes = 16 << 10
 	var storage [2]tableEntry
 	candidates := s.states.appendCandidates(storage[:0], hash, key)
-	stored, err := s.readState(key, candidates, view, &shard.readMemory, false)
-	if cap(shard.readMemory) > maxRetainedBytes {
-		shard.readMemory = nil
+	stored, err := s.readState(key, candidates, view, false)
+	if cap(view.record) > maxRetainedBytes {
+		view.record = nil
 	}
 	if err == nil {
 		shard.missCount += int64(len(candidates))
@@ -142,13 +150,13 @@ func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *V
 }
 
 // readState overwrites view.state with the record of key among candidates, or with the zero state.
-func (s *Store) readState(key string, candidates []tableEntry, view *ViewBuffer, memory *[]byte, mayBlock bool) (storedState, error) {
+func (s *Store) readState(key string, candidates []tableEntry, view *ViewBuffer, mayBlock bool) (storedState, error) {
 	if s.states.isClosed.Load() {
 		return storedState{}, ErrClosed
 	}
 	for index := range candidates {
 		var r stateRecord
-		if err := s.states.log.readRecord(&r, &candidates[index], memory, mayBlock); err != nil {
+		if err := s.states.log.readRecord(&r, &candidates[index], &view.record, mayBlock); err != nil {
 			return storedState{}, err
 		}
 		if r.key == key {

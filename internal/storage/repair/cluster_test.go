@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -33,6 +32,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/testutil/testparallel"
 	"ecstore/internal/testutil/testport"
 )
 
@@ -48,9 +48,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv("ECSTORE_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
+	testparallel.RaiseLimit()
 	// The race detector does not scale with the processors, so more clusters would miss the deadlines of testTiming.
 	if invariants.Enabled {
-		_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 6))) // It accepts any integer.
+		testparallel.SetLimit(min(runtime.GOMAXPROCS(0), 6))
 	}
 	os.Exit(m.Run())
 }

@@ -2,11 +2,13 @@ package repair
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control"
@@ -138,6 +140,27 @@ func TestLostIndexesLoseNoObject(t *testing.T) {
 	}
 	c.start(damaged...)
 	c.requireIntactFragments()
+}
+
+func TestReplacedIndexStaysUntilTheServerHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObjects("b/", 3)
+	rebuilt := c.servers[0]
+	c.stop(c.servers...)
+	request, err := rebuilt.disk.Create(storePath+"/REBUILD", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, request.Close())
+	listReplaced := func(t require.TestingT) []string {
+		names, err := rebuilt.disk.List(storePath)
+		require.NoError(t, err)
+		return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".damaged") })
+	}
+	c.start(rebuilt)
+	time.Sleep(2 * testTiming.Deadline)
+	require.Len(t, listReplaced(t), 2)
+	c.start(c.servers[1:]...)
+	c.waitUntil(func(t require.TestingT) { require.Empty(t, listReplaced(t)) })
+	c.checkObjects()
 }
 
 func TestScrubRunsAfterTheGenerationIsRestored(t *testing.T) {

@@ -22,6 +22,10 @@ func (w *worker) Barrier() error                    { return w.service.Server.Ba
 
 func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.service.store.GetState(key) }
 
+func (w *worker) MatchSettled(key string, id *protocol.StateID) (index protocol.Slot, isComplete, isMatch bool) {
+	return w.service.store.MatchSettled(key, id)
+}
+
 func (w *worker) GetCursor(peer protocol.NodeID) protocol.Position {
 	return (*w.service.cursors.Load())[peer]
 }
@@ -51,14 +55,25 @@ func (w *worker) FindSequence(age time.Duration) uint64 {
 }
 
 func (w *worker) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
-	return w.listRecords(engine.FilterAll, after, limit)
+	return w.listRecords(engine.FilterAll, 0, after, limit)
 }
 
 func (w *worker) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
 	if w.service.store.GetPartitionStats(w.id).NeedsRepairCount == 0 {
 		return nil, false, nil
 	}
-	return w.listRecords(engine.FilterNeedsRepair, after, limit)
+	if limit == 1 {
+		return w.listBacklogHead(after)
+	}
+	return w.listRecords(engine.FilterNeedsRepair, 0, after, limit)
+}
+
+func (w *worker) ListUnsettled(home protocol.Slot, after uint64, limit int) ([]protocol.Record, bool, error) {
+	return w.listRecords(engine.FilterNeedsRepair, 1<<home, after, limit)
+}
+
+func (w *worker) ListConsensus(after uint64, limit int) ([]protocol.Record, bool, error) {
+	return w.listRecords(engine.FilterConsensus, 0, after, limit)
 }
 
 func (w *worker) ListReclaimable(after, highest uint64, limit int) ([]protocol.Record, bool, error) {
@@ -67,20 +82,20 @@ func (w *worker) ListReclaimable(after, highest uint64, limit int) ([]protocol.R
 	}
 	isRecent := func(record protocol.Record) bool { return record.Sequence > highest }
 	// Most calls find nothing due, which the oldest record shows.
-	if oldest, _, err := w.listRecords(engine.FilterReclaimable, after, 1); err != nil || slices.ContainsFunc(oldest, isRecent) {
+	if oldest, _, err := w.listRecords(engine.FilterReclaimable, 0, after, 1); err != nil || slices.ContainsFunc(oldest, isRecent) {
 		return nil, false, err
 	}
-	records, more, err := w.listRecords(engine.FilterReclaimable, after, limit)
+	records, more, err := w.listRecords(engine.FilterReclaimable, 0, after, limit)
 	due := slices.DeleteFunc(records, isRecent)
 	return due, more && len(due) == len(records), err
 }
 
 // listRecords returns a page of which every prefix can be continued from its last sequence. A key
 // that changed during the store's scan is out of order there, and is left to a later page.
-func (w *worker) listRecords(filter engine.Filter, after uint64, limit int) (records []protocol.Record, more bool, _ error) {
+func (w *worker) listRecords(filter engine.Filter, omitted protocol.SlotSet, after uint64, limit int) (records []protocol.Record, more bool, _ error) {
 	position := engine.Position{Boot: w.Now().Boot, Sequence: engine.Sequence(after)}
 	for more = true; more && len(records) == 0; {
-		page, err := w.service.store.ScanPartition(w.id, filter, position, limit)
+		page, err := w.service.store.ScanUnsettled(w.id, filter, omitted, position, limit)
 		if err != nil {
 			return nil, false, err
 		}

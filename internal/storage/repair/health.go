@@ -23,6 +23,7 @@ const (
 	settleTimeout         = timeout.HealthSettle
 	minSettlePollInterval = 25 * time.Millisecond
 	backlogPageSize       = 512
+	defectPageSize        = 32
 )
 
 // healthReporter answers wire.MessageHealth. It reads the backlog itself, so that a report does not
@@ -136,16 +137,25 @@ func (r *healthReporter) mayHaveDefect(w taskHost, deadline time.Time) bool {
 	}
 	defer func() { r.cursors[w.id] = cursor }()
 	// During a rebuild the first record is defective.
-	for limit := 1; time.Now().Before(deadline); limit = backlogPageSize {
-		records, more, err := w.ListBacklog(cursor.sequence, limit)
+	if head, _, _ := w.ListBacklog(cursor.sequence, 1); len(head) > 0 && head[0].IsDefective(view.Slot) {
+		return true
+	}
+	for time.Now().Before(deadline) {
+		feedEnd := w.GetPosition().Sequence
+		records, more, err := w.ListUnsettled(view.Slot, cursor.sequence, defectPageSize)
 		for index := range records {
 			if records[index].IsDefective(view.Slot) {
+				cursor.sequence = min(records[index].Sequence-1, feedEnd)
 				return true
 			}
-			cursor.sequence = records[index].Sequence
+			cursor.sequence = min(records[index].Sequence, feedEnd)
 		}
-		if err != nil || !more {
-			return err != nil
+		if err != nil {
+			return true
+		}
+		if !more {
+			cursor.sequence = feedEnd
+			return false
 		}
 	}
 	return true

@@ -174,7 +174,10 @@ func (s *Service) followControl(changes <-chan struct{}, isAdopted bool) {
 		}
 		s.scheduler.SetRate(s.Control.GetSettings().RepairBytesPerSecond)
 		signal(s.scrubDue)
-		isAdopted = s.adoptMap()
+		// Each start of any server is a change too, and adoptMap passes over all partitions of the cluster.
+		if !isAdopted || s.adoptedMap != s.Control.GetMap() || s.adoptedFormat != s.store.GetFormat() {
+			isAdopted = s.adoptMap()
+		}
 	}
 }
 
@@ -182,6 +185,7 @@ func (s *Service) followControl(changes <-chan struct{}, isAdopted bool) {
 // that ends must not look cancelled while the server does not yet know that it holds the slot.
 func (s *Service) adoptMap() (isAdopted bool) {
 	clusterMap := s.Control.GetMap()
+	s.adoptedMap, s.adoptedFormat = clusterMap, s.store.GetFormat()
 	moves := findMoves(clusterMap, s.Node)
 	var writes errgroup.Group
 	writes.SetLimit(maxPartitionWrites)

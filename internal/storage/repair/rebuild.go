@@ -42,9 +42,14 @@ func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []re
 	if w.GetClusterVersion() >= format.Version2 {
 		w.runBatches(groupBatches(rebuilders), true)
 	}
+	for _, r := range rebuilders {
+		if r.AssumesSources && !r.hasEnded() {
+			r.Err = protocol.ErrFewFragments
+		}
+	}
 	w.runBatches(slices.Collect(slices.Chunk(slices.DeleteFunc(rebuilders, (*rebuilder).hasEnded), 1)), false)
 	for i := range rebuilds {
-		if r := &rebuilds[i]; r.Err != nil {
+		if r := &rebuilds[i]; r.Err != nil && !(r.AssumesSources && errors.Is(r.Err, protocol.ErrFewFragments)) {
 			w.service.metrics.failedRebuildCount.Add(1)
 			r.Err = fmt.Errorf("rebuild fragment %d of key %q: %w", r.Index, r.Key, r.Err)
 		}
@@ -161,12 +166,15 @@ type rebuilder struct {
 
 func (r *rebuilder) hasEnded() bool { return r.isDone || r.Err != nil }
 
-// startRebuild ends a rebuild or a verification that an overwrite has made pointless.
+// startRebuild ends a rebuild or a verification that an overwrite has made pointless. With AssumesSources the
+// fragment is small, and its record has just been read.
 func (r *rebuilder) startRebuild() error {
 	s := r.worker.service
-	local, err := r.worker.GetKey(r.Key)
-	if r.hasStarted, r.isDone = true, local.Confirmed.Version.Compare(r.State.ID.Version) > 0; err != nil || r.isDone {
-		return err
+	if r.hasStarted = true; !r.AssumesSources {
+		local, err := r.worker.GetKey(r.Key)
+		if r.isDone = local.Confirmed.Version.Compare(r.State.ID.Version) > 0; err != nil || r.isDone {
+			return err
+		}
 	}
 	return s.diskBreaker.check(s.Timing.GetRecoveryInterval())
 }

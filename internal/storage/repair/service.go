@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/placement"
@@ -79,6 +80,9 @@ type Service struct {
 	workers []atomic.Pointer[worker]
 	// moves holds the slots that the map plans to move to this server.
 	moves atomic.Pointer[map[protocol.PartitionID]protocol.Slot]
+	// adoptedMap and adoptedFormat are the inputs of the latest adoptMap.
+	adoptedMap    *placement.Map
+	adoptedFormat format.Version
 	// cursors holds the durable positions of the peers.
 	cursors atomic.Pointer[map[protocol.NodeID]protocol.Position]
 
@@ -125,7 +129,8 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.Server.RegisterHandler(wire.MessageSpanRequest, rpc.HandlerFunc(s.handleSpans))
 	s.Server.RegisterHandler(wire.MessageAcceptLoss, rpc.HandlerFunc(s.handleAcceptLoss))
 	s.Server.RegisterHandler(wire.MessageUsage, rpc.HandlerFunc(s.handleUsage))
-	s.Server.RegisterHandler(wire.MessageHealth, newHealthReporter(s))
+	reporter := newHealthReporter(s)
+	s.Server.RegisterHandler(wire.MessageHealth, reporter)
 	s.Server.HoldJoiningRequests(s.Timing.GetJoinWait(), s.startAdoption)
 	s.recordHistory()
 	changes, unsubscribe := s.Control.Subscribe()
@@ -136,6 +141,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	for id := range s.listPartitions() {
 		s.getWorker(id).wake()
 	}
+	s.announceRebuild()
 	s.startTask(func() {
 		defer unsubscribe()
 		s.followControl(changes, isAdopted)
@@ -143,6 +149,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.startTask(s.watchStore)
 	s.startTask(s.sendReports)
 	s.startTask(s.runScrubs)
+	s.startTask(func() { s.removeReplacedIndex(reporter) })
 	return s, nil
 }
 
@@ -195,6 +202,7 @@ func (s *Service) watchStore() {
 		if s.scheduler.RecordLoad(s.Server.GetClientRequestCount()); s.scheduler.NeedsIdleProbe() {
 			s.startProbe()
 		}
+		s.announceRebuild()
 		due := s.store.ListPartitions(engine.FilterNeedsRepair)
 		isQuiet := sequence == previous
 		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {

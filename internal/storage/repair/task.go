@@ -33,6 +33,16 @@ func (h taskHost) ListBacklog(after uint64, limit int) ([]protocol.Record, bool,
 	return h.worker.ListBacklog(after, limit)
 }
 
+func (h taskHost) ListUnsettled(home protocol.Slot, after uint64, limit int) ([]protocol.Record, bool, error) {
+	h.processor.Acquire()
+	return h.worker.ListUnsettled(home, after, limit)
+}
+
+func (h taskHost) ListConsensus(after uint64, limit int) ([]protocol.Record, bool, error) {
+	h.processor.Acquire()
+	return h.worker.ListConsensus(after, limit)
+}
+
 func (h taskHost) Execute(requests []protocol.Request) error {
 	if len(requests) == 0 {
 		return nil

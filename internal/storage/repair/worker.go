@@ -27,6 +27,7 @@ type worker struct {
 	updateMutex sync.Mutex
 	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
 	defectExpiry atomic.Int64
+	heads        headCache
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -122,6 +123,9 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
 		if task = (background.Task{Class: background.ClassCatchUp}); w.getProgress().Wait > 0 {
 			task.Priority = 1
+		}
+		if view.ReplicaState == protocol.ReplicaEmpty {
+			task.Class = background.ClassEmptyCatchUp
 		}
 	} else if !view.IsVoter() {
 		task.Priority = background.LastPriority // A copy or a drop adds no redundancy.

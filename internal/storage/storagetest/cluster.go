@@ -3,6 +3,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -110,7 +111,7 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 	n.PublishMap(clusterMap, replicaState)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, n.Server)
+	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, clearingHandler{n.Server})
 	go n.transport.Serve(listener)
 	clusterMap.GetNode(n.ID).Address = listener.Addr().String()
 	c.SetMap(clusterMap)
@@ -145,4 +146,14 @@ func (n *Node) PublishMap(clusterMap *placement.Map, replicaState protocol.Repli
 // GetPeer returns the handle of Cluster.Client for the node.
 func (n *Node) GetPeer() *rpc.Peer {
 	return n.cluster.Client.GetPeer(uint32(n.ID), n.cluster.GetMap().GetNode(n.ID).Address)
+}
+
+// clearingHandler zeroes each payload when Handle returns, so that a server which retains a part of it fails every time.
+type clearingHandler struct{ *storage.Server }
+
+// Handle implements rpc.Handler.
+func (h clearingHandler) Handle(call rpc.Call, payload []byte) {
+	payload = bytes.Clone(payload)
+	h.Server.Handle(call, payload)
+	clear(payload)
 }

@@ -70,6 +70,8 @@ type Config struct {
 	SaveHistoryPath   string
 	// SkipFinalRead leaves the read of every key to a run that resumes the saved history.
 	SkipFinalRead bool
+	// SkipCheck leaves the check of the history to such a run. Each response is still checked by itself.
+	SkipCheck bool
 
 	// Group, if enabled, makes this one of several generators that share the keys and one history.
 	Group group.Config
@@ -119,6 +121,8 @@ func (c *Config) validate() error {
 		return c.Group.Validate()
 	case c.SkipFinalRead && c.SaveHistoryPath == "":
 		return errors.New("--skip-final-read needs --save-history, so that a later run can read every key")
+	case c.SkipCheck && c.SaveHistoryPath == "":
+		return errors.New("--skip-check needs --save-history, so that a later run can check the history")
 	case c.Workload.Mix.IsConditional() && c.Cluster.API != clusterfile.APIS3:
 		return fmt.Errorf("put-if and delete-if need api=%q, got %q", clusterfile.APIS3, c.Cluster.API)
 	case c.Audit && (c.ClusterPath == "" || len(c.Cluster.FilterByRole(clusterfile.RoleStorage)) == 0):

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// batchInterval is the shortest sleep of an open loop's thread. It adds to the
-	// measured latency, and saves a wake-up per request; see journal/load-generator.md.
-	batchInterval = 150 * time.Microsecond
 	// maxBatchSize bounds the requests that a thread sends before it reads responses.
 	maxBatchSize = 32
 	// An open loop has at least minOpenLoopThreads. Those that its rate does not need send only requests
@@ -135,10 +132,10 @@ func (l *openLoop) runThread(thread thread, threadIndex, maxConnections int) {
 func (l *openLoop) waitForWork(loop *eventloop.Loop, delay time.Duration) {
 	index := l.nextIndex.Load()
 	untilNext := l.getScheduledTime(index) + delay - l.log.Now()
-	if untilNext > batchInterval || untilNext > 0 && l.findSegment(index).interval > float64(batchInterval) {
+	if untilNext > eventloop.BatchInterval || untilNext > 0 && l.findSegment(index).interval > float64(eventloop.BatchInterval) {
 		loop.WaitForEvent(untilNext)
 	} else {
-		eventloop.SleepThread(batchInterval)
+		eventloop.SleepThread(eventloop.BatchInterval)
 		loop.Poll()
 	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"ecstore/internal/tools/bench/group"
@@ -11,15 +12,25 @@ import (
 
 // joinGroup adopts the leader's dataset, if the generator is in a group.
 func (r *runner) joinGroup(ctx context.Context) (err error) {
-	plan := group.Plan{Dataset: r.config.Workload.Dataset, IsPreloaded: r.config.ResumeHistoryPath != "", LastWriteID: r.log.GetLastWriteID()}
+	plan := group.Plan{
+		Dataset: r.config.Workload.Dataset, IsPreloaded: r.config.ResumeHistoryPath != "", SkipFinalRead: r.config.SkipFinalRead,
+		LastWriteID: r.log.GetLastWriteID(),
+	}
 	if r.config.Group.IsEnabled() {
-		if r.member, err = group.Join(ctx, r.config.Group, r.log, &plan); err != nil {
+		if r.member, err = group.Join(ctx, r.config.Group, r.config.describeLoad(), r.log, &plan); err != nil {
 			return err
 		}
 		r.config.Workload.Dataset, r.sequenceBase = plan.Dataset, uint64(r.config.Group.Index)<<48
 	}
-	r.isPreloaded = plan.IsPreloaded
+	r.isPreloaded, r.config.SkipFinalRead = plan.IsPreloaded, plan.SkipFinalRead
 	return nil
+}
+
+// describeLoad returns the settings that one report assumes for all generators of its group.
+func (c *Config) describeLoad() string {
+	w := &c.Workload
+	return fmt.Sprintf("rate=%g clients=%d warmup=%s duration=%s mix=%+v skews=%g,%g,%g group_affinity=%t",
+		c.Rate, c.ClientCount, c.Warmup, c.Duration, w.Mix, w.ReadSkew, w.WriteSkew, w.TagSkew, c.GroupAffinity != nil)
 }
 
 func (r *runner) waitForGroup(phase string) error {

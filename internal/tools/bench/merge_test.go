@@ -46,11 +46,41 @@ func TestGroupSharesKeysAndOneHistory(t *testing.T) {
 	result = runGroup(t, leader, member)
 	require.Empty(t, result.Failures, "%+v", result)
 	require.Equal(t, 50+5*2000+2*50, result.Check.OperationCount)
+
+	leader.SkipFinalRead, leader.Duration, member.Duration = true, 0, 0
+	require.Zero(t, runGroup(t, leader, member).FinalRead.KeyCount)
+}
+
+func TestGroupRefusesAGeneratorWithAnotherLoad(t *testing.T) {
+	leader := newTestConfig(t, mockstore.New(""))
+	leader.Group = group.Config{LeaderAddress: fmt.Sprint("127.0.0.1:", testport.Reserve(t, 1)), Count: 2}
+	member := leader
+	member.Group.Index, member.ClientCount = 1, 7
+	var leaderRun errgroup.Group
+	leaderRun.Go(func() error {
+		_, err := Run(t.Context(), leader)
+		return err
+	})
+	_, err := Run(t.Context(), member)
+	require.ErrorContains(t, err, "clients=7")
+	require.ErrorContains(t, leaderRun.Wait(), "disconnected")
 }
 
 func TestGroupFindsGeneratorsThatSeeDifferentStores(t *testing.T) {
 	result := runGroup(t, newTestConfig(t, mockstore.New("")), newTestConfig(t, mockstore.New("")))
 	require.Positive(t, result.Check.ViolationCount)
+}
+
+func TestResumedRunFindsTheViolationsOfASkippedCheck(t *testing.T) {
+	leader := newTestConfig(t, mockstore.New(""))
+	leader.SaveHistoryPath, leader.SkipCheck = filepath.Join(t.TempDir(), "history"), true
+	require.Zero(t, runGroup(t, leader, newTestConfig(t, mockstore.New(""))).Check.OperationCount)
+
+	leader.ResumeHistoryPath, leader.SkipCheck, leader.SkipFinalRead, leader.Duration = leader.SaveHistoryPath, false, true, 0
+	result, err := Run(t.Context(), leader)
+	require.NoError(t, err)
+	require.Positive(t, result.Check.ViolationCount)
+	require.NotEmpty(t, result.Failures)
 }
 
 func TestGroupFailsWhenAGeneratorLeaves(t *testing.T) {
@@ -59,7 +89,7 @@ func TestGroupFailsWhenAGeneratorLeaves(t *testing.T) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		group.Join(ctx, group.Config{LeaderAddress: leader.Group.LeaderAddress, Index: 1, Count: 2}, history.NewLog(), new(group.Plan))
+		group.Join(ctx, group.Config{LeaderAddress: leader.Group.LeaderAddress, Index: 1, Count: 2}, leader.describeLoad(), history.NewLog(), new(group.Plan))
 	}()
 	_, err := Run(t.Context(), leader)
 	require.ErrorContains(t, err, "disconnected")

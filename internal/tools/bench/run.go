@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		if result.Preload, err = r.preload(ctx); err != nil {
 			return nil, err
 		}
-	} else {
+	} else if config.Group.Index == 0 && !config.SkipCheck {
 		result.ResumedViolationCount = history.Check(r.log).ViolationCount
 	}
 	if err := r.loadAffinity(ctx); err != nil {
@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := r.waitForGroup("final read"); err != nil {
 		return nil, err
 	}
-	if result.FinalRead = new(report.Scan); !config.SkipFinalRead {
+	if result.FinalRead = new(report.Scan); !r.config.SkipFinalRead {
 		result.FinalRead = r.readAllKeys(ctx)
 	}
 	if r.member != nil {
@@ -106,9 +106,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	}
 	result.Interrupted = ctx.Err() != nil
 	if config.SaveHistoryPath != "" {
+		// Idle connections may hold every file descriptor.
+		r.closeThreads()
 		err = r.log.Save(config.SaveHistoryPath, &r.config.Workload.Dataset)
 	}
-	if config.Group.Index == 0 {
+	if config.Group.Index == 0 && !config.SkipCheck {
 		fmt.Fprintf(config.Progress, "check: %d operations\n", r.log.Len())
 		checkStart := time.Now()
 		result.Check = history.Check(r.log)

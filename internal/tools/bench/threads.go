@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/descriptor"
 	"ecstore/internal/tools/bench/client"
 	"ecstore/internal/tools/bench/eventloop"
 )
@@ -28,6 +29,7 @@ type thread struct {
 }
 
 func (r *runner) createThreads() error {
+	descriptor.ReserveTable()
 	for range cmp.Or(r.config.ThreadCount, runtime.GOMAXPROCS(0)) {
 		threadClient, err := client.New(r.config.Cluster, &r.config.Workload.Dataset, r.log, r.config.Timeout)
 		if err != nil {
@@ -46,6 +48,7 @@ func (r *runner) closeThreads() {
 	for _, thread := range r.threads {
 		thread.loop.Close()
 	}
+	r.threads = nil
 }
 
 // chooseThreadCount returns the number of threads for an open loop at rate, or

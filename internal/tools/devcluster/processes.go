@@ -27,12 +27,15 @@ const (
 const (
 	faultDirectoryName = "faults"
 	storageNameFormat  = "storage-%d"
-	// Above largeNodeCount nodes, the caches of all storage servers share storageBudget bytes, and so
-	// do their active segments.
+	// Above largeNodeCount nodes, the caches of all storage servers share cacheBudget bytes, and
+	// their active segments segmentBudget.
 	largeNodeCount = 28
-	storageBudget  = 1 << 30
+	cacheBudget    = 4 << 30
+	segmentBudget  = 1 << 30
+	// maxSharedCacheSize is below the size from which a storage process reserves its heap in huge pages.
+	maxSharedCacheSize = 32 << 20
 	// syncBudget is the rate of log syncs per second that the servers of a large cluster share.
-	syncBudget = 10_000
+	syncBudget = 6_000
 )
 
 // CountPorts returns how many ports a cluster of nodeCount storage servers uses from its base port.
@@ -165,8 +168,8 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 	for index := range processes {
 		process := &processes[index]
 		if c.NodeCount > largeNodeCount {
-			size := strconv.Itoa(max(storageBudget/c.NodeCount>>20, 1) << 20)
-			process.Argv = append(process.Argv, "--cache-size", size, "--segment-size", size,
+			formatShare := func(budget int64) string { return strconv.FormatInt(max(budget/int64(c.NodeCount)>>20, 1)<<20, 10) }
+			process.Argv = append(process.Argv, "--cache-size", formatShare(min(cacheBudget, int64(c.NodeCount)*maxSharedCacheSize)), "--segment-size", formatShare(segmentBudget),
 				"--commit-interval", (time.Duration(c.NodeCount) * time.Second / syncBudget).String())
 		}
 		if processCount > largeNodeCount {

@@ -368,17 +368,21 @@ func (s *script) requireHeadAfterStalledProbes(expected *clientRequest) {
 
 //mutation:requires later first requests verify
 func TestLaterFirstRequestsReplaceProbes(t *testing.T) {
-	for _, lag := range []time.Duration{0, 8 * time.Millisecond} {
+	for _, variant := range []struct {
+		lag  time.Duration
+		slow processSet
+	}{{}, {lag: 8 * time.Millisecond}, {slow: ^processSet(0)}} {
 		runProbeScript(t, func(s *script) {
 			// Only V2 is current. With nine probes, two former holders and four write-backs it would take 29 requests.
-			// With lag, the hedge precedes every reply.
+			// With lag, the hedge precedes every reply. If all slots are believed slow, all are asked at once.
 			v2 := s.interrupt(requestPut, allSlots, span(0, 5))
 			s.wait(2 * time.Second)
 			s.replaceWithoutRebuild(9, s.servers[14])
 			s.replaceWithoutRebuild(9, s.servers[15])
 			s.hold(s.via(1, repliesFrom(span(10, 13))))
 			s.config.streamsFragments = true
-			s.setLag(allSlots, lag)
+			s.setLag(allSlots, variant.lag)
+			s.proxies[1].slow = variant.slow
 			s.requireState(s.begin(1, requestConditionalGet), v2, v2)
 		})
 	}
@@ -490,5 +494,92 @@ func TestUnfinishedWriteOnFormerHoldersNeedsNoProbe(t *testing.T) {
 		}
 		s.hold(s.via(1, repliesFrom(span(6, 9))))
 		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+//mutation:requires beside many former holders every vote fetches
+func TestConditionalGetFetchesBesideManyFormerHolders(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount, c.rotatesSlots = 7, false }, func(s *script) {
+		// Fourteen votes, seven former holders and four fetches behind the marker of the lost V2 leave three requests.
+		v1 := s.put()
+		s.loseFragments(only(5) | span(11, 13))
+		v2 := s.interrupt(requestPut, allSlots, span(6, 9))
+		s.corrupt(v2, span(0, 9))
+		s.waitForScrub(v2, span(0, 9))
+		s.wait(2 * time.Second)
+		s.moveLastSlots(7)
+		s.requireState(s.begin(1, requestConditionalGet), v1, v1)
+	})
+}
+
+//mutation:requires the read of a change may exceed 28 requests
+func TestUpdateWritesBackAfterItHasLostAllConnections(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Only V2 is current. It takes 14 votes, 10 resends and 9 write-backs.
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		s.restart(allSlots)
+		s.hold(s.via(1, repliesFrom(span(10, 13))))
+		lost := s.hold(s.via(1, requestsTo(protocol.RequestRead, span(0, 9))))
+		update := s.begin(1, requestUpdateTags)
+		lost.reset()
+		require.Equal(s.t, v2.id, s.requireOutcome(update, outcomeSuccess).observedData)
+	})
+}
+
+//mutation:requires queries without a plan begin small
+func TestQueriesForLostVersionLeaveBudgetForItsSuccessor(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseFragments(span(0, 5))
+		s.hold(s.via(1, repliesFrom(only(13))))
+		get := s.begin(1, requestGet)
+		v2 := s.put()
+		s.requireState(get, v2, v2)
+	})
+}
+
+// Until the last former holder replies, this run equals one in which that has the tenth fragment of V1.
+func TestSearchOnFormerHoldersLeavesPartOfWriteBackForRetry(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+		s.put()
+		s.loseFragments(only(5))
+		v2 := s.interrupt(requestPut, allSlots, only(0))
+		s.loseFragments(span(6, 9))
+		s.moveLastSlots(7)
+		s.wait(2 * time.Second)
+		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonSearchBudget])
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestPauseLeavesNoTimeForSecondRound(t *testing.T) {
+	runScript(t, func(s *script) {
+		// The votes of the other slots and the write-back take 300 ms each.
+		s.config.rotatesSlots = false
+		s.interrupt(requestDelete, 0, span(0, 7))
+		s.config.hedgeDelay = time.Second
+		s.hold(s.via(1, repliesFrom(only(0)|span(11, 13))))
+		s.setLag(span(5, 10), 150*time.Millisecond)
+		head := s.begin(1, requestHead)
+		s.proxies[1].pause(4500 * time.Millisecond)
+		s.requireOutcome(head, outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonLateRounds])
+	})
+}
+
+//mutation:requires a listed fragment shows that the landing preceded the replies
+func TestLateMarkerOfOldVersionDoesNotRenewEarlierReplies(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 4 }, func(s *script) {
+		// Only V2 is current. It takes 14 votes, four former holders and nine write-backs.
+		s.put()
+		v2 := s.interrupt(requestPut, allSlots, only(4))
+		s.loseFragments(span(0, 3))
+		s.moveLastSlots(4)
+		s.wait(2 * time.Second)
+		s.restart(span(0, 9))
+		late := s.hold(s.via(1, repliesFrom(only(4))))
+		get := s.begin(1, requestGet)
+		late.release()
+		s.requireState(get, v2, v2)
 	})
 }

@@ -59,6 +59,9 @@ func (c *cluster) recordCommitted(k *key, version protocol.Version) {
 	if count := c.countPastHolders(k, version); count < commitQuorum {
 		c.fail(CheckVotes, "%s v%d is taken as committed with holder_count=%d", k.name, getRequestID(version.ID), count)
 	}
+	if later := c.findOvertaker(k, version, c.now); later != nil && later.version == k.committed {
+		c.counters.add("conditional: replaced by a change that had failed long before")
+	}
 	k.committed = version
 	c.checkRedundancy(k, "the commit")
 }
@@ -111,7 +114,11 @@ func (r *clientRequest) checkTransfers(slot protocol.Slot, reply *protocol.Reply
 func (r *clientRequest) checkReadResult(state *protocol.State) {
 	c, version := r.cluster, state.ID.Version.ID
 	r.observedData = getRequestID(version)
-	for register, value := range state.Values {
+	values := state.SplitValues()
+	if values[protocol.RegisterAnnex] == "" {
+		values[protocol.RegisterAnnex] = strconv.Itoa(r.getObservedContent()) // A PUT writes the empty annex.
+	}
+	for register, value := range values {
 		var err error
 		if r.observedValues[register], err = strconv.Atoi(value); err != nil {
 			c.fail(CheckBytes, "%v: register %d has value=%q, which nobody wrote", r, register, value)
@@ -182,7 +189,7 @@ func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protoc
 // unnoticed.
 func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, started time.Duration) {
 	version := state.ID.Version
-	if !state.IsLive() || version.Compare(k.committed) <= 0 {
+	if c.checkOvertakenVersion(sender, k, version, started); !state.IsLive() || version.Compare(k.committed) <= 0 {
 		return
 	}
 	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
@@ -219,7 +226,7 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 // checkVoters requires that no quorum of voters could vote for a state older than one that a client
 // has been given. That fails long before any read happens to ask exactly those voters.
 func (c *cluster) checkVoters(k *key) {
-	for register := range protocol.RegisterCount {
+	for register := range protocol.TimestampCount {
 		returned := protocol.StateID{Version: k.returned.Version}
 		returned.Metadata[register] = k.returned.Metadata[register]
 		var outdated protocol.SlotSet

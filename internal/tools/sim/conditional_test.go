@@ -50,6 +50,19 @@ func (s *script) abandonProposal(kind requestKind, base *clientRequest, accepted
 	return r
 }
 
+// abandonUnrebuildableProposal leaves a chosen successor of v1 with 9 fragments.
+func (s *script) abandonUnrebuildableProposal() {
+	s.dropFragments(s.abandonProposal(requestPut, s.v1, allSlots, 0), span(0, 4))
+}
+
+// dropFragments removes the home fragments of put from slots, regardless of its tolerated losses.
+func (s *script) dropFragments(put *clientRequest, slots protocol.SlotSet) {
+	s.key.mayBeUnreadable, put.mayBeLost = true, true
+	for slot := range slots.All() {
+		s.getHolder(slot).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: put.version.ID, Index: slot}})
+	}
+}
+
 // raiseFloors lets every slot reclaim its present record, as two rounds with all slots up do.
 func (s *script) raiseFloors() {
 	floor := s.getHolder(0).records[0].GetReclaimTimestamp()
@@ -169,7 +182,7 @@ func TestUnfinishedPutCoversTheChosenProposal(t *testing.T) {
 		s.interrupt(requestPut, allSlots, span(4, 9))
 		s.hold(s.via(0, readsTo(span(4, 9))), s.via(0, preparesTo(span(0, 3))))
 		second := s.beginIf(0, requestPut, s.v1)
-		s.wait(500 * time.Millisecond)
+		s.wait(replyTimeout + 500*time.Millisecond) // Its survey of the unfinished PUT times out.
 		commits.release()
 		s.requireOutcome(first, outcomeSuccess)
 		s.wait(timing.Deadline)
@@ -286,6 +299,21 @@ func TestPutReplacesTheBaseOfAnOutbidProposal(t *testing.T) {
 	}
 }
 
+// The winner's commit is not confirmed yet, so the survey finds neither the fragments nor a reason for their absence.
+func TestLoserDiscardsItsFragmentsDuringAnotherSurvey(t *testing.T) {
+	runScript(t, func(s *script) {
+		accepts := s.hold(s.via(0, acceptsTo(span(1, 13))))
+		surveys := s.hold(s.via(1, func(m *message) bool { return readsTo(allSlots)(m) && m.call.request.Verify }))
+		loser, surveyor := s.beginIf(0, requestPut, s.v1), s.beginIf(1, requestPut, s.v1)
+		s.hold(preparesTo(only(0)), confirmsTo(allSlots))
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		accepts.release()
+		s.requireOutcome(loser, outcomeMismatch)
+		surveys.release()
+		s.requireOutcome(surveyor, outcomeMismatch)
+	})
+}
+
 //mutation:requires an update resolves a guard before it succeeds
 func TestTagUpdateBetweenCheckAndCommitOfExpiry(t *testing.T) {
 	for _, isChosen := range []bool{false, true} {
@@ -325,7 +353,6 @@ func TestTagUpdateMeetsNoGuard(t *testing.T) {
 }
 
 //mutation:requires the fragments of an undecided proposal stay
-//mutation:requires the fragments of a proposal are not collected
 func TestRepairFinishesAbandonedProposal(t *testing.T) {
 	runScript(t, func(s *script) {
 		accepts := s.hold(acceptsTo(span(9, 13)))
@@ -346,11 +373,7 @@ func TestRepairFinishesAbandonedProposal(t *testing.T) {
 //mutation:requires an adopted proposal needs 10 intact fragments
 func TestProposalWithoutFragmentsIsCancelled(t *testing.T) {
 	runScript(t, func(s *script) {
-		abandoned := s.abandonProposal(requestPut, s.v1, allSlots, 0)
-		s.key.mayBeUnreadable, abandoned.mayBeLost = true, true
-		for slot := range span(0, 4).All() {
-			s.getHolder(slot).applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: protocol.Fragment{Version: abandoned.version.ID, Index: slot}})
-		}
+		s.abandonUnrebuildableProposal()
 		s.stop(only(13))
 		s.enableRepair()
 		s.wait(10 * timing.Deadline)

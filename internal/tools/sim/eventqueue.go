@@ -61,6 +61,9 @@ func (c *cluster) schedule(delay time.Duration, callback func()) {
 	c.queue.push(event{at: c.now + delay, run: callback})
 }
 
+// maxResumeDelay bounds how long after a pause the events of a process run.
+const maxResumeDelay = 200 * time.Microsecond
+
 // runUntil executes events until isSatisfied returns true, a violation is found or the next event
 // is later than timeout from now. It reports whether isSatisfied did. isSatisfied may be nil.
 func (c *cluster) runUntil(timeout time.Duration, isSatisfied func() bool) bool {
@@ -79,7 +82,7 @@ func (c *cluster) runUntil(timeout time.Duration, isSatisfied func() bool) bool 
 		case p != nil && p.incarnation != e.incarnation:
 		case p != nil && p.pausedUntil > c.now:
 			// The events of a pause resume in any order, as goroutines do.
-			e.at = p.pausedUntil + c.drawDuration(0, 200*time.Microsecond)
+			e.at = p.pausedUntil + c.drawDuration(0, maxResumeDelay)
 			c.queue.push(e)
 		default:
 			e.run()

@@ -73,10 +73,10 @@ var objectModel = porcupine.Model{
 	Hash: func(state any) uint64 { return uint64(state.(modelState).data)<<32 | uint64(state.(modelState).value) },
 }
 
-// checkLinearizability checks, for every key, data with headers and data with tags.
+// checkLinearizability checks, for every key, data with each of the registers.
 func (c *cluster) checkLinearizability() {
 	for _, k := range c.keys {
-		for register := range protocol.RegisterCount {
+		for register := range protocol.TimestampCount {
 			operations := buildOperations(k.history, register)
 			if result := porcupine.CheckOperationsTimeout(objectModel, operations, searchTimeout); result != porcupine.Ok {
 				c.fail(CheckLinearizability, "key %s, register %d: result=%s\n%s", k.name, register, result, formatHistory(k.history))

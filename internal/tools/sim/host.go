@@ -119,12 +119,30 @@ func (h host) GetKey(name string) (protocol.KeyState, error) {
 	return h.records[h.cluster.getKey(name).index].KeyState, nil
 }
 
+func (h host) MatchSettled(name string, id *protocol.StateID) (index protocol.Slot, isComplete, isMatch bool) {
+	r := h.records[h.cluster.getKey(name).index]
+	if !r.IsSettled() || r.Consensus != nil || r.State.ID != *id {
+		return 0, false, false
+	}
+	return r.Fragments[0].Index, r.Complete, true
+}
+
+func (h host) ListUnsettled(home protocol.Slot, after uint64, limit int) ([]protocol.Record, bool, error) {
+	return h.listRecords(limit, func(r *record) bool {
+		return r.sequence > after && r.NeedsRepair() && (!r.IsSettled() || r.Consensus != nil || r.LacksFragment(home))
+	})
+}
+
 func (h host) ListChanges(after uint64, limit int) ([]protocol.Record, bool, error) {
 	return h.listRecords(limit, func(r *record) bool { return r.sequence > after })
 }
 
 func (h host) ListBacklog(after uint64, limit int) ([]protocol.Record, bool, error) {
 	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.NeedsRepair() })
+}
+
+func (h host) ListConsensus(after uint64, limit int) ([]protocol.Record, bool, error) {
+	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.Consensus != nil })
 }
 
 func (h host) ListReclaimable(after, highest uint64, limit int) ([]protocol.Record, bool, error) {
@@ -220,6 +238,7 @@ func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []recov
 		h.storePayload(k, &fragment, encodeFragment(version, rebuild.Index))
 		rebuild.Err = h.write(func() { h.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment}) })
 		h.cluster.counters.add("repair: rebuilt a fragment")
+		h.cluster.counters.addIf(rebuild.AssumesSources, "repair: rebuilt a fragment without an inventory query")
 		h.cluster.counters.addIf(h.disk.partition.IsHolder && rebuild.Index != h.disk.partition.Slot, "repair: rebuilt a handoff fragment")
 	}
 }

@@ -69,9 +69,10 @@ func (r *clientRequest) setsRegister(register protocol.Register) bool {
 	return r.kind.getRegister() == register
 }
 
-// makeSelfCopy turns a header update into a self-copy. One that keeps the headers stands for a new checksum.
+// makeSelfCopy turns a header update into a self-copy. One that keeps the headers sets the annex, as does every fourth other.
 func (r *clientRequest) makeSelfCopy(setsHeaders, setsTags bool) *clientRequest {
-	r.procedure, r.copiedRegisters = (*executor).runSelfCopy, [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags}
+	r.procedure = (*executor).runSelfCopy
+	r.copiedRegisters = [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags, protocol.RegisterAnnex: !setsHeaders || r.id%4 == 0}
 	return r
 }
 
@@ -84,12 +85,15 @@ func (e *executor) runSelfCopy() {
 	}
 	selfCopy.ComputeHeaders = func(current *protocol.State) (string, error) {
 		if selfCopy.IsAmendment {
-			return current.Values[protocol.RegisterHeaders], nil
+			return current.SplitValues()[protocol.RegisterHeaders], nil
 		}
 		return value, nil
 	}
 	if r.setsRegister(protocol.RegisterTags) {
 		selfCopy.Tags = &value
+	}
+	if r.setsRegister(protocol.RegisterAnnex) {
+		selfCopy.Annex, selfCopy.UsesFormat2 = value, true
 	}
 	e.observeDriver = r.attachDriver
 	r.recordCall()

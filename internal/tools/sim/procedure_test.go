@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 //mutation:requires self-copy changes only the version that it read
 func TestPutBetweenTheTwoUpdatesOfSelfCopy(t *testing.T) {
@@ -12,5 +16,19 @@ func TestPutBetweenTheTwoUpdatesOfSelfCopy(t *testing.T) {
 		secondUpdate.release()
 		s.requireOutcome(selfCopy, outcomeSuccess)
 		s.requireData(put)
+	})
+}
+
+func TestSelfCopyKeepsTheAnnexOfAConcurrentOne(t *testing.T) {
+	runScript(t, func(s *script) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		headers := s.sendRequest(0, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, false))
+		annex := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
+		commits.release()
+		s.requireOutcome(headers, outcomeSuccess)
+		for proxyIndex := range s.proxies {
+			head := s.requireOutcome(s.begin(proxyIndex, requestHead), outcomeSuccess)
+			require.Equal(s.t, [...]int{headers.id, s.v1.id, annex.id}, head.observedValues)
+		}
 	})
 }

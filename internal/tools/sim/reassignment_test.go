@@ -171,3 +171,15 @@ func TestReturnedFormerHolderIsAskedOnlyAsSlot(t *testing.T) {
 		require.Equal(s.t, only(1), sources)
 	})
 }
+
+func TestSilentSlotIsNotReachableAsFormerHolder(t *testing.T) {
+	runScript(t, func(s *script) {
+		former := s.removeHolder(1)
+		s.config.maxMapDelay = time.Hour
+		require.True(s.t, s.tryChangeHolder(1, former))
+		s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.Assignment = s.assignment })
+		s.hold(s.via(0, repliesFrom(only(1)|span(10, 13))))
+		s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+		require.Equal(s.t, 1, s.counters[reasonFewServers])
+	})
+}

@@ -12,6 +12,12 @@ import (
 // one that counts as unreachable.
 const maxPromptLatency = 400 * time.Millisecond
 
+// spareRequestCount is what a read has left after a vote from each slot and 10 follow-ups.
+const spareRequestCount = maxReadRequests - protocol.SlotCount - dataFragmentCount
+
+// maxRoundCount is the number of rounds of an update: votes, a write-back and its commit.
+const maxRoundCount = 3
+
 // The reasons for which a refusal is permitted.
 const (
 	reasonNoQuorum      = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
@@ -19,6 +25,8 @@ const (
 	reasonUnrebuildable = "refusal: no current version can be rebuilt from the reachable servers"
 	reasonFaultInRead   = "refusal: a server failed or the epoch changed during a read, too late for another round"
 	reasonVerifyBudget  = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
+	reasonSearchBudget  = "refusal: the current version cannot be rebuilt, and its search on former holders used the requests for an unfinished one"
+	reasonLateRounds    = "refusal: the rounds after a pause of the proxy lasted until the deadline"
 	reasonProxyPaused   = "refusal: the proxy was paused until the deadline"
 )
 
@@ -44,10 +52,14 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	case reason != "":
 	case (hasFailedMidway || c.hasEpochChangedSince(r.started)) && (r.kind.isRead() || r.kind.isUpdate()) && !r.hadAnotherRound():
 		reason = reasonFaultInRead
-	case c.hasSpentBudgetOnVerification(r, reachable):
+	case r.hasSpentBudgetOn((*call).isFirstToFormerHolder, spareRequestCount+1) && c.needsUnfinishedVersion(r, reachable):
+		reason = reasonSearchBudget
+	case r.hasSpentBudgetOn((*call).isProbe, 1) && c.needsUnfinishedVersion(r, reachable):
 		reason = reasonVerifyBudget
-	case r.proxy.pausedUntil > r.proxy.convertUptime(r.driver.deadline)-maxPromptLatency && errors.Is(r.err, protocol.ErrDeadline):
+	case errors.Is(r.err, protocol.ErrDeadline) && r.proxy.pausedUntil > r.proxy.convertUptime(r.driver.deadline)-maxPromptLatency:
 		reason = reasonProxyPaused
+	case errors.Is(r.err, protocol.ErrDeadline) && r.wasPausedTooLong():
+		reason = reasonLateRounds
 	default:
 		c.fail(CheckRefusal, "%v was refused (%v) although slots %s were reachable and sufficient", r, r.err, formatSlots(reachable))
 		return
@@ -91,6 +103,8 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		switch slot := protocol.Slot(slot); {
 		case s.faultAt >= r.started:
 			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
+		case slot >= protocol.SlotCount && !answered.Contains(slot) && slices.Contains(r.driver.assignment.Nodes[:], node):
+			// The calls to its slot show whether this server is reachable.
 		case s.isUp && !failed.Contains(slot) && (slot >= protocol.SlotCount || c.slotEpochs[slot] <= r.driver.assignment.Epoch):
 			reachable.Add(slot)
 		}
@@ -178,6 +192,9 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
+	if isOvertaken(views, version) || r.hasSeenOvertaken(version) {
+		return false
+	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {
 		// The marker has outlived a tombstone. Only a tombstone that everybody has answered is harmless.
 		return !state.IsLive() && len(views) == protocol.SlotCount
@@ -221,9 +238,10 @@ func (c *cluster) canRebuild(sources []*protocol.KeyState, version protocol.Vers
 }
 
 // hadAnotherRound reports whether r was left with the requests for 10 fragments, and with no unanswered
-// request that it sent too late to give up on.
+// request that it sent too late to give up on. Only the requests of a read are limited.
 func (r *clientRequest) hadAnotherRound() bool {
-	return r.driver.countRequests()+dataFragmentCount <= maxReadRequests && !slices.ContainsFunc(r.driver.calls, func(call *call) bool {
+	hadRequests := !r.kind.isRead() || r.driver.countRequests()+dataFragmentCount <= maxReadRequests
+	return hadRequests && !slices.ContainsFunc(r.driver.calls, func(call *call) bool {
 		return !call.isResolved && !call.isRerouted && call.sentUptime >= r.driver.deadline-timing.Deadline+replyTimeout
 	})
 }
@@ -236,13 +254,38 @@ func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
 	})
 }
 
-// hasSpentBudgetOnVerification reports whether r used all its requests, probes among them, while the
-// oldest current version could not be read. Promise 4 covers that: only a write-back of a still newer,
-// unfinished version could have served it.
-func (c *cluster) hasSpentBudgetOnVerification(r *clientRequest, reachable protocol.SlotSet) bool {
-	if r.driver.countRequests() < maxReadRequests || !slices.ContainsFunc(r.driver.calls, (*call).isProbe) {
-		return false
+// wasPausedTooLong reports whether the pause of the proxy left r less time than its remaining rounds
+// took: it ended within maxRoundCount such latencies of the deadline, and from then on r always awaited a prompt reply.
+func (r *clientRequest) wasPausedTooLong() bool {
+	deadline, awaitedUntil := r.proxy.convertUptime(r.driver.deadline), r.proxy.pausedUntil+maxResumeDelay
+	for _, call := range r.driver.calls {
+		if end := call.sentAt + maxPromptLatency; call.sentAt <= awaitedUntil {
+			if call.isResolved {
+				end = min(end, call.resolvedAt)
+			}
+			awaitedUntil = max(awaitedUntil, end)
+		}
 	}
+	return deadline-r.proxy.pausedUntil < maxRoundCount*maxPromptLatency && awaitedUntil >= deadline
+}
+
+// hasSpentBudgetOn reports whether r is a read that used all its requests, and at least minCount of them match.
+func (r *clientRequest) hasSpentBudgetOn(matches func(*call) bool, minCount int) bool {
+	for _, call := range r.driver.calls {
+		if matches(call) && !call.isUnsent {
+			minCount--
+		}
+	}
+	return r.kind.isRead() && r.driver.countRequests() >= maxReadRequests && minCount <= 0
+}
+
+func (call *call) isFirstToFormerHolder() bool {
+	return call.tag == 0 && call.slot >= protocol.SlotCount
+}
+
+// needsUnfinishedVersion reports whether the oldest current version could not be read. Promise 4 covers that: only
+// a write-back of a still newer, unfinished version could have served r.
+func (c *cluster) needsUnfinishedVersion(r *clientRequest, reachable protocol.SlotSet) bool {
 	return slices.ContainsFunc(c.findChangeTimes(r), func(at time.Duration) bool {
 		views, sources := c.buildViews(r, reachable, at), c.listSources(r, reachable, at)
 		slices.SortFunc(views, func(a, b slotView) int { return a.State.ID.Version.Compare(b.State.ID.Version) })

@@ -71,7 +71,7 @@ type clientRequest struct {
 	// procedure, if set, runs instead of one Operation.
 	procedure func(*executor)
 	// copiedRegisters says which registers a self-copy sets.
-	copiedRegisters [protocol.RegisterCount]bool
+	copiedRegisters [protocol.TimestampCount]bool
 	// copied, if set, is the state whose data and values a PUT repeats.
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.
@@ -87,7 +87,7 @@ type clientRequest struct {
 	outcome                      outcome
 	err                          error
 	observedData                 int
-	observedValues               [protocol.RegisterCount]int
+	observedValues               [protocol.TimestampCount]int
 
 	// version is that of a PUT or a DELETE. It has its timestamp once isCommitSent.
 	version      protocol.Version
@@ -152,7 +152,8 @@ func (r *clientRequest) formatOutcome() string {
 		return "disconnected"
 	}
 	if r.kind.isRead() {
-		return fmt.Sprintf("data=%d headers=%d tags=%d", r.observedData, r.observedValues[protocol.RegisterHeaders], r.observedValues[protocol.RegisterTags])
+		return fmt.Sprintf("data=%d headers=%d tags=%d annex=%d", r.observedData,
+			r.observedValues[protocol.RegisterHeaders], r.observedValues[protocol.RegisterTags], r.observedValues[protocol.RegisterAnnex])
 	}
 	return "ok"
 }

@@ -10,6 +10,9 @@ import (
 // roundTimeout bounds one burst of requests, each of which has a deadline.
 const roundTimeout = 20 * time.Minute
 
+// seedStream is the second half of the state of the generator of a seed.
+const seedStream = 0x5eed
+
 // RunSeed simulates seed and returns its counters, with the first violation or nil. It writes every
 // event to trace unless that is nil. Tracing does not change the run.
 func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
@@ -20,7 +23,10 @@ func RunSeed(seed uint64, trace io.Writer) (Counters, *Violation) {
 }
 
 func newSeededCluster(seed uint64, trace io.Writer) *cluster {
-	random := rand.New(rand.NewPCG(seed, 0x5eed))
+	return newRandomCluster(seed, rand.New(rand.NewPCG(seed, seedStream)), trace)
+}
+
+func newRandomCluster(seed uint64, random *rand.Rand, trace io.Writer) *cluster {
 	config := drawConfig(random)
 	clients := drawClientConfig(random, &config)
 	c := newCluster(random, config, trace)
@@ -43,6 +49,16 @@ type faultSchedule struct {
 // burst and many last through the next ones, so that most requests see a steady set of faults.
 func (c *cluster) runSchedule() {
 	defer c.recoverPanic()
+	s := c.runRounds()
+	s.disturbanceBudget, c.isHealing = 0, true
+	c.runUntil(time.Second, nil)
+	for _, end := range s.endFaults {
+		end()
+	}
+	c.checkFinalState()
+}
+
+func (c *cluster) runRounds() *faultSchedule {
 	s := &faultSchedule{cluster: c}
 	c.onScan = s.disturbScan
 	for round := range c.config.roundCount {
@@ -53,12 +69,7 @@ func (c *cluster) runSchedule() {
 		}
 		s.runRound(faultCount)
 	}
-	s.disturbanceBudget, c.isHealing = 0, true
-	c.runUntil(time.Second, nil)
-	for _, end := range s.endFaults {
-		end()
-	}
-	c.checkFinalState()
+	return s
 }
 
 func (s *faultSchedule) runRound(faultCount int) {

@@ -1,26 +1,30 @@
 package sim
 
 import (
+	"bytes"
+	"cmp"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 var (
-	searchSeedCount = flag.Uint64("search-seeds", 3, "number of seeds from whose states the search for refusals starts")
+	searchSeedCount = flag.Uint64("search-seeds", 0, "number of seeds of each search for refusals, or 0 for a brief one")
 	firstSearchSeed = flag.Uint64("first-search-seed", 1, "first of those seeds")
-	tracesSearch    = flag.Bool("trace-search", false, "print every event of each read that fails in that search")
+	traceDirectory  = flag.String("trace-directory", "", "directory for the trace of each failure of a search")
 )
 
 // A search takes searchStepCount steps, and begins at searchRate of the client requests of a seed.
@@ -29,19 +33,38 @@ const searchStepCount, searchRate = 600, 0.03
 // TestSearchFindsNoAvoidableRefusal finds rare refusals sooner than seeds do, by hill climbing. It forks the
 // cluster of a seed, adds a fault or an interrupted write, and keeps that unless it makes a read cheaper or impossible.
 func TestSearchFindsNoAvoidableRefusal(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
-	var nextIndex, searchCount atomic.Uint64
+	var searchCount atomic.Uint64
+	forEachSearchSeed(3, func(seed uint64) { searchCount.Add(searchFromSeed(t, seed)) })
+	t.Logf("search_count=%d", searchCount.Load())
+	require.NotZero(t, searchCount.Load())
+}
+
+// forEachSearchSeed calls run on all processors, for defaultCount seeds unless the flags say otherwise.
+func forEachSearchSeed(defaultCount uint64, run func(seed uint64)) {
+	var nextIndex atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := nextIndex.Add(1); index <= *searchSeedCount; index = nextIndex.Add(1) {
-				searchCount.Add(searchFromSeed(t, *firstSearchSeed+index-1))
+			for index := nextIndex.Add(1); index <= cmp.Or(*searchSeedCount, defaultCount); index = nextIndex.Add(1) {
+				run(*firstSearchSeed + index - 1)
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("search_count=%d", searchCount.Load())
-	require.NotZero(t, searchCount.Load())
+}
+
+// reportViolation fails t, and saves the trace that replay writes.
+func reportViolation(t *testing.T, seed uint64, violation *Violation, replay func(trace io.Writer)) {
+	if t.Errorf("seed %d: %v", seed, violation); *traceDirectory != "" {
+		var trace bytes.Buffer
+		replay(&trace)
+		assert.NoError(t, os.WriteFile(filepath.Join(*traceDirectory, fmt.Sprint(seed, ".trace")), trace.Bytes(), 0o644))
+	}
+}
+
+// isFirstRequest reports whether m begins an operation of a client request.
+func isFirstRequest(m *message) bool {
+	return m.call != nil && !m.isReply && m.call.driver.opensStreams && len(m.call.driver.calls) == 1
 }
 
 // searchFromSeed runs seed until one of its searches finds a violation.
@@ -49,11 +72,11 @@ func searchFromSeed(t *testing.T, seed uint64) (searchCount uint64) {
 	c, random := newSeededCluster(seed, nil), rand.New(rand.NewPCG(seed, 0))
 	defer c.stopTasks()
 	c.intercept = func(m *message) bool {
-		isFirstRequest := m.call != nil && !m.isReply && m.call.driver.opensStreams && len(m.call.driver.calls) == 1
-		if isFirstRequest && c.violation == nil && random.Float64() < searchRate {
+		if isFirstRequest(m) && c.violation == nil && random.Float64() < searchRate {
 			searchCount++
-			if c.violation = c.searchViolation(m.call.driver.key.index, random); c.violation != nil {
-				t.Errorf("seed %d: %v", seed, c.violation)
+			var replay func(io.Writer)
+			if c.violation, replay = c.searchViolation(m.call.driver.key.index, random); c.violation != nil {
+				reportViolation(t, seed, c.violation, replay)
 			}
 		}
 		return false
@@ -62,7 +85,7 @@ func searchFromSeed(t *testing.T, seed uint64) (searchCount uint64) {
 	return searchCount
 }
 
-func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) *Violation {
+func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) (_ *Violation, replay func(io.Writer)) {
 	state, highestCost := c.fork(0, nil), 0
 	state.config.version1ServerCount = drawOne(random, c.config.version1ServerCount, maxServerCount)
 	for range searchStepCount {
@@ -70,22 +93,19 @@ func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) *Violation {
 		next.worsenKey(next.keys[keyIndex])
 		next.runUntil(drawOne(random, 10*next.drawExchangeTime(), 1500*time.Millisecond), nil)
 		if next.stopTasks(); next.violation != nil {
-			return next.violation
+			return next.violation, func(io.Writer) {}
 		}
 		readSeed := random.Uint64()
 		r := next.fork(readSeed, nil).runRandomRead(keyIndex)
 		if r.cluster.violation != nil {
-			if *tracesSearch {
-				next.fork(readSeed, os.Stdout).runRandomRead(keyIndex)
-			}
-			return r.cluster.violation
+			return r.cluster.violation, func(trace io.Writer) { next.fork(readSeed, trace).runRandomRead(keyIndex) }
 		}
 		// The limit decays, or one unlucky read would end the search.
 		if highestCost--; r.outcome <= outcomeNotFound && r.countNeededRequests() >= highestCost {
 			state, highestCost = next, r.countNeededRequests()
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // worsenKey interrupts a write of k or injects a fault.

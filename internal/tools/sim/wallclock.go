@@ -41,19 +41,23 @@ func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
 		return
 	}
 	for _, earlier := range r.key.history {
-		hasEnded := earlier.outcome != outcomePending && earlier.ended+failedChangeWindow < r.started ||
-			earlier.disconnectsAt != 0 && earlier.disconnectsAt+failedChangeWindow < r.started
-		if hasEnded && earlier.outranks(r) {
+		if earlier.hasEndedLongBefore(r) && earlier.outranks(r) {
 			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, failedChangeWindow)
 		}
 	}
+}
+
+// hasEndedLongBefore reports whether the client of r stopped waiting over failedChangeWindow before later began.
+func (r *clientRequest) hasEndedLongBefore(later *clientRequest) bool {
+	return r.outcome != outcomePending && r.ended+failedChangeWindow < later.started ||
+		r.disconnectsAt != 0 && r.disconnectsAt+failedChangeWindow < later.started
 }
 
 func (r *clientRequest) outranks(later *clientRequest) bool {
 	if !later.kind.isUpdate() {
 		return r.sentID.Version.Compare(later.sentID.Version) > 0
 	}
-	for register := range protocol.RegisterCount {
+	for register := range protocol.TimestampCount {
 		if later.setsRegister(register) && r.sentID.Version == later.sentID.Version && r.sentID.Metadata[register].Compare(later.sentID.Metadata[register]) > 0 {
 			return true
 		}

@@ -16,7 +16,8 @@ import (
 )
 
 // Log holds the changes of the catalog, one object each, in series of consecutive numbers. A series begins
-// with a checkpoint, and a new one only when a restore abandons the rest of the previous.
+// with a checkpoint, and a new one only when a restore abandons the rest of the previous. Trim replaces the
+// old entries by a snapshot.
 type Log struct {
 	store object.Store
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
@@ -39,15 +40,7 @@ func NewLog(store object.Store, credentials *security.Credentials) *Log {
 
 // StoreChange stores the entry with number sequence. A checkpoint may have a later LogSequence.
 func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
-	change.Contents = change.Clone()
-	for id, key := range change.AccessKeys {
-		if key != nil {
-			encrypted := *key
-			encrypted.Secret = base64.StdEncoding.EncodeToString(l.secretCipher.Seal(nil, nil, []byte(key.Secret), []byte(id)))
-			change.AccessKeys[id] = &encrypted
-		}
-	}
-	content, err := json.Marshal(change)
+	content, err := l.encodeChange(change)
 	if err == nil {
 		err = storeRecord(l.store, object.FormatLogKey(sequence), content)
 	}
@@ -57,14 +50,31 @@ func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
 	return nil
 }
 
+func (l *Log) encodeChange(change catalog.Change) ([]byte, error) {
+	change.Contents = change.Clone()
+	for id, key := range change.AccessKeys {
+		if key != nil {
+			encrypted := *key
+			encrypted.Secret = base64.StdEncoding.EncodeToString(l.secretCipher.Seal(nil, nil, []byte(key.Secret), []byte(id)))
+			change.AccessKeys[id] = &encrypted
+		}
+	}
+	return json.Marshal(change)
+}
+
 // readChange returns nil at the end of the log.
-func (l *Log) readChange(sequence int64) (change *catalog.Change, _ error) {
-	content, exists, err := readRecord(l.store, object.FormatLogKey(sequence))
+func (l *Log) readChange(sequence int64) (*catalog.Change, error) {
+	return l.readChangeRecord(object.FormatLogKey(sequence), fmt.Sprint("entry ", sequence))
+}
+
+// readChangeRecord returns nil if key does not exist. Its error names the record by description.
+func (l *Log) readChangeRecord(key, description string) (change *catalog.Change, _ error) {
+	content, exists, err := readRecord(l.store, key)
 	if exists {
 		err = json.Unmarshal(content, &change)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read entry %d of the catalog's log from the storage servers: %w", sequence, err)
+		return nil, fmt.Errorf("read %s of the catalog's log from the storage servers: %w", description, err)
 	}
 	return change, nil
 }
@@ -85,16 +95,21 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 	}
 }
 
-// UpdateContents applies the changes after contents.LogSequence, with one read for each and two more.
+// UpdateContents applies the changes after contents.LogSequence, with one read for each and three more.
 // After an error, contents has the changes that preceded it.
 func (l *Log) UpdateContents(contents *catalog.Contents) error {
 	for {
 		change, err := l.readChange(contents.LogSequence + 1)
+		var seriesError, snapshotError error
 		if change == nil {
-			var seriesError error
-			if change, seriesError = l.readChange(GetNextSeriesStart(contents.LogSequence)); change == nil {
-				return cmp.Or(err, seriesError)
-			}
+			change, seriesError = l.readChange(GetNextSeriesStart(contents.LogSequence))
+		}
+		// The snapshot is read last, because it is stored before the entries that it replaces are deleted.
+		if change == nil {
+			change, snapshotError = l.readSnapshotAfter(contents.LogSequence)
+		}
+		if change == nil {
+			return cmp.Or(err, seriesError, snapshotError)
 		}
 		l.decryptSecrets(change)
 		contents.ApplyChange(change)
@@ -104,14 +119,9 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
 // hold changes that its control plane had not copied to the log yet.
 func (l *Log) ExtendToContents(contents catalog.Contents) error {
-	lastSequence := contents.LogSequence
-	for ; lastSequence%seriesLength > 0; lastSequence-- {
-		// An entry that has lost its fragments leaves no gap.
-		if _, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(lastSequence), MetadataOnly: true}); err == nil {
-			break
-		} else if !errors.Is(err, object.ErrNotFound) {
-			return fmt.Errorf("find the end of the catalog's log on the storage servers: %w", err)
-		}
+	lastSequence, err := l.findLastEntry(contents.LogSequence, true)
+	if err != nil {
+		return err
 	}
 	for sequence := lastSequence + 1; sequence <= contents.LogSequence; sequence++ {
 		if err := l.StoreChange(sequence, catalog.Change{Contents: contents, IsCheckpoint: true}); err != nil {
@@ -119,4 +129,18 @@ func (l *Log) ExtendToContents(contents catalog.Contents) error {
 		}
 	}
 	return nil
+}
+
+// findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops
+// at the number before the series. An entry that has lost its fragments exists.
+func (l *Log) findLastEntry(sequence int64, exists bool) (int64, error) {
+	for ; sequence%seriesLength > 0; sequence-- {
+		_, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(sequence), MetadataOnly: true})
+		if err != nil && !errors.Is(err, object.ErrNotFound) {
+			return 0, fmt.Errorf("look up entry %d of the catalog's log on the storage servers: %w", sequence, err)
+		} else if (err == nil) == exists {
+			break
+		}
+	}
+	return sequence, nil
 }

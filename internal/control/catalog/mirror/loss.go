@@ -14,6 +14,8 @@ import (
 func (l *Log) ReplaceLostRecord(key string, current catalog.Contents) error {
 	sequence, _ := strconv.ParseInt(path.Base(key), 10, 64)
 	switch {
+	case key == object.LogSnapshotKey:
+		return l.storeSnapshot(current, nil)
 	case key == object.FormatLogKey(sequence):
 		// Every reader that reaches the checkpoint continues after its sequence, so that must not go back.
 		if sequence > current.LogSequence {

@@ -10,10 +10,14 @@ import (
 )
 
 func storeRecord(store object.Store, key string, content []byte) error {
-	_, err := store.Put(object.PutRequest{
-		Key: key, Body: bytes.NewReader(content), Size: int64(len(content)), Finish: func(uint64) (string, error) { return "", nil },
-	})
+	_, err := store.Put(newRecordRequest(key, content, ""))
 	return err
+}
+
+func newRecordRequest(key string, content []byte, attributes string) object.PutRequest {
+	return object.PutRequest{
+		Key: key, Body: bytes.NewReader(content), Size: int64(len(content)), Finish: func(uint64) (string, error) { return attributes, nil },
+	}
 }
 
 // readRecord returns exists=false with every error.

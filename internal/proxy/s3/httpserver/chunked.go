@@ -6,7 +6,7 @@ import "fmt"
 const chunkedLength = -2
 
 // SupportsChunks reports whether the client's HTTP version permits SendChunk.
-func (e *Exchange) SupportsChunks() bool { return e.connection.isHTTP11 }
+func (e *Exchange) SupportsChunks() bool { return e.worker.isHTTP11 }
 
 // IsSendingChunks reports whether SendChunk has started a response that has neither ended nor failed.
 func (e *Exchange) IsSendingChunks() bool { return e.unsentLength == chunkedLength }
@@ -17,9 +17,9 @@ func (e *Exchange) SendChunk(status int, data []byte) {
 	var err error
 	if e.Status == 0 {
 		e.Status, e.unsentLength = status, chunkedLength
-		err = e.connection.writeHead(status, e.headerLines, chunkedLength, formatChunk(data))
+		err = e.worker.writeHead(status, e.headerLines, chunkedLength, formatChunk(data))
 	} else if e.IsSendingChunks() {
-		err = e.connection.writeBody(formatChunk(data))
+		err = e.worker.writeBody(formatChunk(data))
 	}
 	if err != nil {
 		e.unsentLength = -1
@@ -28,7 +28,7 @@ func (e *Exchange) SendChunk(status int, data []byte) {
 
 // SendLastChunk sends data, which must not be empty, and ends a response that IsSendingChunks.
 func (e *Exchange) SendLastChunk(data []byte) {
-	if e.unsentLength = 0; e.connection.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
+	if e.unsentLength = 0; e.worker.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
 		e.unsentLength = -1
 	}
 }

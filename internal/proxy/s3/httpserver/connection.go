@@ -5,70 +5,77 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	// MaxHeadLength bounds the request line and headers together.
-	MaxHeadLength = 16 << 10
-	// lingerTimeout bounds the wait for a client to notice a response that refuses its body.
-	lingerTimeout = 2 * time.Second
-)
+// lingerTimeout bounds the wait for a client to notice a response that refuses its body.
+const lingerTimeout = 2 * time.Second
 
-// connection serves the requests of one client in order. All its buffers are reused.
+// connection is the state that outlasts a request. It has neither a goroutine nor a buffer.
 type connection struct {
 	server        *Server
-	socket        socket
 	remoteAddress string
 	// stream is socket, or the TLS connection on top of it.
 	stream net.Conn
-	// isIdle is true between requests. Whoever resets it, the connection's goroutine, an eviction
+	// tlsInput is nil until the end of a handshake.
+	tlsInput *tlsInput
+	// isIdle is true between requests. Whoever resets it, a worker, the idle timer, an eviction
 	// or a shutdown, decides whether another request is served.
 	isIdle atomic.Bool
 	// isRefused marks a connection above the limit, whose first request is refused.
 	isRefused bool
+	// idleDeadline is an uptime. It is valid while isIdle is true.
+	idleDeadline atomic.Int64
+	socket       socket
 
-	exchange  Exchange
-	body      requestBody
-	keepAlive bool
-	isHTTP11  bool
-	input     input
+	isClosed                atomic.Bool
+	idleTimer               *time.Timer
+	cancelStop, cancelAbort func() bool
 }
 
-func newConnection(server *Server, accepted net.Conn, transport transport) *connection {
-	c := &connection{
+func newConnection(server *Server, accepted net.Conn) (c *connection, err error) {
+	c = &connection{
 		server: server, remoteAddress: accepted.RemoteAddr().String(),
-		socket: socket{Conn: accepted, transport: transport, stallTimeout: server.config.StallTimeout},
+		socket: socket{Conn: accepted, stallTimeout: server.config.StallTimeout},
 	}
 	if c.stream = &c.socket; server.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.config.TLS)
 	}
-	c.input.stream = c.stream
-	return c
+	c.socket.transport, err = server.openTransport(accepted, c)
+	return c, err
 }
 
-func (c *connection) serveRequests() {
-	defer c.stream.Close()
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.server.config.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
-		}
-	}()
-	defer context.AfterFunc(c.server.aborting, func() { c.socket.Close() })()
-	defer context.AfterFunc(c.server.stopping, func() {
-		if c.isIdle.Swap(false) {
-			c.socket.Close()
-		}
-	})()
-	timeout := c.getHeadTimeout()
-	if !c.runHandshake(timeout) {
-		return
+// startServing does not block. A worker ends the connection with releaseResources.
+func (c *connection) startServing() {
+	c.server.active.Add(1)
+	c.cancelAbort = context.AfterFunc(c.server.aborting, c.socket.transport.Interrupt)
+	c.cancelStop = context.AfterFunc(c.server.stopping, c.interruptIfIdle)
+	c.idleTimer = time.AfterFunc(time.Hour, c.checkIdleDeadline)
+	if !c.markIdle(c.getHeadTimeout()) {
+		c.interruptIfIdle()
 	}
-	for c.waitWhileIdle(timeout, c.input.waitForData) && c.serveRequest() {
-		timeout = c.server.config.IdleTimeout
+	if c.checkIdleDeadline(); !c.socket.transport.WatchInput() {
+		c.server.workers.submitConnections([]*connection{c})
 	}
+}
+
+func (c *connection) releaseResources() {
+	c.stream.Close()
+	c.isClosed.Store(true)
+	c.idleTimer.Stop()
+	c.cancelStop()
+	c.cancelAbort()
+	c.server.table.removeConnection(c)
+	c.server.active.Done()
+}
+
+// Read returns decrypted input.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.tlsInput != nil {
+		return c.socket.retryRead(c.tlsInput.readAvailable, buffer)
+	}
+	return c.socket.retryRead(c.socket.Read, buffer)
 }
 
 func (c *connection) getHeadTimeout() time.Duration {
@@ -78,44 +85,42 @@ func (c *connection) getHeadTimeout() time.Duration {
 	return c.server.config.StallTimeout
 }
 
-func (c *connection) waitWhileIdle(timeout time.Duration, wait func() error) bool {
+// markIdle gives the client timeout to start a request. It returns false during a shutdown.
+func (c *connection) markIdle(timeout time.Duration) bool {
+	now := getUptime()
+	c.socket.waitStart.Store(int64(now))
+	c.idleDeadline.Store(int64(now + timeout))
 	c.isIdle.Store(true)
-	if c.server.stopping.Err() != nil {
-		return false
-	}
-	c.socket.limitTotalRead(timeout)
-	err := wait()
-	return c.isIdle.Swap(false) && err == nil
+	return c.server.stopping.Err() == nil
 }
 
-// serveRequest reports whether the connection is at the start of the next request.
-func (c *connection) serveRequest() bool {
-	c.socket.limitTotalRead(c.getHeadTimeout())
-	if err := c.readHead(); err != nil {
-		c.rejectHead(err)
-		c.lingerBeforeClose()
-		return false
+// checkIdleDeadline repeats within the shortest timeout of markIdle, so that a request needs no timer operation.
+func (c *connection) checkIdleDeadline() {
+	delay := min(c.getHeadTimeout(), c.server.config.IdleTimeout)
+	if c.isIdle.Load() {
+		if remaining := time.Duration(c.idleDeadline.Load()) - getUptime(); remaining > 0 {
+			delay = min(delay, remaining)
+		} else {
+			c.interruptIfIdle()
+		}
 	}
-	c.socket.limitEachRead()
-	c.exchange.ExceedsConnectionLimit, c.keepAlive = c.isRefused, c.keepAlive && !c.isRefused
-	c.server.config.Handler(&c.exchange)
-	if c.exchange.Status == 0 || c.exchange.unsentLength != 0 {
-		return false
+	if !c.isClosed.Load() {
+		c.idleTimer.Reset(delay)
 	}
-	if c.keepAlive {
-		return c.body.discardRemainder() == nil
+}
+
+func (c *connection) interruptIfIdle() {
+	if c.isIdle.Swap(false) {
+		c.socket.transport.Interrupt()
 	}
-	if !c.body.isConsumed() || c.input.hasData() {
-		c.lingerBeforeClose()
-	}
-	return false
 }
 
 // lingerBeforeClose discards input for a moment. Closing a socket with unread input resets the
 // connection, which can destroy the response before the client has read it.
 func (c *connection) lingerBeforeClose() {
-	if halfCloser, supported := c.socket.Conn.(interface{ CloseWrite() error }); supported && halfCloser.CloseWrite() == nil {
+	if halfCloser, supported := c.socket.transport.(interface{ CloseWrite() error }); supported && halfCloser.CloseWrite() == nil {
 		c.socket.limitTotalRead(lingerTimeout)
-		_, _ = io.Copy(io.Discard, &c.socket) // Every outcome leads to Close.
+		c.tlsInput = nil
+		_, _ = io.Copy(io.Discard, c) // Every outcome leads to Close.
 	}
 }

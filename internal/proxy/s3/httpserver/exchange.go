@@ -1,8 +1,8 @@
 // Package httpserver serves HTTP/1.1 through a request and response type that gives a handler the
 // request target as it was sent, and writes response headers exactly as the handler spells them.
 //
-// fasthttp parses request heads and net/http decodes chunked bodies. The connection loop is here,
-// because neither library's server can both refuse a request before its body and send a response
+// net/http decodes chunked bodies. The rest is here, because neither its server
+// nor that of fasthttp can both refuse a request before its body and send a response
 // with one system call and no copy; journal/http-server.md has the measurements.
 package httpserver
 
@@ -11,6 +11,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"ecstore/internal/base/buffer"
 )
 
 // Header is one request header. Name is in lower case.
@@ -35,7 +37,7 @@ func (h Headers) Get(name string) string {
 	return value
 }
 
-// Exchange is one request and its response. Its strings may outlive the handler; the Exchange, its
+// Exchange is one request and its response. Its strings may outlive the handler, until ReleaseStrings; the Exchange, its
 // Headers slice and its Body must not.
 // A handler ends with Send, SendHead, Stream or SendLastChunk.
 type Exchange struct {
@@ -55,7 +57,7 @@ type Exchange struct {
 	Status int
 
 	headerLines  []byte
-	connection   *connection
+	worker       *worker
 	streamStatus int
 	streamLength int64
 	// unsentLength is the part of the declared body that was not written. Unless it is 0 when the
@@ -65,7 +67,13 @@ type Exchange struct {
 
 // IsDisconnected reports whether the client has closed or reset the connection. TCP does not tell that
 // from a shutdown of the sending side alone. It does not block, and any goroutine may call it.
-func (e *Exchange) IsDisconnected() bool { return e.connection.socket.transport.IsClosedByPeer() }
+func (e *Exchange) IsDisconnected() bool { return e.worker.socket.transport.IsClosedByPeer() }
+
+// ReleaseStrings lets another request reuse the memory of the method, the target and the headers. No part of them may be used afterwards.
+func (e *Exchange) ReleaseStrings() {
+	buffer.Put(e.worker.head)
+	e.worker.head = nil
+}
 
 // AddHeader adds a response header. Line breaks in value become spaces.
 func (e *Exchange) AddHeader(name, value string) {
@@ -108,7 +116,7 @@ func (e *Exchange) Send(status int, body []byte) {
 		body = nil
 	}
 	e.Status = status
-	if e.connection.writeHead(status, e.headerLines, length, body) != nil {
+	if e.worker.writeHead(status, e.headerLines, length, body) != nil {
 		e.unsentLength = -1
 	}
 }
@@ -116,7 +124,7 @@ func (e *Exchange) Send(status int, body []byte) {
 // SendHead answers a HEAD request for a body of contentLength bytes.
 func (e *Exchange) SendHead(status int, contentLength int64) {
 	e.Status = status
-	if e.connection.writeHead(status, e.headerLines, contentLength, nil) != nil {
+	if e.worker.writeHead(status, e.headerLines, contentLength, nil) != nil {
 		e.unsentLength = -1
 	}
 }
@@ -144,9 +152,9 @@ func (w *streamWriter) Write(body []byte) (int, error) {
 	case int64(len(body)) > w.unsentLength:
 		err = errors.New("body exceeds the declared Content-Length")
 	case isFirstWrite:
-		err = w.connection.writeHead(w.Status, w.headerLines, w.streamLength, body)
+		err = w.worker.writeHead(w.Status, w.headerLines, w.streamLength, body)
 	default:
-		err = w.connection.writeBody(body)
+		err = w.worker.writeBody(body)
 	}
 	if err != nil {
 		w.unsentLength = -1

@@ -29,6 +29,18 @@ type handshakeGate struct {
 	hasTurn bool
 }
 
+func (s *socket) readHandshake(buffer []byte) (int, error) {
+	s.endHandshakeTurn()
+	count, err := s.retryRead(s.transport.ReadAvailable, buffer)
+	if err == nil {
+		err = s.beginHandshakeTurn()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return count, nil
+}
+
 func (s *socket) beginHandshakeTurn() error {
 	hasStarted := s.writtenBytes > 0
 	if err := s.turns.Acquire(admission.Request{HasStarted: hasStarted}); err != nil {
@@ -50,9 +62,10 @@ func (g *handshakeGate) endHandshakeTurn() {
 	}
 }
 
-func (c *connection) runHandshake(timeout time.Duration) bool {
+// runHandshake does nothing after its first call. The connection counts as idle meanwhile.
+func (c *connection) runHandshake() (isOpen bool) {
 	stream, usesTLS := c.stream.(*tls.Conn)
-	if !usesTLS {
+	if !usesTLS || c.tlsInput != nil {
 		return true
 	}
 	c.socket.turns = c.server.handshakes
@@ -60,5 +73,10 @@ func (c *connection) runHandshake(timeout time.Duration) bool {
 		c.socket.endHandshakeTurn()
 		c.socket.turns = nil
 	}()
-	return c.waitWhileIdle(timeout, stream.Handshake)
+	c.socket.limitTotalRead(c.getHeadTimeout())
+	if stream.Handshake() != nil {
+		return false
+	}
+	c.tlsInput = newTLSInput(stream)
+	return c.isIdle.Swap(false) && c.markIdle(c.getHeadTimeout())
 }

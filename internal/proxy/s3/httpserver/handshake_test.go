@@ -21,18 +21,23 @@ type writeOnlyConnection struct{ net.Conn }
 
 func (writeOnlyConnection) Read([]byte) (int, error) { return 0, net.ErrClosed }
 
-func TestAbandonedHandshakesCostNoSignatureAndStalledOnesNoTurn(t *testing.T) {
-	const clientCount = 50
+func createCertificate(t *testing.T) tls.Certificate {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
 	require.NoError(t, err)
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}
+}
+
+func TestAbandonedHandshakesCostNoSignatureAndStalledOnesNoTurn(t *testing.T) {
+	const clientCount = 50
+	certificate := createCertificate(t)
 	var signatureCount atomic.Int64
 	server := NewServer(Config{
 		Handler: handleTestRequest, Logger: slog.New(slog.DiscardHandler), IdleTimeout: time.Hour, StallTimeout: time.Hour,
 		TLS: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			signatureCount.Add(1)
-			return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}, nil
+			return &certificate, nil
 		}},
 	})
 	server.handshakes.SetCapacity(1)

@@ -6,40 +6,39 @@ import (
 	"sync"
 )
 
-// firstReadLength covers a typical request without object data.
-const firstReadLength = 1536
-
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, MaxHeadLength) }}
 
-// input buffers what a client sends. It borrows a full-size reader only while there is input to parse, so
-// that a connection that waits, for its client or for the store, takes little memory.
+// input buffers what a client sends. It borrows a reader only while there is input to parse, so that a request
+// that waits for the store holds no buffer, and a processor keeps using the one that is in its cache.
 type input struct {
 	stream io.Reader
-	// Input is consumed from reader, which may be nil, then from pending, which is a part of first.
-	reader  *bufio.Reader
-	pending []byte
-	first   [firstReadLength]byte
+	// reader may be nil.
+	reader *bufio.Reader
 }
 
-// waitForData returns once a byte is buffered.
-func (in *input) waitForData() error {
-	if in.releaseEmptyReader(); in.hasData() {
-		return nil
-	}
-	count, err := io.ReadAtLeast(in.stream, in.first[:], 1)
-	in.pending = in.first[:count]
+// fillBuffer reads stream unless a byte is buffered.
+func (in *input) fillBuffer() error {
+	_, err := in.getReader().Peek(1)
+	in.releaseEmptyReader()
 	return err
 }
 
-func (in *input) hasData() bool {
-	return len(in.pending) > 0 || in.reader != nil && in.reader.Buffered() > 0
+// readUnbuffered reads no further than destination, and waits without a reader.
+func (in *input) readUnbuffered(destination []byte) (int, error) {
+	if !in.hasData() {
+		return in.stream.Read(destination)
+	}
+	defer in.releaseEmptyReader()
+	return in.reader.Read(destination)
 }
 
-// getReader returns a reader that is valid until releaseEmptyReader or waitForData.
+func (in *input) hasData() bool { return in.reader != nil && in.reader.Buffered() > 0 }
+
+// getReader returns a reader that is valid until releaseEmptyReader or fillBuffer.
 func (in *input) getReader() *bufio.Reader {
 	if in.reader == nil {
 		in.reader = readers.Get().(*bufio.Reader)
-		in.reader.Reset((*inputSource)(in))
+		in.reader.Reset(in.stream)
 	}
 	return in.reader
 }
@@ -50,16 +49,4 @@ func (in *input) releaseEmptyReader() {
 		readers.Put(in.reader)
 		in.reader = nil
 	}
-}
-
-// inputSource fills the reader of an input.
-type inputSource input
-
-func (s *inputSource) Read(destination []byte) (int, error) {
-	if len(s.pending) == 0 {
-		return s.stream.Read(destination)
-	}
-	count := copy(destination, s.pending)
-	s.pending = s.pending[count:]
-	return count, nil
 }

@@ -16,15 +16,16 @@ func TestInputKeepsItsBytesAcrossReleases(t *testing.T) {
 	random := rand.New(source)
 	var segments []io.Reader
 	for rest := expected; len(rest) > 0; {
-		length := min(1+random.IntN(3*firstReadLength), len(rest))
+		length := min(1+random.IntN(3*1536), len(rest))
 		segments, rest = append(segments, bytes.NewReader(rest[:length])), rest[length:]
 	}
 	in := input{stream: io.MultiReader(segments...)}
 	var actual []byte
-	for in.waitForData() == nil {
+	for in.fillBuffer() == nil {
 		for range random.IntN(3) {
-			data := make([]byte, random.IntN(2*firstReadLength))
-			count, _ := in.getReader().Read(data)
+			data := make([]byte, random.IntN(2*1536))
+			read := []func([]byte) (int, error){in.getReader().Read, in.readUnbuffered}[random.IntN(2)]
+			count, _ := read(data)
 			actual = append(actual, data[:count]...)
 			in.releaseEmptyReader()
 		}

@@ -7,10 +7,6 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"sync/atomic"
-	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"ecstore/internal/base/buffer"
 )
@@ -19,7 +15,7 @@ import (
 const maxOwnHeadLength = 192
 
 // writeHead writes the status line, the headers and the start of the body together.
-func (c *connection) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
+func (w *worker) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
 	head := strconv.AppendInt(append(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	head = append(append(head, getDateLine()...), headerLines...)
@@ -28,53 +24,36 @@ func (c *connection) writeHead(status int, headerLines []byte, contentLength int
 	} else if status != http.StatusNoContent && status != http.StatusNotModified {
 		head = append(strconv.AppendInt(append(head, "Content-Length: "...), contentLength, 10), "\r\n"...)
 	}
-	c.keepAlive = c.keepAlive && c.body.canDiscardRemainder() && c.server.stopping.Err() == nil
-	if !c.keepAlive {
+	w.keepAlive = w.keepAlive && w.body.canDiscardRemainder() && w.server.stopping.Err() == nil
+	if !w.keepAlive {
 		head = append(head, "Connection: close\r\n"...)
-	} else if !c.isHTTP11 {
+	} else if !w.isHTTP11 {
 		head = append(head, "Connection: keep-alive\r\n"...)
 	}
 	head = append(head, "\r\n"...)
 	defer buffer.Put(head)
-	return c.writePair(head, body)
+	return w.writePair(head, body)
 }
 
-func (c *connection) writeBody(body []byte) error { return c.writePair(nil, body) }
+func (w *worker) writeBody(body []byte) error { return w.writePair(nil, body) }
 
-func (c *connection) writePair(head, body []byte) error {
-	if c.server.config.TLS != nil {
-		return c.writeEncrypted(head, body)
+func (w *worker) writePair(head, body []byte) error {
+	if w.server.config.TLS != nil {
+		return w.writeEncrypted(head, body)
 	}
-	return c.socket.writePair(head, body)
-}
-
-// dateLine is the Date header of one second.
-type dateLine struct {
-	second int64
-	text   string
-}
-
-var lastDateLine atomic.Pointer[dateLine]
-
-func getDateLine() string {
-	now, line := time.Now(), lastDateLine.Load()
-	if line == nil || line.second != now.Unix() {
-		line = &dateLine{now.Unix(), now.UTC().Format("Date: " + http.TimeFormat + "\r\n")}
-		lastDateLine.Store(line)
-	}
-	return line.text
+	return w.socket.writePair(head, body)
 }
 
 // rejectHead answers a request that readHead refused. It does not repeat the text of err, which
-// quotes the request.
-func (c *connection) rejectHead(err error) {
+// may quote the request.
+func (w *worker) rejectHead(err error) {
 	status, message := http.StatusBadRequest, "the request line or a header is malformed\n"
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge || err == bufio.ErrBufferFull || err == errTooManyHeaders {
+	if err == bufio.ErrBufferFull || err == errTooManyHeaders {
 		status = http.StatusRequestHeaderFieldsTooLarge
 		message = fmt.Sprintf("the request head exceeds %d bytes or %d headers\n", MaxHeadLength, maxHeaderCount)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		status, message = http.StatusRequestTimeout, fmt.Sprintf("the request head took more than %s\n", c.server.config.StallTimeout)
+		status, message = http.StatusRequestTimeout, fmt.Sprintf("the request head took more than %s\n", w.server.config.StallTimeout)
 	}
-	c.exchange.AddHeader("Content-Type", "text/plain")
-	c.exchange.Send(status, []byte(message))
+	w.exchange.AddHeader("Content-Type", "text/plain")
+	w.exchange.Send(status, []byte(message))
 }

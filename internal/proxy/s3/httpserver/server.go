@@ -11,7 +11,7 @@ import (
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/descriptor"
-	"ecstore/internal/base/rawsocket"
+	"ecstore/internal/proxy/s3/httpserver/poller"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
@@ -32,7 +32,8 @@ type Config struct {
 // Server is an HTTP/1.1 server.
 type Server struct {
 	config        Config
-	openTransport func(net.Conn) (transport, error)
+	openTransport func(net.Conn, *connection) (transport, error)
+	workers       *workerPool
 	table         *connectionTable
 	handshakes    *admission.Semaphore
 	// stopping ends when Shutdown starts, and aborting when it stops waiting for requests.
@@ -43,12 +44,14 @@ type Server struct {
 	// never raised from zero while Shutdown waits for it.
 	mutex  sync.Mutex
 	active sync.WaitGroup
+	// poller is nil until the first connection.
+	poller *poller.Poller[*connection]
 }
 
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, table: newConnectionTable(descriptor.ClientQuota), handshakes: newHandshakeSemaphore(config.StallTimeout)}
-	s.openTransport = func(accepted net.Conn) (transport, error) { return rawsocket.NewStream(accepted) }
+	s.openTransport, s.workers = s.moveToPoller, newWorkerPool()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborting, s.abort = context.WithCancel(context.Background())
 	return s
@@ -80,20 +83,26 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(accepted net.Conn) {
-	transport, err := s.openTransport(accepted)
-	if err != nil {
-		s.config.Logger.Warn("connection refused", "error", errors.Join(err, accepted.Close()))
-		return
+	if c, err := newConnection(s, accepted); err != nil {
+		s.config.Logger.Warn("connection refused", "error", err)
+	} else if s.table.addConnection(c) {
+		c.startServing()
+	} else {
+		c.socket.Close()
 	}
-	c := newConnection(s, accepted, transport)
-	if !s.table.addConnection(c) {
-		accepted.Close()
-		return
+}
+
+// moveToPoller closes accepted, which removes its socket from the runtime's poller.
+func (s *Server) moveToPoller(accepted net.Conn, c *connection) (_ transport, err error) {
+	defer accepted.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.poller == nil {
+		if s.poller, err = poller.New(s.workers.submitConnections); err != nil {
+			return nil, err
+		}
 	}
-	s.active.Go(func() {
-		defer s.table.removeConnection(c)
-		c.serveRequests()
-	})
+	return s.poller.AdoptConnection(accepted, c)
 }
 
 func (s *Server) registerListener() bool {
@@ -116,6 +125,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	finished := make(chan struct{})
 	go func() {
 		s.active.Wait()
+		if s.workers.endAllWorkers(); s.poller != nil {
+			s.poller.Close()
+		}
 		close(finished)
 	}()
 	select {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,21 +70,52 @@ func (l *pipeListener) Close() error {
 	return nil
 }
 
-// pipeTransport gives a pipe the write semantics of a socket.
-type pipeTransport struct{ net.Conn }
+// pipeTransport gives a pipe the semantics of a poller.Socket.
+type pipeTransport struct {
+	net.Conn
+	reader    *bufio.Reader
+	peekError error
+	owner     *connection
+}
 
-func (p pipeTransport) WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
+func (p *pipeTransport) WatchInput() bool {
+	p.SetReadDeadline(time.Time{})
+	go func() {
+		_, p.peekError = p.reader.Peek(1)
+		p.owner.server.workers.submitConnections([]*connection{p.owner})
+	}()
+	return true
+}
+
+func (p *pipeTransport) ReadAvailable(destination []byte) (int, error) {
+	if p.reader.Buffered() == 0 {
+		return 0, cmp.Or[error](p.peekError, syscall.EAGAIN)
+	}
+	return p.reader.Read(destination)
+}
+
+func (*pipeTransport) HasInput() bool { return true }
+
+func (p *pipeTransport) WaitForInput(timeout time.Duration) error {
+	p.SetReadDeadline(time.Now().Add(timeout))
+	_, err := p.reader.Peek(1)
+	return err
+}
+
+func (p *pipeTransport) WritePair(first, second []byte, timeout time.Duration) (int, error) {
 	p.SetWriteDeadline(time.Now().Add(timeout))
-	count, err := p.Write(bytes.Join(chunks, nil)[offset:])
+	count, err := p.Write(bytes.Join([][]byte{first, second}, nil))
 	if count > 0 {
 		return count, nil
 	}
 	return 0, err
 }
 
-func (pipeTransport) CountUnacknowledged() (int, error) { return 0, nil }
+func (*pipeTransport) CountUnacknowledged() (int, error) { return 0, nil }
 
-func (pipeTransport) IsClosedByPeer() bool { return false }
+func (*pipeTransport) IsClosedByPeer() bool { return false }
+
+func (p *pipeTransport) Interrupt() { p.Close() }
 
 type client struct {
 	*testing.T
@@ -99,7 +132,9 @@ func runWithServer(t *testing.T, descriptors *descriptor.Quota, test func(connec
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(Config{Handler: handleTestRequest, Logger: slog.New(slog.DiscardHandler), IdleTimeout: idleTimeout, StallTimeout: stallTimeout})
 		server.table = newConnectionTable(descriptors)
-		server.openTransport = func(accepted net.Conn) (transport, error) { return pipeTransport{accepted}, nil }
+		server.openTransport = func(accepted net.Conn, c *connection) (transport, error) {
+			return &pipeTransport{Conn: accepted, reader: bufio.NewReader(accepted), owner: c}, nil
+		}
 		listener := &pipeListener{accepted: make(chan net.Conn)}
 		served := make(chan error)
 		go func() { served <- server.Serve(listener) }()

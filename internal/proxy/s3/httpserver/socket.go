@@ -6,20 +6,25 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
-// transport moves the bytes of a connection. It is a *rawsocket.Stream, except in tests on virtual time.
+// transport moves the bytes of a connection. It is a poller.Socket, except in tests on virtual time.
 type transport interface {
-	io.Reader
-	WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error)
+	io.Closer
+	WatchInput() bool
+	ReadAvailable(destination []byte) (int, error)
+	HasInput() bool
+	WaitForInput(timeout time.Duration) error
+	WritePair(first, second []byte, timeout time.Duration) (int, error)
 	CountUnacknowledged() (int, error)
 	IsClosedByPeer() bool
+	Interrupt()
 }
 
-// deadlineTolerance is the fraction of a timeout by which a read deadline may be early. It lets a busy
-// connection keep its deadline for thousands of requests.
-const deadlineTolerance = 16
+// A blocked write looks for acknowledgements checksPerTimeout times in each stall timeout.
+const checksPerTimeout = 16
 
 // A client that has read quickly has a large receive buffer, and its kernel acknowledges nothing until a sixteenth
 // of that is free again. Each bytesPerExtension that the client has received therefore extends the wait for
@@ -32,6 +37,7 @@ const (
 // socket applies the timeouts to a TCP connection. It lies below TLS, which cannot continue after
 // a write has timed out.
 type socket struct {
+	// Conn provides only the addresses.
 	net.Conn
 	transport    transport
 	stallTimeout time.Duration
@@ -39,18 +45,24 @@ type socket struct {
 	// waitStart, if not 0, is the uptime since which the connection has been waiting for its client.
 	waitStart atomic.Int64
 
-	// pendingTimeout, if not 0, is applied by the next Read.
-	pendingTimeout time.Duration
-	renewsTimeout  bool
-	readDeadline   time.Duration
+	// readMode says how long retryRead waits. readDeadline is the uptime for readUntilDeadline.
+	readMode     readMode
+	readDeadline time.Duration
 
 	// acknowledgedBytes is the part of writtenBytes that the client had received when a write last blocked.
 	writtenBytes, acknowledgedBytes int64
 
-	vector [2][]byte
 	// batch, if not nil, receives the data of Write.
 	batch []byte
 }
+
+type readMode uint8
+
+const (
+	readWithoutWait readMode = iota
+	readUntilDeadline
+	readUntilStall
+)
 
 var processStart = time.Now()
 
@@ -64,45 +76,56 @@ func (s *socket) getWaitTime(now time.Duration) time.Duration {
 	return 0
 }
 
-// limitTotalRead gives all following reads together timeout, counted from the first of them.
+// disableReadWait makes the following reads return syscall.EAGAIN without input.
+func (s *socket) disableReadWait() { s.readMode = readWithoutWait }
+
+// limitTotalRead gives all following reads together timeout.
 func (s *socket) limitTotalRead(timeout time.Duration) {
-	s.pendingTimeout, s.renewsTimeout = timeout, false
+	s.readMode, s.readDeadline = readUntilDeadline, getUptime()+timeout
 }
 
 // limitEachRead gives each following read the stall timeout.
-func (s *socket) limitEachRead() { s.pendingTimeout, s.renewsTimeout = s.stallTimeout, true }
+func (s *socket) limitEachRead() { s.readMode = readUntilStall }
 
+// Read waits only during a handshake. Afterwards TLS can continue after syscall.EAGAIN, so connection.Read waits above it.
 func (s *socket) Read(buffer []byte) (int, error) {
-	now := getUptime()
-	if err := s.applyTimeout(now); err != nil || len(buffer) == 0 {
-		return 0, err
+	switch {
+	case len(buffer) == 0:
+		return 0, nil
+	case s.turns != nil:
+		return s.readHandshake(buffer)
+	case s.readMode == readWithoutWait && !s.transport.HasInput():
+		return 0, syscall.EAGAIN
 	}
-	s.endHandshakeTurn()
-	s.waitStart.Store(int64(now))
-	count, err := s.transport.Read(buffer)
-	s.waitStart.Store(0)
-	if err == nil && s.turns != nil {
-		if err := s.beginHandshakeTurn(); err != nil {
+	return s.transport.ReadAvailable(buffer)
+}
+
+// retryRead repeats read while it returns syscall.EAGAIN, for as long as readMode allows.
+func (s *socket) retryRead(read func([]byte) (int, error), buffer []byte) (int, error) {
+	if s.readMode == readWithoutWait {
+		return read(buffer)
+	}
+	for {
+		now, timeout := getUptime(), s.stallTimeout
+		if s.readMode == readUntilDeadline {
+			if timeout = s.readDeadline - now; timeout <= 0 {
+				return 0, os.ErrDeadlineExceeded
+			}
+		}
+		if count, err := read(buffer); err != syscall.EAGAIN {
+			return count, err
+		} else if count > 0 {
+			return count, nil
+		}
+		s.waitStart.Store(int64(now))
+		err := s.transport.WaitForInput(timeout)
+		if s.waitStart.Store(0); err != nil {
 			return 0, err
 		}
 	}
-	return count, err
 }
 
-func (s *socket) applyTimeout(now time.Duration) error {
-	timeout := s.pendingTimeout
-	if !s.renewsTimeout {
-		s.pendingTimeout = 0
-	}
-	if timeout == 0 {
-		return nil
-	}
-	if remaining := s.readDeadline - now; timeout-timeout/deadlineTolerance <= remaining && remaining <= timeout {
-		return nil
-	}
-	s.readDeadline = now + timeout
-	return s.SetReadDeadline(time.Now().Add(timeout))
-}
+func (s *socket) Close() error { return s.transport.Close() }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.batch != nil {
@@ -117,11 +140,9 @@ func (s *socket) Write(data []byte) (int, error) {
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
 	s.endHandshakeTurn()
-	interval := s.stallTimeout / deadlineTolerance
+	interval := s.stallTimeout / checksPerTimeout
 	for stall := time.Duration(0); len(first)+len(second) > 0; {
-		s.vector = [2][]byte{first, second}
-		count, err := s.transport.WriteChunks(s.vector[:], 0, interval)
-		s.vector = [2][]byte{}
+		count, err := s.transport.WritePair(first, second, interval)
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxConnections bounds memory: each connection holds a goroutine and about 3 KiB of buffers.
+	// maxConnections bounds memory: each connection may have a request, which holds a goroutine and its buffers.
 	maxConnections = 16384
 	// maxRefusedConnections more are accepted only to send them a refusal.
 	maxRefusedConnections = 32
@@ -116,7 +116,7 @@ func (t *connectionTable) evictConnections() {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.waitTime, a.waitTime) })
 	for _, c := range candidates[:min(len(candidates), 1+t.limit/evictionDivisor)] {
 		if len(idle) == 0 || c.isIdle.Swap(false) {
-			c.socket.Close()
+			c.socket.transport.Interrupt()
 		}
 	}
 }

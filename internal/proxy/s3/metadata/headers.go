@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
@@ -62,24 +64,32 @@ func (h Headers) Encode() string {
 	binary.BigEndian.PutUint64(prefix[1:], uint64(h.LastModified.UnixMilli()))
 	prefix[1] = h.AmbiguousSeconds
 	if h.Checksum.Algorithm != checksum.None {
-		h.Lines = checksumLinePrefix + h.Checksum.Algorithm.String() + " " + h.Checksum.String() + "\r\n" + h.Lines
+		h.Lines = checksumLinePrefix + EncodeChecksum(h.Checksum) + "\r\n" + h.Lines
 	}
 	return string(prefix[:]) + h.Lines
 }
 
-// DecodeHeaders reverses Encode. It allocates only for a Checksum.
+// EncodeChecksum returns the stored form of Headers.Checksum, for its line and for object.MetadataRequest.Annex.
+func EncodeChecksum(value checksum.Value) string {
+	return value.Algorithm.String() + " " + value.String()
+}
+
+// DecodeHeaders reverses Encode, and takes the Checksum from an annex if there is one. It allocates only for a Checksum.
 func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt
 	}
 	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
 	h := Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}
+	var annex string
+	h.Lines, annex, _ = strings.Cut(h.Lines, object.AnnexSeparator)
 	line, hasChecksum := strings.CutPrefix(h.Lines, checksumLinePrefix)
-	if !hasChecksum {
+	if hasChecksum {
+		line, h.Lines, _ = strings.Cut(line, "\r\n")
+	} else if annex == "" {
 		return h, nil
 	}
-	line, h.Lines, _ = strings.Cut(line, "\r\n")
-	name, digest, _ := strings.Cut(line, " ")
+	name, digest, _ := strings.Cut(cmp.Or(annex, line), " ")
 	algorithm, err := checksum.ParseAlgorithm(name)
 	if err == nil {
 		h.Checksum, err = checksum.Parse(algorithm, digest)

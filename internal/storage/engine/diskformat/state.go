@@ -11,6 +11,7 @@ const (
 	idHasHeaders
 	idHasTags
 	idHasRank
+	idHasAnnex
 )
 
 // The first byte of a marker.
@@ -26,13 +27,14 @@ const (
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	var zero protocol.MetadataTimestamp
 	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0)); hasVersion {
+	annex := id.Metadata[protocol.RegisterAnnex]
+	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero)); hasVersion {
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
 	}
 	if id.Version.Rank != 0 {
 		buffer = codec.AppendUint64(buffer, id.Version.Rank)
 	}
-	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags} {
+	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags, annex} {
 		if nanos, writer := timestamp.Parts(); timestamp != zero {
 			buffer = appendPair(buffer, nanos, writer)
 		}
@@ -42,7 +44,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank)
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex)
 	if flags&idHasVersion != 0 {
 		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
 	}
@@ -54,6 +56,9 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 	}
 	if flags&idHasTags != 0 {
 		id.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+	}
+	if flags&idHasAnnex != 0 {
+		id.Metadata[protocol.RegisterAnnex] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 	}
 	return id
 }

@@ -12,7 +12,7 @@ import (
 var sampleState = protocol.State{
 	ID: protocol.StateID{
 		Version:  protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{2}},
-		Metadata: [...]protocol.MetadataTimestamp{protocol.NewMetadataTimestamp(3, 4), protocol.NewMetadataTimestamp(5, 6)},
+		Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.NewMetadataTimestamp(3, 4), protocol.NewMetadataTimestamp(5, 6)},
 	},
 	Marker: &protocol.Marker{
 		Size: 600, Checksum: 7, Seed: 8, Parts: []protocol.PartRun{{FirstNumber: 1, Count: 2, Size: 300}}, Attributes: "a",

@@ -27,6 +27,8 @@ type Client struct {
 	log       *history.Log
 	timeout   time.Duration
 	endpoints []*endpoint
+	// dialect is shared, so that its signing state stays in the CPU's cache.
+	dialect dialect
 	// idleParsers is a stack, so that most responses are read into a buffer that is in the CPU's cache.
 	idleParsers []*responseParser
 }
@@ -40,7 +42,7 @@ func New(cluster *clusterfile.Cluster, dataset *workload.Dataset, log *history.L
 	if count := len(cluster.Endpoints); count == 0 || count > math.MaxUint8+1 {
 		return nil, fmt.Errorf("endpoint_count=%d must be from 1 to %d", count, math.MaxUint8+1)
 	}
-	client := &Client{cluster: cluster, dataset: dataset, log: log, timeout: timeout}
+	client := &Client{cluster: cluster, dataset: dataset, log: log, timeout: timeout, dialect: newDialect(cluster)}
 	for _, rawURL := range cluster.Endpoints {
 		parsed, err := parseEndpoint(rawURL)
 		if err != nil {
@@ -49,6 +51,13 @@ func New(cluster *clusterfile.Cluster, dataset *workload.Dataset, log *history.L
 		client.endpoints = append(client.endpoints, parsed)
 	}
 	return client, nil
+}
+
+func newDialect(cluster *clusterfile.Cluster) dialect {
+	if cluster.API == clusterfile.APISwift {
+		return swiftDialect{cluster.AuthToken}
+	}
+	return &s3Dialect{region: cluster.Region, accessKey: cluster.AccessKey, secretKey: cluster.SecretKey}
 }
 
 // AvoidEndpoint makes the endpoint at index the last choice of every later request.
@@ -84,7 +93,7 @@ func (s *Session) CreateBucket() error {
 	endpoint := c.endpoints[endpointIndex]
 	s.begin(connection)
 	defer s.releaseParser()
-	s.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
+	s.client.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
 	if _, err = connection.stream.Write(s.message); err == nil {
 		err = s.readHeader()
 	}

@@ -11,7 +11,7 @@ import (
 
 // ListPage reads, without checking it, the page of an S3 listing that follows key in dataset.
 func (s *Session) ListPage(dataset *workload.Dataset, key uint32) error {
-	dialect, isS3 := s.dialect.(*s3Dialect)
+	dialect, isS3 := s.client.dialect.(*s3Dialect)
 	if !isS3 {
 		return errors.New("listings need the S3 API")
 	}

@@ -101,7 +101,7 @@ func (s *Session) readVersionHeaders(operation *history.Operation) error {
 		return newWrongAnswer("ETag %q is not an MD5", s.header.Peek("ETag"))
 	}
 	s.lastRead = version{operation.DataID, s.digest}
-	tagHeader, valuePrefix := s.dialect.getTagHeader()
+	tagHeader, valuePrefix := s.client.dialect.getTagHeader()
 	tags := s.header.Peek(tagHeader)
 	isECStore := s.client.cluster.System == SystemECStore
 	if operation.TagID, _ = parseNumber(tags, valuePrefix); operation.TagID == 0 && (isECStore || len(tags) > 0) {

@@ -13,7 +13,6 @@ import (
 	"ecstore/internal/tools/bench/eventloop"
 	"ecstore/internal/tools/bench/history"
 	"ecstore/internal/tools/bench/workload"
-	"ecstore/internal/tools/clusterfile"
 )
 
 const (
@@ -24,9 +23,8 @@ const (
 
 // Session performs one request at a time and owns the buffers for it.
 type Session struct {
-	client  *Client
-	task    *eventloop.Task
-	dialect dialect
+	client *Client
+	task   *eventloop.Task
 
 	connection *connection
 	reusable   bool // the response was read to its end
@@ -50,11 +48,7 @@ type responseParser struct {
 // NewSession returns a session for use by task.
 func (c *Client) NewSession(task *eventloop.Task) *Session {
 	session := &Session{client: c, task: task}
-	if c.cluster.API == clusterfile.APISwift {
-		session.dialect = swiftDialect{c.cluster.AuthToken}
-	} else {
-		session.dialect = &s3Dialect{region: c.cluster.Region, accessKey: c.cluster.AccessKey, secretKey: c.cluster.SecretKey}
-	}
+	eventloop.SetState(task, session)
 	return session
 }
 
@@ -146,7 +140,7 @@ func (s *Session) encodeRequest(request workload.Request, endpoint *endpoint, op
 		s.content = dataset.GetContent(request.Key, operation.TagID)
 		s.request.size = s.content.Size
 	}
-	s.dialect.appendObjectRequest(&s.message, &s.request)
+	s.client.dialect.appendObjectRequest(&s.message, &s.request)
 }
 
 func (s *Session) exchange(operation *history.Operation) (int64, error) {

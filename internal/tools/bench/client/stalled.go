@@ -27,7 +27,7 @@ func (c *Client) OpenStalledConnection(ctx context.Context, endpointIndex int, r
 	if err != nil || request == nil {
 		return socket, err
 	}
-	stream, session := socket, c.NewSession(nil)
+	stream, session := socket, &Session{client: &Client{dataset: c.dataset, log: c.log, dialect: newDialect(c.cluster)}}
 	if endpoint.tlsConfig != nil {
 		stream = tls.Client(socket, endpoint.tlsConfig)
 	}

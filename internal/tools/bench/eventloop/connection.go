@@ -43,7 +43,10 @@ func (t *Task) Dial(address *net.TCPAddr, timeout time.Duration) (*Connection, e
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	connection := &Connection{task: t, descriptor: descriptor, remote: address, deadline: time.Now().Add(timeout)}
-	t.loop.connections[int32(descriptor)] = connection
+	for len(t.loop.connections) <= descriptor {
+		t.loop.connections = append(t.loop.connections, nil)
+	}
+	t.loop.connections[descriptor] = connection
 	if err := connection.connect(socketAddress); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("dial %s: %w", address, err)
@@ -165,7 +168,7 @@ func (c *Connection) WriteSegments(segments [][]byte) error {
 // Close implements io.Closer. It must be called at most once.
 func (c *Connection) Close() error {
 	loop := c.task.loop
-	delete(loop.connections, int32(c.descriptor))
+	loop.connections[c.descriptor] = nil
 	// A forked child can keep the socket, and with it the registration, alive until its exec.
 	_ = unix.EpollCtl(loop.epoll, unix.EPOLL_CTL_DEL, c.descriptor, nil)
 	return unix.Close(c.descriptor)

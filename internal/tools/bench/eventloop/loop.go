@@ -8,21 +8,31 @@ import (
 	"fmt"
 	"iter"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/base/rawsocket"
 )
 
-// deadlineResolution is the period at which the deadlines of tasks are checked.
-const deadlineResolution = 5 * time.Millisecond
+const (
+	// deadlineResolution is the period at which the deadlines of tasks are checked.
+	deadlineResolution = 5 * time.Millisecond
+	// BatchInterval is the shortest sleep of a busy loop. It adds to the measured latency, and saves a
+	// wake-up per request; see journal/load-generator.md.
+	BatchInterval = 150 * time.Microsecond
+	// From minBatchedTaskCount tasks on, one round through them takes much longer than BatchInterval.
+	minBatchedTaskCount = 100
+)
 
 // Loop multiplexes tasks and their connections.
 type Loop struct {
-	epoll       int
-	events      [256]unix.EpollEvent
-	vectors     rawsocket.Vector
-	connections map[int32]*Connection
+	epoll   int
+	events  [256]unix.EpollEvent
+	vectors rawsocket.Vector
+	// connections is indexed by descriptor.
+	connections []*Connection
 	tasks       map[*Task]struct{}
 	// runnable holds the tasks that yielded or whose event has arrived.
 	runnable []*Task
@@ -36,13 +46,15 @@ func New() (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	return &Loop{epoll: epoll, connections: map[int32]*Connection{}, tasks: map[*Task]struct{}{}}, nil
+	return &Loop{epoll: epoll, tasks: map[*Task]struct{}{}}, nil
 }
 
 // Close closes the loop and its connections. No task may be running.
 func (l *Loop) Close() error {
 	for _, connection := range l.connections {
-		connection.Close()
+		if connection != nil {
+			connection.Close()
+		}
 	}
 	return unix.Close(l.epoll)
 }
@@ -54,6 +66,8 @@ type Task struct {
 	suspend func(struct{}) bool
 	// wakeTime is when the loop resumes the waiting task at the latest. It is zero outside waitUntil.
 	wakeTime time.Time
+	// These fields serve only prefetchState, so they may be stale.
+	stackAddress, stateAddress, stateSize uintptr
 }
 
 // StartTask runs body until it first waits.
@@ -69,7 +83,21 @@ func (l *Loop) StartTask(body func(*Task)) {
 }
 
 // Suspend returns after the loop's owner has called Resume.
-func (t *Task) Suspend() { t.suspend(struct{}{}) }
+func (t *Task) Suspend() {
+	t.stackAddress = uintptr(unsafe.Pointer(&t))
+	t.suspend(struct{}{})
+}
+
+// SetState names memory that the task uses whenever it is resumed.
+func SetState[T any](t *Task, state *T) {
+	t.stateAddress, t.stateSize = uintptr(unsafe.Pointer(state)), unsafe.Sizeof(*state)
+}
+
+func (t *Task) prefetchState() {
+	const runtimeFrameBytes, callerFrameBytes = 256, 1280
+	prefetch.LoadRange(t.stackAddress-runtimeFrameBytes, runtimeFrameBytes+callerFrameBytes)
+	prefetch.LoadRange(t.stateAddress, t.stateSize)
+}
 
 // Resume continues a task that called Suspend, until it next waits.
 func (t *Task) Resume() { t.resume() }
@@ -96,8 +124,11 @@ func (t *Task) waitUntil(wakeTime time.Time) bool {
 // Run resumes tasks until all have returned.
 func (l *Loop) Run() {
 	for timeout := time.Duration(0); len(l.tasks) > 0; {
-		if l.pollWithTimeout(timeout) {
-			timeout = 0
+		eventCount := l.pollWithTimeout(timeout)
+		if timeout = 0; l.hasBacklog(eventCount) {
+			continue
+		} else if eventCount > 0 && len(l.tasks) >= minBatchedTaskCount {
+			SleepThread(BatchInterval)
 		} else {
 			timeout = deadlineResolution
 		}
@@ -106,10 +137,17 @@ func (l *Loop) Run() {
 
 // Poll resumes the tasks that can continue, without blocking. It reports
 // whether there may be more to do at once.
-func (l *Loop) Poll() bool { return l.pollWithTimeout(0) }
+func (l *Loop) Poll() bool { return l.hasBacklog(l.pollWithTimeout(0)) }
 
-func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
+func (l *Loop) hasBacklog(eventCount int) bool {
+	return len(l.runnable) > 0 || eventCount == len(l.events)
+}
+
+func (l *Loop) pollWithTimeout(timeout time.Duration) (eventCount int) {
 	events := l.collectEvents(timeout)
+	for _, event := range events {
+		prefetch.OwnValue(l.connections[event.Fd])
+	}
 	// All connections are updated before any task runs, because a task can close
 	// one and open another with the same descriptor.
 	for _, event := range events {
@@ -119,6 +157,9 @@ func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
 	}
 	runnableCount := len(l.runnable)
 	for index := range runnableCount {
+		if index+1 < runnableCount {
+			l.runnable[index+1].prefetchState()
+		}
 		l.runnable[index].resume()
 	}
 	l.runnable = append(l.runnable[:0], l.runnable[runnableCount:]...)
@@ -126,7 +167,7 @@ func (l *Loop) pollWithTimeout(timeout time.Duration) bool {
 		l.nextDeadlineCheck = now.Add(deadlineResolution)
 		l.resumeExpiredTasks(now)
 	}
-	return len(l.runnable) > 0 || len(events) == len(l.events)
+	return len(events)
 }
 
 func (l *Loop) noteWakeTime(wakeTime time.Time) {

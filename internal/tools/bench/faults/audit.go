@@ -20,10 +20,13 @@ import (
 
 const (
 	// maxDiskRatio bounds the disk use of an idle cluster, relative to the coded size of its objects.
-	maxDiskRatio         = 1.3
-	auditConcurrency     = 64
-	auditRetryInterval   = time.Second
-	maxIncompleteSamples = 3
+	maxDiskRatio = 1.3
+	// maxObjectOverheadBytes is the alternative bound for small objects, beyond their coded size. Each of the
+	// 14 servers keeps a key state and a record header per object, whatever its size.
+	maxObjectOverheadBytes = 6500
+	auditConcurrency       = 64
+	auditRetryInterval     = time.Second
+	maxIncompleteSamples   = 3
 	// statBlockBytes is the unit of Stat_t.Blocks.
 	statBlockBytes = 512
 )
@@ -45,7 +48,7 @@ type Audit struct {
 }
 
 // AuditCluster waits for at most timeout until every key of dataset is complete or absent, and
-// the disk use is within maxDiskRatio.
+// the disk use is within maxDiskRatio or maxObjectOverheadBytes.
 func AuditCluster(ctx context.Context, clusterPath string, dataset *workload.Dataset, timeout time.Duration) *Audit {
 	audit, start := new(Audit), time.Now()
 	if err := audit.awaitConvergence(ctx, clusterPath, dataset, start.Add(timeout)); err != nil {
@@ -86,8 +89,9 @@ func (a *Audit) checkLimits() error {
 	if a.IncompleteKeyCount > 0 {
 		return fmt.Errorf("%d keys are neither complete nor absent, such as %q", a.IncompleteKeyCount, a.IncompleteSamples[0].Key)
 	}
-	if float64(a.DiskBytes) > maxDiskRatio*float64(a.CodedBytes) {
-		return fmt.Errorf("disk_bytes=%d exceeds %g times coded_bytes=%d", a.DiskBytes, maxDiskRatio, a.CodedBytes)
+	if float64(a.DiskBytes) > maxDiskRatio*float64(a.CodedBytes) && a.DiskBytes-a.CodedBytes > maxObjectOverheadBytes*int64(a.CompleteKeyCount) {
+		return fmt.Errorf("disk_bytes=%d exceeds %g times coded_bytes=%d, and coded_bytes plus %d bytes for each of %d objects",
+			a.DiskBytes, maxDiskRatio, a.CodedBytes, maxObjectOverheadBytes, a.CompleteKeyCount)
 	}
 	return nil
 }

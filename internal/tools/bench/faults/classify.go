@@ -78,8 +78,10 @@ type classifier struct {
 	timeout time.Duration
 	// endpointProcesses holds the process ID behind each endpoint.
 	endpointProcesses []string
-	// listKeyServers is nil if every key uses every storage server.
-	listKeyServers func(key uint32) []string
+	// serverProcesses holds the process ID of each storage server, and listKeyServers returns those of one key.
+	// It is nil if every key uses every server.
+	serverProcesses []string
+	listKeyServers  func(key uint32) []string
 }
 
 func (c *classifier) classifyRefusal(operation *history.Operation) Reason {
@@ -92,15 +94,21 @@ func (c *classifier) classifyRefusal(operation *history.Operation) Reason {
 			return reason
 		}
 	}
-	scheduledTime := operation.GetScheduledTime()
-	if (operation.Outcome == history.Refused || operation.Outcome == history.Dropped) && operation.Start-scheduledTime > backlogLateness {
-		recent := interval{Instant(scheduledTime - c.timeout - c.origin), request.end}
-		if slices.ContainsFunc(c.endpointProcesses, func(id string) bool { return c.isUnavailable(id, recent) }) ||
-			exceedsTolerance(c.listStorageEvents(recent, nil), recent, (*Event).getImpairment) {
-			return ReasonBacklog
-		}
+	if (operation.Outcome == history.Refused || operation.Outcome == history.Dropped) && isLate(operation) && c.followsOutage(operation) {
+		return ReasonBacklog
 	}
 	return ReasonNotPermitted
+}
+
+func isLate(operation *history.Operation) bool {
+	return operation.Start-operation.GetScheduledTime() > backlogLateness
+}
+
+// followsOutage reports whether there was an outage between one timeout before the scheduled time of operation and its end.
+func (c *classifier) followsOutage(operation *history.Operation) bool {
+	recent := interval{Instant(operation.GetScheduledTime() - c.timeout - c.origin), Instant(operation.End - c.origin)}
+	return slices.ContainsFunc(c.endpointProcesses, func(id string) bool { return c.isUnavailable(id, recent) }) ||
+		exceedsTolerance(c.listStorageEvents(recent, c.serverProcesses), c.serverProcesses, recent, (*Event).getImpairment)
 }
 
 func (c *classifier) classifyRequest(operation *history.Operation, request interval) Reason {
@@ -114,15 +122,15 @@ func (c *classifier) classifyRequest(operation *history.Operation, request inter
 	if isDown(c.endpointProcesses[operation.Endpoint]) {
 		return ReasonEndpointDown
 	}
-	var keyServers []string
+	keyServers := c.serverProcesses
 	if c.listKeyServers != nil {
 		keyServers = c.listKeyServers(operation.Key)
 	}
 	events := c.listStorageEvents(request, keyServers)
 	switch {
-	case exceedsTolerance(events, request, (*Event).getUnavailability):
+	case exceedsTolerance(events, keyServers, request, (*Event).getUnavailability):
 		return ReasonTooFewAvailable
-	case exceedsTolerance(events, request, (*Event).getImpairment) &&
+	case exceedsTolerance(events, keyServers, request, (*Event).getImpairment) &&
 		slices.ContainsFunc(events, func(event *Event) bool { return event.getDegradation().overlaps(request) }):
 		return ReasonTooFewRecovered
 	case slices.ContainsFunc(events, func(event *Event) bool { return event.changesDuring(request) }):
@@ -139,12 +147,12 @@ func (c *classifier) isUnavailable(id string, window interval) bool {
 	})
 }
 
-// listStorageEvents returns the events that impair one of servers, or any storage server for nil, in window.
+// listStorageEvents returns the events that impair one of servers in window.
 func (c *classifier) listStorageEvents(window interval, servers []string) []*Event {
 	var events []*Event
 	for _, event := range c.events {
 		if event.getImpairment().overlaps(window) && event.Role == clusterfile.RoleStorage && !event.isTolerable &&
-			(servers == nil || slices.Contains(servers, event.Process)) {
+			slices.Contains(servers, event.Process) {
 			events = append(events, event)
 		}
 	}
@@ -152,14 +160,13 @@ func (c *classifier) listStorageEvents(window interval, servers []string) []*Eve
 }
 
 // exceedsTolerance reports whether the intervals of more than maxImpairedServers
-// distinct servers share an instant of window. The count peaks where an interval starts.
-func exceedsTolerance(events []*Event, window interval, getInterval func(*Event) interval) bool {
+// of servers share an instant of window. The count peaks where an interval starts.
+func exceedsTolerance(events []*Event, servers []string, window interval, getInterval func(*Event) interval) bool {
 	for _, candidate := range events {
-		instant := max(getInterval(candidate).start, window.start)
-		var servers []string
-		for _, event := range events {
-			if getInterval(event).contains(instant) && !slices.Contains(servers, event.Process) {
-				if servers = append(servers, event.Process); len(servers) > maxImpairedServers {
+		instant, impairedCount := max(getInterval(candidate).start, window.start), 0
+		for _, process := range servers {
+			if slices.ContainsFunc(events, func(event *Event) bool { return event.Process == process && getInterval(event).contains(instant) }) {
+				if impairedCount++; impairedCount > maxImpairedServers {
 					return true
 				}
 			}

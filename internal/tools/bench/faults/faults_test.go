@@ -165,7 +165,19 @@ func TestClassifyRefusal(t *testing.T) {
 				}
 				return servers
 			}}
+		rules.serverProcesses = append(rules.listKeyServers(0), "storage-14")
 		require.Equal(t, test.expected, rules.classifyRefusal(&test.refusal), name)
+	}
+}
+
+func TestClassifierCountsEachDiskOfAProcess(t *testing.T) {
+	rules := classifier{endpointProcesses: []string{"proxy-0"}}
+	for index := range serversPerKey {
+		rules.serverProcesses = append(rules.serverProcesses, fmt.Sprint("storage-", index/2))
+	}
+	for processCount, expected := range map[int]Reason{2: ReasonNotPermitted, 3: ReasonTooFewAvailable} {
+		rules.events = newEvents(Kill, 0, processCount, 0)
+		require.Equal(t, expected, rules.classifyRefusal(&history.Operation{Outcome: history.Refused, Start: 15 * time.Second, End: 16 * time.Second}))
 	}
 }
 

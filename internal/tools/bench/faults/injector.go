@@ -89,7 +89,9 @@ func (i *Injector) indexProcesses(clusterPath string) {
 		if !t.isRunning() {
 			continue // stopped on purpose before the run
 		}
-		i.targets[t.ID] = t
+		if i.targets[t.ID] = t; t.Role == clusterfile.RoleStorage {
+			i.classifier.serverProcesses = append(i.classifier.serverProcesses, slices.Repeat([]string{t.ID}, len(t.ListServers()))...)
+		}
 		if t.Role == clusterfile.RoleStorage && t.adminAddress != "" {
 			i.backlogs.servers = append(i.backlogs.servers, t)
 		}
@@ -192,7 +194,7 @@ func (i *Injector) addEvent(event *Event) {
 // ctx has ended. Every process is running again when it returns.
 func (i *Injector) Start(ctx context.Context, progress io.Writer) (finish func()) {
 	// The placement depends on the ID of the bucket, which may not exist yet in NewInjector.
-	if servers := i.backlogs.servers; len(servers) > serversPerKey {
+	if servers := i.backlogs.servers; len(servers) > 0 && len(i.classifier.serverProcesses) > serversPerKey {
 		i.classifier.listKeyServers, i.placementError = readPlacement(ctx, servers, i.dataset)
 	}
 	i.classifier.origin, i.progress = i.log.Now(), progress
@@ -252,7 +254,7 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		}
 	}
 	i.classifier.timeout = timeout
-	undecided := findUndecided(operations)
+	undecided, backlog := findUndecided(operations), newBacklogMatcher(&i.classifier, operations)
 	for operation := range operations {
 		if !operation.Outcome.IsRefusal() {
 			continue
@@ -260,6 +262,8 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		reason := i.classifier.classifyRefusal(operation)
 		if reason == ReasonNotPermitted && undecided[operation] {
 			reason = ReasonUndecided
+		} else if reason == ReasonNotPermitted && backlog.matchRefusal(operation) {
+			reason = ReasonBacklog
 		}
 		summary.RefusalsByReason[reason]++
 		if reason == ReasonNotPermitted && len(summary.UnpermittedSamples) < maxUnpermittedSamples {

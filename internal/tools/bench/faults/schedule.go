@@ -97,11 +97,14 @@ const (
 )
 
 // generateEpisode returns overlapping faults on distinct processes, all with
-// IDs. Most episodes impair at most maxImpairedServers storage servers, of which
-// at most maxDataLosses lose data. One in six impairs more, and loses no data.
+// IDs. Most episodes impair at most maxImpairedServers storage processes, and
+// at most maxDataLosses disks lose data. One in six impairs more, and loses no data.
 func generateEpisode(cluster *clusterfile.Cluster, enabledKinds []Kind, random *rand.Rand) []Fault {
 	servers := shuffleIDs(random, listIdleIDs(cluster, clusterfile.RoleStorage, nil))
 	serverCount, dataLossBudget := 1+random.IntN(maxImpairedServers), maxDataLosses
+	for _, process := range cluster.FilterByRole(clusterfile.RoleStorage) {
+		dataLossBudget = min(dataLossBudget, maxDataLosses/len(process.ListServers()))
+	}
 	if random.IntN(6) == 0 {
 		serverCount, dataLossBudget = maxImpairedServers+1+random.IntN(max(len(servers)/12, 6)), 0
 	}

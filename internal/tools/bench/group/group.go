@@ -41,9 +41,10 @@ func (c Config) Validate() error {
 
 // Plan is what every generator takes from the leader.
 type Plan struct {
-	Dataset     workload.Dataset
-	IsPreloaded bool
-	LastWriteID uint32
+	Dataset       workload.Dataset
+	IsPreloaded   bool
+	SkipFinalRead bool
+	LastWriteID   uint32
 }
 
 // Member is one generator's connection to the group.
@@ -59,11 +60,11 @@ type Member struct {
 }
 
 // Join replaces plan by the leader's, and gives log write IDs that no other member uses. Cancelling
-// ctx ends the run for all members.
-func Join(ctx context.Context, config Config, log *history.Log, plan *Plan) (_ *Member, err error) {
+// ctx ends the run for all members. settings describes the load, and must equal the leader's.
+func Join(ctx context.Context, config Config, settings string, log *history.Log, plan *Plan) (_ *Member, err error) {
 	m := &Member{config: config, log: log}
 	if config.Index == 0 {
-		if m.leader, err = startLeader(ctx, config, log, *plan); err != nil {
+		if m.leader, err = startLeader(ctx, config, settings, log, *plan); err != nil {
 			return nil, err
 		}
 	}
@@ -74,7 +75,7 @@ func Join(ctx context.Context, config Config, log *history.Log, plan *Plan) (_ *
 	m.client = rpc.NewClient(connection)
 	context.AfterFunc(ctx, func() { m.client.Close() })
 	*plan = Plan{}
-	if err := m.callLeader("Join", config, plan); err != nil {
+	if err := m.callLeader("Join", JoinRequest{config, settings}, plan); err != nil {
 		return nil, err
 	}
 	log.InterleaveWriteIDs(plan.LastWriteID+uint32(config.Index), uint32(config.Count))
@@ -120,7 +121,7 @@ func (m *Member) sampleClock() error {
 func (m *Member) WaitForAll(phase string) error { return m.callLeader("WaitForAll", phase, new(int)) }
 
 // Finish gives result, without its operations and samples, to the leader. There it returns the results of
-// all other members, and elsewhere nil.
+// all other members. Elsewhere it returns nil once the leader's run has ended, so that the next runs start together.
 func (m *Member) Finish(result Result) ([]Result, error) {
 	if m.leader != nil {
 		if err := m.leader.WaitForAll(finishPhase, nil); err != nil {
@@ -140,8 +141,8 @@ func (m *Member) Finish(result Result) ([]Result, error) {
 	if err := m.callLeader("Submit", result, new(int)); err != nil {
 		return nil, err
 	}
-	// The leader may exit as soon as this call has arrived.
-	if err := m.WaitForAll(finishPhase); !errors.Is(err, io.ErrUnexpectedEOF) {
+	// The leader may exit before it has sent the reply.
+	if err := m.callLeader("WaitForEnd", 0, new(int)); !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, err
 	}
 	return nil, nil

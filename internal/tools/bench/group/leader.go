@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/rpc"
@@ -19,10 +20,12 @@ const (
 // Leader is the service of generator 0. Its exported methods follow the conventions of net/rpc.
 type Leader struct {
 	// ctx ends when any member disconnects.
-	ctx   context.Context
-	count int
-	log   *history.Log
-	plan  Plan
+	ctx      context.Context
+	count    int
+	log      *history.Log
+	plan     Plan
+	settings string
+	listener net.Listener
 
 	mutex    sync.Mutex
 	joined   map[int]bool
@@ -35,20 +38,25 @@ type barrier struct {
 	opened       chan struct{}
 }
 
-func startLeader(ctx context.Context, config Config, log *history.Log, plan Plan) (*Leader, error) {
+func startLeader(ctx context.Context, config Config, settings string, log *history.Log, plan Plan) (*Leader, error) {
 	listener, err := net.Listen("tcp", config.LeaderAddress)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	membersCtx, cancel := context.WithCancelCause(ctx)
-	l := &Leader{ctx: membersCtx, count: config.Count, log: log, plan: plan, joined: map[int]bool{}, barriers: map[string]*barrier{}}
+	l := &Leader{
+		ctx: membersCtx, count: config.Count, log: log, plan: plan, settings: settings, listener: listener,
+		joined: map[int]bool{}, barriers: map[string]*barrier{},
+	}
 	server := rpc.NewServer()
 	err = server.Register(l)
 	go func() {
 		for {
 			connection, err := listener.Accept()
-			if err != nil {
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err != nil {
 				cancel(err)
 				return
 			}
@@ -78,8 +86,19 @@ func (c *watchedConnection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// Join returns the plan once all generators have joined.
-func (l *Leader) Join(config Config, plan *Plan) error {
+// JoinRequest holds the arguments of Join that the leader checks.
+type JoinRequest struct {
+	Config   Config
+	Settings string
+}
+
+// Join returns the plan once all generators have joined. The leader then stops listening, so a generator
+// of a later run waits for its own leader.
+func (l *Leader) Join(request JoinRequest, plan *Plan) error {
+	config := request.Config
+	if request.Settings != l.settings {
+		return fmt.Errorf("generator %d has %s, but generator 0 has %s", config.Index, request.Settings, l.settings)
+	}
 	l.mutex.Lock()
 	isRepeated := l.joined[config.Index]
 	l.joined[config.Index] = true
@@ -90,7 +109,15 @@ func (l *Leader) Join(config Config, plan *Plan) error {
 	*plan = l.plan
 	ctx, cancel := context.WithTimeoutCause(l.ctx, joinTimeout, fmt.Errorf("fewer than %d generators joined within %s", l.count, joinTimeout))
 	defer cancel()
+	defer l.listener.Close()
 	return l.waitAtBarrier(ctx, joinPhase)
+}
+
+// WaitForEnd passes the last barrier, and returns when the leader's run has ended.
+func (l *Leader) WaitForEnd(_ int, _ *int) error {
+	err := l.waitAtBarrier(l.ctx, finishPhase)
+	<-l.ctx.Done()
+	return err
 }
 
 // ReadClock returns the time on the clock of the merged history.

@@ -115,10 +115,14 @@ func TestCheck(t *testing.T) {
 		"refused DELETE removes a later PUT":          {[]Operation{setOutcome(newDelete(2, 3), Refused), newPut(3, late+4, late+5), newGet(3, 3, late+6, late+7), newNotFound(late+8, late+9)}, RuleFalseNotFound},
 		"tag update of a deleted object":              {[]Operation{newDelete(2, 3), newTagUpdate(2, 4, 5)}, RuleFalsePresence},
 
+		"refused PUT is read during a later swap":      {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newSwap(1, 3, OK, late+4, late+9), newGet(2, 2, late+6, late+7)}, ""},
+		"refused PUT replaces a later swap":            {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newSwap(1, 3, OK, late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused PUT replaces a later If-Match DELETE": {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newDeleteIf(1, OK, late+4, late+5), newGet(2, 2, late+6, late+7)}, RuleFailedChange},
+		"refused DELETE removes a later swap":          {[]Operation{setOutcome(newDelete(2, 3), Refused), newSwap(1, 3, OK, late+4, late+5), newNotFound(late+6, late+7)}, RuleFalseNotFound},
+
 		"one of two swaps wins":             {[]Operation{newSwap(1, 2, OK, 2, 5), newSwap(1, 3, PreconditionFailed, 2, 5), newGet(2, 2, 6, 7)}, ""},
 		"412 explained by a refused swap":   {[]Operation{newSwap(1, 2, Refused, 2, 3), newSwap(1, 3, PreconditionFailed, 4, 5)}, ""},
 		"create after each delete":          {[]Operation{newDeleteIf(1, OK, 2, 3), newCreate(2, OK, 4, 9), newDelete(4, 9), newCreate(3, OK, 4, 9)}, ""},
-		"refused PUT replaces a later swap": {[]Operation{setOutcome(newPut(2, 2, 3), Refused), newSwap(1, 3, OK, late+4, late+5), newGet(2, 2, late+6, late+7)}, ""},
 		"two swaps win":                     {[]Operation{newSwap(1, 2, OK, 2, 5), newSwap(1, 3, OK, 2, 5)}, RuleCondition},
 		"swap and conditional delete win":   {[]Operation{newSwap(1, 2, OK, 2, 5), newDeleteIf(1, OK, 2, 5)}, RuleCondition},
 		"refused swap wins too":             {[]Operation{newSwap(1, 2, Refused, 2, 3), newSwap(1, 3, OK, 4, 5), newGet(2, 2, 6, 7)}, RuleCondition},

@@ -48,17 +48,15 @@ func (c *keyChecker) checkFailedChanges() (deletes []zone) {
 	if !c.hasFailedChange {
 		return c.deletes
 	}
-	// A conditional change directly follows its base, so a failed change can still replace it.
 	var puts, updates []zone
 	for _, write := range c.writes {
-		switch write.operation.Kind {
-		case Put:
+		if write.operation.Kind.IsPut() {
 			puts = append(puts, newInterval(write.operation, write.dataZone))
-		case UpdateTags:
+		} else {
 			updates = append(updates, newInterval(write.operation, write.tagZone))
 		}
 	}
-	versions := newOverwrites(puts, c.deletes)
+	versions := newOverwrites(puts, c.listAllDeletes())
 	tags := newOverwrites(versions, updates)
 	for _, write := range c.writes {
 		later, observed := versions, write.dataZone

@@ -195,18 +195,22 @@ func (c *keyChecker) checkExistence(versions forwardZones) {
 	for _, chain := range c.chains {
 		puts = append(puts, newInterval(chain.first, chain.zone))
 	}
-	deletes = slices.Clone(c.deletes)
-	for _, deletion := range c.conditionalDeletes {
-		deletes = append(deletes, newZone(deletion))
-	}
 	presence := conditionSweep{versions: versions}
-	for _, operation := range presence.findUnsatisfied(slices.Concat(c.unobservedUpdates, c.preconditionFailures), puts, deletes) {
+	for _, operation := range presence.findUnsatisfied(slices.Concat(c.unobservedUpdates, c.preconditionFailures), puts, c.listAllDeletes()) {
 		if operation.Outcome == PreconditionFailed {
 			c.addViolation(RuleCondition, "412, with no PUT that can explain it", operation)
 		} else {
 			c.addViolation(RuleFalsePresence, "a tag update succeeded, with no PUT that can explain it", operation)
 		}
 	}
+}
+
+func (c *keyChecker) listAllDeletes() []zone {
+	deletes := slices.Clone(c.deletes)
+	for _, deletion := range c.conditionalDeletes {
+		deletes = append(deletes, newZone(deletion))
+	}
+	return deletes
 }
 
 // newInterval returns the interval in which change took effect. It can begin

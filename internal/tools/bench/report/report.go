@@ -101,6 +101,9 @@ func (r *Report) ListFailures(allowRefusals bool) {
 	}
 	addFailure(int64(r.Check.ViolationCount), "consistency violations")
 	if r.Load != nil {
+		if r.Check.OperationCount == 0 {
+			addFailure(r.Load.OperationCount-r.Load.AnswerCount-r.Load.RefusalCount, "wrong answers")
+		}
 		unpermittedCount := r.Load.RefusalCount
 		if r.Load.Faults != nil {
 			unpermittedCount = r.Load.Faults.RefusalsByReason[faults.ReasonNotPermitted]

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"ecstore/internal/tools/bench/history"
@@ -60,18 +61,29 @@ func (s *Sampler) DrawRequest(sequence uint64) Request {
 type distribution struct {
 	count      int
 	cumulative []float64
+	// guide[i] is the result for the fraction i/(len(guide)-1). It saves most cache misses of the search.
+	guide []int32
 }
 
 func newWeighted(weights []float64) distribution {
 	for index := 1; index < len(weights); index++ {
 		weights[index] += weights[index-1]
 	}
-	return distribution{len(weights), weights}
+	// With a power of two, the multiplication in drawIndex is exact.
+	intervalCount, index := 1<<bits.Len(uint(len(weights)/16)), int32(0)
+	guide := make([]int32, intervalCount+1)
+	for interval := range guide {
+		for weights[index] < float64(interval)/float64(intervalCount)*weights[len(weights)-1] {
+			index++
+		}
+		guide[interval] = index
+	}
+	return distribution{len(weights), weights, guide}
 }
 
 // newZipf tabulates the distribution, because rand.Zipf needs an exponent above 1.
 func newZipf(count int, skew float64) distribution {
-	if skew == 0 {
+	if skew == 0 || count == 0 {
 		return distribution{count: count}
 	}
 	weights := make([]float64, count)
@@ -85,8 +97,10 @@ func (d *distribution) drawIndex(random *splitMix) int {
 	if d.cumulative == nil {
 		return int(random.drawFraction() * float64(d.count))
 	}
-	index, _ := slices.BinarySearch(d.cumulative, random.drawFraction()*d.cumulative[d.count-1])
-	return index
+	fraction := random.drawFraction()
+	bounds := d.guide[int(fraction*float64(len(d.guide)-1)):]
+	offset, _ := slices.BinarySearch(d.cumulative[bounds[0]:bounds[1]], fraction*d.cumulative[d.count-1])
+	return int(bounds[0]) + offset
 }
 
 // splitMix is the SplitMix64 generator, which unlike those of math/rand can be

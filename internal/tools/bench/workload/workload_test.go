@@ -92,3 +92,13 @@ func TestParseOverrides(t *testing.T) {
 		require.ErrorContains(t, workload.Validate(), parameter)
 	}
 }
+
+func TestGuidedSearchMatchesWholeSearch(t *testing.T) {
+	for _, d := range []distribution{newZipf(1, 1), newZipf(10_000, 0.9), newZipf(1000, 3), newWeighted([]float64{0, 1, 0, 2, 0})} {
+		guided, whole := splitMix(1), splitMix(1)
+		for range 10_000 {
+			expected, _ := slices.BinarySearch(d.cumulative, whole.drawFraction()*d.cumulative[d.count-1])
+			require.Equal(t, expected, d.drawIndex(&guided))
+		}
+	}
+}

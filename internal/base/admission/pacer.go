@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// pacingTimeout bounds the wait of a request that has not started.
+	pacingTimeout = 5 * time.Second
+	// maxPacingCredit is the unused time that a pacer makes up for, since timers fire late and requests arrive in batches.
+	maxPacingCredit = 10 * time.Millisecond
+)
+
+// pacer spaces requests evenly by their cost, with the generic cell rate algorithm. A request that need not wait takes no lock.
+type pacer struct {
+	// rate is in cost per second. 0 means no limit.
+	rate atomic.Int64
+	// nextStart is the time since epoch at which the next request may start.
+	nextStart atomic.Int64
+	epoch     time.Time
+	// turn is held by the oldest waiter. Only that one sleeps, so a new rate applies to the others.
+	turn chan struct{}
+}
+
+func newPacer(rate int64) *pacer {
+	p := &pacer{epoch: time.Now(), turn: make(chan struct{}, 1)}
+	p.rate.Store(rate)
+	return p
+}
+
+func (p *pacer) hasWaiters() bool { return len(p.turn) > 0 }
+
+// waitForTurn cannot fail if request.HasStarted is set.
+func (p *pacer) waitForTurn(request Request) error {
+	if !p.hasWaiters() && p.tryStart(request.getCost()) == 0 {
+		return nil
+	}
+	var timeout <-chan time.Time
+	if !request.HasStarted {
+		timeout = time.After(pacingTimeout)
+	}
+	select {
+	case p.turn <- struct{}{}:
+	case <-timeout:
+		return ErrExpired
+	}
+	for delay := p.tryStart(request.getCost()); delay > 0; delay = p.tryStart(request.getCost()) {
+		time.Sleep(delay)
+	}
+	<-p.turn
+	return nil
+}
+
+// tryStart charges cost and returns 0, or returns the time until a request may start.
+func (p *pacer) tryStart(cost int64) time.Duration {
+	for rate := p.rate.Load(); rate > 0; {
+		next, now := p.nextStart.Load(), int64(time.Since(p.epoch))
+		if next > now {
+			return time.Duration(next - now)
+		}
+		if p.nextStart.CompareAndSwap(next, max(next, now-int64(maxPacingCredit))+cost*int64(time.Second)/rate) {
+			break
+		}
+	}
+	return 0
+}

@@ -1,0 +1,85 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+)
+
+// The snapshot is one record with a checkpoint that stands in for the trimmed entries of a Log. Its attributes are
+// its LogSequence in decimal, which never decreases.
+
+// RetainedEntryCount is the number of entries that Trim leaves in a series.
+const RetainedEntryCount = 256
+
+// Trim deletes the entries that precede the RetainedEntryCount up to lastSequence, which must be stored. It calls
+// readCatalog if the snapshot lacks one of them. It deletes the oldest first, so the next call continues a failed one.
+func (l *Log) Trim(lastSequence int64, readCatalog func() (catalog.Contents, error)) error {
+	if lastSequence%seriesLength <= RetainedEntryCount {
+		return nil
+	}
+	lastExpired := lastSequence - RetainedEntryCount
+	lastTrimmed, err := l.findLastEntry(lastExpired, false)
+	if err != nil || lastTrimmed == lastExpired {
+		return err
+	}
+	snapshotSequence, err := l.readSnapshotSequence()
+	if err == nil && snapshotSequence < lastExpired {
+		err = l.advanceSnapshot(snapshotSequence, lastExpired, readCatalog)
+	}
+	for sequence := lastTrimmed + 1; err == nil && sequence <= lastExpired; sequence++ {
+		err = l.store.Delete(object.FormatLogKey(sequence), nil)
+	}
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		return nil // Another process has replaced the snapshot, and trims.
+	}
+	return err
+}
+
+// advanceSnapshot replaces the snapshot if it still has previousSequence, which is 0 if it does not exist.
+func (l *Log) advanceSnapshot(previousSequence, minSequence int64, readCatalog func() (catalog.Contents, error)) error {
+	contents, err := readCatalog()
+	if err != nil {
+		return err
+	} else if contents.LogSequence < minSequence {
+		return fmt.Errorf("the catalog has been restored to log_sequence=%d, which is below min_sequence=%d", contents.LogSequence, minSequence)
+	}
+	condition := new(object.Condition)
+	if previousSequence != 0 {
+		condition.Matches = func(current object.Info) bool { return current.Attributes == strconv.FormatInt(previousSequence, 10) }
+	}
+	return l.storeSnapshot(contents, condition)
+}
+
+func (l *Log) storeSnapshot(contents catalog.Contents, condition *object.Condition) error {
+	content, err := l.encodeChange(catalog.Change{Contents: contents, IsCheckpoint: true})
+	if err != nil {
+		return err
+	}
+	request := newRecordRequest(object.LogSnapshotKey, content, strconv.FormatInt(contents.LogSequence, 10))
+	request.Condition = condition
+	_, err = l.store.Put(request)
+	return err
+}
+
+// readSnapshotSequence returns 0 if there is no snapshot.
+func (l *Log) readSnapshotSequence() (int64, error) {
+	snapshot, err := l.store.Get(object.GetRequest{Key: object.LogSnapshotKey, MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("read the snapshot of the catalog's log from the storage servers: %w", err)
+	}
+	return strconv.ParseInt(snapshot.Attributes, 10, 64)
+}
+
+// readSnapshotAfter returns nil unless the snapshot has a change after sequence.
+func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
+	if snapshotSequence, err := l.readSnapshotSequence(); err != nil || snapshotSequence <= sequence {
+		return nil, err
+	}
+	return l.readChangeRecord(object.LogSnapshotKey, "the snapshot")
+}

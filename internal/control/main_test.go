@@ -1,0 +1,12 @@
+package control
+
+import (
+	"testing"
+
+	"ecstore/internal/testutil/testparallel"
+)
+
+func TestMain(m *testing.M) {
+	testparallel.RaiseLimit()
+	m.Run()
+}

@@ -1,0 +1,83 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"strings"
+)
+
+// maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
+// the small uploads that a proxy refuses under overload, when reconnecting would add to the load.
+const maxDiscardLength = 256 << 10
+
+// requestBody reads a body on demand, so nothing is buffered for a request that is refused.
+type requestBody struct {
+	worker *worker
+	// unreadLength is -1 until the end of a chunked body.
+	unreadLength    int64
+	chunked         io.Reader
+	expectsContinue bool
+	err             error
+}
+
+func (b *requestBody) isConsumed() bool { return b.unreadLength == 0 }
+
+// canDiscardRemainder reports whether the connection can be reused once the handler is done.
+func (b *requestBody) canDiscardRemainder() bool {
+	return b.err == nil && !b.expectsContinue && b.unreadLength >= 0 && b.unreadLength <= maxDiscardLength
+}
+
+func (b *requestBody) discardRemainder() error {
+	if b.isConsumed() {
+		return b.err
+	}
+	b.worker.socket.limitTotalRead(b.worker.server.config.StallTimeout)
+	_, err := b.worker.input.getReader().Discard(int(b.unreadLength))
+	return errors.Join(b.err, err)
+}
+
+// Read returns io.ErrUnexpectedEOF if the connection ends before the body.
+func (b *requestBody) Read(buffer []byte) (count int, err error) {
+	// An empty body gets the interim response too: botocore misreads the next response otherwise.
+	if b.expectsContinue && b.worker.exchange.Status == 0 {
+		b.expectsContinue = false
+		b.err = b.worker.writeBody([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	}
+	switch {
+	case b.err != nil:
+		return 0, b.err
+	case b.isConsumed():
+		return 0, io.EOF
+	case b.chunked == nil:
+		count, err = b.worker.input.readUnbuffered(buffer[:min(int64(len(buffer)), b.unreadLength)])
+		if b.unreadLength -= int64(count); b.isConsumed() {
+			return count, nil
+		}
+	default:
+		if count, err = b.chunked.Read(buffer); err == io.EOF {
+			if err = b.skipTrailer(); err == nil {
+				b.unreadLength = 0
+				return count, io.EOF
+			}
+		}
+	}
+	if b.err = err; err == io.EOF {
+		b.err = io.ErrUnexpectedEOF
+	}
+	return count, b.err
+}
+
+// skipTrailer consumes the HTTP trailer, which S3 does not use: its trailers are inside the body.
+func (b *requestBody) skipTrailer() error {
+	for length := 0; length < MaxHeadLength; {
+		line, err := b.worker.input.getReader().ReadSlice('\n')
+		switch {
+		case err != nil || string(line) == "\r\n":
+			return err
+		case !strings.HasSuffix(string(line), "\r\n"):
+			return errors.New("a trailer line does not end with CRLF")
+		}
+		length += len(line)
+	}
+	return errors.New("the trailer exceeds the limit of the request head")
+}

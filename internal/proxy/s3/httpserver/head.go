@@ -1,0 +1,195 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"net/http/httputil"
+	"net/textproto"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"ecstore/internal/base/buffer"
+)
+
+const (
+	// MaxHeadLength bounds the request line and headers together.
+	MaxHeadLength = 16 << 10
+	// maxHeaderCount keeps linear searches through Headers cheap.
+	maxHeaderCount = 256
+)
+
+var errTooManyHeaders = errors.New("too many headers")
+
+// readHead fills w.exchange. It accepts only the strict syntax of RFC 9112, because a proxy in front of this
+// server may divide any other stream into different requests. FuzzReadHead compares it with net/http.
+func (w *worker) readHead() error {
+	e := &w.exchange
+	*e = Exchange{Headers: e.Headers[:0], headerLines: e.headerLines[:0], Body: &w.body, RemoteAddress: w.remoteAddress, worker: w}
+	w.body, w.keepAlive = requestBody{worker: w}, false
+	reader := w.input.getReader()
+	head, err := peekHead(reader)
+	if err != nil {
+		return err
+	}
+	requestLine, headerLines := cutLine(w.copyHead(head))
+	reader.Discard(len(head) + len("\r\n"))
+	if e.Headers, err = appendHeaders(e.Headers, headerLines); err != nil {
+		return err
+	}
+	if err := w.parseRequestLine(requestLine); err != nil {
+		return err
+	}
+	if err := w.applyHeaders(); err != nil {
+		return err
+	}
+	if w.body.unreadLength = e.ContentLength; e.ContentLength < 0 {
+		w.body.chunked = httputil.NewChunkedReader(reader)
+	} else {
+		w.input.releaseEmptyReader()
+	}
+	return nil
+}
+
+// copyHead returns a string that is immutable unless the handler calls ReleaseStrings.
+func (w *worker) copyHead(head []byte) string {
+	w.head = append(buffer.Get(len(head))[:0], head...)
+	return buffer.AliasString(w.head)
+}
+
+// peekHead waits for a whole head, and returns its lines except the final empty one. It discards
+// the empty lines before the head, and converts the header names to lower case.
+func peekHead(reader *bufio.Reader) ([]byte, error) {
+	for lineStart, searchStart := 0, 0; ; {
+		buffered, err := reader.Peek(max(reader.Buffered(), searchStart+1))
+		offset := bytes.IndexByte(buffered[searchStart:], '\n')
+		if offset < 0 {
+			if searchStart = len(buffered); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		searchStart += offset + 1
+		line, hasCRLF := bytes.CutSuffix(buffered[lineStart:searchStart], []byte("\r\n"))
+		switch {
+		case !hasCRLF:
+			return nil, errors.New("a line does not end with CRLF")
+		case len(line) == 0 && lineStart > 0:
+			return buffered[:lineStart], nil
+		case len(line) == 0:
+			reader.Discard(searchStart)
+			searchStart = 0
+		case lineStart > 0 && !normalizeName(line):
+			return nil, errors.New("a header line does not start with a token and a colon")
+		}
+		lineStart = searchStart
+	}
+}
+
+// normalizeName converts the name of a header line to lower case.
+func normalizeName(line []byte) (isValid bool) {
+	for index, character := range line {
+		if 'A' <= character && character <= 'Z' {
+			line[index] += 'a' - 'A'
+		} else if !httpguts.IsTokenRune(rune(character)) {
+			return character == ':' && index > 0
+		}
+	}
+	return false
+}
+
+// cutLine requires that the first LF of lines follows a CR.
+func cutLine(lines string) (line, rest string) {
+	end := strings.IndexByte(lines, '\n')
+	return lines[:end-1], lines[end+1:]
+}
+
+func appendHeaders(headers Headers, lines string) (Headers, error) {
+	for line := ""; lines != ""; {
+		line, lines = cutLine(lines)
+		name, value, _ := strings.Cut(line, ":")
+		if !httpguts.ValidHeaderFieldValue(value) {
+			return headers, errors.New("a header value has a control character")
+		} else if len(headers) == maxHeaderCount {
+			return headers, errTooManyHeaders
+		}
+		headers = append(headers, Header{name, textproto.TrimString(value)})
+	}
+	return headers, nil
+}
+
+func (w *worker) parseRequestLine(line string) error {
+	method, line, _ := strings.Cut(line, " ")
+	target, version, _ := strings.Cut(line, " ")
+	w.isHTTP11 = version == "HTTP/1.1"
+	switch {
+	case !httpguts.ValidHeaderFieldName(method):
+		return errors.New("the method is not a token")
+	case !httpguts.ValidHeaderFieldValue(target) || strings.Contains(target, "\t"):
+		return errors.New("the request target has a control character")
+	case !w.isHTTP11 && version != "HTTP/1.0":
+		return errors.New("the version is neither HTTP/1.1 nor HTTP/1.0")
+	}
+	e := &w.exchange
+	e.Method = method
+	if e.RawPath, e.RawQuery, _ = strings.Cut(target, "?"); strings.HasPrefix(e.RawPath, "/") {
+		return nil
+	}
+	// The absolute form, which a client sends to a forward proxy.
+	scheme, authorityAndPath, _ := strings.Cut(e.RawPath, "://")
+	authority, path, _ := strings.Cut(authorityAndPath, "/")
+	isHTTP := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https")
+	if e.RawPath = "/" + path; !isHTTP || authority == "" || !strings.EqualFold(authority, e.Headers.Get("host")) {
+		return errors.New("the request target is neither a path nor a URL of the Host")
+	}
+	return nil
+}
+
+// applyHeaders interprets the headers that frame the request and control the connection.
+func (w *worker) applyHeaders() error {
+	e := &w.exchange
+	var hasHost, hasLength, isChunked, hasClose, hasKeepAlive bool
+	for index, header := range e.Headers {
+		switch header.Name {
+		case "host":
+			hasHost = header.Value != ""
+		case "content-length":
+			length, err := strconv.ParseUint(header.Value, 10, 63)
+			if e.ContentLength, hasLength = int64(length), true; err != nil {
+				return err
+			}
+		case "transfer-encoding":
+			// The length excludes the non-ASCII letters that fold to ASCII ones.
+			if isChunked = true; !w.isHTTP11 || len(header.Value) != len("chunked") || !strings.EqualFold(header.Value, "chunked") {
+				return errors.New("the transfer coding is not chunked in HTTP/1.1")
+			}
+		case "content-type":
+			if header.Value == e.Headers.Get(header.Name) {
+				continue
+			}
+		case "connection":
+			hasClose = hasClose || httpguts.HeaderValuesContainsToken([]string{header.Value}, "close")
+			hasKeepAlive = hasKeepAlive || httpguts.HeaderValuesContainsToken([]string{header.Value}, "keep-alive")
+			continue
+		case "expect":
+			w.body.expectsContinue = w.body.expectsContinue || w.isHTTP11 && strings.EqualFold(header.Value, "100-continue")
+			continue
+		default:
+			continue
+		}
+		if _, isRepeated := e.Headers[:index].Lookup(header.Name); isRepeated {
+			return errors.New("header " + header.Name + " is repeated")
+		}
+	}
+	if w.isHTTP11 && !hasHost {
+		return errors.New("the Host header is missing")
+	}
+	if isChunked {
+		// RFC 9112 section 6.1 requires the close.
+		e.ContentLength, hasClose = -1, hasClose || hasLength
+	}
+	w.keepAlive = !hasClose && (w.isHTTP11 || hasKeepAlive)
+	return nil
+}

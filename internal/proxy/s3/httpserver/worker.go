@@ -1,0 +1,75 @@
+package httpserver
+
+import (
+	"runtime/debug"
+	"syscall"
+)
+
+// worker is a goroutine with the reusable memory of one request.
+type worker struct {
+	wakeup chan struct{}
+	// connection is nil while the worker is idle.
+	*connection
+
+	exchange  Exchange
+	body      requestBody
+	keepAlive bool
+	isHTTP11  bool
+	input     input
+	// head backs the strings of exchange.
+	head []byte
+}
+
+// serveConnection serves the requests that c has sent, and then closes it or leaves it to the poller.
+func (w *worker) serveConnection(c *connection) {
+	w.connection, w.input = c, input{stream: c}
+	isWatched := false
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.config.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+		if w.connection, w.input = nil, (input{}); !isWatched {
+			c.releaseResources()
+		}
+	}()
+	isWatched = c.runHandshake() && w.serveRequests()
+}
+
+// serveRequests returns true once the poller has the connection, which another worker may then take at once.
+func (w *worker) serveRequests() (isWatched bool) {
+	for {
+		w.socket.disableReadWait()
+		err := w.input.fillBuffer()
+		if err == syscall.EAGAIN {
+			if w.socket.transport.WatchInput() {
+				return true
+			}
+		} else if !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
+			return false
+		}
+	}
+}
+
+// serveRequest reports whether the connection is at the start of the next request.
+func (w *worker) serveRequest() bool {
+	w.socket.waitStart.Store(0)
+	w.socket.limitTotalRead(w.getHeadTimeout())
+	if err := w.readHead(); err != nil {
+		w.rejectHead(err)
+		w.lingerBeforeClose()
+		return false
+	}
+	w.socket.limitEachRead()
+	w.exchange.ExceedsConnectionLimit, w.keepAlive = w.isRefused, w.keepAlive && !w.isRefused
+	w.server.config.Handler(&w.exchange)
+	if w.exchange.Status == 0 || w.exchange.unsentLength != 0 {
+		return false
+	}
+	if w.keepAlive {
+		return w.body.discardRemainder() == nil
+	}
+	if !w.body.isConsumed() || w.input.hasData() {
+		w.lingerBeforeClose()
+	}
+	return false
+}

@@ -1,0 +1,161 @@
+package rpc
+
+import (
+	"sync"
+
+	"ecstore/internal/base/buffer"
+)
+
+const (
+	// maxBatchedSize bounds the expected size of a batched message, which is copied once more than others.
+	maxBatchedSize = 2 << 10
+	// maxRetainedSize bounds the buffer of an empty messageList. A larger one returns to the pool.
+	maxRetainedSize = 1 << 20
+)
+
+// Batch collects the messages of one fan-out. While a flusher paces its sweeps, Flush passes it all its messages
+// under one lock, and the flusher queues them on their connections. The queues and call tables then stay in the
+// cache of one processor. The zero Batch is ready for use, by one goroutine at a time.
+type Batch struct {
+	groups []batchGroup
+}
+
+// batchGroup holds the messages of a Batch for one flusher.
+type batchGroup struct {
+	flusher *flusher
+	messageList
+}
+
+// messageList holds messages, and their draft frames back to back.
+type messageList struct {
+	messages []stagedMessage
+	data     []byte
+}
+
+type stagedMessage struct {
+	channel     *clientChannel
+	receiver    Receiver
+	token, size uint32
+}
+
+func (l *messageList) clearMessages() {
+	if clear(l.messages); cap(l.data) > maxRetainedSize {
+		buffer.Put(l.data)
+		l.data = nil
+	}
+	l.messages, l.data = l.messages[:0], l.data[:0]
+}
+
+// Send is peer.Call, or peer.Notify if receiver is nil, for a payload of about expectedSize bytes. The message may
+// wait for Flush, and a later message of a Batch may overtake it.
+func (b *Batch) Send(peer *Peer, lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
+	channel := peer.loadChannel(lane)
+	var target *flusher
+	if channel != nil && expectedSize <= maxBatchedSize {
+		target = channel.stagingFlusher.Load()
+	}
+	if target == nil || target.pacer.getInterval() == 0 {
+		return peer.sendMessage(lane, encoder, expectedSize, receiver, token)
+	}
+	group := b.findGroup(target)
+	data, err := appendDraft(group.data, encoder)
+	if err == nil {
+		group.messages = append(group.messages, stagedMessage{channel, receiver, token, uint32(len(data) - len(group.data))})
+		group.data = data
+	}
+	return err
+}
+
+func (b *Batch) findGroup(target *flusher) *batchGroup {
+	for index := range b.groups {
+		if group := &b.groups[index]; group.flusher == target || group.flusher == nil {
+			group.flusher = target
+			return group
+		}
+	}
+	b.groups = append(b.groups, batchGroup{flusher: target})
+	return &b.groups[len(b.groups)-1]
+}
+
+// Flush submits the messages and empties the Batch. It never blocks and never invokes a receiver itself.
+func (b *Batch) Flush() {
+	for index := range b.groups {
+		if group := &b.groups[index]; group.flusher != nil {
+			group.flusher.stageMessages(&group.messageList)
+			group.flusher = nil
+			group.clearMessages()
+		}
+	}
+}
+
+// stagingQueue holds the messages that a flusher has yet to queue on their connections.
+type stagingQueue struct {
+	mutex   sync.Mutex
+	pending messageList
+	// isClosed changes under both mutexes.
+	isClosed bool
+
+	// drainMutex protects drained, and keeps the messages in order.
+	drainMutex sync.Mutex
+	drained    messageList
+}
+
+func (f *flusher) stageMessages(list *messageList) {
+	q := &f.staging
+	q.mutex.Lock()
+	isFirst, isClosed := len(q.pending.messages) == 0, q.isClosed
+	q.pending.messages, q.pending.data = append(q.pending.messages, list.messages...), append(buffer.Grow(q.pending.data, len(list.data)), list.data...)
+	q.mutex.Unlock()
+	if isClosed {
+		q.drainMessages()
+	} else if isFirst {
+		f.requestSweep()
+	}
+}
+
+// drainMessages queues the pending messages on their connections.
+func (q *stagingQueue) drainMessages() {
+	q.drainMutex.Lock()
+	defer q.drainMutex.Unlock()
+	q.mutex.Lock()
+	q.pending, q.drained = q.drained, q.pending
+	q.mutex.Unlock()
+	data := q.drained.data
+	for index := range q.drained.messages {
+		message := &q.drained.messages[index]
+		draft := draftFrame{data: data[:message.size], isBorrowed: true}
+		err := message.channel.enqueueMessage(draft, message.receiver, message.token)
+		if err != nil {
+			// The channel may have closed long ago, and then has to be replaced.
+			err = message.channel.peer.sendMessage(LaneInteractive, Bytes(draft.data[headerSize:]), len(draft.data), message.receiver, message.token)
+		}
+		if err != nil && message.receiver != nil {
+			q.failMessage(*message, err)
+		}
+		data = data[message.size:]
+	}
+	q.drained.clearMessages()
+}
+
+// failMessage uses a new goroutine, because the caller may hold a lock that the receiver needs.
+func (q *stagingQueue) failMessage(message stagedMessage, err error) {
+	deliverError := func() { message.receiver.Receive(message.token, nil, err) }
+	if q.isClosed {
+		go deliverError()
+	} else {
+		message.channel.peer.client.goroutines.Go(deliverError)
+	}
+}
+
+// closeQueue follows the closing of the connections. It fails the pending messages, and makes Flush fail later ones.
+func (q *stagingQueue) closeQueue() {
+	for isClosed := false; !isClosed; {
+		q.drainMessages()
+		q.drainMutex.Lock()
+		q.mutex.Lock()
+		isClosed = q.isClosed || len(q.pending.messages) == 0
+		q.isClosed = isClosed
+		q.mutex.Unlock()
+		q.drainMutex.Unlock()
+	}
+}

@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// newStagingPeer returns a connected Peer whose flusher always paces. The flusher sweeps only if isSweeping.
+func newStagingPeer(t *testing.T, config ClientConfig, address string, isSweeping bool) *Peer {
+	peer := newTestPeer(t, config, address)
+	f := &flusher{wakeup: make(chan struct{}, 1)}
+	f.pacer.windowStartTime = readClock() + time.Hour
+	f.pacer.interval.Store(int64(minSweepInterval))
+	peer.client.flushers.flushers = []*flusher{f}
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		f.runSweeps(stop)
+	}()
+	stopSweeps := sync.OnceFunc(func() {
+		close(stop)
+		<-stopped
+	})
+	t.Cleanup(stopSweeps)
+	for range 2 {
+		require.NoError(t, awaitCall(t, peer, "echo"))
+	}
+	require.Same(t, f, peer.loadChannel(LaneInteractive).stagingFlusher.Load())
+	if !isSweeping {
+		stopSweeps()
+	}
+	return peer
+}
+
+func TestBatchedCallsReceiveTheirOwnReplies(t *testing.T) {
+	peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), true)
+	var callers sync.WaitGroup
+	for caller := range 8 {
+		callers.Go(func() {
+			var batch Batch
+			var replies sync.WaitGroup
+			formatPayload := func(index uint32) string { return fmt.Sprintf("%*d", 300*int(index), caller) }
+			receiver := ReceiverFunc(func(index uint32, payload []byte, err error) {
+				defer replies.Done()
+				assert.NoError(t, err)
+				assert.Equal(t, formatPayload(index), string(payload))
+			})
+			for range 50 {
+				for index := range uint32(14) {
+					payload := Bytes(formatPayload(index))
+					replies.Add(1)
+					assert.NoError(t, batch.Send(peer, LaneInteractive, payload, len(payload), receiver, index))
+				}
+				batch.Flush()
+				replies.Wait()
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestNotifyDoesNotOvertakeAFlushedBatch(t *testing.T) {
+	received := make(chan string, 4)
+	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, payload []byte) {
+		if call.Reply(nil); call.IsOneWay() {
+			received <- string(payload)
+		}
+	}))
+	peer := newStagingPeer(t, ClientConfig{}, address, false)
+	var batch Batch
+	require.NoError(t, batch.Send(peer, LaneInteractive, Bytes("first"), 5, nil, 0))
+	batch.Flush()
+	require.NoError(t, peer.Notify(LaneInteractive, Bytes("second")))
+	peer.loadChannel(LaneInteractive).connection.flushScheduled()
+	require.Equal(t, []string{"first", "second"}, []string{awaitValue(t, received), awaitValue(t, received)})
+}
+
+func TestStagedCallsFailOnceAtALimitAndAtClose(t *testing.T) {
+	const callLimit = 4
+	address, _ := startManualServer(t, ServerConfig{})
+	peer := newStagingPeer(t, ClientConfig{MaxOutstandingCalls: callLimit}, address, false)
+	failures := make(chan error, 2*callLimit)
+	sendCall := func(batch *Batch) error {
+		return batch.Send(peer, LaneInteractive, nil, 1, ReceiverFunc(func(_ uint32, _ []byte, err error) { failures <- err }), 0)
+	}
+	var excessive, beforeClose, afterClose Batch
+	require.NoError(t, sendCall(&beforeClose))
+	require.NoError(t, sendCall(&afterClose))
+	for range callLimit + 1 {
+		require.NoError(t, sendCall(&excessive))
+	}
+	excessive.Flush()
+	require.NoError(t, peer.Notify(LaneInteractive, nil))
+	require.ErrorIs(t, awaitValue(t, failures), ErrQueueFull)
+	require.ErrorIs(t, sendCall(&excessive), ErrQueueFull)
+
+	beforeClose.Flush()
+	peer.client.Close()
+	require.Len(t, failures, callLimit+1)
+	afterClose.Flush()
+	for range callLimit + 2 {
+		require.ErrorIs(t, awaitValue(t, failures), ErrClosed)
+	}
+}
+
+func TestStagedCallRedialsAClosedConnection(t *testing.T) {
+	for _, cause := range []error{errIdle, ErrConnectionLost} {
+		peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), true)
+		peer.loadChannel(LaneInteractive).connection.closeLink(cause)
+		outcomes := make(chan callOutcome, 1)
+		receiver := ReceiverFunc(func(_ uint32, payload []byte, err error) { outcomes <- callOutcome{string(payload), err} })
+		var batch Batch
+		require.NoError(t, batch.Send(peer, LaneInteractive, Bytes("echo"), 4, receiver, 0))
+		batch.Flush()
+		require.Equal(t, callOutcome{payload: "echo"}, awaitValue(t, outcomes), "cause=%v", cause)
+	}
+}

@@ -1,0 +1,16 @@
+package background
+
+import (
+	"runtime"
+	"sync"
+)
+
+// Listings have permits of their own, so that neither they nor repair can starve the other.
+var getListingProcessor = sync.OnceValue(func() Processor {
+	scheduler := new(Scheduler)
+	scheduler.hasClients.Store(true)
+	return Processor{scheduler: scheduler, permits: &prioritySemaphore{free: max(runtime.GOMAXPROCS(0)/processorShareDivisor, 1)}}
+})
+
+// NewListingProcessor returns a Processor for the scan of a listing, which reaches all disks of a process at once.
+func NewListingProcessor() *Processor { return new(getListingProcessor()) }
