@@ -158,7 +158,7 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 			}
 		}
 		if !outbox.More {
-			if outbox.Count > 0 {
+			if outbox.Count > 0 && clusterVersion >= format.Version3 {
 				d.trimLog(ctx, log, lastSequence)
 			}
 			return nil

@@ -38,7 +38,10 @@ func (s UpgradeStatus) String() string {
 	if s.ClusterVersion == format.Latest {
 		return fmt.Sprint(s.ClusterVersion)
 	}
-	text := fmt.Sprintf("%d, upgrading to %d, and no slot moves until then", s.ClusterVersion, format.Latest)
+	text := fmt.Sprintf("%d, upgrading to %d", s.ClusterVersion, format.Latest)
+	if s.ClusterVersion < format.Version2 {
+		text += ", and no slot moves until then"
+	}
 	if count := len(s.AwaitedProcesses); count > 0 {
 		text += fmt.Sprintf("; waiting for %d old or stopped processes: %s", count, strings.Join(s.AwaitedProcesses[:min(count, maxListedCount)], ", "))
 	}

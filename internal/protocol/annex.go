@@ -3,7 +3,7 @@ package protocol
 import "strings"
 
 // The annex is a register that few objects have. Its value follows the headers in State.Values, so that it needs no field
-// of its own in messages, records, caches and listings. It needs format 2.
+// of its own in messages, records, caches and listings. It needs format 3.
 
 // AnnexSeparator precedes the annex, which must not contain it.
 const AnnexSeparator = "\x00"

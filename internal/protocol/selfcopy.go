@@ -20,15 +20,15 @@ type SelfCopy struct {
 	IsAmendment bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
-	// Annex, if not empty, replaces the annex in the same commit. Without UsesFormat2, only an existing one is replaced.
+	// Annex, if not empty, replaces the annex in the same commit. Without UsesFormat3, only an existing one is replaced.
 	Annex       string
-	UsesFormat2 bool
+	UsesFormat3 bool
 }
 
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags}
-	options.annex, options.createsAnnex = c.Annex, c.UsesFormat2
+	options.annex, options.createsAnnex = c.Annex, c.UsesFormat3
 	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {
 			return present.amend(uint32(options.Writer) | 1), nil

@@ -16,6 +16,8 @@ func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().C
 
 func (p *Proxy) usesFormat2() bool { return p.GetClusterVersion() >= format.Version2 }
 
+func (p *Proxy) usesFormat3() bool { return p.GetClusterVersion() >= format.Version3 }
+
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
 	if p.usesFormat2() {
 		return protocol.Origin{UsesServerClocks: true, Client: client}

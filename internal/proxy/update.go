@@ -61,7 +61,7 @@ func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 	defer p.operations.release(permit)
 	selfCopy := protocol.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, Tags: request.Tags,
-		Annex: request.Annex, UsesFormat2: p.usesFormat2(),
+		Annex: request.Annex, UsesFormat3: p.usesFormat3(),
 		ComputeHeaders: func(current *protocol.State) (string, error) { return request.ComputeHeaders(buildInfo(current)) },
 	}
 	state, err := selfCopy.Run(executor{p, request.Client})

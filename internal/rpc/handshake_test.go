@@ -159,7 +159,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
-		"wire versions 3 to 4": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 3, MaxVersion: 4}),
+		"wire versions 4 to 5": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 4, MaxVersion: 5}),
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {
 		address := startMockServer(t, func(tcp net.Conn) { tcp.Write(encoded) })

@@ -87,7 +87,7 @@ func (l *link) initializeLink(lane Lane, writeTimeout time.Duration) {
 // attachSocketLocked ends the handshake. The caller must flush what has been queued during it.
 func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool, version format.Version) {
 	l.sealTailLocked()
-	l.groupsFrames = version >= format.Version2
+	l.groupsFrames = version >= format.Version3
 	if l.socket = socket; !l.isClosed {
 		l.flusher = flushers.assignFlusher(l.lane)
 	}

@@ -167,7 +167,7 @@ func (p *pingEncoder) AppendTo(destination []byte) []byte {
 
 // SetRebuilding sets wire.PingReply.IsRebuilding.
 func (s *Server) SetRebuilding(isRebuilding bool) {
-	s.isRebuilding.Store(isRebuilding && s.store.GetFormat() >= format.Version2)
+	s.isRebuilding.Store(isRebuilding && s.store.GetFormat() >= format.Version3)
 }
 
 // classifyError converts an error of the store to a status.

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestHealthUnderstandsTheRelease(t *testing.T) {
-	u := startUpgrade(t, 14, "--proxies", "1")
+	u := startUpgrade(t, format.Version1, 14, "--proxies", "1")
 	current, wiped := devclustertest.BuildBinary(t), formatServerNames(0, 3)
 	u.RunCommand("repair", "status", "--wait")
 	require.Regexp(t, `Health: +ok`, u.RunCommand("status"))

@@ -17,7 +17,11 @@ import (
 )
 
 func TestBackupFromBeforeTheUpgradeRestoresTheCurrentCatalog(t *testing.T) {
-	u := startUpgrade(t, 14, "--proxies", "1")
+	runOnEachRelease(t, testRestoreOfReleasedBackup)
+}
+
+func testRestoreOfReleasedBackup(t *testing.T, version format.Version) {
+	u := startUpgrade(t, version, 14, "--proxies", "1")
 	current, backup := devclustertest.BuildBinary(t), filepath.Join(t.TempDir(), "backup")
 	output, err := u.runBinary(u.release, "key", "create", "--json")
 	require.NoError(t, err, output)
@@ -26,9 +30,11 @@ func TestBackupFromBeforeTheUpgradeRestoresTheCurrentCatalog(t *testing.T) {
 	output, err = u.runBinary(u.release, "control", "backup", backup)
 	require.NoError(t, err, output)
 	for _, flag := range []string{"--expires=1h", "--bucket=tiles/contractor"} {
-		output, err := u.runBinary(current, "key", "create", flag)
-		require.Error(t, err)
-		require.Contains(t, output, format.ErrUpgradePending.Error())
+		if version == format.Version1 {
+			output, err := u.runBinary(current, "key", "create", flag)
+			require.Error(t, err)
+			require.Contains(t, output, format.ErrUpgradePending.Error())
+		}
 	}
 
 	names := []string{"control-0", "proxy-0"}

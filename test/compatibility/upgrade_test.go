@@ -38,11 +38,22 @@ import (
 )
 
 const (
-	// releaseCommit is the release with version 1 of every format.
-	releaseCommit = "47b30e3d7c3eac551a52a2ca3efe6c4a2e60fa5a"
-	waitTimeout   = 2 * time.Minute
-	pollInterval  = 100 * time.Millisecond
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 100 * time.Millisecond
 )
+
+// releaseCommits has the commit of each released cluster version.
+var releaseCommits = map[format.Version]string{
+	format.Version1: "47b30e3d7c3eac551a52a2ca3efe6c4a2e60fa5a",
+	format.Version2: "ebf5e02511716bcdc170e38c3badbf9e67404392",
+}
+
+func runOnEachRelease(t *testing.T, test func(t *testing.T, version format.Version)) {
+	t.Parallel()
+	for version := range releaseCommits {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { test(t, version) })
+	}
+}
 
 var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which waits about 90 s for servers to catch up")
 
@@ -51,13 +62,14 @@ type upgrade struct {
 	*devclustertest.Cluster
 	t           *testing.T
 	release     string
+	version     format.Version
 	operator    *control.Operator
 	historyPath string
 }
 
-func startUpgrade(t *testing.T, nodeCount int, arguments ...string) *upgrade {
+func startUpgrade(t *testing.T, version format.Version, nodeCount int, arguments ...string) *upgrade {
 	t.Parallel()
-	u := &upgrade{t: t, release: devclustertest.BuildCommit(t, releaseCommit), historyPath: filepath.Join(t.TempDir(), "history")}
+	u := &upgrade{t: t, release: devclustertest.BuildCommit(t, releaseCommits[version]), version: version, historyPath: filepath.Join(t.TempDir(), "history")}
 	u.Cluster = devclustertest.Start(t, devclustertest.Options{Binary: u.release, NodeCount: nodeCount, Arguments: append(arguments, "--partitions", "8")})
 	config, err := devcluster.ReadConfig(u.Directory)
 	require.NoError(t, err)
@@ -80,6 +92,9 @@ func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) ben
 	tiles, err := workload.Lookup("tiles")
 	require.NoError(u.t, err)
 	tiles.KeyCount, tiles.Mix.Delete, tiles.Mix.Head, tiles.Sizes.Sigma, tiles.Sizes.Max = 100, 1, 4, 2, 1<<20
+	if u.version >= format.Version2 {
+		tiles.Mix.PutIf, tiles.Mix.DeleteIf = 4, 1
+	}
 	config.Cluster, config.Workload, config.Rate, config.Warmup, config.Duration = &cluster, tiles, 150, 0, duration
 	config.ResumeHistoryPath, config.SaveHistoryPath = u.historyPath, u.historyPath
 	return config
@@ -165,8 +180,16 @@ func (u *upgrade) restartServers(binary string, first, count int) {
 	}
 }
 
-// rollBackServers requires that the release refuses the converted stores, and then starts it on empty ones.
+// rollBackServers starts the release on the same stores. That of version 1 must refuse the converted stores, and gets empty ones.
 func (u *upgrade) rollBackServers(names ...string) {
+	if u.version >= format.Version2 {
+		u.repeatCommand(append([]string{"node", "ok-to-stop"}, names...)...)
+		u.restartWith(u.release, names...)
+		for _, name := range names {
+			require.NoDirExists(u.t, filepath.Join(u.GetProcess(name).DataDirectory, "store", "index.damaged"))
+		}
+		return
+	}
 	u.repeatCommand(append([]string{"node", "ok-to-stop"}, names...)...)
 	u.Terminate(names...)
 	for _, name := range names {
@@ -211,7 +234,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if !*runsRollingUpgrade {
 		t.Skip("needs -rolling-upgrade")
 	}
-	u := startUpgrade(t, 14, "--proxies", "3", "--controls", "3")
+	runOnEachRelease(t, testRollingUpgrade)
+}
+
+func testRollingUpgrade(t *testing.T, version format.Version) {
+	u := startUpgrade(t, version, 14, "--proxies", "3", "--controls", "3")
 	current, forgotten := devclustertest.BuildBinary(t), u.GetProcess("proxy-2")
 	// A proxy that crashes after the installation is upgraded ahead of its turn.
 	u.restartWith(current, "proxy-0")
@@ -228,8 +255,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	})
 	u.runUnderLoad([]int{0, 2}, func() {
 		u.restartWith(current, "proxy-1")
-		u.waitForVersion(format.Version1, "a proxy")
-		u.requireConditionsRefused(0, 1, 2)
+		u.waitForVersion(version, "a proxy")
+		if version == format.Version1 {
+			u.requireConditionsRefused(0, 1, 2)
+		}
 	})
 	u.runUnderLoad([]int{0, 1}, func() {
 		require.NoError(t, forgotten.SignalGroup(syscall.SIGSTOP))
@@ -252,7 +281,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	for _, server := range u.FilterByRole(clusterfile.RoleStorage) {
 		content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
 		require.NoError(t, err)
-		require.Equal(t, "ecstore store format 2\n", string(content))
+		require.Equal(t, "ecstore store format 3\n", string(content))
 	}
 }
 
@@ -353,7 +382,7 @@ func (u *upgrade) assertProxyRefuses(proxyIndex int) {
 
 func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
 	const failed = "storage-14"
-	u := startUpgrade(t, 15, "--proxies", "2")
+	u := startUpgrade(t, format.Version1, 15, "--proxies", "2")
 	current := devclustertest.BuildBinary(t)
 	countSlots := func() int {
 		m, err := u.operator.ReadMap(t.Context())

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
+	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -79,6 +82,10 @@ func TestVersion2ArchiveHasCopiesAndBallots(t *testing.T) {
 	for item, isFound := iterator.Next(); isFound; item, isFound = iterator.Next() {
 		if item.State.Consensus != nil {
 			hasBallot[strings.Contains(item.Key, "checkpointed/")] = true
+			// Catch-up finds the ballots by this filter, which the release lacked.
+			page, err := disk.ScanPartition(item.Partition, engine.FilterConsensus, engine.Position{}, 1000)
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(page.Records, func(record protocol.Record) bool { return record.Key == item.Key }), "key=%q", item.Key)
 		}
 	}
 	require.NoError(t, iterator.Close())
@@ -87,7 +94,7 @@ func TestVersion2ArchiveHasCopiesAndBallots(t *testing.T) {
 
 // runReleasedServer runs storage-0 of an extracted archive until it logs expectedMessage, and requires that it changes no file under root.
 func runReleasedServer(t *testing.T, directory, root, expectedMessage string) {
-	release, before := devclustertest.BuildCommit(t, releaseCommit), readDirectoryTree(t, root)
+	release, before := devclustertest.BuildCommit(t, releaseCommits[format.Version1]), readDirectoryTree(t, root)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, release, "storage", "--name", "storage-0", "--dir", filepath.Join(directory, "storage-0"),

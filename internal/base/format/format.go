@@ -14,8 +14,9 @@ type Version uint16
 const (
 	Version1 Version = iota + 1
 	Version2
+	Version3
 	// Latest is the version of a new cluster.
-	Latest = Version2
+	Latest = Version3
 )
 
 // ErrUpgradePending means that a feature is unavailable until every process has been upgraded.

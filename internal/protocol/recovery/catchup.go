@@ -107,7 +107,7 @@ func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.Sl
 // selectFeedSources keeps the previous choice while that is among sources, because a new one starts over.
 func (r *Recovery) selectFeedSources(p *protocol.Partition, sources protocol.SlotSet) {
 	c := &r.catchUp
-	needsAll := r.host.GetClusterVersion() < format.Version2
+	needsAll := r.host.GetClusterVersion() < format.Version3
 	for slot := range sources.All() {
 		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every witness")
 	}

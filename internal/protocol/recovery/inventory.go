@@ -72,7 +72,7 @@ func (r *Recovery) queryRecords(p *protocol.Partition, peers peerSet, records []
 // settled on that state answers from memory.
 func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []string, known []*protocol.State, changes *slotChanges) (*inventoryQuery, error) {
 	s, start := &inventoryQuery{keys: keys}, r.host.Now().Uptime
-	if r.host.GetClusterVersion() < format.Version2 {
+	if r.host.GetClusterVersion() < format.Version3 {
 		known = nil
 	}
 	knownIDs := make([]protocol.StateID, len(known))

@@ -10,7 +10,7 @@ type PingReply struct {
 	Clock protocol.Instant
 	// IsVoter says that the server is a voter in all its partitions.
 	IsVoter bool
-	// IsRebuilding says that the server is refilling its disk, and that reads should avoid it. It needs format 2.
+	// IsRebuilding says that the server is refilling its disk, and that reads should avoid it. It needs format 3.
 	IsRebuilding bool
 }
 

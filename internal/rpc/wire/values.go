@@ -70,10 +70,15 @@ func (r *Reader) ReadInstant() protocol.Instant {
 // A StateID starts with one presence bit for the version, one for each register and one for the rank.
 const (
 	idHasVersion = 1 << iota
-	idHasFirstRegister
-	idHasRank  = idHasFirstRegister << protocol.TimestampCount
-	idAllFlags = idHasRank<<1 - 1
+	idHasHeaders
+	idHasTags
+	idHasRank
+	idHasAnnex
+	idAllFlags = idHasAnnex<<1 - 1
 )
+
+// idRegisterFlags is indexed by protocol.Register.
+var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex}
 
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
@@ -89,7 +94,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	}
 	for register, timestamp := range &id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos|writer != 0 {
-			buffer[flagsOffset] |= idHasFirstRegister << register
+			buffer[flagsOffset] |= idRegisterFlags[register]
 			buffer = codec.AppendUint64(codec.AppendUint64(buffer, nanos), writer)
 		}
 	}
@@ -114,7 +119,7 @@ func (r *Reader) readStateIDInto(id *protocol.StateID) {
 		}
 	}
 	for register := range id.Metadata {
-		if flags&(idHasFirstRegister<<register) != 0 {
+		if flags&idRegisterFlags[register] != 0 {
 			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 		}
 	}

@@ -21,7 +21,7 @@ func (s *Store) separateFragments(operations []*operation) error {
 			newKeyCount++
 		}
 	}
-	if newKeyCount < s.options.minSeparatedCount || s.GetFormat() < format.Version2 {
+	if newKeyCount < s.options.minSeparatedCount || s.GetFormat() < format.Version3 {
 		return nil
 	}
 	w := &s.fragmentLog

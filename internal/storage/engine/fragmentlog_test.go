@@ -27,7 +27,7 @@ func loadKeys(t *testing.T, s *Store, keyCount int) {
 }
 
 func TestLoadedFragmentsAreCopiedOnlyInFormat1(t *testing.T) {
-	for version, expectsCopies := range map[format.Version]bool{format.Version1: true, format.Version2: false} {
+	for version, expectsCopies := range map[format.Version]bool{format.Version2: true, format.Version3: false} {
 		options := newTestOptions(vfs.NewMem())
 		options.InitialFormat, options.CacheBytes = version, 64<<20
 		s := openStoppedStore(t, options)

@@ -84,24 +84,17 @@ func decodeBlob(value []byte, b *blob) error {
 }
 
 func appendPartition(buffer []byte, p *partitionState) []byte {
-	for _, count := range p.keyCounts[:FilterConsensus] {
+	for _, count := range p.keyCounts {
 		buffer = codec.AppendUvarint(buffer, uint64(count))
 	}
-	buffer = codec.AppendUvarint(buffer, uint64(p.lastSequence))
-	// Format 1 has no such key, and no such field.
-	if count := p.keyCounts[FilterConsensus]; count != 0 {
-		buffer = codec.AppendUvarint(buffer, uint64(count))
-	}
-	return buffer
+	return codec.AppendUvarint(buffer, uint64(p.lastSequence))
 }
 
 func readPartition(reader *diskformat.Reader, p *partitionState) {
-	for filter := range FilterConsensus {
+	for filter := range p.keyCounts {
 		p.keyCounts[filter] = reader.ReadSize()
 	}
-	if p.lastSequence = Sequence(reader.ReadUvarint()); reader.Len() != 0 {
-		p.keyCounts[FilterConsensus] = reader.ReadSize()
-	}
+	p.lastSequence = Sequence(reader.ReadUvarint())
 }
 
 // appliedPosition is how far the log has been applied.

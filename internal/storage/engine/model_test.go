@@ -227,8 +227,8 @@ func (m *model) requireScans(t testing.TB, s *Store) {
 			require.ElementsMatch(t, expected, actual, "partition=%d filter=%d", partition, filter)
 			if filter != FilterConsensus {
 				require.EqualValues(t, len(expected), counts[filter])
+				require.Equal(t, len(expected) != 0, slices.Contains(s.ListPartitions(filter), partition))
 			}
-			require.Equal(t, len(expected) != 0, slices.Contains(s.ListPartitions(filter), partition))
 		}
 	}
 }

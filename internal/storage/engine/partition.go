@@ -11,7 +11,7 @@ import (
 type partitionState struct {
 	id protocol.PartitionID
 	// keyCounts is indexed by Filter.
-	keyCounts    [filterCount]int64
+	keyCounts    [countedFilterCount]int64
 	lastSequence Sequence
 	generation   generation
 	// changes holds, in no order, the entries whose latest change the key tables may lack.
@@ -62,7 +62,7 @@ func (s *Store) recordChange(e *entry, before keySummary) {
 }
 
 func (s *Store) countKey(p *partitionState, summary *keySummary, delta int64) {
-	for filter, isMatch := range summary.matches {
+	for filter, isMatch := range summary.matches[:countedFilterCount] {
 		if isMatch {
 			p.keyCounts[filter] += delta
 			s.keyCounts[filter] += delta
@@ -103,7 +103,8 @@ func (s *Store) GetPartitionStats(partition protocol.PartitionID) PartitionStats
 	return PartitionStats{p.keyCounts[FilterAll], p.keyCounts[FilterNeedsRepair], p.keyCounts[FilterReclaimable]}
 }
 
-// ListPartitions returns, in ascending order and without I/O, the partitions in which a key matches filter.
+// ListPartitions returns, in ascending order and without I/O, the partitions in which a key matches filter, which
+// must not be FilterConsensus.
 func (s *Store) ListPartitions(filter Filter) (ids []protocol.PartitionID) {
 	s.mutex.Lock()
 	for id, p := range s.partitions {

@@ -28,7 +28,7 @@ const (
 	recordPurge
 	// recordNamed sets or deletes a named record.
 	recordNamed
-	// recordReference stands for a fragment or a piece in the fragment log. It needs format 2.
+	// recordReference stands for a fragment or a piece in the fragment log. It needs format 3.
 	recordReference
 )
 

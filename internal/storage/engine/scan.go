@@ -41,6 +41,8 @@ const (
 	// FilterConsensus selects the keys with a KeyState.Consensus.
 	FilterConsensus
 	filterCount
+	// The index has a key count for each filter below countedFilterCount.
+	countedFilterCount = FilterConsensus
 )
 
 // Page is one result of ScanPartition.
@@ -165,8 +167,8 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omit
 	s.states.publishMutex.RLock()
 	s.mutex.Lock()
 	feed.end, feed.logStart = s.sequence, s.states.committed.start
-	needsTables := false
-	if p := s.partitions[partition]; p != nil && p.keyCounts[filter] != 0 && p.lastSequence > start {
+	needsTables, isCounted := false, filter < countedFilterCount
+	if p := s.partitions[partition]; p != nil && (!isCounted || p.keyCounts[filter] != 0) && p.lastSequence > start {
 		matchCount := int64(0)
 		for _, recent := range p.changes {
 			if !recent.matches[filter] {
@@ -180,7 +182,7 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omit
 			}
 		}
 		// A backlog usually has only writes in flight, which are all cached.
-		needsTables = matchCount != p.keyCounts[filter]
+		needsTables = !isCounted || matchCount != p.keyCounts[filter]
 	}
 	s.mutex.Unlock()
 	if needsTables {

@@ -21,7 +21,8 @@ import (
 const (
 	snapshotFileName          = "TABLES"
 	temporarySnapshotFileName = snapshotFileName + ".tmp"
-	snapshotMagic             = 0x31425445 // "ETB1"
+	// snapshotMagic changes with the layout of tableEntry. "ETB1" has no consensusFlag.
+	snapshotMagic = 0x32425445 // "ETB2"
 )
 
 type snapshotHeader struct {

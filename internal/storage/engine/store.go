@@ -68,7 +68,7 @@ type Store struct {
 	sequence   Sequence
 	applied    appliedPosition
 	partitions map[protocol.PartitionID]*partitionState
-	keyCounts  [filterCount]int64
+	keyCounts  [countedFilterCount]int64
 	// copyBytes is Stats.CopyBytes.
 	copyBytes int64
 	named     map[string][]byte

@@ -93,7 +93,7 @@ func (e *executor) runSelfCopy() {
 		selfCopy.Tags = &value
 	}
 	if r.setsRegister(protocol.RegisterAnnex) {
-		selfCopy.Annex, selfCopy.UsesFormat2 = value, true
+		selfCopy.Annex, selfCopy.UsesFormat3 = value, true
 	}
 	e.observeDriver = r.attachDriver
 	r.recordCall()
