@@ -177,20 +177,22 @@ type testCluster struct {
 	random      *rand.ChaCha8
 	// objects holds the acknowledged content of each key.
 	objects map[string][]byte
+	// storeOverrides change the options of each store before it opens.
+	storeOverrides []func(*engine.Options)
 }
 
-func startCluster(t *testing.T, partitionCount int, timing protocol.Timing) *testCluster {
-	return startClusterOfSize(t, protocol.SlotCount, partitionCount, timing)
+func startCluster(t *testing.T, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
+	return startClusterOfSize(t, protocol.SlotCount, partitionCount, timing, storeOverrides...)
 }
 
 // startClusterOfSize fills 14 racks round-robin.
-func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing) *testCluster {
+func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
 	if serverCount == protocol.SlotCount || !invariants.Enabled {
 		t.Parallel()
 	}
 	c := &testCluster{
 		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, serverCount+2),
-		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte),
+		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte), storeOverrides: storeOverrides,
 	}
 	var nodes []placement.Node
 	for index := range serverCount {
@@ -234,9 +236,16 @@ func (c *testCluster) addServer(faults fault.Settings, change func(*placement.Ma
 
 func (c *testCluster) start(servers ...*testServer) {
 	for _, s := range servers {
+		options := engine.Options{
+			Directory: storePath, FS: s.disk, InitialFormat: c.control.GetMap().ClusterVersion, CacheBytes: 4 << 20, SegmentBytes: 4 << 20,
+			GracePeriod: c.timing.GetGracePeriod(), UploadTimeout: 15 * c.timing.Deadline,
+		}
+		for _, override := range c.storeOverrides {
+			override(&options)
+		}
 		server, err := storage.Open(storage.Config{
 			Identity: storage.Identity{ClusterID: "test", Node: s.node.ID}, PartitionCount: len(c.control.GetMap().Partitions), Faults: s.faults,
-			Store: engine.Options{Directory: storePath, FS: s.disk, InitialFormat: c.control.GetMap().ClusterVersion, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, GracePeriod: c.timing.GetGracePeriod()},
+			Store: options,
 		})
 		require.NoError(c.t, err)
 		s.server, s.client = server, rpc.NewClient(rpc.ClientConfig{Name: s.node.Name, Credentials: c.credentials, Faults: s.faults})

@@ -98,12 +98,17 @@ func TestCorruptChunksInDifferentStripesAreRepaired(t *testing.T) {
 			for slot, s := range damaged {
 				require.True(t, flipBit(t, s.disk, storePath, c.objects[key][slot*(erasure.MaxStripeLength+erasure.MaxChunkLength):][:100]))
 			}
-			c.waitUntil(func(t require.TestingT) {
-				findDamage(c) // A download skips the chunks of a slow server.
-				for _, s := range damaged {
-					require.EqualValues(t, 1, s.service.GetStatus().Repair.DamagedFragments)
+			// A download skips the chunks of a slow server. findDamage reports to t, so it must run in this goroutine.
+			deadline := time.Now().Add(waitTimeout)
+			for slot, s := range damaged {
+				for findDamage(c); s.service.GetStatus().Repair.DamagedFragments == 0; findDamage(c) {
+					require.True(t, time.Now().Before(deadline), "slot %d has reported no damaged fragment", slot)
+					time.Sleep(pollInterval)
 				}
-			})
+			}
+			for _, s := range damaged {
+				require.EqualValues(t, 1, s.service.GetStatus().Repair.DamagedFragments)
+			}
 			c.requireIntactFragments()
 		})
 	}

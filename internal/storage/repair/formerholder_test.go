@@ -71,24 +71,68 @@ func (c *testCluster) checkFullRedundancy(formerHolders ...*testServer) {
 	c.checkObjects()
 }
 
+// refuseProxyLands returns once no running server can store another fragment from the proxy, such as a late handoff.
+func (c *testCluster) refuseProxyLands() {
+	for _, s := range c.servers {
+		s.setIntercept(func(call rpc.Call, payload []byte) bool {
+			return call.Lane() == rpc.LaneRepair || dropRequests(protocol.RequestLand)(call, payload)
+		})
+		if s.server != nil {
+			require.NoError(c.t, s.server.Barrier())
+		}
+	}
+}
+
+// listReadableFragments includes the retired fragments of the current version, which s serves for the grace period.
+func listReadableFragments(t require.TestingT, s *testServer, key string) []protocol.Fragment {
+	state := getState(t, s, key)
+	return s.server.GetStore().AppendFragments(nil, key, &state, state.State.ID.Version.ID)
+}
+
+// countUnrebuildableKeys returns the number of objects of which servers have neither 10 indexes nor the whole copy.
+func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount int) {
+	for key := range c.objects {
+		var indexes protocol.SlotSet
+		for _, s := range servers {
+			for _, fragment := range listReadableFragments(c.t, s, key) {
+				if indexes.Add(fragment.Index); fragment.HasCopy {
+					indexes = protocol.AllSlots
+				}
+			}
+		}
+		if indexes.Count() < protocol.DataFragmentCount {
+			keyCount++
+		}
+	}
+	return keyCount
+}
+
 //mutation:requires a former holder drops only resolved versions
 func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+3, 1, testTiming)
 	holders := c.getHolders("b/tile")
 	c.stop(holders[:2]...)
-	c.putObjects("tile", 10)
-	// An unconfirmed key with 9 markers would delay the joins until the servers return.
-	c.waitUntil(func(t require.TestingT) {
-		for key := range c.objects {
-			require.NotZero(t, getState(t, holders[5], key).Confirmed)
-		}
-	})
+	// A PUT that takes a slot for slow hands its fragment off, and may leave 10 indexes on holders[5:].
+	keyCount := 0
+	for batch := 0; keyCount == 0; batch++ {
+		require.Less(t, batch, 100, "every object can be rebuilt without the servers that time out")
+		c.clearIntercepts()
+		c.putObjects(fmt.Sprint("tile-", batch), 10)
+		// An unconfirmed key with 9 markers would delay the joins until the servers return.
+		c.waitUntil(func(t require.TestingT) {
+			for key := range c.objects {
+				require.NotZero(t, getState(t, holders[5], key).Confirmed)
+			}
+		})
+		c.refuseProxyLands()
+		keyCount = c.countUnrebuildableKeys(holders[5:])
+	}
 	timedOut := holders[2:5]
 	c.stop(timedOut...)
 	c.start(holders[:2]...)
 	c.setNodeState(placement.StateDead, timedOut...)
 	c.waitForJoins()
-	c.restartFormerHolders(1, timedOut...) // A PUT that took a slot for slow may have left 10 fragments elsewhere.
+	c.restartFormerHolders(keyCount, timedOut...)
 	c.checkFullRedundancy(timedOut...)
 }
 
@@ -128,13 +172,16 @@ func (c *testCluster) drainWithTenthFragment() (drained, added *testServer) {
 	c.waitUntil(func(t require.TestingT) { require.NotNil(t, added.server.GetPartition(0)) })
 	c.putObject("b/tile", 20_000)
 	c.putObject("b/large", 2<<20)
+	c.refuseProxyLands()
 	c.waitUntil(func(t require.TestingT) {
 		for key := range c.objects {
 			for _, s := range c.getHolders(key) {
 				require.True(t, getState(t, s, key).Complete)
+				require.Len(t, listReadableFragments(t, s, key), 1, "a retired handoff would be a tenth index")
 			}
 		}
 	})
+	c.clearIntercepts()
 	drained.setIntercept(func(call rpc.Call, payload []byte) bool {
 		if isRepairFetch(call, payload) {
 			call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusOverloaded})))

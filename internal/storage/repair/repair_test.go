@@ -21,6 +21,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine"
 )
 
 // composeObject stores key as the concatenation of parts with the given sizes.
@@ -331,7 +332,8 @@ func TestRateChangesWhileRepairRuns(t *testing.T) {
 	c.waitForRepair()
 }
 
-// flipBit damages the one copy of pattern in the files under directory.
+// flipBit damages every occurrence of pattern in the files under directory. A handoff, a resent land or a
+// repeated PUT stores the same bytes again.
 func flipBit(t *testing.T, disk vfs.FS, directory string, pattern []byte) (found bool) {
 	names, err := disk.List(directory)
 	require.NoError(t, err)
@@ -347,8 +349,9 @@ func flipBit(t *testing.T, disk vfs.FS, directory string, pattern []byte) (found
 		require.NoError(t, err)
 		content, err := io.ReadAll(file)
 		require.NoError(t, err)
-		if offset := bytes.Index(content, pattern); offset >= 0 {
-			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+		for offset := bytes.Index(content, pattern); offset >= 0; offset = bytes.Index(content, pattern) {
+			content[offset] ^= 1
+			_, err = file.WriteAt(content[offset:offset+1], int64(offset))
 			require.NoError(t, err)
 			found = true
 		}
@@ -380,7 +383,8 @@ func TestScrubRepairsBitRot(t *testing.T) {
 func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
 	for _, size := range []int{20_000, 3 * erasure.MaxStripeLength} {
 		t.Run(fmt.Sprint("size=", size), func(t *testing.T) {
-			c := startCluster(t, 1, testTiming)
+			// A store compacts once it is idle for CheckpointInterval, and could copy a fragment before flipBit reaches it.
+			c := startCluster(t, 1, testTiming, func(options *engine.Options) { options.CheckpointInterval = time.Hour })
 			const key = "b/tile"
 			c.putObject(key, size)
 			c.waitForRepair()
