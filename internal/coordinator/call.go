@@ -100,7 +100,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 	case err != nil:
 		r.recordError(r.Nodes[slot], err)
 		r.operation.HandleError(slot, token.getTag())
-	case class == classFetch && reply.Status == protocol.StatusOverloaded && !r.claimRetry():
+	case class == classFetch && reply.Status == protocol.StatusOverloaded && !r.resultSent && !r.operation.IsDone() && !r.claimRetry():
 		r.schedule.isShed = true
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	default:

@@ -13,12 +13,13 @@ const minReserve = 256
 
 // Quota counts open descriptors against a limit.
 type Quota struct {
+	// A Limit of 0 follows the process's limit on open files, which can change while it runs.
 	Limit int64
 	used  atomic.Int64
 }
 
 // ClientQuota is the process's quota for its clients.
-var ClientQuota = &Quota{Limit: computeClientLimit()}
+var ClientQuota = &Quota{}
 
 func getProcessLimit() int64 {
 	var limits syscall.Rlimit
@@ -26,14 +27,18 @@ func getProcessLimit() int64 {
 	return int64(min(limits.Cur, math.MaxInt32))
 }
 
-func computeClientLimit() int64 {
+// GetLimit returns the current limit.
+func (q *Quota) GetLimit() int64 {
+	if q.Limit != 0 {
+		return q.Limit
+	}
 	limit := getProcessLimit()
 	return limit - max(limit/8, min(limit/2, minReserve))
 }
 
 // TryAcquire reports whether the caller may hold one descriptor, until Release.
 func (q *Quota) TryAcquire() bool {
-	if q.used.Add(1) > q.Limit {
+	if q.used.Add(1) > q.GetLimit() {
 		q.Release()
 		return false
 	}

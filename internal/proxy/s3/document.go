@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/transfer"
 )
@@ -88,7 +90,12 @@ func (r *request) newLengthError(maxSize int64) error {
 
 // sendDocument answers 200 with document as an XML element called rootName.
 func (r *request) sendDocument(rootName string, document any) error {
-	return r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
+	err := r.sendXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: rootName}, document)
+	if r.isWrite() && errors.Is(err, object.ErrOverloaded) {
+		// SlowDown would tell the client that nothing was done.
+		return fmt.Errorf("%w: %v", s3err.ServiceUnavailable.Errorf("%s was executed, but the proxy has no memory for its result; retry with backoff", r.operation.name), err)
+	}
+	return err
 }
 
 // sendXML releases the request's working memory before it waits for the client.

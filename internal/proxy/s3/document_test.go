@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"ecstore/internal/base/admission"
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/proxy/transfer"
 
 	"github.com/stretchr/testify/require"
 )
@@ -88,4 +91,29 @@ func TestUnreadListingPagesStayInTheBudget(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, expected == string(actual))
 	}
+}
+
+func TestErrorDocumentNeedsNoBudget(t *testing.T) {
+	f := newFixture(t)
+	result := f.sendRequest(f.newRequest("GET", "/missing/"+strings.Repeat("&", 16000), ""))
+	f.requireError(400, "KeyTooLongError", result)
+	require.LessOrEqual(t, len(result.body), transfer.MaxUnbudgetedDocument)
+	path := "/tiles/" + strings.Repeat("a", 1024)
+	require.Contains(t, f.sendSigned("GET", path, "").body, "<Resource>"+path+"</Resource>")
+}
+
+func TestDeletionWhoseResultHasNoMemoryIsNotSlowDown(t *testing.T) {
+	f := newFixture(t)
+	for {
+		document := f.server.GetDocumentBudget().GetAccount("tiles", admission.PriorityBulk).NewDocument()
+		defer document.Close()
+		if _, err := document.Write(make([]byte, 2*transfer.MaxUnbudgetedDocument)); err != nil {
+			require.ErrorIs(t, err, object.ErrOverloaded)
+			break
+		}
+	}
+	f.putObject("a", nil)
+	// The request is below MaxUnbudgetedDocument, and the response above it.
+	f.requireError(503, "ServiceUnavailable", f.sendSigned("POST", "/tiles?delete", "<Delete>"+strings.Repeat("<Object><Key>a</Key></Object>", 550)+"</Delete>"))
+	f.requireStatus(404, f.sendSigned("GET", "/tiles/a", ""))
 }

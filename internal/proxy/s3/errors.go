@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -76,6 +77,17 @@ type errorDocument struct {
 	RequestID     string `xml:"RequestId"`
 }
 
+// maxErrorTextLength exceeds the longest valid path. Escaping makes a text at most 5 times as long, so an error document
+// stays within transfer.MaxUnbudgetedDocument, and a caller without permissions takes nothing from any budget.
+const maxErrorTextLength = 1280
+
+func truncateText(text string) string {
+	if len(text) > maxErrorTextLength {
+		return strings.ToValidUTF8(text[:maxErrorTextLength], "") + "..."
+	}
+	return text
+}
+
 // sendError reports err. After a heartbeat the error is the body of the 200 response. Any other
 // response that has started is incomplete, so the HTTP server aborts the connection.
 func (s *Server) sendError(r *request, err error) {
@@ -84,7 +96,7 @@ func (s *Server) sendError(r *request, err error) {
 		r.AddHeaderLines(xmlContentType)
 		r.Send(failure.Code.Status, slowDownDocument)
 	} else if r.Status == 0 || r.IsSendingChunks() {
-		document := errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: r.path, RequestID: string(r.appendID(nil))}
+		document := errorDocument{Code: failure.Code.Name, Message: truncateText(failure.Message), Resource: truncateText(r.path), RequestID: string(r.appendID(nil))}
 		if failure.Code == s3err.AuthorizationHeaderMalformed || failure.Code == s3err.AuthorizationQueryParametersError {
 			// Clients sign again for this region.
 			document.Region = s.config.Region

@@ -1,6 +1,13 @@
 package s3
 
-import "strings"
+import (
+	"strings"
+
+	"ecstore/internal/proxy/transfer"
+)
+
+// GetDocumentBudget lets a test use up the budget.
+func (s *Server) GetDocumentBudget() *transfer.Budget { return s.documentBudget }
 
 // SampleCall is a request that selects one operation on the bucket "tiles".
 type SampleCall struct {

@@ -37,6 +37,7 @@ var (
 // fixture is a server on a loopback port, with the bucket "tiles".
 type fixture struct {
 	*testing.T
+	server     *s3.Server
 	store      *objecttest.Store
 	catalog    *catalogtest.Catalog
 	address    string
@@ -58,6 +59,7 @@ func newFixture(t *testing.T, options ...func(*s3.Config)) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := s3.NewServer(config)
+	f.server = server
 	serveError := make(chan error, 1)
 	go func() { serveError <- server.Serve(listener) }()
 	f.address, f.endpoint = listener.Addr().String(), "http://"+listener.Addr().String()

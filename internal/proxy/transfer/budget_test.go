@@ -59,3 +59,25 @@ func TestOverdueReadsStayWithinTheAssemblyBudget(t *testing.T) {
 		require.Equal(t, 4, readCount)
 	})
 }
+
+func TestReservationOfAnySizeIsReturnedOnce(t *testing.T) {
+	budget := NewBudget(1<<20, "")
+	for _, size := range []int{0, 1, 1000} {
+		reservation, err := budget.GetAccount("b", admission.PriorityBulk).NewReservation(size)
+		require.NoError(t, err)
+		reservation.Release()
+		reservation.Release()
+		require.Zero(t, budget.memory.GetUsed(), "size=%d", size)
+	}
+}
+
+func TestShortDocumentTakesNoPin(t *testing.T) {
+	budget := NewBudget(1<<20, "")
+	document := budget.GetAccount("b", admission.PriorityBulk).NewDocument()
+	defer document.Close()
+	for _, length := range []int{10_000, MaxUnbudgetedDocument - 10_000} {
+		_, err := document.Write(make([]byte, length))
+		require.NoError(t, err)
+	}
+	require.Zero(t, budget.pins.GetUsed())
+}

@@ -51,10 +51,10 @@ func (d *Document) ensureCapacity(length int) bool {
 		return true
 	}
 	capacity, pinnedSize := max(length, 2*cap(d.data)), 0
-	if capacity > MaxUnbudgetedDocument {
-		if pinnedSize = capacity; !d.account.pin(pinnedSize) {
-			return false
-		}
+	if length <= MaxUnbudgetedDocument {
+		capacity = min(capacity, MaxUnbudgetedDocument)
+	} else if pinnedSize = capacity; !d.account.pin(pinnedSize) {
+		return false
 	}
 	grown := append(buffer.Get(capacity)[:0], d.data...)
 	d.releaseMemory()
@@ -127,8 +127,9 @@ func (a Account) NewReservation(size int) (Reservation, error) {
 
 // Release may be called more than once.
 func (r *Reservation) Release() {
-	if r.size > 0 {
+	// A size of 0 is charged too.
+	if r.account.budget != nil {
 		r.account.release(r.size)
-		r.size = 0
+		*r = Reservation{}
 	}
 }

@@ -40,7 +40,7 @@ func openSpool(account Account, transferLength int64) (*spool, error) {
 // createSpoolFile returns an unlinked file, which must be passed to closeSpoolFile.
 func createSpoolFile(directory string) (*os.File, error) {
 	if !descriptor.ClientQuota.TryAcquire() {
-		return nil, fmt.Errorf("%w: clients use all their %d file descriptors", object.ErrOverloaded, descriptor.ClientQuota.Limit)
+		return nil, fmt.Errorf("%w: clients use all their %d file descriptors", object.ErrOverloaded, descriptor.ClientQuota.GetLimit())
 	}
 	file, err := os.CreateTemp(directory, "spool-")
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -72,6 +73,10 @@ func (c *connection) releaseResources() {
 
 // Read returns decrypted input.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if c.socket.readMode == readUntilDeadline {
+		// This is the rest of a head, or discarded input. Any client can supply it without a pause.
+		runtime.Gosched()
+	}
 	if c.tlsInput != nil {
 		return c.socket.retryRead(c.tlsInput.readAvailable, buffer)
 	}

@@ -9,7 +9,14 @@ import (
 	"ecstore/internal/base/admission"
 )
 
-var errAbandonedHandshake = errors.New("the client closed the connection before its handshake began")
+// maxHandshakeInput bounds what a client sends in a handshake, which has no client certificate. Two ClientHellos with
+// post-quantum key shares and a ticket take about 5 KiB. By itself crypto/tls buffers a message of up to 256 KiB.
+const maxHandshakeInput = 16 << 10
+
+var (
+	errAbandonedHandshake = errors.New("the client closed the connection before its handshake began")
+	errLongHandshake      = errors.New("the client's handshake messages exceed their size limit")
+)
 
 // handshakePolicy keeps the wait of a handshake below the timeouts of clients. Otherwise each would finish
 // just as its client gives up and starts another.
@@ -27,12 +34,22 @@ type handshakeGate struct {
 	// turns is nil outside a handshake.
 	turns   *admission.Semaphore
 	hasTurn bool
+	waiting *handshakeList
+	// handshakeInput counts the bytes read.
+	handshakeInput int
 }
 
 func (s *socket) readHandshake(buffer []byte) (int, error) {
 	s.endHandshakeTurn()
+	if s.handshakeInput == maxHandshakeInput {
+		return 0, errLongHandshake
+	}
+	// The first request may follow the last message, so only a further read is an error.
+	buffer = buffer[:min(len(buffer), maxHandshakeInput-s.handshakeInput)]
+	element := s.waiting.addTransport(s.transport)
 	count, err := s.retryRead(s.transport.ReadAvailable, buffer)
-	if err == nil {
+	s.waiting.removeTransport(element)
+	if s.handshakeInput += count; err == nil {
 		err = s.beginHandshakeTurn()
 	}
 	if err != nil {
@@ -68,7 +85,7 @@ func (c *connection) runHandshake() (isOpen bool) {
 	if !usesTLS || c.tlsInput != nil {
 		return true
 	}
-	c.socket.turns = c.server.handshakes
+	c.socket.turns, c.socket.waiting = c.server.handshakes, &c.server.waitingHandshakes
 	defer func() {
 		c.socket.endHandshakeTurn()
 		c.socket.turns = nil

@@ -31,11 +31,12 @@ type Config struct {
 
 // Server is an HTTP/1.1 server.
 type Server struct {
-	config        Config
-	openTransport func(net.Conn, *connection) (transport, error)
-	workers       *workerPool
-	table         *connectionTable
-	handshakes    *admission.Semaphore
+	config            Config
+	openTransport     func(net.Conn, *connection) (transport, error)
+	workers           *workerPool
+	table             *connectionTable
+	handshakes        *admission.Semaphore
+	waitingHandshakes handshakeList
 	// stopping ends when Shutdown starts, and aborting when it stops waiting for requests.
 	stopping, aborting context.Context
 	stop, abort        context.CancelFunc
@@ -51,6 +52,7 @@ type Server struct {
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, table: newConnectionTable(descriptor.ClientQuota), handshakes: newHandshakeSemaphore(config.StallTimeout)}
+	s.waitingHandshakes.limit = maxWaitingHandshakes
 	s.openTransport, s.workers = s.moveToPoller, newWorkerPool()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborting, s.abort = context.WithCancel(context.Background())
@@ -76,8 +78,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		} else if errors.Is(err, net.ErrClosed) {
 			return err
 		}
-		// The usual cause is the limit on open files, which passes.
+		// The usual cause is a limit on open files that was lowered below the number of connections.
 		s.config.Logger.Warn("accept failed", "error", err)
+		s.table.evictExcess()
 		time.Sleep(acceptRetryDelay)
 	}
 }

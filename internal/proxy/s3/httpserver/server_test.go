@@ -113,6 +113,8 @@ func (p *pipeTransport) WritePair(first, second []byte, timeout time.Duration) (
 
 func (*pipeTransport) CountUnacknowledged() (int, error) { return 0, nil }
 
+func (*pipeTransport) GetSendIdleTime() time.Duration { return 0 }
+
 func (*pipeTransport) IsClosedByPeer() bool { return false }
 
 func (p *pipeTransport) Interrupt() { p.Close() }

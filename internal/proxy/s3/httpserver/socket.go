@@ -19,6 +19,7 @@ type transport interface {
 	WaitForInput(timeout time.Duration) error
 	WritePair(first, second []byte, timeout time.Duration) (int, error)
 	CountUnacknowledged() (int, error)
+	GetSendIdleTime() time.Duration
 	IsClosedByPeer() bool
 	Interrupt()
 }

@@ -15,9 +15,10 @@ const (
 	maxConnections = 16384
 	// maxRefusedConnections more are accepted only to send them a refusal.
 	maxRefusedConnections = 32
-	// minIdleTime keeps an eviction from racing with the next request of a busy client. It is also how long
-	// a new connection waits for room.
+	// minIdleTime keeps an eviction from racing with the next request of a busy client.
 	minIdleTime = time.Second
+	// maxAcceptDelay is how long a new connection waits for room, including its time in the listen queue.
+	maxAcceptDelay = minIdleTime + minIdleTime/4
 	// A request can be evicted once its client has stalled for 1/stallDivisor of the stall timeout.
 	stallDivisor = 6
 	// Each scan evicts up to 1/evictionDivisor of the limit.
@@ -28,7 +29,6 @@ const (
 // connectionTable bounds the open connections. When it is full, those that have waited longest for their
 // clients make room for new ones.
 type connectionTable struct {
-	limit       int
 	descriptors *descriptor.Quota
 
 	mutex        sync.Mutex
@@ -36,12 +36,20 @@ type connectionTable struct {
 	refusedCount int
 	// fullSince is the first, and lastFailure the latest, of the consecutive failures of tryAdd.
 	fullSince, lastFailure, nextScan time.Time
+	// lastOverdue is when a connection was last refused after maxAcceptDelay, although others may have found room meanwhile.
+	lastOverdue time.Time
+	// hasCandidates says that the last scan left connections to evict.
+	hasCandidates bool
 }
 
 func newConnectionTable(descriptors *descriptor.Quota) *connectionTable {
-	// A sixteenth of the quota remains for spool files.
-	limit := int(min(descriptors.Limit-descriptors.Limit/16, maxConnections))
-	return &connectionTable{limit: limit, descriptors: descriptors, connections: map[*connection]struct{}{}}
+	return &connectionTable{descriptors: descriptors, connections: map[*connection]struct{}{}}
+}
+
+// getLimit leaves a sixteenth of the quota for spool files.
+func (t *connectionTable) getLimit() int {
+	quota := t.descriptors.GetLimit()
+	return int(min(quota-quota/16, maxConnections))
 }
 
 // addConnection reports whether c may be served, until removeConnection. It may set c.isRefused.
@@ -49,7 +57,12 @@ func (t *connectionTable) addConnection(c *connection) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for !t.tryAdd(c) {
-		if t.evictConnections(); t.isRefusing() {
+		t.evictConnections()
+		isOverdue := !t.hasCandidates && c.socket.transport.GetSendIdleTime() > maxAcceptDelay
+		if isOverdue {
+			t.lastOverdue = time.Now()
+		}
+		if isOverdue || t.isRefusing() {
 			if c.isRefused = t.refusedCount < maxRefusedConnections; c.isRefused {
 				t.refusedCount++
 			}
@@ -63,7 +76,7 @@ func (t *connectionTable) addConnection(c *connection) bool {
 }
 
 func (t *connectionTable) tryAdd(c *connection) bool {
-	if len(t.connections) < t.limit && t.descriptors.TryAcquire() {
+	if len(t.connections) < t.getLimit() && t.descriptors.TryAcquire() {
 		t.connections[c], t.lastFailure = struct{}{}, time.Time{}
 		return true
 	}
@@ -76,7 +89,7 @@ func (t *connectionTable) tryAdd(c *connection) bool {
 }
 
 func (t *connectionTable) isRefusing() bool {
-	return time.Since(t.lastFailure) <= minIdleTime && t.lastFailure.Sub(t.fullSince) > minIdleTime+minIdleTime/4
+	return time.Since(t.lastFailure) <= minIdleTime && t.lastFailure.Sub(t.fullSince) > maxAcceptDelay
 }
 
 func (t *connectionTable) removeConnection(c *connection) {
@@ -87,6 +100,15 @@ func (t *connectionTable) removeConnection(c *connection) {
 	} else {
 		delete(t.connections, c)
 		t.descriptors.Release()
+	}
+}
+
+// evictExcess starts to make room if the limit has fallen below the number of connections.
+func (t *connectionTable) evictExcess() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.connections) >= t.getLimit() {
+		t.evictConnections()
 	}
 }
 
@@ -114,7 +136,10 @@ func (t *connectionTable) evictConnections() {
 		candidates = stalled
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.waitTime, a.waitTime) })
-	for _, c := range candidates[:min(len(candidates), 1+t.limit/evictionDivisor)] {
+	limit := t.getLimit()
+	count := min(len(candidates), 1+limit/evictionDivisor+max(len(t.connections)-limit, 0))
+	t.hasCandidates = len(idle)+len(stalled) > count
+	for _, c := range candidates[:count] {
 		if len(idle) == 0 || c.isIdle.Swap(false) {
 			c.socket.transport.Interrupt()
 		}
@@ -125,7 +150,7 @@ func (t *connectionTable) evictConnections() {
 func (s *Server) CheckReady() error {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	if s.table.isRefusing() {
+	if s.table.isRefusing() || time.Since(s.table.lastOverdue) <= minIdleTime {
 		return fmt.Errorf("new connections are refused, because all %d are busy", len(s.table.connections))
 	}
 	return nil

@@ -11,6 +11,9 @@ import (
 // tlsInputSize is twice a record with its read-ahead. A bytes.Buffer that is more than half full reallocates.
 const tlsInputSize = 40 << 10
 
+// keyUpdateLength is the length of the only handshake message that a client may send after the handshake.
+const keyUpdateLength = 5
+
 // tlsInput lends a tls.Conn its input buffer only while there is input to decrypt. By itself crypto/tls
 // keeps 40 KiB for every connection that has had an upload, and it has no method that releases them.
 type tlsInput struct {
@@ -18,16 +21,22 @@ type tlsInput struct {
 	// records and plaintext, which aliases it, are fields of stream. If either is nil, stream keeps its own buffer.
 	records   *bytes.Buffer
 	plaintext *bytes.Reader
+	// messages is the field of stream with an incomplete handshake message. It may be nil.
+	messages *bytes.Buffer
 	// memory is pooled, and backs records.
 	memory []byte
 }
 
 // newTLSInput must follow the handshake.
 func newTLSInput(stream *tls.Conn) *tlsInput {
-	if messages := findField[bytes.Buffer](stream, "hand"); messages != nil && messages.Len() == 0 {
-		*messages = bytes.Buffer{}
+	in := &tlsInput{
+		stream: stream, records: findField[bytes.Buffer](stream, "rawInput"), plaintext: findField[bytes.Reader](stream, "input"),
+		messages: findField[bytes.Buffer](stream, "hand"),
 	}
-	return &tlsInput{stream: stream, records: findField[bytes.Buffer](stream, "rawInput"), plaintext: findField[bytes.Reader](stream, "input")}
+	if in.messages != nil && in.messages.Len() == 0 {
+		*in.messages = bytes.Buffer{}
+	}
+	return in
 }
 
 // findField returns nil if this version of Go has no such field. TestWaitingTLSConnectionHoldsOnlyItsPartialRecord then fails.
@@ -48,6 +57,9 @@ func (in *tlsInput) readAvailable(destination []byte) (int, error) {
 		in.moveRecords(tlsInputSize)
 	}
 	count, err := in.stream.Read(destination)
+	if in.messages != nil && in.messages.Len() > keyUpdateLength {
+		count, err = 0, errLongHandshake
+	}
 	if in.canMoveRecords() && (in.records.Len() == 0 || err != nil) {
 		in.moveRecords(in.records.Len())
 	}

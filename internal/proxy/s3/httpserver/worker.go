@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"runtime"
 	"runtime/debug"
 	"syscall"
 )
@@ -37,14 +38,20 @@ func (w *worker) serveConnection(c *connection) {
 
 // serveRequests returns true once the poller has the connection, which another worker may then take at once.
 func (w *worker) serveRequests() (isWatched bool) {
-	for {
+	for hasServed := false; ; {
 		w.socket.disableReadWait()
 		err := w.input.fillBuffer()
 		if err == syscall.EAGAIN {
 			if w.socket.transport.WatchInput() {
 				return true
 			}
-		} else if !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
+			continue
+		}
+		if hasServed {
+			// A pipelining client would otherwise keep the processor for a whole time slice of the scheduler.
+			runtime.Gosched()
+		}
+		if hasServed = true; !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
 			return false
 		}
 	}

@@ -91,6 +91,16 @@ func (s *Socket[T]) CountUnacknowledged() (int, error) {
 	return unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ)
 }
 
+// GetSendIdleTime returns the time since the last transmission of data or, before the first, since the kernel established
+// the connection. It returns 0 if the kernel does not tell.
+func (s *Socket[T]) GetSendIdleTime() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_sent) * time.Millisecond
+}
+
 // IsClosedByPeer reports whether a FIN or a reset has arrived, even behind unread data. It is safe for concurrent use.
 // It asks the kernel, because isHungUp is late after a pause of the process.
 func (s *Socket[T]) IsClosedByPeer() bool {
