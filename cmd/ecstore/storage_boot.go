@@ -138,7 +138,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	defer transport.Close()
 	tasks.Go(func() { endBoot(transport.Serve(listener)) })
 	tasks.Go(func() { s.control.PublishIncarnation(ctx, node, incarnation) })
-	tasks.Go(func() { s.control.RegisterServer(ctx, node, store.GetFormat) })
+	tasks.Go(func() { s.control.RegisterServer(ctx, node, store.GetFormat, transport.TakeOldClient) })
 	tasks.Go(func() { s.followRequiredVersion(ctx, transport, store) })
 	tasks.Go(func() { expiry.Run(ctx) })
 	tasks.Go(func() {

@@ -3,7 +3,9 @@ package control
 import (
 	"cmp"
 	"context"
+	"net"
 	"strconv"
+	"sync/atomic"
 
 	"ecstore/internal/base/format"
 
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
@@ -36,7 +39,12 @@ type clientFilter struct {
 	// local bypasses the filter. It is set before started is closed.
 	local   database
 	started chan struct{}
+	// oldClient is the host of the latest admitted request of an older version.
+	oldClient atomic.Pointer[string]
 }
+
+// takeOldClient returns the host of an old process that has sent a request since the previous call, or "".
+func (f *clientFilter) takeOldClient() string { return *cmp.Or(f.oldClient.Swap(nil), new(string)) }
 
 // filterRequest is a grpc.UnaryServerInterceptor. A watch needs no filter, because it follows a read.
 func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -74,6 +82,10 @@ func (f *clientFilter) checkVersion(ctx context.Context) error {
 	required, err := f.local.readRequiredVersion(ctx)
 	if err == nil && supported < required {
 		return status.Errorf(codes.FailedPrecondition, "the cluster requires version %d and this ecstore supports only version %d: install the current release", required, supported)
+	}
+	if sender, found := peer.FromContext(ctx); found {
+		host, _, _ := net.SplitHostPort(sender.Addr.String())
+		f.oldClient.Store(&host)
 	}
 	return err
 }

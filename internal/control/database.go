@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/status"
 
 	"ecstore/internal/placement"
 )
@@ -21,6 +24,11 @@ const (
 	maxValueSize = 10 << 20
 	// maxUpdateAttempts bounds the retries of a read-modify-write that loses to other writers.
 	maxUpdateAttempts = 100
+	// keepAliveInterval is gRPC's minimum. Requests go to the members in turn, so a member that hangs
+	// fails its share of them until a ping has closed the connection.
+	keepAliveInterval = 10 * time.Second
+	// leaderRetryDelay spaces the attempts of a request that members without a leader refuse.
+	leaderRetryDelay = 100 * time.Millisecond
 )
 
 // Access tells a process how to reach the control plane.
@@ -43,14 +51,14 @@ func dialDatabase(access Access) (database, error) {
 	etcd, err := clientv3.New(clientv3.Config{
 		Endpoints:            access.Endpoints,
 		TLS:                  access.TLS,
-		DialKeepAliveTime:    time.Minute,
-		DialKeepAliveTimeout: 20 * time.Second,
+		DialKeepAliveTime:    keepAliveInterval,
+		DialKeepAliveTimeout: requestTimeout,
 		MaxCallSendMsgSize:   maxValueSize,
 		Logger:               zap.NewNop(),
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
 			grpc.WithNoProxy(),
-			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders),
+			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders, skipLeaderlessMembers),
 			// gRPC verifies the certificate against the authority, and ignores TLS.ServerName.
 			grpc.WithAuthority(access.TLS.ServerName),
 		},
@@ -59,6 +67,24 @@ func dialDatabase(access Access) (database, error) {
 		return database{}, fmt.Errorf("connect to control plane %v: %w", access.Endpoints, err)
 	}
 	return database{etcd}, nil
+}
+
+// skipLeaderlessMembers is a grpc.UnaryClientInterceptor. A member that is cut off from the others answers pings, but
+// would hold a request until its timeout. It refuses before it does anything, so a write can be repeated too.
+func skipLeaderlessMembers(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	switch request.(type) {
+	case *etcdserverpb.RangeRequest, *etcdserverpb.TxnRequest:
+		ctx = clientv3.WithRequireLeader(ctx)
+	default:
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	for {
+		if err := invoke(ctx, method, request, reply, connection, options...); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			return err
+		} else if !sleep(ctx, leaderRetryDelay) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
 }
 
 // commit runs operations as one linearizable transaction if all conditions hold.

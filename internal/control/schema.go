@@ -48,6 +48,8 @@ const (
 	replicaPrefix = "/v1/replicas/"
 	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
 	registrationPrefix = "/v1/registrations/"
+	// oldClientPrefix holds, for each control member and server, the name of an old process that has recently used it.
+	oldClientPrefix = "/v1/old-clients/"
 	// deletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
 	// these keys, because a restore can revive a bucket.
 	deletedBucketPrefix = "/v1/deleted-buckets/"

@@ -47,6 +47,7 @@ type Server struct {
 	etcd *embed.Etcd
 	// local is a client inside the process.
 	local         database
+	filter        *clientFilter
 	etcdLogLevel  zap.AtomicLevel
 	name, address string
 	credentials   *security.Credentials
@@ -69,7 +70,7 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
 	filter := &clientFilter{started: make(chan struct{})}
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest)}
-	s := &Server{etcdLogLevel: logLevel, name: options.Name, address: options.Address, credentials: options.Credentials}
+	s := &Server{filter: filter, etcdLogLevel: logLevel, name: options.Name, address: options.Address, credentials: options.Credentials}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
@@ -19,7 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// An upgrade has two steps. Once every process has registered, the required version rises, and servers
+// An upgrade has two steps. Once every process has registered and no old one sends requests, the required version rises, and servers
 // and control members refuse older clients. Once every server has made that durable, the cluster
 // version rises, and the new formats may be written.
 
@@ -66,7 +64,8 @@ func (d database) readUpgradeStatus(ctx context.Context) (status UpgradeStatus, 
 	if status.RequiredVersion, err = d.readRequiredVersion(ctx); err != nil {
 		return status, nil, err
 	}
-	response, err := d.commit(ctx, nil, clientv3.OpGet(registrationPrefix, clientv3.WithPrefix()), clientv3.OpGet(replicaPrefix, clientv3.WithPrefix()))
+	response, err := d.commit(ctx, nil, clientv3.OpGet(registrationPrefix, clientv3.WithPrefix()), clientv3.OpGet(replicaPrefix, clientv3.WithPrefix()),
+		clientv3.OpGet(oldClientPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return status, nil, err
 	}
@@ -102,7 +101,21 @@ func (d database) readUpgradeStatus(ctx context.Context) (status UpgradeStatus, 
 			status.AwaitedProcesses, oldProxies = append(status.AwaitedProcesses, "a proxy"), append(oldProxies, entry)
 		}
 	}
+	// These are mostly the same processes. Once old ones are refused, they hold nothing.
+	if len(status.AwaitedProcesses) == 0 && status.RequiredVersion < format.Latest {
+		status.AwaitedProcesses = listOldClients(response.Responses[2].GetResponseRange().Kvs)
+	}
 	return status, oldProxies, nil
+}
+
+func listOldClients(entries []*mvccpb.KeyValue) (descriptions []string) {
+	for _, entry := range entries {
+		if len(entry.Value) > 0 {
+			descriptions = append(descriptions, "the recent client "+string(entry.Value))
+		}
+	}
+	slices.Sort(descriptions)
+	return slices.Compact(descriptions)
 }
 
 func (d database) readRequiredVersion(ctx context.Context) (format.Version, error) {
@@ -126,6 +139,9 @@ func decodeVersion(value []byte) (format.Version, error) {
 func (s *Server) runUpgrade(ctx context.Context) {
 	u := upgrader{database: s.local}
 	u.maintainRegistration(ctx, formatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
+		if !s.GetStatus().Leader {
+			u.silentSteps = nil
+		}
 		if !s.GetStatus().HasQuorum {
 			return 0, 0
 		}
@@ -137,13 +153,13 @@ func (s *Server) runUpgrade(ctx context.Context) {
 			slog.Warn("upgrade step failed", "error", err)
 		}
 		return status.ClusterVersion, format.Version1
-	})
+	}, s.filter.takeOldClient)
 }
 
 type upgrader struct {
 	database
-	// resetTimes holds when each unanswered reset of a proxy's report was first seen, by its revision.
-	resetTimes map[int64]time.Time
+	// silentSteps counts the steps for which each reset of a proxy's report has been unanswered, by its revision.
+	silentSteps map[int64]int
 }
 
 func (u *upgrader) advanceUpgrade(ctx context.Context, status UpgradeStatus, oldProxies []*mvccpb.KeyValue) error {
@@ -167,23 +183,23 @@ func (u *upgrader) advanceUpgrade(ctx context.Context, status UpgradeStatus, old
 }
 
 // removeStoppedProxies deletes the reports that killed proxies have left. It first resets each one to
-// revision 0, which a running proxy corrects within a second, and which renews no lease.
+// revision 0, which a running proxy corrects at its next contact, and which renews no lease.
 func (u *upgrader) removeStoppedProxies(ctx context.Context, reports []*mvccpb.KeyValue) error {
-	resetTimes := map[int64]time.Time{}
+	silentSteps := map[int64]int{}
 	var operations []clientv3.Op
 	for _, entry := range reports {
 		key := string(entry.Key)
 		operation := clientv3.OpPut(key, "0")
 		if string(entry.Value) == "0" {
-			resetTimes[entry.ModRevision] = cmp.Or(u.resetTimes[entry.ModRevision], time.Now())
-			if time.Since(resetTimes[entry.ModRevision]) < replicaTimeout {
+			silentSteps[entry.ModRevision] = u.silentSteps[entry.ModRevision] + 1
+			if silentSteps[entry.ModRevision] < oldProcessSilenceSteps {
 				continue
 			}
 			operation = clientv3.OpDelete(key)
 		}
 		operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{operation}, nil))
 	}
-	u.resetTimes = resetTimes
+	u.silentSteps = silentSteps
 	_, err := u.commit(ctx, nil, operations...)
 	return err
 }

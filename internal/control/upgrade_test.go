@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
@@ -56,4 +59,77 @@ func TestHolderChangeRequiresVersion2(t *testing.T) {
 	current.ClusterVersion, next.ClusterVersion = format.Version1, format.Version1
 	require.NoError(t, validateMapChange(current, current))
 	require.ErrorIs(t, validateMapChange(current, next), format.ErrUpgradePending)
+}
+
+// startClusterAtVersion returns a cluster whose only awaited process is the test's own.
+func startClusterAtVersion(t *testing.T, version format.Version) *testCluster {
+	c := startTestCluster(t, 1, protocol.SlotCount)
+	m, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	m.ClusterVersion = version
+	operations := []clientv3.Op{clientv3.OpPut(mapKey, string(m.Encode())), clientv3.OpPut(versionKey, formatSortableNumber(uint64(version)))}
+	for _, node := range m.Nodes[1:] {
+		operations = append(operations, clientv3.OpPut(formatStorageKey(node.ID), encodeJSON(registration{format.Latest, format.Latest})))
+	}
+	_, err = c.commit(t.Context(), nil, operations...)
+	require.NoError(t, err)
+	c.members[0].stop()
+	c.members[0].start(t)
+	c.waitForAwaitedProcesses("server storage-0")
+	return c
+}
+
+func (c *testCluster) waitForAwaitedProcesses(expected ...string) {
+	waitUntil(c.t, fmt.Sprint("awaited processes ", expected), func() bool {
+		status, err := c.ReadUpgradeStatus(c.t.Context())
+		return err == nil && status.RequiredVersion < format.Latest && slices.Equal(status.AwaitedProcesses, expected)
+	})
+}
+
+func TestOldClientHoldsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, version := range []format.Version{format.Version1, format.Version2} {
+		c := startClusterAtVersion(t, version)
+		old, err := clientv3.New(clientv3.Config{
+			Endpoints: c.access.Endpoints, TLS: c.access.TLS, DialOptions: []grpc.DialOption{grpc.WithAuthority(c.access.TLS.ServerName)},
+		})
+		require.NoError(t, err)
+		defer old.Close()
+		waitUntil(t, "the member reports its old client", func() bool {
+			response, err := old.Get(metadata.AppendToOutgoingContext(t.Context(), versionHeader, fmt.Sprint(version)), oldClientPrefix, clientv3.WithPrefix())
+			return err == nil && len(listOldClients(response.Kvs)) > 0
+		})
+		go c.connect(t.TempDir(), false).RegisterServer(t.Context(), 1, func() format.Version { return version }, func() string { return "proxy-7" })
+		c.waitForAwaitedProcesses("the recent client 127.0.0.1", "the recent client proxy-7")
+	}
+}
+
+func TestOldClientIsForgottenOnlyAfterItsSilence(t *testing.T) {
+	var tracker oldClientTracker
+	for range 2 {
+		tracker.recordStep("proxy-7")
+		for range oldProcessSilenceSteps - 1 {
+			tracker.recordStep("")
+		}
+		require.Equal(t, "proxy-7", tracker.name)
+	}
+	tracker.recordStep("")
+	require.Empty(t, tracker.name)
+}
+
+func TestReportOfASilentProxyOutlastsItsReconnection(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, protocol.SlotCount), t.Context()
+	_, err := c.commit(ctx, nil, clientv3.OpPut(replicaPrefix+"old", "5"))
+	require.NoError(t, err)
+	u, stepCount := upgrader{database: c.database}, 0
+	for ; ; stepCount++ {
+		response, err := c.readKeys(ctx, replicaPrefix, clientv3.WithPrefix())
+		require.NoError(t, err)
+		if response.Count == 0 {
+			break
+		}
+		require.NoError(t, u.removeStoppedProxies(ctx, response.Kvs))
+	}
+	require.Equal(t, 1+oldProcessSilenceSteps, stepCount)
 }

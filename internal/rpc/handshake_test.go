@@ -100,12 +100,20 @@ func TestRaisedMinVersionDisconnectsVersion1(t *testing.T) {
 	dialVersion1 := func() (net.Conn, error) {
 		h := handshake{stream: dialTestServer(t, listener.Addr().String()), credentials: testCredentials}
 		require.NoError(t, h.readValue(new(greeting)))
-		require.NoError(t, h.writeHello(hello{version: format.Version1, nodeID: testNodeID}, clientMACPurpose))
+		require.NoError(t, h.writeHello(hello{version: format.Version1, nodeID: testNodeID, name: "old-proxy"}, clientMACPurpose))
 		_, err := h.readHello(serverMACPurpose, format.Version1)
 		return h.stream, err
 	}
 	old, err := dialVersion1()
 	require.NoError(t, err)
+	require.NoError(t, awaitCall(t, newTestPeer(t, ClientConfig{}, listener.Addr().String()), "request"))
+	require.Empty(t, server.TakeOldClient())
+	_, err = old.Write(encodeTestFrame(t, kindRequest, 1, []byte("request")))
+	require.NoError(t, err)
+	_, err = io.ReadFull(old, make([]byte, headerSize+len("request")))
+	require.NoError(t, err)
+	require.Equal(t, "old-proxy", server.TakeOldClient())
+	require.Empty(t, server.TakeOldClient())
 	server.RaiseMinVersion(format.Version2)
 	requireClosed(t, old)
 	_, err = dialVersion1()

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -71,6 +72,8 @@ type Server struct {
 	endLifetime    context.CancelFunc
 	handshakeSlots chan struct{}
 	logLimiter     rate.Sometimes
+	// oldClient is the sender of the latest request with a wire version below format.Latest.
+	oldClient atomic.Pointer[string]
 
 	// listeners counts the calls of Serve. Host.mutex orders additions before the Wait in Close.
 	listeners sync.WaitGroup
@@ -227,6 +230,9 @@ func (s *Server) getMinVersion() format.Version {
 	defer s.host.mutex.Unlock()
 	return s.config.MinVersion
 }
+
+// TakeOldClient returns the name of a client of an older release that has sent a request since the previous call, or "".
+func (s *Server) TakeOldClient() string { return *cmp.Or(s.oldClient.Swap(nil), new(string)) }
 
 // RaiseMinVersion closes the connections with a wire version below version, and refuses new ones.
 func (s *Server) RaiseMinVersion(version format.Version) {

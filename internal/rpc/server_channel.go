@@ -75,6 +75,9 @@ func (c *serverChannel) handleRequest(callID uint64, payload []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.handler != nil && !c.blocker.shouldDropInbound() {
+		if c.connection.version < format.Latest {
+			c.server.oldClient.Store(&c.connection.clientName)
+		}
 		c.connection.handledCallID.Store(callID)
 		c.handler.Handle(Call{c, callID}, payload)
 		c.connection.handledCallID.Store(0)
