@@ -8,8 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -52,7 +54,7 @@ func newKeyCreateCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&key.Description, "description", "", "what the key is for")
 	command.Flags().BoolVar(&key.ReadOnly, "read-only", false, "allow only reads")
-	command.Flags().StringSliceVar(&key.Buckets, "bucket", nil, "allow only the objects in `BUCKET[/PREFIX/]`; repeatable")
+	command.Flags().StringArrayVar(&key.Buckets, "bucket", nil, "allow only the objects in `BUCKET[/PREFIX/]`; repeatable")
 	command.Flags().StringVar(&expiry, "expires", "", "end of the key's validity: a duration such as 720h, or an RFC 3339 time")
 	return command
 }
@@ -73,6 +75,17 @@ func parseScopes(values []string) (scopes []string, _ error) {
 		scopes = append(scopes, scope)
 	}
 	return scopes, nil
+}
+
+// formatScopes quotes a scope that would otherwise look like several, or break the table.
+func formatScopes(scopes []string) string {
+	scopes = slices.Clone(scopes)
+	for index, scope := range scopes {
+		if strings.Contains(scope, ",") || strings.ContainsFunc(scope, unicode.IsControl) {
+			scopes[index] = strconv.Quote(scope)
+		}
+	}
+	return cmp.Or(strings.Join(scopes, ","), "*")
 }
 
 func formatExpiry(key *catalog.AccessKey) string {
@@ -101,7 +114,7 @@ func newKeyListCommand() *cobra.Command {
 		return s.printResult(listed, func(w io.Writer) {
 			fmt.Fprintln(w, "ID\tCREATED\tREAD-ONLY\tBUCKETS\tDESCRIPTION\tEXPIRES")
 			for _, key := range keys {
-				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\t%s\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, cmp.Or(strings.Join(key.Buckets, ","), "*"), key.Description, formatExpiry(key))
+				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\t%s\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, formatScopes(key.Buckets), key.Description, formatExpiry(key))
 			}
 		})
 	})

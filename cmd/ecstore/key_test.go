@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,4 +29,13 @@ func TestParseExpiry(t *testing.T) {
 		_, err := parseExpiry(value, now)
 		require.ErrorContains(t, err, "--expires", value)
 	}
+}
+
+func TestCommaDoesNotSeparateScopes(t *testing.T) {
+	flags := newKeyCreateCommand().Flags()
+	require.NoError(t, flags.Parse([]string{"--bucket", "tiles/europe,asia", "--bucket", "layers"}))
+	scopes, err := parseScopes(flags.Lookup("bucket").Value.(pflag.SliceValue).GetSlice())
+	require.NoError(t, err)
+	require.Equal(t, []string{"tiles/europe,asia/", "layers"}, scopes)
+	require.Equal(t, `"tiles/europe,asia/",layers`, formatScopes(scopes))
 }

@@ -28,7 +28,8 @@ type record struct {
 	part object.PartIdentity
 }
 
-// Store is a linearizable in-memory object.Store. It reports no version as ambiguous, and ignores clients.
+// Store is a linearizable in-memory object.Store. It reports no version as ambiguous, and checks the client
+// only in Put, UpdateTags and Delete.
 type Store struct {
 	// InjectError, if not nil, runs before each call with the method name ("Get", "WriteRange"
 	// and so on), and its error fails the call. WriteRange fails halfway. Set it before use.
@@ -141,6 +142,8 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 	var err error
 	if info.Attributes, err = request.Finish(info.Checksum); err != nil {
 		return object.Info{}, err
+	} else if isAbandoned(request.Client) {
+		return object.Info{}, object.ErrAbandoned
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -247,7 +250,10 @@ func (s *Store) updateInfo(method, key string, update func(*object.Info) error) 
 }
 
 // UpdateTags implements object.Store.
-func (s *Store) UpdateTags(key, tags string, _ object.Client) error {
+func (s *Store) UpdateTags(key, tags string, client object.Client) error {
+	if isAbandoned(client) {
+		return object.ErrAbandoned
+	}
 	_, err := s.updateInfo("UpdateTags", key, func(info *object.Info) error {
 		info.Tags = tags
 		return nil
@@ -269,7 +275,14 @@ func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 }
 
 // Delete implements object.Store.
-func (s *Store) Delete(key string, _ object.Client) error { return s.deleteRecord("Delete", key, nil) }
+func (s *Store) Delete(key string, client object.Client) error {
+	if isAbandoned(client) {
+		return object.ErrAbandoned
+	}
+	return s.deleteRecord("Delete", key, nil)
+}
+
+func isAbandoned(client object.Client) bool { return client != nil && client.IsDisconnected() }
 
 // DeleteIf implements object.Store.
 func (s *Store) DeleteIf(key string, condition object.Condition, _ object.Client) error {

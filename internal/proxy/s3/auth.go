@@ -27,12 +27,19 @@ func (s *Server) authenticate(r *request) (err error) {
 		if err := s.verifier.Verify(&signed, &r.signature, accessKey.Secret); err != nil {
 			return err
 		}
-		if accessKey.IsExpired(r.now) {
-			return s3err.InvalidAccessKeyID.Errorf("the access key expired at %s", accessKey.Expires.Format(time.RFC3339))
+		if err := checkExpiry(accessKey, r.now); err != nil {
+			return err
 		}
 		r.accessKey = accessKey
 	}
 	return r.copyQueryHeaders()
+}
+
+func checkExpiry(accessKey *catalog.AccessKey, now time.Time) error {
+	if accessKey.IsExpired(now) {
+		return s3err.InvalidAccessKeyID.Errorf("the access key expired at %s", accessKey.Expires.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // copyQueryHeaders restores the x-amz-* headers that a presigner moved into the query. A client may

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,10 +16,20 @@ func (s *Server) putBucketCORS(r *request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := cors.Parse(string(body)); err != nil {
+	configuration, err := cors.Parse(string(body))
+	if err != nil {
 		return err
 	}
-	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.CORS = string(body) })
+	// The catalog holds only UTF-8, and body may have another encoding.
+	document, err := xml.Marshal(configuration)
+	if err != nil {
+		return err
+	}
+	// Escaping can lengthen a text beyond the limit of the parser.
+	if _, err := cors.Parse(string(document)); err != nil {
+		return err
+	}
+	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.CORS = string(document) })
 }
 
 func (s *Server) getBucketCORS(r *request) error {

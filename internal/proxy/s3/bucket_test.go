@@ -119,3 +119,13 @@ func TestCORS(t *testing.T) {
 	f.requireStatus(204, f.sendSigned("DELETE", "/tiles?cors", ""))
 	f.requireStatus(403, sendPreflight(origin, "GET", ""))
 }
+
+func TestCORSDocumentInAnotherEncodingIsStoredAsUTF8(t *testing.T) {
+	f := newFixture(t)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles?cors", "<?xml version='1.0' encoding='ISO-8859-1'?><CORSConfiguration><CORSRule>"+
+		"<ID>Z\xfcrich</ID><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"))
+	stored, err := f.catalog.GetBucket(t.Context(), *bucket)
+	require.NoError(t, err)
+	require.Contains(t, stored.CORS, "Zürich", "the catalog's JSON replaces invalid UTF-8")
+	require.Contains(t, f.sendSigned("GET", "/tiles?cors", "").body, "<ID>Zürich</ID>")
+}

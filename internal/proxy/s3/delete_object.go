@@ -86,7 +86,7 @@ func (s *Server) deleteObjects(r *request) error {
 	group.SetLimit(maxDeleteConcurrency)
 	for index, target := range document.Object {
 		group.Go(func() error {
-			failures[index] = s.deleteTarget(r, target)
+			failures[index] = r.explainAbandonment(s.deleteTarget(r, target))
 			return failures[index]
 		})
 	}

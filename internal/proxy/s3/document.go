@@ -62,8 +62,10 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = p.finish(crc64nvme.Checksum(r.document))
-	return r.document, err
+	if _, err = p.finish(crc64nvme.Checksum(r.document)); err != nil {
+		return nil, err
+	}
+	return r.document, r.confirmClient()
 }
 
 // receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.

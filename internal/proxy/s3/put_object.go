@@ -87,6 +87,9 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil {
+			err = r.confirmClient()
+		}
+		if err == nil {
 			// The bucket may have been deleted while the body arrived.
 			err = s.retainBucket(r.bucket)
 		}

@@ -27,6 +27,7 @@ const (
 // handler has returned.
 type request struct {
 	*httpserver.Exchange
+	config    *Config
 	id        uint64
 	now       time.Time
 	operation *operation
@@ -74,15 +75,27 @@ func (r *request) parseTarget(domains []string) (err error) {
 	return validateKey(r.key)
 }
 
+// normalizeHost removes what does not distinguish DNS names: the port, the case and the dot of the root.
+func normalizeHost(host string) string {
+	host, _, _ = strings.Cut(host, ":")
+	return strings.ToLower(strings.Trim(host, ". "))
+}
+
+func normalizeDomains(domains []string) (normalized []string) {
+	for _, domain := range domains {
+		normalized = append(normalized, normalizeHost(domain))
+	}
+	return normalized
+}
+
 // getHostBucket returns the bucket of a virtual-hosted request, or "". The longest domain wins.
 func getHostBucket(headers httpserver.Headers, domains []string) string {
 	if len(domains) == 0 {
 		return ""
 	}
-	host, _, _ := strings.Cut(strings.ToLower(headers.Get("host")), ":")
-	bucketName := ""
+	host, bucketName := normalizeHost(headers.Get("host")), ""
 	for _, domain := range domains {
-		prefix, found := strings.CutSuffix(host, strings.ToLower(domain))
+		prefix, found := strings.CutSuffix(host, domain)
 		if found && prefix == "" {
 			return ""
 		}

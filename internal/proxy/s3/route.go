@@ -113,7 +113,7 @@ func isSubresource(name string) bool {
 	switch name {
 	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
 		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "list-type", "location", "logging",
-		"metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
+		"metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
 		"notification", "object-lock", "ownershipControls", "policy", "policyStatus", "publicAccessBlock",
 		"renameObject", "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
 		"torrent", "uploadId", "uploads", "versioning", "versions", "website":

@@ -84,6 +84,7 @@ func NewServer(config Config) *Server {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	config.Domains = normalizeDomains(config.Domains)
 	s := &Server{
 		config: config, verifier: sigv4.NewVerifier(config.Region),
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
@@ -109,9 +110,9 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	r := s.requests.Get().(*request)
-	*r = request{Exchange: exchange, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
+	*r = request{Exchange: exchange, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
-	err := s.dispatch(r)
+	err := r.explainAbandonment(s.dispatch(r))
 	if s.config.PaceRefusal != nil && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
 		r.releaseMemory()
 		s.config.PaceRefusal()
@@ -165,6 +166,12 @@ func (s *Server) dispatch(r *request) error {
 	if r.isWrite() {
 		if err := s.parseWriteCondition(r); err != nil {
 			return err
+		}
+		// A handler that reads a body confirms the client after it.
+		if r.ContentLength == 0 || r.Method == "DELETE" {
+			if err := r.confirmClient(); err != nil {
+				return err
+			}
 		}
 		// The store checks the client again before each commit, which suffices for the frequent operations.
 		if !r.operation.isFrequent && r.IsDisconnected() {

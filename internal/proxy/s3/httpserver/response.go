@@ -16,7 +16,8 @@ const maxOwnHeadLength = 192
 
 // writeHead writes the status line, the headers and the start of the body together.
 func (w *worker) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
-	head := strconv.AppendInt(append(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], "HTTP/1.1 "...), int64(status), 10)
+	w.responseTime = getUptime()
+	head := strconv.AppendInt(append(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], statusLinePrefix[w.sentPrefixLength:]...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	head = append(append(head, getDateLine()...), headerLines...)
 	if contentLength == chunkedLength {

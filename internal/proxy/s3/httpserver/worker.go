@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 )
 
 // worker is a goroutine with the reusable memory of one request.
@@ -17,6 +18,10 @@ type worker struct {
 	keepAlive bool
 	isHTTP11  bool
 	input     input
+	// sentPrefixLength bytes of statusLinePrefix have been sent as probes.
+	sentPrefixLength int
+	// responseTime is the uptime before the head of the latest response was written.
+	responseTime time.Duration
 	// head backs the strings of exchange.
 	head []byte
 }
@@ -59,6 +64,7 @@ func (w *worker) serveRequests() (isWatched bool) {
 
 // serveRequest reports whether the connection is at the start of the next request.
 func (w *worker) serveRequest() bool {
+	w.sentPrefixLength = 0
 	w.socket.waitStart.Store(0)
 	w.socket.limitTotalRead(w.getHeadTimeout())
 	if err := w.readHead(); err != nil {
@@ -73,7 +79,11 @@ func (w *worker) serveRequest() bool {
 		return false
 	}
 	if w.keepAlive {
-		return w.body.discardRemainder() == nil
+		err := w.body.discardRemainder()
+		if w.proofTime = w.responseTime; w.input.hasData() {
+			w.proofTime = 0 // A pipelined request may be older than the response.
+		}
+		return err == nil
 	}
 	if !w.body.isConsumed() || w.input.hasData() {
 		w.lingerBeforeClose()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"ecstore/internal/proxy/s3/s3err"
 )
@@ -47,8 +48,11 @@ func (l *list[T]) UnmarshalJSON(data []byte) error {
 }
 
 func decodeStrictly(data string, target any) error {
-	if !json.Valid([]byte(data)) {
-		return errors.New("not valid JSON")
+	if !json.Valid([]byte(data)) || !utf8.ValidString(data) {
+		return errors.New("not valid JSON in UTF-8")
+	}
+	if err := checkMembers(json.NewDecoder(strings.NewReader(data))); err != nil {
+		return err
 	}
 	decoder := json.NewDecoder(strings.NewReader(data))
 	decoder.DisallowUnknownFields()
@@ -161,6 +165,9 @@ func (s *statement) compileResources(bucketName string) (coversBucket bool, keyP
 
 func (s *statement) compileConditions() (conditions []patternSet, err error) {
 	for operator, operands := range s.Condition {
+		if len(operands) == 0 {
+			return nil, s3err.MalformedPolicy.Errorf("condition %.64q has no key", operator)
+		}
 		for name, encoded := range operands {
 			if operator != "StringEquals" && operator != "StringLike" || !strings.EqualFold(name, "s3:prefix") {
 				return nil, s3err.NotImplemented.Errorf("condition %.64q on %.64q is not supported", operator, name)

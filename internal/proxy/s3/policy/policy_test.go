@@ -39,6 +39,13 @@ func TestNoStatementIsIgnored(t *testing.T) {
 		{`tiles/a/*`, `tiles2/*`, "MalformedPolicy"},
 		{`tiles/a/*`, `tiles`, "MalformedPolicy"},
 		{`]}`, `]}{}`, "MalformedPolicy"},
+		{`"Effect"`, `"Effect":"Deny","Effect"`, "is repeated"},
+		{`"Effect"`, `"\u0065ffect":"Deny","Effect"`, "is repeated"},
+		{`"Statement"`, `"ſtatement":{"Effect":"Deny"},"Statement"`, "is repeated"},
+		{`"Sid":"s"`, `"Condition":{"Bool":{"aws:SecureTransport":true},"Bool":{}}`, "is repeated"},
+		{`"Sid":"s"`, `"Condition":{"IpAddress":null}`, "is null"},
+		{`"Sid":"s"`, `"Condition":{"IpAddress":{}}`, "has no key"},
+		{`a/*`, "Z\xfcrich/*", "UTF-8"},
 	} {
 		_, err := Parse("tiles", strings.Replace(validDocument, change[0], change[1], 1))
 		require.ErrorContains(t, err, change[2], change[1])

@@ -1,0 +1,54 @@
+package s3
+
+import (
+	"context"
+	"errors"
+
+	"ecstore/internal/object"
+)
+
+// canceledContext makes a lookup in the catalog return without a request to the control plane.
+var canceledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
+// is also true once the access key has been revoked or has expired.
+func (r *request) IsDisconnected() bool {
+	return r.Exchange.IsDisconnected() || r.recheckAccessKey(canceledContext) != nil
+}
+
+func (r *request) recheckAccessKey(ctx context.Context) error {
+	if r.accessKey == nil {
+		return nil
+	}
+	accessKey, err := r.config.Catalog.GetAccessKey(ctx, r.accessKey.ID)
+	if err != nil {
+		return convertCatalogError(err)
+	}
+	return checkExpiry(accessKey, r.config.Now())
+}
+
+// explainAbandonment replaces object.ErrAbandoned if the access key has caused it.
+func (r *request) explainAbandonment(err error) error {
+	if errors.Is(err, object.ErrAbandoned) {
+		if keyError := r.recheckAccessKey(context.Background()); keyError != nil {
+			return keyError
+		}
+	}
+	return err
+}
+
+// confirmClient follows the last input of a change, which the network may have delayed beyond the client's timeout.
+func (r *request) confirmClient() error {
+	if h := r.heartbeat; h != nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+	}
+	if !r.ConfirmClient() {
+		return object.ErrAbandoned
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package s3_test
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3"
+	"ecstore/internal/testutil/testport"
+)
+
+type objectChange struct{ method, target, body string }
+
+var changesWithBody = []objectChange{
+	{"PUT", "/tiles/a", "new"},
+	{"PUT", "/tiles/a?tagging", "<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"},
+	{"POST", "/tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>"},
+}
+
+func (f *fixture) readStoredInfo(key string) object.Info {
+	stored, err := f.store.Get(object.GetRequest{Key: "tiles/" + key, MetadataOnly: true})
+	require.NoError(f, err)
+	return stored.Info
+}
+
+// hookedReader calls hook before its first read.
+type hookedReader struct {
+	io.Reader
+	hook func()
+}
+
+func (r *hookedReader) Read(buffer []byte) (int, error) {
+	if r.hook != nil {
+		r.hook()
+		r.hook = nil
+	}
+	return r.Reader.Read(buffer)
+}
+
+func TestKeyThatExpiresBeforeTheBodyChangesNothing(t *testing.T) {
+	for _, change := range changesWithBody {
+		f := newFixture(t)
+		f.putObject("a", []byte("old"))
+		before := f.readStoredInfo("a")
+		// The client reads the body only after the server has checked the head.
+		request := f.newRequest(change.method, change.target, change.body, "Expect: 100-continue")
+		request.Body = io.NopCloser(&hookedReader{strings.NewReader(change.body), func() {
+			f.catalog.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Expires: time.Now()})
+		}})
+		require.Contains(t, f.sendRequest(signRequest(t, request, time.Now())).body, "InvalidAccessKeyId", change.target)
+		require.Equal(t, before, f.readStoredInfo("a"), change.target)
+	}
+}
+
+type lineChannel chan string
+
+func (c lineChannel) Write(line []byte) (int, error) {
+	c <- string(line)
+	return len(line), nil
+}
+
+// The server cannot tell such a request from one that the kernel of a departed client has retransmitted.
+func TestChangeOfAClientThatAcknowledgesNothingIsNotMade(t *testing.T) {
+	for _, change := range append([]objectChange{{"DELETE", "/tiles/a", ""}}, changesWithBody...) {
+		t.Run(change.method+change.target, func(t *testing.T) {
+			t.Parallel()
+			lines := make(lineChannel, 10)
+			f := newFixture(t, func(config *s3.Config) {
+				config.StallTimeout, config.AccessLog, config.Logger = 2*time.Second, true, slog.New(slog.NewTextHandler(lines, nil))
+			})
+			f.putObject("a", []byte("old"))
+			<-lines
+			before := f.readStoredInfo("a")
+			connection, err := net.Dial("tcp", f.address)
+			require.NoError(t, err)
+			defer connection.Close()
+			testport.DropPackets(t, connection)
+			require.NoError(t, signRequest(t, f.newRequest(change.method, change.target, change.body), time.Now()).Write(connection))
+			require.Contains(t, <-lines, "status=400")
+			require.Equal(t, before, f.readStoredInfo("a"))
+		})
+	}
+}
