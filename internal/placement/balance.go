@@ -87,7 +87,8 @@ func (p *planner) improveSpread(g *group, heldSlots [][]heldSlot) {
 				// selectProtectedLevel has bounded the load that such moves cause.
 				isUseful = overlap < unsafeOverlap
 			}
-			if isUseful && p.canReceive(destination) && (best == nil || destination.getLoad(0.5) < best.getLoad(0.5)) {
+			if isUseful && p.canReceive(destination) && (best == nil || destination.getLoad(0.5) < best.getLoad(0.5)) &&
+				(held.overlap >= unsafeOverlap || p.getSpreadLoss(&p.Partitions[held.partition], held.slot, destination) == 0) {
 				best = destination
 			}
 		}
@@ -97,8 +98,8 @@ func (p *planner) improveSpread(g *group, heldSlots [][]heldSlot) {
 	}
 }
 
-// moveBestSlot plans the move that lowers the overlap most, or at least does not raise it. Among
-// equals it keeps the share of parity slots even. It reports whether there was such a move.
+// moveBestSlot plans the move that lowers the overlap most, or at least does not raise it, and costs no tolerance.
+// Among equals it keeps the share of parity slots even. It reports whether there was such a move.
 func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot) bool {
 	preferParity := source.getParitySurplus() > destination.getParitySurplus()
 	var best *heldSlot
@@ -112,7 +113,7 @@ func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot) bo
 		if isParity := held.slot >= protocol.DataFragmentCount; isParity == preferParity {
 			score++
 		}
-		if score > bestScore {
+		if score > bestScore && p.getSpreadLoss(&p.Partitions[held.partition], held.slot, destination) == 0 {
 			best, bestScore = held, score
 		}
 	}

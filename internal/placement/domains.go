@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -143,14 +142,5 @@ func (m *Map) GetDomainTolerances() (tolerances DomainTolerances) {
 
 // measureTolerance returns DomainTolerance.MaxSlots and ToleratedLosses for one partition.
 func measureTolerance(members []*member, holders *[protocol.SlotCount]protocol.NodeID, level domainLevel) (maxSlots, lossCount int) {
-	// counts has the slots of each domain at the index of its first slot.
-	var counts [protocol.SlotCount]int
-	for _, id := range holders {
-		counts[slices.IndexFunc(holders[:], func(other protocol.NodeID) bool { return members[other].domains[level] == members[id].domains[level] })]++
-	}
-	slices.SortFunc(counts[:], func(a, b int) int { return b - a })
-	for lostSlots := counts[0]; lostSlots <= protocol.MaxUnavailableSlots; lostSlots += counts[lossCount] {
-		lossCount++
-	}
-	return counts[0], lossCount
+	return countSlotsByDomain(members, holders[:], level).getTolerance()
 }

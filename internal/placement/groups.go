@@ -118,12 +118,13 @@ func divideNewNodes(members []*member) [][]*member {
 	return divideByNode(members, partCount)
 }
 
-// assignGroups gives a group to the added nodes, which p does not have. Enough of them form groups of their own.
+// assignGroups gives a group to the added nodes, which p does not have. Enough of them, in enough failure domains, form groups of their own.
 // Otherwise a new disk joins a group of its host, and a new host one that has the least of its rack. Among
 // those, the one with the most slots per weight wins.
 func (p *planner) assignGroups(added []*member) {
 	if len(added) >= targetGroupSize {
-		if parts := divideNewNodes(added); !slices.ContainsFunc(parts, isInsufficient) {
+		parts, tolerances := divideNewNodes(added), p.GetDomainTolerances()
+		if !slices.ContainsFunc(parts, func(part []*member) bool { return isInsufficient(part) || !canKeepTolerances(part, tolerances) }) {
 			newGroups(parts, p.getUnusedGroupID())
 			return
 		}
@@ -221,7 +222,8 @@ func (p *planner) findForeignSlots(assignment *protocol.Assignment, home *group)
 	return foreign
 }
 
-// planGroupMoves moves one slot of each partition to its home. It returns the groups whose load is changing by such moves.
+// planGroupMoves moves one slot of each partition to its home, unless that costs tolerance.
+// It returns the groups whose load is changing by such moves.
 func (p *planner) planGroupMoves() map[*group]bool {
 	for _, partition := range p.listMovablePartitions() {
 		assignment, home := &p.Partitions[partition], p.homes[partition]
@@ -229,9 +231,8 @@ func (p *planner) planGroupMoves() map[*group]bool {
 			if !slices.ContainsFunc(home.members, p.canReceive) {
 				break
 			}
-			destination := p.selectCandidate(assignment, slot, home.members)
-			if destination == nil || p.getOverlap(assignment, slot, destination) >= unsafeOverlap &&
-				p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]) < unsafeOverlap {
+			destination, loss := p.selectCandidate(assignment, slot, home.members)
+			if destination == nil || loss > 0 {
 				continue
 			}
 			if p.canReceive(destination) {

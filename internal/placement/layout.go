@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"ecstore/internal/protocol"
 )
 
@@ -68,25 +66,9 @@ func newMembers(nodes []Node) []*member {
 // a partition, without filling one beyond maxProtectionOverload of its share. It returns levelCount if
 // there is none.
 func selectProtectedLevel(members []*member) domainLevel {
-	domainCount := 0
-	for _, m := range members {
-		domainCount = max(domainCount, slices.Max(m.domains[:])+1)
-	}
-	for level := range levelCount {
-		counts, weights, totalWeight := make([]float64, domainCount), make([]float64, domainCount), 0.0
-		for _, m := range members {
-			if m.isLasting() {
-				counts[m.domains[level]]++
-				weights[m.domains[level]] += float64(m.Weight)
-				totalWeight += float64(m.Weight)
-			}
-		}
-		capacity := 0.0
-		for domain, weight := range weights {
-			capacity += min(protocol.MaxUnavailableSlots, counts[domain], maxProtectionOverload*protocol.SlotCount*weight/totalWeight)
-		}
-		if capacity >= protocol.SlotCount {
-			return level
+	for level, maxSlots := range selectSpreadGoal(members) {
+		if maxSlots <= protocol.MaxUnavailableSlots {
+			return domainLevel(level)
 		}
 	}
 	return levelCount

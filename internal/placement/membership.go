@@ -55,7 +55,9 @@ func (m *Map) Advance(down, full map[protocol.NodeID]bool) {
 	}
 	p.replaceLostSlots()
 	p.planDrainMoves()
-	p.planBalanceMoves(p.planGroupMoves())
+	changingGroups := p.planGroupMoves()
+	p.planSpreadMoves()
+	p.planBalanceMoves(changingGroups)
 	p.removeDrainedNodes()
 }
 

@@ -25,6 +25,7 @@ type planner struct {
 	*Map
 	down, full map[protocol.NodeID]bool
 	members    []*member
+	goal       spreadGoal
 	groups     []*group
 	// groupsByID has an entry, possibly without members, for the group of every node.
 	groupsByID map[uint32]*group
@@ -45,6 +46,7 @@ func newPlanner(m *Map, down, full map[protocol.NodeID]bool) *planner {
 
 func (p *planner) countSlots() {
 	p.members = newMembers(p.Nodes)
+	p.goal = selectSpreadGoal(p.members[1:])
 	p.incomingCounts = make([]int, len(p.members))
 	p.moving = make(map[protocol.PartitionID]bool)
 	for _, assignment := range p.Partitions {
@@ -107,38 +109,41 @@ func (p *planner) listMovablePartitions() []protocol.PartitionID {
 
 // getOverlap returns the overlap that candidate would have as the holder of slot.
 func (p *planner) getOverlap(assignment *protocol.Assignment, slot protocol.Slot, candidate *member) overlap {
-	var shared sharedSlots
-	for other, id := range assignment.Nodes {
-		if protocol.Slot(other) != slot {
-			shared.addHolder(candidate, p.members[id])
-		}
-	}
+	shared := p.getSharedSlots(assignment, slot, candidate)
 	return shared.getOverlap(candidate.protectedLevel)
 }
 
-// selectReplacement leaves the home of partition only if that has no candidate.
+// selectReplacement leaves the home of partition only if that has no candidate, or if a node elsewhere costs less tolerance.
 func (p *planner) selectReplacement(partition protocol.PartitionID, slot protocol.Slot) *member {
-	if best := p.selectCandidate(&p.Partitions[partition], slot, p.homes[partition].members); best != nil {
-		return best
-	}
-	return p.selectCandidate(&p.Partitions[partition], slot, p.members[1:])
-}
-
-// selectCandidate returns the least loaded candidate that keeps the spread of the partition or, if
-// there is none, harms it least.
-func (p *planner) selectCandidate(assignment *protocol.Assignment, slot protocol.Slot, candidates []*member) (best *member) {
-	currentOverlap, bestOverlap := p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]), nodeOverlap
-	for _, candidate := range candidates {
-		isCheaper := best != nil && p.getReplacementCost(candidate) < p.getReplacementCost(best)
-		if bestOverlap == currentOverlap && !isCheaper ||
-			!p.isEligible(candidate) || !assignment.CanChangeHolder(slot, candidate.ID) {
-			continue
-		}
-		if overlap := max(p.getOverlap(assignment, slot, candidate), currentOverlap); overlap < bestOverlap || overlap == bestOverlap && isCheaper {
-			best, bestOverlap = candidate, overlap
+	assignment := &p.Partitions[partition]
+	best, loss := p.selectCandidate(assignment, slot, p.homes[partition].members)
+	if best == nil || loss > 0 {
+		if other, otherLoss := p.selectCandidate(assignment, slot, p.members[1:]); best == nil || otherLoss < loss {
+			return other
 		}
 	}
 	return best
+}
+
+// selectCandidate returns the least loaded candidate that keeps the spread of the partition or, if
+// there is none, harms it least, and the result of getSpreadLoss for it.
+func (p *planner) selectCandidate(assignment *protocol.Assignment, slot protocol.Slot, candidates []*member) (best *member, bestLoss overlap) {
+	currentOverlap, bestOverlap := p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]), nodeOverlap
+	limits := p.getSharingLimits(assignment, slot)
+	for _, candidate := range candidates {
+		isCheaper := best != nil && p.getReplacementCost(candidate) < p.getReplacementCost(best)
+		if bestLoss == 0 && bestOverlap == currentOverlap && !isCheaper ||
+			!p.isEligible(candidate) || !assignment.CanChangeHolder(slot, candidate.ID) {
+			continue
+		}
+		shared := p.getSharedSlots(assignment, slot, candidate)
+		loss, overlap := shared.getSpreadLoss(limits, candidate.protectedLevel), max(shared.getOverlap(candidate.protectedLevel), currentOverlap)
+		order := cmp.Or(cmp.Compare(loss, bestLoss), cmp.Compare(overlap, bestOverlap))
+		if overlap < nodeOverlap && (best == nil || order < 0 || order == 0 && isCheaper) {
+			best, bestLoss, bestOverlap = candidate, loss, overlap
+		}
+	}
+	return best, bestLoss
 }
 
 // getReplacementCost orders nodes by load. Among equals it prefers one that is not rebuilding a
@@ -147,16 +152,22 @@ func (p *planner) getReplacementCost(m *member) float64 {
 	return m.getLoad(0.5 + 0.5*float64(min(p.incomingCounts[m.ID], 1)))
 }
 
+// planDrainMoves leaves a slot on its draining holder while a node that is down or full would protect it better.
 func (p *planner) planDrainMoves() {
 	for _, partition := range p.listMovablePartitions() {
 		assignment := &p.Partitions[partition]
-		index := slices.IndexFunc(assignment.Nodes[:], func(id protocol.NodeID) bool { return p.members[id].State == StateDraining })
-		if index < 0 {
-			continue
-		}
-		destination := p.selectReplacement(partition, protocol.Slot(index))
-		if destination != nil && p.incomingCounts[destination.ID] < maxIncomingSlots {
-			p.addMove(Move{Partition: partition, Slot: protocol.Slot(index), Destination: destination.ID})
+		for slot := range protocol.AllSlots.All() {
+			if p.members[assignment.Nodes[slot]].State != StateDraining {
+				continue
+			}
+			destination := p.selectReplacement(partition, slot)
+			if destination != nil && p.hasBetterCandidate(assignment, slot, destination) {
+				continue
+			}
+			if destination != nil && p.canReceive(destination) {
+				p.addMove(Move{Partition: partition, Slot: slot, Destination: destination.ID})
+			}
+			break
 		}
 	}
 }

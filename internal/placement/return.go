@@ -15,7 +15,8 @@ func (m *Map) ReturnSlots(node protocol.NodeID, slots map[protocol.PartitionID]p
 		assignment := &m.Partitions[partition]
 		isPossible := assignment.IsListed(node) && assignment.CanChangeHolder(slot, node) && !p.moving[partition] && p.canReplace(assignment, slot) &&
 			!slices.ContainsFunc(assignment.Nodes[:], func(id protocol.NodeID) bool { return down[id] })
-		if isPossible && p.getOverlap(assignment, slot, p.members[node]) <= p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]) {
+		if isPossible && p.getSpreadLoss(assignment, slot, p.members[node]) == 0 &&
+			p.getOverlap(assignment, slot, p.members[node]) <= p.getOverlap(assignment, slot, p.members[assignment.Nodes[slot]]) {
 			assignment.ChangeHolder(slot, node)
 		}
 	}

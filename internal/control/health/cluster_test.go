@@ -164,3 +164,16 @@ func FuzzDecodeReport(f *testing.F) {
 		}
 	})
 }
+
+func TestSlotsThatShareAHostNeedlesslyAreAProblem(t *testing.T) {
+	m := buildTestMap(t, 14)
+	for index := range m.Nodes {
+		m.Nodes[index].Host = fmt.Sprint("host-", max(index, 1))
+	}
+	require.NoError(t, m.AddNodes([]placement.Node{{Name: "spare", Address: "spare.invalid:1"}}))
+	c := Assess(m, newHealthyProbes(m))
+	problems := c.ListProblems(new(c.Summarize()))
+	require.Len(t, problems, 1)
+	require.Equal(t, "spread", problems[0].Code)
+	require.Contains(t, problems[0].Message, "64 partitions")
+}

@@ -25,6 +25,11 @@ func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 	// With too few servers a dead holder stays, and its partition never releases its former holders.
 	if (plannedCount == 0 || activeCount < protocol.SlotCount) && leavingCount > 0 {
 		obstacle = fmt.Sprintf("no active server can take the %d slots of %s: add a node", leavingCount, c.formatNames(isLeaving))
+		if names := c.formatNames(func(n *Node) bool {
+			return n.State == placement.StateDead || n.State == placement.StateActive && n.Condition == ConditionFull
+		}); names != "" && activeCount >= protocol.SlotCount {
+			obstacle += ". A drain also waits for full or dead servers whose failure domains it needs: restore, drain or replace " + names
+		}
 	}
 	return max(plannedCount, leavingCount+formerCount), obstacle
 }

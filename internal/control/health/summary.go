@@ -132,6 +132,9 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 		}
 	}
 	addIf(summary.UnsettledKeys > 0, "unsettled", "the servers list %d keys that are not known to be complete", summary.UnsettledKeys)
+	poorlySpreadCount := c.Map.CountPoorlySpreadPartitions()
+	addIf(poorlySpreadCount > 0, "spread", "%d partitions have more slots in one zone, rack or host than the servers require: "+
+		"planned moves correct that once a server elsewhere is up and has space", poorlySpreadCount)
 	addIf(summary.NearFullNodes > 0, "near-full", "servers whose disks or key tables are nearly full: %s", c.formatNames((*Node).isNearFull))
 	for _, end := range c.listMaintenanceEnds() {
 		addIf(!end.IsZero(), "maintenance", "servers in maintenance until %s, which are not replaced automatically: %s",
