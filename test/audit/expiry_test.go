@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -82,12 +83,30 @@ func startExpiryRace(c *cluster) (_ *expiryRace, stop func()) {
 	// The rule cannot be stored while the control plane or the chosen proxy is down.
 	workers.startWorkers(1, 200*time.Millisecond, func() { _ = c.putExpiryRule() })
 	for name := range exemptions {
-		workers.startWorkers(8, 200*time.Millisecond, func() { e.raceOneKey(name) })
+		workers.startWorkers(8, 200*time.Millisecond, func() { e.raceOneKey(name, sleepUntilExpiryIsLikely) })
+	}
+	// On a busy machine a pass takes longer than that sleep, and these outcomes would not occur.
+	for _, name := range []string{"create", "tag update"} {
+		workers.startWorkers(2, 200*time.Millisecond, func() { e.raceOneKey(name, e.waitUntilExpired) })
 	}
 	return e, workers.stopWorkers
 }
 
-func (e *expiryRace) raceOneKey(name string) {
+func sleepUntilExpiryIsLikely(string) { time.Sleep(rand.N(600 * time.Millisecond)) }
+
+// waitUntilExpired records no request, because the history cannot explain the deletion.
+func (e *expiryRace) waitUntilExpired(key string) {
+	for start := time.Now(); time.Since(start) < waitTimeout; time.Sleep(200 * time.Millisecond) {
+		client := e.pickClient()
+		_, err := client.S3.HeadObject(e.t.Context(), &s3.HeadObjectInput{Bucket: &client.Bucket, Key: &key})
+		if _, isMissing := errors.AsType[*types.NotFound](err); isMissing {
+			return
+		}
+		_ = e.putExpiryRule() // The worker that starts the passes may have stopped.
+	}
+}
+
+func (e *expiryRace) raceOneKey(name string, wait func(key string)) {
 	// Some races leave a key to repair, so the backlogs empty only once the races stop.
 	if start := e.repairWaitStart.Load(); start != nil && time.Since(*start) > 2*faultDuration {
 		return
@@ -96,7 +115,7 @@ func (e *expiryRace) raceOneKey(name string) {
 	if !put.isSuccess() {
 		return
 	}
-	time.Sleep(rand.N(600 * time.Millisecond))
+	wait(put.Key)
 	r := exemptions[name](e.pickClient(), put)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

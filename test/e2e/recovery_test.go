@@ -159,11 +159,10 @@ func TestServersAreAddedDrainedAndReplaced(t *testing.T) {
 func TestRepairWaitsForSpace(t *testing.T) {
 	h := startHarness(t)
 	const full = "storage-0"
-	var catalogLogBytes int64
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		catalogLogBytes = h.getStorageStatus(t, full).LiveBytes
-		require.Positive(t, catalogLogBytes)
-	}, waitTimeout, 100*time.Millisecond)
+	// The catalog's log may have two entries, whose fragments land one after the other.
+	h.waitUntilSettled(formatServerNames(0, 14)...)
+	catalogLogBytes := h.getStorageStatus(t, full).LiveBytes
+	require.Positive(t, catalogLogBytes)
 	h.setFaults(fault.Settings{DiskFull: true}, full)
 	h.putRound(1)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
