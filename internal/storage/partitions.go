@@ -73,5 +73,14 @@ func (s *Server) SubmitChange(request *protocol.Request, completion engine.Compl
 		return status
 	}
 	mutation := request.GetMutation(view, now)
-	return s.classifyError(request.Key, s.store.Submit(request.Key, request.Partition, &mutation, nil, completion))
+	return s.classifyError(request.Key, s.SubmitRecoveryMutation(request.Key, request.Partition, &mutation, completion))
+}
+
+// SubmitRecoveryMutation orders an admitted change of recovery, other than a land. A full store takes those of a holder
+// that is catching up, and tombstones: only voters reclaim a tombstone, and only one that all slots have.
+func (s *Server) SubmitRecoveryMutation(key string, partition protocol.PartitionID, mutation *protocol.Mutation, completion engine.Completion) error {
+	if view := s.GetPartition(partition); view != nil && view.IsHolder && (!view.IsVoter() || !mutation.State.IsLive()) {
+		return s.store.SubmitRequired(key, partition, mutation, completion)
+	}
+	return s.store.Submit(key, partition, mutation, nil, completion)
 }

@@ -49,11 +49,22 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 
 // hasUnconfirmedFirstWrite reports whether the server may have a fragment of a key without a confirmed state. Below
 // the reclaimed timestamp, the few markers of such a write could not be told from restored ones of a deleted object.
+//
+// Each call examines one further page of the backlog. A record that changes gets a new sequence, and is examined again.
 func (r *Recovery) hasUnconfirmedFirstWrite() (bool, error) {
-	records, more, err := r.host.ListBacklog(0, protocol.MaxScanEntries)
-	hasWrite := more || slices.ContainsFunc(records, func(record protocol.Record) bool {
+	records, more, err := r.host.ListBacklog(r.confirmedSequence, protocol.MaxScanEntries)
+	index := slices.IndexFunc(records, func(record protocol.Record) bool {
 		return record.Confirmed.Version.IsZero() && len(record.Fragments) > 0
 	})
+	if index >= 0 {
+		records = records[:index]
+	} else if more {
+		r.progress.Wait, r.progress.Idle = 0, false
+	}
+	if len(records) > 0 {
+		r.confirmedSequence = records[len(records)-1].Sequence
+	}
+	hasWrite := more || index >= 0
 	return hasWrite && !mutation.IsDisabled("no tombstone is reclaimed beside an unconfirmed first write"), err
 }
 

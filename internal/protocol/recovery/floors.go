@@ -24,6 +24,19 @@ type floorRound struct {
 	nextStep time.Duration
 	// undecided holds the versions that the survey has found in progress.
 	undecided []undecidedKey
+	// listing is the progress of a survey whose backlogs take several pages, or nil.
+	listing *backlogListing
+}
+
+// maxUndecidedKeys bounds the memory of a survey. One that finds more fails, and repair decides them meanwhile.
+const maxUndecidedKeys = protocol.SlotCount * protocol.MaxScanEntries
+
+// backlogListing is a walk over the backlogs of all slots.
+type backlogListing struct {
+	// pending holds the slots with a further page, which starts at next and is valid only in the boot of next.Cursor.
+	pending   protocol.SlotSet
+	next      [protocol.SlotCount]protocol.ScanResume
+	undecided []undecidedKey
 }
 
 type undecidedKey struct {
@@ -61,7 +74,10 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 	}
 	next := protocol.Floors{Write: s.highest}
 	if s.epoch == p.Assignment.Epoch {
-		if isDecided, err := r.surveyBacklogs(p); err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
+		if isDecided, err := r.surveyBacklogs(p); s.listing != nil {
+			r.progress.Wait, r.progress.Idle = 0, false
+			return err
+		} else if err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
 			r.scheduleFloorStep()
 			return err
 		}
@@ -97,7 +113,7 @@ func (r *Recovery) scheduleFloorStep() {
 // storeFloors raises the floors of all slots, which every scan carries.
 func (r *Recovery) storeFloors(floors protocol.Floors) error {
 	s := &r.floors
-	s.epoch, s.undecided = 0, nil
+	s.epoch, s.undecided, s.listing = 0, nil, nil
 	defer r.scheduleFloorStep()
 	if err := mergeFloors(r.host, floors); err != nil {
 		return err
@@ -137,20 +153,34 @@ func (r *Recovery) surveyBacklogs(p *protocol.Partition) (isDecided bool, _ erro
 	return true, nil
 }
 
-// listUndecidedKeys needs 14 voters that have run for the settle time, and whose backlogs each fit one reply.
+// listUndecidedKeys lists the next page of each backlog, and leaves floorRound.listing set if there are more. It needs 14
+// voters that have run for the settle time. A key that changes meanwhile moves to a later page.
 func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecidedKey, isComplete bool, _ error) {
-	probes, err := r.probeSlots(p, protocol.AllSlots)
-	if err != nil || probes.getReplied() != protocol.AllSlots {
-		return nil, false, err
+	listing := r.floors.listing
+	if r.floors.listing = nil; listing == nil {
+		probes, err := r.probeSlots(p, protocol.AllSlots)
+		if err != nil || probes.getReplied() != protocol.AllSlots {
+			return nil, false, err
+		}
+		listing = &backlogListing{pending: protocol.AllSlots}
+		for slot, probe := range probes {
+			listing.next[slot] = protocol.ScanResume{Phase: protocol.ScanBacklog, Cursor: probe.Position}
+		}
 	}
 	var requests [protocol.SlotCount]protocol.ScanRequest
-	for slot, probe := range probes {
-		requests[slot].ScanResume = protocol.ScanResume{Phase: protocol.ScanBacklog, Cursor: probe.Position}
+	for slot := range listing.pending.All() {
+		requests[slot].ScanResume = listing.next[slot]
 	}
-	replies, err := r.scanSlots(p, protocol.AllSlots, &requests)
-	for _, reply := range replies {
-		if reply == nil || reply.ReplicaState != protocol.ReplicaVoter || reply.Clock.Uptime < getSettleTime(r.timing) || reply.Next.Phase == protocol.ScanBacklog {
+	replies, err := r.scanSlots(p, listing.pending, &requests)
+	undecided = listing.undecided
+	for slot := range listing.pending.All() {
+		reply := replies[slot]
+		if reply == nil || reply.ReplicaState != protocol.ReplicaVoter || reply.Clock.Uptime < getSettleTime(r.timing) ||
+			reply.Position.Boot != listing.next[slot].Cursor.Boot || len(undecided) > maxUndecidedKeys {
 			return nil, false, err
+		}
+		if listing.next[slot] = reply.Next; reply.Next.Phase != protocol.ScanBacklog {
+			listing.pending.Remove(slot)
 		}
 		for i := range reply.Entries {
 			entry := &reply.Entries[i]
@@ -163,6 +193,10 @@ func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecid
 				undecided = append(undecided, key)
 			}
 		}
+	}
+	if listing.pending != 0 {
+		listing.undecided, r.floors.listing = undecided, listing
+		return nil, false, nil
 	}
 	return undecided, true, nil
 }

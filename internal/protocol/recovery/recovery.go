@@ -69,6 +69,8 @@ type Recovery struct {
 	// abstentionEnd is the uptime from which a read may end an abstention.
 	abstentionEnd time.Duration
 	retryDelay    time.Duration
+	// confirmedSequence is the sequence up to which the backlog has no unconfirmed first write.
+	confirmedSequence uint64
 
 	catchUp     catchUpState
 	repair      repairState

@@ -2,15 +2,17 @@ package engine
 
 import (
 	"fmt"
+	"strings"
 
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
 const (
 	// TableBytesPerKey bounds the memory of a growing key table.
 	TableBytesPerKey = tableEntryBytes * 100 / resizedLoadPercent
-	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it. A store at its
-	// limit therefore still accepts tombstones, and the markers that it needs to catch up.
+	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it, so that a store at its limit
+	// still accepts tombstones. The keys of multipart uploads, which may overwrite an object, get as much again.
 	keySlackDivisor = 32
 )
 
@@ -36,10 +38,18 @@ func (s *Store) refuseExcessKeys(operations []*operation) {
 		default:
 			limit += maxKeyCount / keySlackDivisor
 		}
-		if keyCount+int64(len(added)) < limit {
+		if belongsToUpload(o.key) {
+			limit = maxKeyCount + 2*maxKeyCount/keySlackDivisor
+		}
+		if o.isRequired || keyCount+int64(len(added)) < limit {
 			added[o.entry] = true
 		} else {
 			o.err = fmt.Errorf("%w: key_count=%d has reached max_key_count=%d, which bounds the memory of the key tables", ErrNoSpace, keyCount+int64(len(added)), maxKeyCount)
 		}
 	}
+}
+
+// belongsToUpload reports whether key is that of the record or of a part of a multipart upload.
+func belongsToUpload(key string) bool {
+	return strings.HasPrefix(key, object.UploadNamespace) || strings.HasPrefix(key, object.PartNamespace)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/testutil/faultfs"
 )
@@ -44,4 +45,16 @@ func TestKeyLimitRefusesOnlyNewKeys(t *testing.T) {
 	require.EqualValues(t, maxKeyCount+slackKeyCount, s.GetStats().KeyCount, "a lower limit removes nothing")
 	requireVersion(t, s, "key0", 2, 100)
 	writeVersion(t, s, "key1", 4, 100)
+}
+
+func TestUploadsHaveAnAllowanceBeyondTheKeyLimit(t *testing.T) {
+	options := newTestOptions(faultfs.New())
+	options.MaxKeyCount = keySlackDivisor
+	s := openStore(t, options)
+	for index := range keySlackDivisor {
+		writeVersion(t, s, fmt.Sprint("key", index), 1, 1)
+	}
+	writeVersion(t, s, object.UploadNamespace+"key0", 2, 1)
+	writeVersion(t, s, object.PartNamespace+"key0", 3, 100)
+	require.ErrorIs(t, landInPieces(s, object.PartNamespace+"key1", 4, 100, MaxPieceBytes), ErrNoSpace)
 }

@@ -32,6 +32,8 @@ type operation struct {
 	// isLazy operations do not start a group of their own before lazyCommitDelay.
 	isLazy     bool
 	shouldSeal bool
+	// isRequired is set by SubmitRequired.
+	isRequired bool
 	// isNewKey is set in a land whose key has no marker. isSeparated says that the record is in the fragment log.
 	isNewKey, isSeparated bool
 	// isCorrupt is set in a replayed fragment or piece that fails its checksum.

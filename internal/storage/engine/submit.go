@@ -29,6 +29,16 @@ var statePool = sync.Pool{New: func() any { return new(protocol.KeyState) }}
 //
 // Submit copies its arguments, except the immutable marker and values of mutation.State.
 func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
+	return s.submit(key, partition, mutation, upload, completion, false)
+}
+
+// SubmitRequired is Submit for a change without which the server cannot vote or reclaim tombstones. It is exempt
+// from Options.MaxKeyCount, and may use more of the reserve. mutation must not be a land.
+func (s *Store) SubmitRequired(key string, partition protocol.PartitionID, mutation *protocol.Mutation, completion Completion) error {
+	return s.submit(key, partition, mutation, nil, completion, true)
+}
+
+func (s *Store) submit(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion, isRequired bool) error {
 	if err := validateChange(key, mutation, upload); err != nil {
 		return err
 	}
@@ -62,7 +72,7 @@ func (s *Store) Submit(key string, partition protocol.PartitionID, mutation *pro
 		return nil
 	}
 	o := newOperation(len(key) + getStateBytes(&mutation.State))
-	o.kind, o.key, o.partition, o.mutation, o.entry = recordMutation, key, partition, *mutation, e
+	o.kind, o.key, o.partition, o.mutation, o.entry, o.isRequired = recordMutation, key, partition, *mutation, e, isRequired
 	// Format 1 cannot record it, and at cluster version 1 no abandoned version lands again.
 	o.mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
 	o.mutation.KeepsCommitted = mutation.KeepsCommitted && o.mutation.KeepsLaterLanding

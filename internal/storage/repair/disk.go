@@ -133,7 +133,9 @@ func (w *worker) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
 			}
 			submitted[change.Key] = true
 			group.pending.Add(1)
-			submit := func() error { return w.service.store.Submit(change.Key, w.id, &change.Mutation, nil, &group) }
+			submit := func() error {
+				return w.service.Server.SubmitRecoveryMutation(change.Key, w.id, &change.Mutation, &group)
+			}
 			if err := w.service.Server.SubmitInEpoch(w.id, epoch, submit); err != nil {
 				group.Complete(nil, err)
 			}
