@@ -225,7 +225,7 @@ type Store interface {
 	Delete(key string, client Client) error
 	// DeleteIf deletes the current object if it satisfies condition, whose Matches must not be nil.
 	DeleteIf(key string, condition Condition, client Client) error
-	// ReadClock returns the time on which the servers of key agree.
+	// ReadClock returns a time that the clocks of most servers of key have reached.
 	ReadClock(key string) (time.Time, error)
 	// GetClusterVersion returns the newest format that the strings of an Info may have.
 	GetClusterVersion() format.Version

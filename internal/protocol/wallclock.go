@@ -15,6 +15,8 @@ import (
 const (
 	// maxClockSpread is the largest difference at which VoteQuorum clocks agree.
 	maxClockSpread = 250 * time.Millisecond
+	// maxCoordinatorSkew is how far the median of fewer than CommitQuorum clocks may be behind the coordinator's.
+	maxCoordinatorSkew = time.Minute
 	// MaxClockError is the largest error of a wall clock that counts as right.
 	MaxClockError = 250 * time.Millisecond
 	// FailedChangeWindow bounds the effect of a failed change: it sorts before every change that begins
@@ -35,7 +37,7 @@ var ErrAbandoned = errors.New("the client has disconnected")
 // Origin describes the coordinator and the client of a change.
 type Origin struct {
 	// UsesServerClocks is false only while some servers cannot report their wall clocks. WallNanos,
-	// the coordinator's wall clock, then gives the time of the change.
+	// the coordinator's wall clock, then gives the time of the change. Otherwise it only checks theirs, unless it is 0.
 	UsesServerClocks bool
 	WallNanos        uint64
 	// Client may be nil.
@@ -63,11 +65,18 @@ func (c *changeClock) recordClock(slot Slot, reply *Reply) {
 	}
 }
 
-// hasTime reports whether the median lies between right clocks, or is close to one.
+// hasTime reports whether the median lies between right clocks, or is close to one. The first replies may all come from
+// one host or zone, and a time that is too early would let the change expire. Their median therefore counts only if the
+// coordinator's clock agrees, which the signature of a request has compared with the client's.
 func (c *changeClock) hasTime() bool {
 	count := c.sampled.Count()
-	return !c.origin.UsesServerClocks || count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
+	if !c.origin.UsesServerClocks || count >= CommitQuorum {
+		return true
+	}
+	hasMedian := count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
 		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread) || mutation.IsDisabled("5 clocks that disagree give no time"))
+	isTooEarly := c.readings[count/2]+uint64(maxCoordinatorSkew) < c.origin.WallNanos
+	return hasMedian && (!isTooEarly || mutation.IsDisabled("5 clocks behind the coordinator's give no time"))
 }
 
 // getTime requires hasTime.
@@ -76,4 +85,69 @@ func (c *changeClock) getTime() uint64 {
 		return c.origin.WallNanos
 	}
 	return c.readings[c.sampled.Count()/2]
+}
+
+// majorityCount is the least number of slots of which no two disjoint sets exist.
+const majorityCount = SlotCount/2 + 1
+
+// clockSurvey finds a time that the clocks of a majority of the slots have reached.
+type clockSurvey struct {
+	broadcast
+	clock changeClock
+}
+
+// QueryReachedTime returns a time, in Unix nanoseconds, that is not in the future unless the clocks of most servers of key
+// are. Whatever deletes by age uses it.
+func QueryReachedTime(executor Executor, key string) (wallNanos uint64, _ error) {
+	survey := new(clockSurvey)
+	err := executor.Execute(key, func(route Route) Operation {
+		*survey = clockSurvey{}
+		survey.Route = route
+		return survey
+	})
+	if err != nil {
+		return 0, err
+	}
+	return survey.clock.readings[survey.clock.sampled.Count()-majorityCount], nil
+}
+
+func (s *clockSurvey) Start() {
+	s.prepareRequest(RequestRead).NeedsWallClock = true
+	s.sendTo(AllSlots)
+	s.advance()
+}
+
+func (s *clockSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
+	if !s.done {
+		s.receiveReply(slot, reply)
+		s.clock.recordClock(slot, reply)
+		s.advance()
+	}
+}
+
+func (s *clockSurvey) HandleError(slot Slot, _ Tag) {
+	s.receiveError(slot)
+	s.advance()
+}
+
+func (s *clockSurvey) HandleTimer(timer Timer) {
+	if s.receiveTimer(timer); timer == TimerDeadline {
+		s.finish(ErrDeadline)
+	} else {
+		s.advance()
+	}
+}
+
+// advance ends early if a majority agrees, since further readings could then add at most maxClockSpread.
+func (s *clockSurvey) advance() {
+	readings, isAgreed := s.clock.readings[:s.clock.sampled.Count()], false
+	for first := 0; first+majorityCount <= len(readings); first++ {
+		isAgreed = isAgreed || readings[first+majorityCount-1]-readings[first] <= uint64(maxClockSpread)
+	}
+	switch {
+	case len(readings) >= majorityCount && (isAgreed || s.pending == 0 || s.isTimedOut):
+		s.finish(nil)
+	case s.pending == 0:
+		s.finish(ErrNoQuorum)
+	}
 }

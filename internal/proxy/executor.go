@@ -19,10 +19,7 @@ func (p *Proxy) usesFormat2() bool { return p.GetClusterVersion() >= format.Vers
 func (p *Proxy) usesFormat3() bool { return p.GetClusterVersion() >= format.Version3 }
 
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
-	if p.usesFormat2() {
-		return protocol.Origin{UsesServerClocks: true, Client: client}
-	}
-	return protocol.Origin{WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
+	return protocol.Origin{UsesServerClocks: p.usesFormat2(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
 }
 
 // ReadClock implements object.Store.
@@ -30,8 +27,8 @@ func (p *Proxy) ReadClock(key string) (time.Time, error) {
 	if err := p.GetClusterVersion().Require(format.Version2, "reading the servers' clocks"); err != nil {
 		return time.Time{}, err
 	}
-	position, err := protocol.QueryPosition(executor{proxy: p}, key)
-	return time.Unix(0, int64(position.WallNanos)), classifyError(err)
+	wallNanos, err := protocol.QueryReachedTime(executor{proxy: p}, key)
+	return time.Unix(0, int64(wallNanos)), classifyError(err)
 }
 
 // executor implements protocol.Executor for one request.

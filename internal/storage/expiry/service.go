@@ -30,7 +30,7 @@ type Catalog interface {
 
 // Cluster is the other storage servers. Each call ends by its own deadline.
 type Cluster interface {
-	// ReadClock returns the time on which the servers of some partition agree.
+	// ReadClock returns a time that the clocks of most servers of some partition have reached.
 	ReadClock() (time.Time, error)
 	// FindOwnedPartitions returns, by partition, whether this server is the first voter from a slot that
 	// depends on the partition and on rotation.

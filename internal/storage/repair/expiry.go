@@ -28,8 +28,8 @@ func (s *Service) NewExpiry(catalog expiry.Catalog) *expiry.Service {
 type expiryCluster struct{ *Service }
 
 func (c expiryCluster) ReadClock() (time.Time, error) {
-	position, err := protocol.QueryPosition(c, rand.Text())
-	return time.Unix(0, int64(position.WallNanos)), err
+	wallNanos, err := protocol.QueryReachedTime(c, rand.Text())
+	return time.Unix(0, int64(wallNanos)), err
 }
 
 func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID) (isDeleted bool, _ error) {

@@ -1,0 +1,29 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+	"ecstore/internal/protocol"
+)
+
+func TestExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	const skew = 40 * 24 * time.Hour
+	for index, s := range c.servers {
+		if index < protocol.SlotCount/2 {
+			s.faults.SetSettings(fault.Settings{ClockSkewMilliseconds: skew.Milliseconds()})
+		} else {
+			s.faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 20})
+		}
+	}
+	c.waitUntil(func(t require.TestingT) {
+		now, err := expiryCluster{c.servers[0].service}.ReadClock()
+		require.NoError(t, err)
+		assert.WithinDuration(c.t, time.Now(), now, time.Hour)
+	})
+}
