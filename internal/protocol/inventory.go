@@ -149,6 +149,11 @@ func (f *KeyInventory) IsTargetCommitted() bool {
 	return f.Target.Marker != nil && f.isCommitted(&f.Target.ID)
 }
 
+// IsTargetVersionCommitted is IsTargetCommitted without the metadata, of which an update may always be in flight.
+func (f *KeyInventory) IsTargetVersionCommitted() bool {
+	return f.Target.Marker != nil && f.isCommitted(&StateID{Version: f.Target.ID.Version})
+}
+
 // FindLagging returns the slots that replied and lack the target.
 func (f *KeyInventory) FindLagging() SlotSet { return f.replied &^ f.findHolders(&f.Target.ID) }
 

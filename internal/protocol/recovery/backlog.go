@@ -59,6 +59,8 @@ type repairPass struct {
 	recent                           map[protocol.VersionID]time.Duration
 	unfinishedSince                  map[unfinishedID]time.Duration
 	summary                          BacklogSummary
+	// incompleteCount counts the queried versions that lack a marker or a home fragment.
+	incompleteCount int
 }
 
 // repairState is what a voter remembers between passes.
@@ -88,8 +90,9 @@ type repairState struct {
 	isSupplied bool
 	summary    BacklogSummary
 
-	join  joinCheck
-	clean cleanCheck
+	changing changingCheck
+	join     joinCheck
+	clean    cleanCheck
 }
 
 // continueRepair handles one page of the backlog.
@@ -187,7 +190,9 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 		s.nextRetry = min(s.nextRetry, now+r.timing.Deadline)
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
-		s.outageStart = 0
+		if s.changing.incompleteCount == 0 {
+			s.outageStart = 0
+		}
 	} else if !pass.isRetry || s.peers.ready != protocol.AllSlots && !pass.repeatedQueries {
 		// The pass has not queried the keys that earlier ones counted.
 		for count, objects := range s.summary.ByFragments {

@@ -47,6 +47,8 @@ type Progress struct {
 // BacklogSummary describes the keys of one partition that need repair.
 type BacklogSummary struct {
 	AbstainingKeys int
+	// ChangingKeys counts the incomplete versions whose records change too often to become aged.
+	ChangingKeys int
 	// ByFragments counts the queried objects that are not complete, by their reachable indexes.
 	ByFragments [protocol.SlotCount + 1]int
 	// OldestNonDurable is the age of the oldest non-durable fragment, at most the server's uptime.
@@ -126,6 +128,7 @@ func (r *Recovery) Step() Progress {
 		r.progress.Epoch = p.Assignment.Epoch
 	}
 	r.progress.Rebuilding, r.progress.Backlog = !r.repair.isSupplied, r.repair.summary
+	r.repair.changing.addToSummary(&r.progress.Backlog)
 	r.scheduleRetry(err)
 	return r.progress
 }
@@ -144,7 +147,7 @@ func (r *Recovery) continueAsVoter(p *protocol.Partition) error {
 	if err := r.continueRepair(p); err != nil {
 		return err
 	}
-	return errors.Join(r.advanceFloors(p), r.reclaimTombstones(p), r.checkClean(p))
+	return errors.Join(r.checkChangingKeys(p), r.advanceFloors(p), r.reclaimTombstones(p), r.checkClean(p))
 }
 
 // updateView lets update change a copy of the published view, unless the epoch has changed since p was loaded.

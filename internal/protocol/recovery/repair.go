@@ -205,7 +205,7 @@ func (r *Recovery) rebuildFragments(p *protocol.Partition, inventories []*keyInv
 }
 
 func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ protocol.Slot, exists bool) {
-	if !f.Target.IsLive() || !f.IsTargetCommitted() || !f.GetReplied().Contains(p.Slot) {
+	if !f.Target.IsLive() || !f.IsTargetVersionCommitted() || !f.GetReplied().Contains(p.Slot) {
 		return 0, false
 	}
 	reachable := protocol.FindIndexes(f.ListSources())
@@ -254,6 +254,9 @@ func (r *Recovery) summarizeInventory(p *protocol.Partition, f *keyInventory) {
 	}
 	pass := &r.repair.pass
 	pass.summary.ByFragments[f.CountFragments()]++
+	if !f.IsResolved(f.Target.ID.Version, false) {
+		pass.incompleteCount++
+	}
 	isLost := f.GetReplied() == protocol.AllSlots && f.CountFragments() < protocol.DataFragmentCount
 	if f.IsTargetCommitted() && !f.HasHomeFragment(p.Slot) && !isLost {
 		pass.failedRebuilds = true

@@ -13,6 +13,7 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
@@ -77,7 +78,7 @@ func (r *healthReporter) buildReport() *health.Report {
 
 // describeSlots reports a slot as incomplete unless it sees the opposite within settleTimeout.
 func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
-	requestSequence, deadline := uint64(r.store.GetPosition().Sequence), time.Now().Add(settleTimeout)
+	requestTime, requestSequence, deadline := r.Server.Now(), uint64(r.store.GetPosition().Sequence), time.Now().Add(settleTimeout)
 	// The views are loaded first, so that the backlog of a voter includes what its catch-up has adopted.
 	for id, view := range r.listPartitions() {
 		if stats := r.store.GetPartitionStats(id); view.Assignment.IsListed(r.Node) {
@@ -100,6 +101,7 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 			break
 		}
 	}
+	r.countChangingKeys(slots, requestTime)
 	for index := range slots {
 		if slot := &slots[index]; isOpen(*slot) {
 			counts := r.getWorker(slot.Partition).getProgress().Backlog.ByFragments
@@ -109,6 +111,51 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 		}
 	}
 	return slots
+}
+
+// countChangingKeys reports each slot as unsettled again in which a later change, such as a tag update, may hide an
+// incomplete version from before requestTime. It takes up to settleTimeout.
+func (r *healthReporter) countChangingKeys(slots []health.SlotReport, requestTime protocol.Instant) {
+	ctx, cancel := context.WithTimeout(r.ctx, settleTimeout)
+	defer cancel()
+	settled := make([]chan bool, len(slots))
+	for index := range slots {
+		id := slots[index].Partition
+		if slots[index].UnsettledKeyCount == 0 && r.Server.GetPartition(id).IsVoter() && r.store.GetPartitionStats(id).NeedsRepairCount > 0 {
+			settled[index] = make(chan bool, 1)
+			r.startTask(func() { settled[index] <- r.waitForCompleteVersions(ctx, id, requestTime) })
+		}
+	}
+	for index, result := range settled {
+		if result == nil {
+			continue
+		}
+		isSettled := false
+		select {
+		case isSettled = <-result:
+		case <-ctx.Done():
+			isSettled = len(result) > 0 && <-result
+		}
+		if !isSettled {
+			slots[index].UnsettledKeyCount = max(r.store.GetPartitionStats(slots[index].Partition).NeedsRepairCount, 1)
+		}
+	}
+}
+
+// waitForCompleteVersions reports whether the versions from before requestTime are complete or superseded before ctx ends.
+// The first wait lets most updates in flight settle, which saves the inventory query.
+func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protocol.PartitionID, requestTime protocol.Instant) bool {
+	host := r.getWorker(id).newHost(background.UrgencyReport)
+	defer host.processor.Release()
+	inspector := recovery.NewRecovery(host, r.Timing, id)
+	records, err := inspector.ListVersionsBefore(requestTime)
+	for interval := minSettlePollInterval; err == nil && len(records) > 0; interval *= 2 {
+		if host.processor.Release(); !r.waitFor(ctx.Done(), interval) || ctx.Err() != nil {
+			return false
+		}
+		records, err = inspector.FindIncompleteVersions(records)
+	}
+	return err == nil
 }
 
 // examineBacklog clears the fields of slot that the backlog disproves. A read error disproves nothing.

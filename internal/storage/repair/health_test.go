@@ -2,12 +2,15 @@ package repair
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/control/health"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/rpc"
 	"ecstore/internal/storage/background"
 )
 
@@ -70,4 +73,34 @@ func TestOpenBallotIsNotAnUnsettledKey(t *testing.T) {
 	})
 	c.dropFragment(server, "damaged")
 	require.Positive(t, server.service.countUnsettledKeys())
+}
+
+// commitTags applies a tag update of key to servers, without the confirm that would mark it as complete.
+func (c *testCluster) commitTags(key string, servers ...*testServer) {
+	for _, s := range servers {
+		state := getState(c.t, s, key).State
+		state.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(uint64(time.Now().UnixNano()), 1)
+		c.applyMutation(s, key, protocol.Mutation{Kind: protocol.MutationCommit, State: state})
+	}
+}
+
+func TestTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObject("tile", 200_000)
+	c.waitForRepair()
+	server, lagging := c.servers[0], c.servers[1]
+	reporter := newHealthReporter(server.service)
+	// The earlier stages of the report have found only changes from after its start.
+	countUnsettledKeys := func() int64 {
+		slots, requestTime := make([]health.SlotReport, 1), server.server.Now()
+		c.commitTags("tile", server)
+		reporter.countChangingKeys(slots, requestTime)
+		return slots[0].UnsettledKeyCount
+	}
+	c.waitUntil(func(t require.TestingT) { require.Zero(t, countUnsettledKeys(), "the version is complete") })
+	for _, s := range c.servers {
+		s.setIntercept(func(call rpc.Call, payload []byte) bool { return !isRepairFetch(call, payload) })
+	}
+	c.dropFragment(lagging, "tile")
+	require.Positive(t, countUnsettledKeys())
 }

@@ -68,7 +68,7 @@ func (s *Service) countUnsettledKeys() (count int64) {
 			})
 		}
 		// The cheaper conditions suffice during recovery, when CPU time is scarce.
-		if w.IsRebuilding() || hasUnsettledKey(1) || hasUnsettledKey(sampleSize) {
+		if w.IsRebuilding() || w.getProgress().Backlog.ChangingKeys > 0 || hasUnsettledKey(1) || hasUnsettledKey(sampleSize) {
 			count += s.store.GetPartitionStats(id).NeedsRepairCount
 		}
 	}
