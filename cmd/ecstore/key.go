@@ -20,6 +20,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
@@ -140,6 +141,11 @@ func newKeyRevokeCommand() *cobra.Command {
 
 // useCatalogLog calls use with the catalog's log, for which it connects to the storage servers.
 func (s *operatorSession) useCatalogLog(ctx context.Context, use func(*mirror.Log) error) error {
+	return s.useStore(ctx, func(store object.Store) error { return use(mirror.NewLog(store, s.credentials)) })
+}
+
+// useStore calls use with a store without a cache, for which it connects to the storage servers.
+func (s *operatorSession) useStore(ctx context.Context, use func(object.Store) error) error {
 	clusterMap, err := s.ReadMap(ctx)
 	if err != nil {
 		return err
@@ -147,5 +153,5 @@ func (s *operatorSession) useCatalogLog(ctx context.Context, use func(*mirror.Lo
 	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
-	return use(mirror.NewLog(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}), s.credentials))
+	return use(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}))
 }

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
@@ -32,10 +33,14 @@ func newListUnreadableCommand() *cobra.Command {
 	return newOperatorCommand("list-unreadable", "List the objects that the servers which are up cannot serve, one per line", cobra.NoArgs, listUnreadable)
 }
 
-// listUnreadable prints as it goes, because the list can have millions of lines.
 func listUnreadable(ctx context.Context, s *operatorSession, _ []string) error {
+	return s.useStore(ctx, func(store object.Store) error { return printUnreadable(ctx, s, store) })
+}
+
+// printUnreadable prints as it goes, because the list can have millions of lines.
+func printUnreadable(ctx context.Context, s *operatorSession, store object.Store) error {
 	count := 0
-	for key, err := range s.ListUnreadable(ctx, s.credentials) {
+	for key, err := range s.ListUnreadable(ctx, s.credentials, store) {
 		if err != nil {
 			return fmt.Errorf("the list is incomplete: %w", err)
 		}
@@ -59,7 +64,11 @@ func listUnreadable(ctx context.Context, s *operatorSession, _ []string) error {
 func newAcceptLossCommand() *cobra.Command {
 	var isConfirmed bool
 	command := newOperatorCommand("accept-loss", "Make partitions that have lost more than four disks writable again", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		loss, err := s.FindLoss(ctx, s.credentials)
+		var loss *control.Loss
+		err := s.useStore(ctx, func(store object.Store) (err error) {
+			loss, err = s.FindLoss(ctx, s.credentials, store)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -75,7 +84,9 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.ReplaceHiddenRecords(ctx, log, loss) }); err != nil {
+		if err := s.useStore(ctx, func(store object.Store) error {
+			return s.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, s.credentials), loss)
+		}); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`.")

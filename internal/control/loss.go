@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
+	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -36,7 +37,7 @@ type Loss struct {
 }
 
 // FindLoss fails if it finds no loss only because servers are down that may return.
-func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials) (*Loss, error) {
+func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials, store object.Store) (*Loss, error) {
 	cluster, err := o.queryCluster(ctx, credentials)
 	if err != nil {
 		return nil, err
@@ -53,7 +54,7 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 			continue
 		}
 		isBlocked, hasCaughtUp, unreadableCount := cluster.IsBlocked(partition), cluster.Partitions[partition].Voters == protocol.AllSlots, 0
-		err := prober.scanUnreadable(ctx, cluster, partition, func(key UnreadableKey) bool {
+		err := prober.scanUnreadable(ctx, cluster, partition, store, func(key UnreadableKey) bool {
 			isBlocked, unreadableCount = isBlocked || !key.HasQuorum && hasCaughtUp, unreadableCount+1
 			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
 				loss.HiddenKeys = append(loss.HiddenKeys, key.Key)
@@ -100,7 +101,8 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 }
 
 // ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
-func (o *Operator) ReplaceHiddenRecords(ctx context.Context, log *mirror.Log, loss *Loss) error {
+// It leaves those that store can read, which it could not try while their partitions had no quorum.
+func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
 	if len(loss.HiddenKeys) == 0 {
 		return nil
 	}
@@ -109,7 +111,10 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, log *mirror.Log, lo
 		err = o.flushOutbox(ctx, log, format.Version2)
 	}
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
-		err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
+		var isReadable bool
+		if isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index]); err == nil && !isReadable {
+			err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
+		}
 	}
 	return err
 }

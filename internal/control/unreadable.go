@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"time"
 
@@ -12,14 +13,20 @@ import (
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/health"
+	"ecstore/internal/fetch"
+	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
 
-// scanTimeout bounds one request of a partitionScanner.
-const scanTimeout = 10 * time.Second
+const (
+	// scanTimeout bounds one request of a partitionScanner.
+	scanTimeout        = 10 * time.Second
+	maxConcurrentReads = 16
+	maxReadAttempts    = 3
+)
 
 // UnreadableKey is a store key whose GET fails with the servers that are up.
 type UnreadableKey struct {
@@ -29,14 +36,14 @@ type UnreadableKey struct {
 }
 
 // ListUnreadable yields the unreadable keys of all partitions, and ends with an error if it cannot
-// examine one. It reads the servers' indexes from this process.
-func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Credentials) iter.Seq2[UnreadableKey, error] {
+// examine one. It reads the servers' indexes from this process, and from store the objects that those leave in doubt.
+func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Credentials, store object.Store) iter.Seq2[UnreadableKey, error] {
 	return func(yield func(UnreadableKey, error) bool) {
 		cluster, err := o.queryCluster(ctx, credentials)
 		prober := newOperatorProber(credentials)
 		defer prober.close()
 		for index := 0; cluster != nil && index < len(cluster.Partitions); index++ {
-			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), func(key UnreadableKey) bool { return yield(key, nil) })
+			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), store, func(key UnreadableKey) bool { return yield(key, nil) })
 			if errors.Is(scanErr, errScanStopped) {
 				return
 			}
@@ -65,13 +72,14 @@ func (o *Operator) queryCluster(ctx context.Context, credentials *security.Crede
 
 // describeLoss returns "" unless a partition has lost more than the erasure code tolerates, and no server
 // that could still return would help. The servers' counts of unfound objects can be old, so it looks for one.
+// Those counts follow failed rebuilds, so it reads no object.
 func (p *prober) describeLoss(ctx context.Context, cluster *health.Cluster) (description string) {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
 	for index := 0; description == "" && index < len(cluster.Partitions); index++ {
 		if partition := protocol.PartitionID(index); cluster.IsBlocked(partition) {
 			description = fmt.Sprintf("partition %d has lost too many disks to recover: see `ecstore repair accept-loss`", partition)
-		} else if cluster.MayHaveLostObjects(partition) && errors.Is(p.scanUnreadable(ctx, cluster, partition, func(UnreadableKey) bool { return false }), errScanStopped) {
+		} else if cluster.MayHaveLostObjects(partition) && errors.Is(p.scanUnreadable(ctx, cluster, partition, nil, func(UnreadableKey) bool { return false }), errScanStopped) {
 			description = fmt.Sprintf("partition %d has objects that cannot be rebuilt: see `ecstore object list-unreadable`", partition)
 		}
 	}
@@ -81,6 +89,7 @@ func (p *prober) describeLoss(ctx context.Context, cluster *health.Cluster) (des
 var (
 	errScanStopped = errors.New("the scan was stopped by its caller")
 	errNoHolder    = errors.New("no holder responds, so the keys cannot be listed")
+	errScanFailed  = fmt.Errorf("the reply has status=%s", protocol.StatusFailed)
 )
 
 // partitionScanner reads one partition on the servers that have reported to the leader.
@@ -90,18 +99,23 @@ type partitionScanner struct {
 	// peers has holderCount holders, and then former holders.
 	peers       []*rpc.Peer
 	holderCount int
-	examined    map[string]bool
+	// isFailing is indexed like peers.
+	isFailing []bool
+	examined  map[string]bool
+	// store, if not nil, decides about the keys with health.KeyCondition.MayBeReadable.
+	store object.Store
 }
 
 // scanUnreadable returns errScanStopped as soon as visit returns false.
-func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID, visit func(UnreadableKey) bool) error {
+func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID, store object.Store, visit func(UnreadableKey) bool) error {
 	state, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
 	if !state.IsDegraded() {
 		return nil
 	}
-	s := partitionScanner{m: cluster.Map, partition: partition, examined: map[string]bool{}}
+	s := partitionScanner{m: cluster.Map, partition: partition, examined: map[string]bool{}, store: store}
 	for index, id := range health.ListServers(assignment) {
 		if node := &cluster.Nodes[id-1]; node.Status != nil {
+			s.isFailing = append(s.isFailing, node.Condition == health.ConditionFailing || node.Status.Full)
 			if s.peers = append(s.peers, p.getClient(s.m.ClusterID).GetPeer(uint32(id), node.Address)); index < protocol.SlotCount {
 				s.holderCount++
 			}
@@ -115,15 +129,25 @@ func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, pa
 	if state.Voters.Count() >= protocol.DataFragmentCount {
 		phase = protocol.ScanBacklog
 	}
-	for _, peer := range s.peers[:s.holderCount] {
-		for page := (&protocol.ScanReply{More: true, Next: protocol.ScanResume{Phase: phase}}); page.More && page.Next.Phase == phase; {
-			var err error
-			if page, err = scanPartition(ctx, peer, s.m, &protocol.ScanRequest{Partition: partition, ScanResume: page.Next}); err != nil {
-				return err
-			}
-			if err := s.examineKeys(ctx, page.Entries, visit); err != nil {
-				return err
-			}
+	var listedCount int
+	for index, peer := range s.peers[:s.holderCount] {
+		// A disk that fails writes cannot store a new epoch. Its server then describes keys, and lists none.
+		if err := s.examineListing(ctx, peer, phase, visit); err == nil {
+			listedCount++
+		} else if !errors.Is(err, errScanFailed) || !s.isFailing[index] || listedCount == 0 && index == s.holderCount-1 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *partitionScanner) examineListing(ctx context.Context, peer *rpc.Peer, phase protocol.ScanPhase, visit func(UnreadableKey) bool) (err error) {
+	for page := (&protocol.ScanReply{More: true, Next: protocol.ScanResume{Phase: phase}}); page.More && page.Next.Phase == phase; {
+		if page, err = scanPartition(ctx, peer, s.m, &protocol.ScanRequest{Partition: s.partition, ScanResume: page.Next}); err != nil {
+			return err
+		}
+		if err := s.examineKeys(ctx, page.Entries, visit); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -149,15 +173,54 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 		return err
 	}
 	reports := make([]health.KeyReport, len(s.peers))
+	conditions := make([]health.KeyCondition, len(keys))
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentReads)
 	for keyIndex, key := range keys {
 		for index := range reports {
 			reports[index] = reportsByPeer[index][keyIndex]
 		}
-		if condition := health.AssessKey(reports); !condition.IsReadable && !visit(UnreadableKey{key, s.partition, condition}) {
+		condition := &conditions[keyIndex]
+		if *condition = health.AssessKey(key, reports); s.store != nil && !condition.IsReadable && condition.MayBeReadable {
+			reads.Go(func() (err error) {
+				condition.IsReadable, err = checkReadable(ctx, s.store, key)
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for index, condition := range conditions {
+		if !condition.IsReadable && !visit(UnreadableKey{keys[index], s.partition, condition}) {
 			return errScanStopped
 		}
 	}
 	return nil
+}
+
+// checkReadable reports whether a GET of key returns all its bytes, or finds it deleted. It repeats one that a timeout may have failed.
+func checkReadable(ctx context.Context, store object.Store, key string) (bool, error) {
+	for attempt := 1; ctx.Err() == nil; attempt++ {
+		result, err := store.Get(object.GetRequest{Key: key})
+		if err == nil {
+			if result.Body != nil {
+				err = result.Body.WriteRange(io.Discard, 0, result.Size)
+			}
+			result.Close()
+		}
+		refusal, isRefusal := errors.AsType[protocol.Refusal](err)
+		isFinal := isRefusal && refusal != protocol.ErrDeadline && !errors.Is(err, fetch.ErrSourceUnavailable)
+		switch {
+		case err == nil || errors.Is(err, object.ErrNotFound):
+			return true, nil
+		case isFinal || isRefusal && attempt == maxReadAttempts:
+			return false, nil
+		case attempt == maxReadAttempts:
+			return false, fmt.Errorf("read key %q: %w", key, err)
+		}
+	}
+	return false, ctx.Err()
 }
 
 func (s *partitionScanner) queryKeys(ctx context.Context, peerIndex int, keys []string) (reports []health.KeyReport, _ error) {
@@ -188,7 +251,9 @@ func scanPartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, reques
 	if err == nil {
 		reply, err = wire.DecodeScanReply(payload)
 	}
-	if err == nil && reply.Status != protocol.StatusOK {
+	if err == nil && reply.Status == protocol.StatusFailed {
+		err = errScanFailed
+	} else if err == nil && reply.Status != protocol.StatusOK {
 		err = fmt.Errorf("the reply has status=%s", reply.Status)
 	}
 	if err != nil {

@@ -190,3 +190,11 @@ func TestRandomPlannedMovesKeepTolerancesWithUnavailableNodes(t *testing.T) {
 		})
 	}
 }
+
+func TestMovesAfterAReplacementKeepTheTolerance(t *testing.T) {
+	m := mustBuildMap(t, makeRackedHosts(10, 4, 7, 1), 32)
+	expected := describeRackAndHostTolerances(m)
+	removeNode(t, m, 1)
+	converge(t, m, nil)
+	require.Equal(t, expected, describeRackAndHostTolerances(m))
+}

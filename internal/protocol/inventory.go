@@ -167,6 +167,13 @@ func (f *KeyInventory) CountFragments() int {
 	return f.findReachable(f.Target.ID.Version.ID, (*ScanEntry).findListed).Count()
 }
 
+// MayBeReadable reports whether reading the stored bytes can yield a live target of key. No report shows which chunks of a
+// damaged fragment are intact, or whether a fragment of the copy slot is a whole copy, so only the attempt proves it.
+func (f *KeyInventory) MayBeReadable(key string) bool {
+	stored := f.findReachable(f.Target.ID.Version.ID, (*ScanEntry).findStored)
+	return stored.Count() >= DataFragmentCount || f.Target.Marker.AllowsCopy() && stored.Contains(GetCopySlot(key))
+}
+
 // IsComplete reports whether all slots hold the target, each with its home fragment.
 func (f *KeyInventory) IsComplete() bool {
 	return f.isVersionComplete(f.Target.ID.Version.ID) &&

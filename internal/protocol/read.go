@@ -255,7 +255,9 @@ func (r *Read) sendBatch(batch *requestBatch) {
 		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
 			request.Fetch.Mode = FetchNothing
 		} else {
-			request.Fetch.AcceptsCopy = r.options.UsesFormat2 && source == r.wholeCopy.slot
+			// A move leaves the whole copy on the former holder.
+			request.Fetch.AcceptsCopy = r.options.UsesFormat2 &&
+				(source == r.wholeCopy.slot || source >= SlotCount && !mutation.IsDisabled("a read finds the whole copy on a former holder"))
 		}
 		if !r.sendRequest(source, s.getNextTag(source)) {
 			r.endRequest(source, sourceFailed)
@@ -375,7 +377,7 @@ func (r *Read) receiveFragments(source Slot, c *candidate, fragments []FragmentD
 		}
 		c.received.Add(f.Index)
 		// A chunk of a whole copy proves nothing about a handoff fragment with the same index.
-		if len(fragments) >= DataFragmentCount && f.Index != source && !mutation.IsDisabled("a whole copy verifies no handoff fragment") {
+		if len(fragments) >= DataFragmentCount && f.Index != r.wholeCopy.slot && !mutation.IsDisabled("a whole copy verifies no handoff fragment") {
 			continue
 		}
 		if (len(f.Data) > 0 || mutation.IsDisabled("an opened stream is not verified")) &&

@@ -183,3 +183,23 @@ func TestServerThatReturnsAfterItsTimeoutKeepsItsFragments(t *testing.T) {
 	h.waitForState(health.StateOK)
 	require.Zero(t, h.listNodes()[0].Status.Repair.RebuiltFragments)
 }
+
+func TestObjectsWithAWholeCopyAreNotListedAsUnreadable(t *testing.T) {
+	h := startHarness(t, 14)
+	h.Kill(formatNames(0, 5)...)
+	listed := h.listUnreadableKeys()
+	require.Less(t, len(listed), objectCount)
+	// The list comes first, because a retired handoff fragment keeps an object readable for some seconds.
+	require.Subset(t, h.listRefusedKeys(), listed)
+}
+
+func TestListUnreadableWorksBesideAReplacedServerWhoseDiskFails(t *testing.T) {
+	h := startHarness(t, 15)
+	h.RunCommand("repair", "throttle", "1")
+	h.setFaults(fault.Settings{SyncError: true}, "storage-0")
+	h.requireDegraded(health.ConditionFailing)
+	h.RunCommand("node", "replace", "storage-0")
+	h.waitUntil("a new holder lacks fragments", func() bool { return h.getStatus().NodesByCondition[health.ConditionRebuilding] > 0 })
+	require.Empty(t, h.listUnreadableKeys())
+	require.Contains(t, h.RunCommand("repair", "accept-loss"), "No partition is blocked")
+}

@@ -20,10 +20,12 @@ type KeyCondition struct {
 	HasQuorum bool
 	// FragmentCount is the highest number of intact indexes among the versions that may be current.
 	FragmentCount int
+	// MayBeReadable says that damaged fragments or a whole copy may make up for the missing indexes. Only a read shows it.
+	MayBeReadable bool
 }
 
 // AssessKey evaluates the reports of the servers that replied, of which the holders come first.
-func AssessKey(reports []KeyReport) (condition KeyCondition) {
+func AssessKey(key string, reports []KeyReport) (condition KeyCondition) {
 	var confirmed protocol.StateID
 	holders := slices.DeleteFunc(slices.Clone(reports), func(r KeyReport) bool { return r.ReplicaState == protocol.ReplicaJoining })
 	for _, holder := range holders {
@@ -47,9 +49,10 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 		}
 		condition.FragmentCount = max(condition.FragmentCount, inventory.CountFragments())
 		if isCurrent && (!candidate.State.IsLive() || inventory.CountFragments() >= protocol.DataFragmentCount) {
-			condition.IsReadable = true
+			condition.IsReadable, condition.MayBeReadable = true, true
 			break
 		}
+		condition.MayBeReadable = condition.MayBeReadable || candidate.State.IsLive() && inventory.MayBeReadable(key)
 	}
 	return condition
 }

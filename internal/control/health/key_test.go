@@ -10,19 +10,20 @@ import (
 
 func TestAssessKey(t *testing.T) {
 	newState := func(nanos uint64) protocol.State {
-		return protocol.State{ID: protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(nanos), ID: protocol.VersionID{byte(nanos)}}}, Marker: new(protocol.Marker)}
+		return protocol.State{ID: protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(nanos), ID: protocol.VersionID{byte(nanos)}}}, Marker: &protocol.Marker{Size: protocol.MaxCopySize + 1}}
 	}
 	confirmed, unfinished := newState(1), newState(2)
 	// Each letter is a server with its home fragment: c of the confirmed version, u of the unfinished one, and s and f
-	// of the confirmed one as a stale server and a former holder. m has only the marker, and e is empty.
+	// of the confirmed one as a stale server and a former holder. m has only the marker, d a damaged fragment, and e is empty.
 	for servers, expected := range map[string]KeyCondition{
-		"ccccccccccmmmm":  {true, true, 10},
-		"cccccccccmmmmm":  {false, true, 9},
-		"mccccccccmmmmcf": {true, true, 10},
-		"ccccccccccuuuu":  {true, true, 10},
-		"ccccuuuuueeeee":  {false, true, 5},
-		"ssssssssssee":    {true, true, 10},
-		"ssssssssseeeee":  {false, false, 9},
+		"ccccccccccmmmm":  {true, true, 10, true},
+		"cccccccccmmmmm":  {false, true, 9, false},
+		"mccccccccmmmmcf": {true, true, 10, true},
+		"ccccccccccuuuu":  {true, true, 10, true},
+		"ccccuuuuueeeee":  {false, true, 5, false},
+		"cccccccccdmmmm":  {false, true, 9, true},
+		"ssssssssssee":    {true, true, 10, true},
+		"ssssssssseeeee":  {false, false, 9, false},
 	} {
 		var reports []KeyReport
 		for index, kind := range servers {
@@ -36,11 +37,13 @@ func TestAssessKey(t *testing.T) {
 				report.ReplicaState = protocol.ReplicaJoining
 			case 'm':
 				report.Held = 0
+			case 'd':
+				report.Held, report.Inventory = 0, []protocol.InventoryEntry{{Version: confirmed.ID.Version.ID, Index: protocol.Slot(index)}}
 			case 'e':
 				report.ScanEntry = &protocol.ScanEntry{Abstention: protocol.ReplicaEmpty}
 			}
 			reports = append(reports, report)
 		}
-		require.Equal(t, expected, AssessKey(reports), servers)
+		require.Equal(t, expected, AssessKey("key", reports), servers)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
 
@@ -31,7 +32,7 @@ type peerView struct {
 	// ready holds the voters that have no fragments to fetch.
 	reachable, voters, ready protocol.SlotSet
 	needsHandoffs            bool
-	// formerHolders holds those that are reachable in epoch.
+	// formerHolders holds those that are reachable in epoch, and any server that cannot store it. Both are only sources.
 	formerHolders []protocol.NodeID
 	epoch         protocol.Epoch
 }
@@ -198,6 +199,7 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 		for count, objects := range s.summary.ByFragments {
 			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)
 		}
+		pass.summary.UnfoundObjects = max(pass.summary.UnfoundObjects, s.summary.UnfoundObjects)
 	}
 	if !pass.isRetry {
 		pass.summary.AbstainingKeys = max(pass.summary.AbstainingKeys, s.summary.AbstainingKeys)
@@ -258,6 +260,9 @@ func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 	for i := range probes {
 		node, reply := probes[i].Node, probes[i].Reply
 		if reply == nil {
+			if probes[i].HasFailed && !mutation.IsDisabled("a server that cannot store the epoch remains a source") {
+				peers.formerHolders = append(peers.formerHolders, node)
+			}
 			continue
 		}
 		if slot, isHolder := p.Assignment.FindSlot(node); !isHolder {

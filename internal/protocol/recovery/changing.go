@@ -29,12 +29,13 @@ type changingCheck struct {
 
 // changingCounts holds the fields of repairPass that describe the examined keys.
 type changingCounts struct {
-	incompleteCount int
-	byFragments     [protocol.SlotCount + 1]int
+	incompleteCount, unfoundCount int
+	byFragments                   [protocol.SlotCount + 1]int
 }
 
 func (c *changingCheck) addToSummary(summary *BacklogSummary) {
 	if summary.ChangingKeys = c.incompleteCount; c.incompleteCount > 0 {
+		summary.UnfoundObjects += c.unfoundCount
 		for count, objects := range c.byFragments {
 			summary.ByFragments[count] += objects
 		}
@@ -118,6 +119,7 @@ func (r *Recovery) repairChangingKeys(p *protocol.Partition, records []*protocol
 	}
 	err := r.repairKeys(p, records, nil)
 	counts.incompleteCount += s.pass.incompleteCount
+	counts.unfoundCount += s.pass.summary.UnfoundObjects
 	for count, objects := range s.pass.summary.ByFragments {
 		counts.byFragments[count] += objects
 	}

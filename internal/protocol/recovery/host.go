@@ -94,6 +94,8 @@ type ScanCall struct {
 	IsHint bool
 	// Reply stays nil if none arrives.
 	Reply *protocol.ScanReply
+	// HasFailed says that scanNodes has discarded a reply with protocol.StatusFailed.
+	HasFailed bool
 }
 
 // Rebuild stores one fragment of a committed version on this server, by a MutationLand. It copies

@@ -51,6 +51,8 @@ type BacklogSummary struct {
 	ChangingKeys int
 	// ByFragments counts the queried objects that are not complete, by their reachable indexes.
 	ByFragments [protocol.SlotCount + 1]int
+	// UnfoundObjects counts those with too few, unless their damaged fragments or a whole copy may yet rebuild them.
+	UnfoundObjects int
 	// OldestNonDurable is the age of the oldest non-durable fragment, at most the server's uptime.
 	OldestNonDurable time.Duration
 	// LeastFragments is the least number of reachable indexes that the latest inventory query found for a

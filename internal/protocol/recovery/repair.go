@@ -211,9 +211,7 @@ func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ prot
 	reachable := protocol.FindIndexes(f.ListSources())
 	canDecode := reachable.Count() >= protocol.DataFragmentCount
 	if !f.HasHomeFragment(p.Slot) {
-		// No report lists a whole copy, so only the attempt shows whether one has outlived the fragments.
-		mayHaveCopy := f.Target.Marker.AllowsCopy() && f.GetReplied() == protocol.AllSlots && f.HasHomeFragment(protocol.GetCopySlot(f.key))
-		return p.Slot, canDecode || reachable.Contains(p.Slot) || mayHaveCopy
+		return p.Slot, f.MayBeReadable(f.key) || reachable.Contains(p.Slot)
 	}
 	if !canDecode || !r.repair.peers.needsHandoffs {
 		return 0, false
@@ -256,6 +254,10 @@ func (r *Recovery) summarizeInventory(p *protocol.Partition, f *keyInventory) {
 	pass.summary.ByFragments[f.CountFragments()]++
 	if !f.IsResolved(f.Target.ID.Version, false) {
 		pass.incompleteCount++
+	}
+	// A server that lacks its home fragment here has tried to rebuild it, if that can succeed.
+	if f.CountFragments() < protocol.DataFragmentCount && !(f.MayBeReadable(f.key) && f.HasHomeFragment(p.Slot)) {
+		pass.summary.UnfoundObjects++
 	}
 	isLost := f.GetReplied() == protocol.AllSlots && f.CountFragments() < protocol.DataFragmentCount
 	if f.IsTargetCommitted() && !f.HasHomeFragment(p.Slot) && !isLost {

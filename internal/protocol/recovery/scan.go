@@ -23,11 +23,12 @@ func AnswerScan(host LocalHost, request *protocol.ScanRequest) *protocol.ScanRep
 }
 
 func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
-	if err := AdoptAssignment(host, &request.Assignment); err != nil {
-		return err
+	err := AdoptAssignment(host, &request.Assignment)
+	if err == nil {
+		err = mergeFloors(host, request.Floors)
 	}
-	if err := mergeFloors(host, request.Floors); err != nil {
-		return err
+	if err != nil {
+		return answerAsSource(host, request, reply, err)
 	}
 	// The sender learns the outcome of each change from the entries.
 	_ = host.Execute(request.Changes)
@@ -48,6 +49,18 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	reply.Reclaimed, reply.Floors, reply.MissedTombstones = after.Reclaimed, after.Floors, cursor < after.ReclaimedSequence
 	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch
 	return nil
+}
+
+// answerAsSource lists the fragments of a server whose disk fails writes, and which a read can therefore still use. Its
+// markers count for nothing, as those of a former holder. It fails probes and scans of the feed, from which a join or
+// an inheritance would conclude that the server has stored the epoch.
+func answerAsSource(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply, writeErr error) error {
+	if request.Phase != protocol.ScanKeys || len(request.Keys) == 0 || len(request.Changes) > 0 {
+		return writeErr
+	}
+	reply.ReplicaState = protocol.ReplicaJoining
+	page := entryPage{reply: reply, view: new(protocol.Partition)}
+	return page.addKeys(host, request.Keys, nil)
 }
 
 func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, page *entryPage) error {
@@ -174,7 +187,7 @@ func (s *scanReplies) getReplied() (replied protocol.SlotSet) {
 }
 
 // scanNodes sends calls, and keeps only the replies with StatusOK, whose servers have stored the epoch
-// of p. If a reply has a newer epoch, it adopts that and fails, so all evidence that recovery uses
+// of p, except in answerAsSource. If a reply has a newer epoch, it adopts that and fails, so all evidence that recovery uses
 // stems from the epoch of p.
 func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficient func() bool) error {
 	for i := range calls {
@@ -193,7 +206,7 @@ func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficie
 			return protocol.ErrEpochChanged
 		}
 		if reply.Status != protocol.StatusOK {
-			calls[i].Reply = nil
+			calls[i].Reply, calls[i].HasFailed = nil, reply.Status == protocol.StatusFailed
 		} else if err := mergeFloors(r.host, reply.Floors); err != nil {
 			return err
 		}

@@ -281,3 +281,30 @@ func TestNewHoldersInheritTheirSlotsAfterARestartOfAll(t *testing.T) {
 		return err
 	})
 }
+
+//mutation:requires a server that cannot store the epoch remains a source
+func TestTenthFragmentOnADiskThatFailsWritesIsRebuilt(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObject("b/large", 2<<20)
+	c.waitUntil(func(t require.TestingT) {
+		for _, s := range c.servers {
+			require.True(t, getState(t, s, "b/large").Complete)
+			require.Len(t, listReadableFragments(t, s, "b/large"), 1)
+		}
+	})
+	failing, wiped := c.servers[0], c.servers[1:5]
+	failing.faults.SetSettings(fault.Settings{SyncError: true})
+	c.stop(wiped...)
+	c.addServer(fault.Settings{}, func(m *placement.Map) { m.GetNode(failing.node.ID).State = placement.StateRemoved })
+	c.wipe(wiped...)
+	c.waitForJoins()
+	c.waitUntil(func(t require.TestingT) {
+		for _, s := range c.getHolders("b/large") {
+			require.Len(t, getState(t, s, "b/large").Fragments, 1, s.node.Name)
+		}
+	})
+	failing.faults.SetSettings(fault.Settings{})
+	c.stop(failing)
+	c.stop(c.servers[5:9]...)
+	c.checkObjects()
+}

@@ -104,10 +104,7 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 	r.countChangingKeys(slots, requestTime)
 	for index := range slots {
 		if slot := &slots[index]; isOpen(*slot) {
-			counts := r.getWorker(slot.Partition).getProgress().Backlog.ByFragments
-			for _, count := range counts[:protocol.DataFragmentCount] {
-				slot.UnfoundCount += int64(count)
-			}
+			slot.UnfoundCount = int64(r.getWorker(slot.Partition).getProgress().Backlog.UnfoundObjects)
 		}
 	}
 	return slots

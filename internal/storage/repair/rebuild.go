@@ -40,7 +40,10 @@ func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []re
 		rebuilders = append(rebuilders, r)
 	}
 	if w.GetClusterVersion() >= format.Version2 {
-		w.runBatches(groupBatches(rebuilders), true)
+		for pending := slices.Clone(rebuilders); len(pending) > 0; {
+			w.runBatches(groupBatches(pending), true)
+			pending = slices.DeleteFunc(pending, func(r *rebuilder) bool { return !r.advanceCopySource() })
+		}
 	}
 	for _, r := range rebuilders {
 		if r.AssumesSources && !r.hasEnded() {
@@ -162,6 +165,8 @@ type rebuilder struct {
 	offset             int64
 	spanCount          int
 	hasStarted, isDone bool
+	// copySourceIndex is the index in listCopySources of the next supplier.
+	copySourceIndex int
 }
 
 func (r *rebuilder) hasEnded() bool { return r.isDone || r.Err != nil }
@@ -213,14 +218,38 @@ func (r *rebuilder) selectSupplier() (supplier protocol.NodeID, others []protoco
 			others = append(others, source)
 		}
 	}
-	copyHolder := r.assignment.Nodes[protocol.GetCopySlot(r.Key)]
-	if r.State.Marker.AllowsCopy() && slices.ContainsFunc(others, func(source protocol.FragmentSource) bool { return source.Node == copyHolder }) {
-		return copyHolder, others
+	if copySources := r.listCopySources(); len(copySources) > 0 {
+		return copySources[r.copySourceIndex], others
 	}
 	if len(others) == 0 {
 		return 0, nil
 	}
 	return others[rand.IntN(len(others))].Node, others
+}
+
+// listCopySources returns the servers that may have a whole copy. While decoding is possible, that is only the holder of the copy
+// slot. A move leaves the copy behind, so otherwise it is every server with that index.
+func (r *rebuilder) listCopySources() (nodes []protocol.NodeID) {
+	if !r.State.Marker.AllowsCopy() {
+		return nil
+	}
+	slot, canDecode := protocol.GetCopySlot(r.Key), protocol.FindIndexes(r.Sources).Count() >= protocol.DataFragmentCount
+	for _, source := range r.Sources {
+		isCopyHolder := source.Node == r.assignment.Nodes[slot] && source.Node != r.worker.service.Node
+		if source.Indexes.Contains(slot) && (isCopyHolder || !canDecode) {
+			nodes = append(nodes, source.Node)
+		}
+	}
+	return nodes
+}
+
+// advanceCopySource reports whether the rebuild is unfinished and has another server to ask for a whole copy.
+func (r *rebuilder) advanceCopySource() bool {
+	if r.hasEnded() || r.VerifyOnly || r.copySourceIndex+1 >= len(r.listCopySources()) {
+		return false
+	}
+	r.copySourceIndex++
+	return true
 }
 
 // appendSpans returns nil unless all spans are intact. The rate limit is charged for what their suppliers have read.

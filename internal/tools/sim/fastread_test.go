@@ -145,3 +145,20 @@ func TestDigestOfReplacedServerIsNoVote(t *testing.T) {
 		require.Equal(s.t, s.servers[14].node, head.driver.calls[len(head.driver.calls)-1].server.node, "the new holder is asked")
 	})
 }
+
+//mutation:requires a read finds the whole copy on a former holder
+func TestReadFindsTheWholeCopyThatAMoveLeftBehind(t *testing.T) {
+	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+		s.moveSlots(copySlot)
+		s.waitForJoins()
+		s.addFragment(copySlot.GetLowest(), s.v1, copySlot.GetLowest())
+		var stopped protocol.SlotSet
+		for slot := range (allSlots &^ copySlot).All() {
+			if stopped.Count() <= protocol.MaxUnavailableSlots {
+				stopped.Add(slot)
+			}
+		}
+		s.stop(stopped)
+		s.requireState(s.begin(1, requestGet), s.v1, s.v1)
+	})
+}
