@@ -208,6 +208,7 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		}
 		download := call.OpenDownload(p.cluster, p.streamBudget.GetAccount(key, admission.PriorityInteractive), call.getStreams(), state)
 		result.Body, download.Cache, download.Fetcher.OnCorruptChunk = download, p.stripes, p.metrics.corruptFragments.Inc
+		download.Reopen = p.reopenBody
 		return nil
 	}
 	data, err := call.DecodeObject(state)

@@ -47,15 +47,23 @@ func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 	c.applyProxyReports(proxies)
 	for index := range c.Partitions {
 		// Repair does not see the complete objects of a partition whose servers are down.
-		if p := &c.Partitions[index]; p.IsUnavailable() && c.countRespondingServers(&m.Partitions[index]) < protocol.DataFragmentCount {
+		if p := &c.Partitions[index]; p.IsUnavailable() && c.findServedSlots(protocol.PartitionID(index)).Count() < protocol.DataFragmentCount {
 			p.UnfoundCount = max(p.UnfoundCount, p.KeyCount)
 		}
 	}
 	return c
 }
 
-func (c *Cluster) countRespondingServers(assignment *protocol.Assignment) int {
-	return len(slices.DeleteFunc(ListServers(assignment), func(id protocol.NodeID) bool { return c.Nodes[id-1].Condition == ConditionDown }))
+// findServedSlots returns the slots of which a holder or a former holder responds. Both have the same fragments.
+func (c *Cluster) findServedSlots(partition protocol.PartitionID) (served protocol.SlotSet) {
+	for index, id := range ListServers(&c.Map.Partitions[partition]) {
+		if n := &c.Nodes[id-1]; index < protocol.SlotCount && n.Condition != ConditionDown {
+			served.Add(protocol.Slot(index))
+		} else if slot, isReported := n.lostSlots[partition]; isReported {
+			served.Add(slot)
+		}
+	}
+	return served
 }
 
 func (c *Cluster) applyProxyReports(proxies []ProxyReport) {
@@ -91,7 +99,10 @@ func (c *Cluster) applySlots(n *Node, reports []SlotReport) {
 		assignment, p := &c.Map.Partitions[report.Partition], &c.Partitions[report.Partition]
 		slot, isHolder := assignment.FindSlot(n.ID)
 		if !isHolder {
-			n.lostSlots[report.Partition] = report.Slot
+			// A wiped server that starts from an outdated map takes itself for an empty holder.
+			if report.ReplicaState != protocol.ReplicaEmpty || report.KeyCount > 0 {
+				n.lostSlots[report.Partition] = report.Slot
+			}
 			continue
 		}
 		// The report of a joining slot may stem from an earlier assignment period of the same server.

@@ -177,3 +177,25 @@ func TestSlotsThatShareAHostNeedlesslyAreAProblem(t *testing.T) {
 	require.Equal(t, "spread", problems[0].Code)
 	require.Contains(t, problems[0].Message, "64 partitions")
 }
+
+func TestFormerHolderBesideItsSuccessorIsNoTenthSlot(t *testing.T) {
+	m := buildTestMap(t, 14)
+	require.NoError(t, m.AddNodes([]placement.Node{{Name: "spare", Address: "spare.invalid:1"}}))
+	assignment := &m.Partitions[0]
+	former := assignment.Nodes[13]
+	assignment.ChangeHolder(13, 15)
+	probes := newHealthyProbes(m)
+	probes[former-1].Report.Slots = append(probes[former-1].Report.Slots, SlotReport{Slot: 13, ReplicaState: protocol.ReplicaJoining})
+	for _, id := range assignment.Nodes[:5] {
+		stopServer(&probes[id-1])
+	}
+	require.EqualValues(t, 10, Assess(m, probes).Partitions[0].UnfoundCount)
+}
+
+func TestWipedServerWithAnOutdatedMapHasLostNoSlot(t *testing.T) {
+	m := buildTestMap(t, 14)
+	require.NoError(t, m.AddNodes([]placement.Node{{Name: "spare", Address: "spare.invalid:1"}}))
+	probes := newHealthyProbes(m)
+	probes[14].Report.Slots = []SlotReport{{Partition: 0, Slot: 3, ReplicaState: protocol.ReplicaEmpty}, {Partition: 1, Slot: 4, ReplicaState: protocol.ReplicaStale, KeyCount: 1}}
+	require.Equal(t, map[protocol.PartitionID]protocol.Slot{1: 4}, Assess(m, probes).Nodes[14].lostSlots)
+}

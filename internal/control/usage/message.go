@@ -1,6 +1,8 @@
 package usage
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"ecstore/internal/base/codec"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -25,6 +27,8 @@ type Reply struct {
 	// PartitionCount counts the requested partitions that Prefixes covers.
 	PartitionCount int
 	Prefixes       map[string]Total
+	// Digests is empty, or has for each of Slots the sum of HashPrefix over its prefixes. It needs format 3.
+	Digests []uint64
 }
 
 // AppendTo implements rpc.Encoder.
@@ -55,6 +59,9 @@ func (r *Reply) AppendTo(buffer []byte) []byte {
 	for prefix, total := range r.Prefixes {
 		buffer = appendTotal(codec.AppendString(buffer, prefix), total)
 	}
+	for _, digest := range r.Digests {
+		buffer = codec.AppendUvarint(buffer, digest)
+	}
 	return buffer
 }
 
@@ -69,7 +76,20 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		prefix := r.ReadString(wire.MaxKeyLength)
 		reply.Prefixes[prefix] = readTotal(&r)
 	}
+	if r.Len() > 0 {
+		for range reply.Slots {
+			reply.Digests = append(reply.Digests, r.ReadUvarint())
+		}
+	}
 	return reply, r.Finish()
+}
+
+// HashPrefix returns the share of one prefix in Reply.Digests. It is 0 for an empty total, which a server may or may not list.
+func HashPrefix(prefix string, total Total) uint64 {
+	if total == (Total{}) {
+		return 0
+	}
+	return xxhash.Sum64(appendTotal(codec.AppendString(nil, prefix), total))
 }
 
 func appendTotal(buffer []byte, total Total) []byte {

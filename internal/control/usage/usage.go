@@ -47,6 +47,8 @@ const maxRounds = protocol.MaxUnavailableSlots + 1
 type voter struct {
 	node  protocol.NodeID
 	total Total
+	// digest distinguishes equal totals that are divided differently among the buckets.
+	digest uint64
 }
 
 // Collect returns the usage of buckets. It asks every holder for the total of each of its slots, and then
@@ -101,12 +103,16 @@ func listVoters(m *placement.Map, exchange Exchange) map[protocol.PartitionID][]
 		voters[protocol.PartitionID(partition)] = nil
 	}
 	for node, reply := range exchange(requests) {
-		for _, slot := range reply.Slots {
+		for index, slot := range reply.Slots {
 			if int(slot.Partition) >= len(m.Partitions) {
 				continue
 			}
 			if _, isHolder := m.Partitions[slot.Partition].FindSlot(node); isHolder {
-				voters[slot.Partition] = append(voters[slot.Partition], voter{node, slot.Total})
+				next := voter{node: node, total: slot.Total}
+				if len(reply.Digests) > 0 {
+					next.digest = reply.Digests[index]
+				}
+				voters[slot.Partition] = append(voters[slot.Partition], next)
 			}
 		}
 	}
@@ -116,14 +122,15 @@ func listVoters(m *placement.Map, exchange Exchange) map[protocol.PartitionID][]
 // chooseVoter returns a voter with the median total, because a minority may have missed changes without
 // knowing it. The choice among equal totals depends on the partition, which spreads the requests.
 func chooseVoter(partition protocol.PartitionID, voters []voter) protocol.NodeID {
-	slices.SortFunc(voters, func(a, b voter) int {
-		return cmp.Or(cmp.Compare(a.total.Count, b.total.Count), cmp.Compare(a.total.Bytes, b.total.Bytes), cmp.Compare(a.node, b.node))
-	})
+	compareTotals := func(a, b voter) int {
+		return cmp.Or(cmp.Compare(a.total.Count, b.total.Count), cmp.Compare(a.total.Bytes, b.total.Bytes), cmp.Compare(a.digest, b.digest))
+	}
+	slices.SortFunc(voters, func(a, b voter) int { return cmp.Or(compareTotals(a, b), cmp.Compare(a.node, b.node)) })
 	first, end := len(voters)/2, len(voters)/2+1
-	for first > 0 && voters[first-1].total == voters[first].total {
+	for first > 0 && compareTotals(voters[first-1], voters[first]) == 0 {
 		first--
 	}
-	for end < len(voters) && voters[end].total == voters[first].total {
+	for end < len(voters) && compareTotals(voters[end], voters[first]) == 0 {
 		end++
 	}
 	return voters[first+int(partition)%(end-first)].node

@@ -88,3 +88,30 @@ func FuzzDecodeMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestServersThatMissedAMoveBetweenBucketsAreNotChosen(t *testing.T) {
+	nodes := make([]placement.Node, protocol.SlotCount)
+	for index := range nodes {
+		nodes[index] = placement.Node{Name: fmt.Sprint("storage-", index), Address: fmt.Sprint("storage.invalid:", index)}
+	}
+	m, err := placement.BuildMap(nodes, partitionCount)
+	require.NoError(t, err)
+	buckets := []*catalog.Bucket{{Name: "archive"}, {Name: "tiles"}}
+	report := Collect(m, buckets, func(requests map[protocol.NodeID]*Request) map[protocol.NodeID]*Reply {
+		replies := map[protocol.NodeID]*Reply{}
+		for node, request := range requests {
+			prefix, requested := buckets[0].FormatKey(""), len(request.Partitions)
+			if node <= protocol.MaxUnavailableSlots {
+				prefix = buckets[1].FormatKey("")
+			}
+			reply := &Reply{PartitionCount: requested, Prefixes: map[string]Total{prefix: {int64(requested), 0}}}
+			for partition := range protocol.PartitionID(partitionCount) {
+				reply.Slots, reply.Digests = append(reply.Slots, SlotTotal{partition, Total{1, 0}}), append(reply.Digests, HashPrefix(prefix, Total{1, 0}))
+			}
+			replies[node], err = DecodeReply(reply.AppendTo(nil))
+			require.NoError(t, err)
+		}
+		return replies
+	})
+	require.Equal(t, []Bucket{{Name: "archive", Objects: partitionCount}, {Name: "tiles"}}, report.Buckets)
+}

@@ -9,6 +9,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
@@ -18,10 +19,14 @@ type Download struct {
 	// Fetcher may be configured further, and Cache set, before the first WriteRange.
 	Fetcher *fetch.Fetcher
 	Cache   *StripeCache
-	account Account
-	marker  *protocol.Marker
-	layout  erasure.Layout
-	streams Streams
+	// Reopen, if not nil, returns the body of a new read of the key, or nil.
+	Reopen func(key string) object.Body
+	// successor is the download from the holders of a later epoch, once this one has failed.
+	successor *Download
+	account   Account
+	marker    *protocol.Marker
+	layout    erasure.Layout
+	streams   Streams
 }
 
 // OpenDownload takes over the streams of a finished read that returned the streamed version state.
@@ -51,7 +56,11 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 }
 
 // Close implements object.Body.
-func (d *Download) Close() { d.Fetcher.Close() }
+func (d *Download) Close() {
+	if d.Fetcher.Close(); d.successor != nil {
+		d.successor.Close()
+	}
+}
 
 // WriteRange implements object.Body.
 func (d *Download) WriteRange(destination io.Writer, offset, length int64) error {
@@ -62,9 +71,7 @@ func (d *Download) WriteRange(destination io.Writer, offset, length int64) error
 		return err
 	}
 	defer d.account.releaseRelay(length)
-	d.Fetcher.SetHeader(d.streams.buildHeader(length))
-	consume := newVerifyingConsumer(destination, d.marker, length)
-	return (&rangeWriter{download: d, consume: consume, start: offset, end: offset + length}).writeRange()
+	return d.writeAcrossEpochs(newVerifyingConsumer(destination, d.marker, length), offset, offset+length)
 }
 
 func checkRange(offset, length, size int64) error {

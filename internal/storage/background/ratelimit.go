@@ -41,7 +41,11 @@ func (l *rateLimit) GetRate() int64 {
 // ChargeBytes returns once byteCount more bytes are within the rate. It fails only if ctx ends.
 func (l *rateLimit) ChargeBytes(ctx context.Context, byteCount int) error {
 	for byteCount > 0 && l.limiter.Limit() != rate.Inf && ctx.Err() == nil {
-		l.turn <- struct{}{}
+		select {
+		case l.turn <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		// WaitN fails at once if the burst has just shrunk, and the next round uses the new one.
 		if step := min(byteCount, l.limiter.Burst()); l.limiter.WaitN(ctx, step) == nil {
 			byteCount -= step

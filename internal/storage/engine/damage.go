@@ -230,6 +230,10 @@ func (s *Store) hasMissingRecord(location protocol.Location) (bool, error) {
 		return s.isMissing(location), nil
 	}
 	b, err := s.copyBlob(blobID(location.Segment))
+	if b.composition.Length != 0 {
+		// Reads do not need this record, but a rebuild of the index does.
+		b.extents = append(b.extents, extent{location: b.composition})
+	}
 	for _, e := range b.extents {
 		if isMissing, err := s.hasMissingRecord(e.location); isMissing || err != nil {
 			return isMissing, err

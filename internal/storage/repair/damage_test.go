@@ -227,7 +227,7 @@ func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
 	}
 	for range rebuildCount { // The order of the sources is random.
 		rebuilds := []recovery.Rebuild{rebuild}
-		holders[0].service.getWorker(0).RebuildFragments(assignment, rebuilds)
+		holders[0].service.getWorker(0).runRebuilds(c.t.Context(), assignment, rebuilds)
 		require.NoError(t, rebuilds[0].Err)
 	}
 	for slot := range fetchCounts {

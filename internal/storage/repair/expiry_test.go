@@ -27,3 +27,14 @@ func TestExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
 		assert.WithinDuration(c.t, time.Now(), now, time.Hour)
 	})
 }
+
+func TestServerThatRefusesWritesOwnsNoPartitionAlone(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	holders := c.getHolders("b/tile")
+	isOwner := func(s *testServer) bool { return expiryCluster{s.service}.FindOwnedPartitions(0)[0] }
+	c.waitUntil(func(t require.TestingT) { require.False(t, isOwner(holders[1])) })
+	holders[0].faults.SetSettings(fault.Settings{DiskFull: true})
+	defer holders[0].faults.SetSettings(fault.Settings{})
+	c.putObject("b/tile", 100)
+	c.waitUntil(func(t require.TestingT) { require.True(t, isOwner(holders[1])) })
+}

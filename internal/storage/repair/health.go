@@ -81,7 +81,7 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 	requestTime, requestSequence, deadline := r.Server.Now(), uint64(r.store.GetPosition().Sequence), time.Now().Add(settleTimeout)
 	// The views are loaded first, so that the backlog of a voter includes what its catch-up has adopted.
 	for id, view := range r.listPartitions() {
-		if stats := r.store.GetPartitionStats(id); view.Assignment.IsListed(r.Node) {
+		if stats := r.store.GetPartitionStats(id); view.Assignment.IsListed(r.Node) && r.hasHeldSlot(id, view) {
 			slots = append(slots, health.SlotReport{
 				Partition: id, Slot: view.Slot, ReplicaState: view.ReplicaState, KeyCount: stats.KeyCount - stats.ReclaimableCount,
 				LacksFragments: stats.NeedsRepairCount > 0, UnsettledKeyCount: stats.NeedsRepairCount,
@@ -108,6 +108,17 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 		}
 	}
 	return slots
+}
+
+// hasHeldSlot reports whether this disk holds or has held view.Slot. After the loss of a disk or an index, a view without a
+// slot has the Slot of an outdated map, or 0, so the records have to show it.
+func (r *healthReporter) hasHeldSlot(id protocol.PartitionID, view *protocol.Partition) bool {
+	const sampleSize = 16
+	if view.IsHolder || view.WasWitness || view.Slot != 0 && r.store.GetPartitionStats(id).KeyCount > 0 {
+		return true
+	}
+	records, _, _ := r.getWorker(id).ListChanges(0, sampleSize) // A read error shows nothing.
+	return slices.ContainsFunc(records, func(record protocol.Record) bool { return record.GetHeld(record.State.ID.Version.ID) == 1<<view.Slot })
 }
 
 // countChangingKeys reports each slot as unsettled again in which a later change, such as a tag update, may hide an

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"ecstore/internal/control/health"
 	"ecstore/internal/object"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
@@ -103,4 +105,38 @@ func TestTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
 	}
 	c.dropFragment(lagging, "tile")
 	require.Positive(t, countUnsettledKeys())
+}
+
+func TestFormerHolderReportsOnlyASlotThatItHasHeld(t *testing.T) {
+	for _, slot := range []protocol.Slot{0, 5} {
+		t.Run(fmt.Sprint("slot=", slot), func(t *testing.T) {
+			c := startClusterOfSize(t, protocol.SlotCount+1, 1, testTiming)
+			c.putObjects("tile", 3)
+			c.waitForRepair()
+			// Without its fragments the new holder keeps the former one listed.
+			for _, s := range c.servers {
+				s.setIntercept(func(call rpc.Call, payload []byte) bool { return !isRepairFetch(call, payload) })
+			}
+			former := c.getHolders("b/tile")[slot]
+			c.setNodeState(placement.StateDead, former)
+			c.waitForJoins()
+			listReportedSlots := func() []health.SlotReport {
+				require.NoError(t, former.service.adoptAssignment(0, &c.control.GetMap().Partitions[0]))
+				return newHealthReporter(former.service).describeSlots()
+			}
+			reports := listReportedSlots()
+			require.Len(t, reports, 1)
+			require.Equal(t, slot, reports[0].Slot)
+			c.wipe(former)
+			require.Empty(t, listReportedSlots())
+
+			// A start from an outdated cache of the map names the slot, of which the disk has nothing.
+			require.NoError(t, former.service.getWorker(0).UpdatePartition(func(view *protocol.Partition) *protocol.Partition {
+				outdated := *view
+				outdated.Slot = slot
+				return &outdated
+			}))
+			require.Empty(t, listReportedSlots())
+		})
+	}
 }

@@ -1,12 +1,16 @@
 package repair
 
 import (
+	"bytes"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/control"
+	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -75,4 +79,51 @@ func TestMoveDecodesFragmentsThatAreCorruptOnTheHolder(t *testing.T) {
 	for key := range expected {
 		require.Equal(t, expected[key], readOnlyFragment(t, added, key))
 	}
+}
+
+func TestThrottledCopyDelaysNoJoin(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	for index := range 3 {
+		c.putObject(fmt.Sprint("b/large-", index), 2<<20)
+	}
+	c.waitForRepair()
+	c.control.change(func(_ *placement.Map, settings *control.Settings) { settings.RepairBytesPerSecond = 100 })
+	drained := c.servers[0]
+	var isCopying atomic.Bool
+	drained.setIntercept(func(call rpc.Call, payload []byte) bool {
+		isCopying.CompareAndSwap(false, isRepairFetch(call, payload))
+		return true
+	})
+	added := c.addServer(fault.Settings{}, func(m *placement.Map) { m.Nodes[0].State = placement.StateDraining })
+	c.waitUntil(func(t require.TestingT) { require.True(t, isCopying.Load()) })
+	c.setNodeState(placement.StateRemoved, drained)
+	require.Contains(t, c.control.GetMap().Partitions[0].Nodes, added.node.ID)
+	c.waitForJoins()
+}
+
+func TestDownloadOutlivesTheServersThatADrainHasRemoved(t *testing.T) {
+	c := startClusterOfSize(t, protocol.SlotCount+damagedServerCount, 1, testTiming)
+	const key = "b/large"
+	c.putObject(key, 3<<20)
+	c.waitForRepair()
+	var result object.Object
+	c.retry(func() (err error) {
+		result, err = c.proxy.Get(object.GetRequest{Key: key})
+		return err
+	})
+	defer result.Close()
+	drained := c.getHolders(key)[:damagedServerCount]
+	c.setNodeState(placement.StateDraining, drained...)
+	c.waitUntil(func(t require.TestingT) {
+		for _, s := range drained {
+			require.Equal(t, placement.StateRemoved, c.control.GetMap().GetNode(s.node.ID).State)
+		}
+	})
+	c.stop(drained...)
+	var body bytes.Buffer
+	c.retry(func() error {
+		body.Reset()
+		return result.Body.WriteRange(&body, 0, result.Size)
+	})
+	require.True(t, bytes.Equal(c.objects[key], body.Bytes()))
 }

@@ -141,7 +141,8 @@ func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Part
 	if view.IsVoter() && !current.IsVoter() {
 		s.recordVoter()
 	}
-	if view.AwaitsJoin() {
+	// A join, and its report in the new epoch, must not wait for a page of paced rebuilds.
+	if view.AwaitsJoin() || view.IsHolder && view.Assignment.Joining.Contains(view.Slot) && current != nil && view.Assignment.Epoch != current.Assignment.Epoch {
 		w.interruptWaits()
 	}
 	w.wake()

@@ -39,7 +39,8 @@ func (c *readinessCache) getSample(node protocol.NodeID) (_ *protocol.Readiness,
 	return sample.Readiness, time.Since(sample.sampled)
 }
 
-// getOwnReadiness returns nil while a peer may be unable to decode it.
+// getOwnReadiness returns nil while a peer may be unable to decode it, and while the store refuses writes. The server then
+// lacks keys although it votes, so FindOwnedPartitions must leave it no share.
 func (w *worker) getOwnReadiness() *protocol.Readiness {
 	s := w.service
 	if w.GetClusterVersion() < format.Version2 {
@@ -47,6 +48,10 @@ func (w *worker) getOwnReadiness() *protocol.Readiness {
 	}
 	if readiness, age := s.readiness.getSample(s.Node); age < s.Timing.GetRecoveryInterval()/4 {
 		return readiness
+	}
+	if status := s.Server.GetStatus(); status.Full || status.WritesFailing {
+		s.readiness.putSample(s.Node, nil)
+		return nil
 	}
 	readiness := new(protocol.Readiness)
 	for id, view := range s.listPartitions() {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -31,12 +32,12 @@ const (
 	requestCost = 2 << 10
 )
 
-// RebuildFragments implements recovery.Host. The scheduler is shared by all partitions, so the server
+// runRebuilds is recovery.Host.RebuildFragments until ctx ends. The scheduler is shared by all partitions, so the server
 // as a whole rebuilds the least redundant versions first.
-func (w *worker) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
+func (w *worker) runRebuilds(ctx context.Context, assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	var rebuilders []*rebuilder
 	for i := range rebuilds {
-		r := &rebuilder{worker: w, Rebuild: &rebuilds[i], assignment: assignment, layout: erasure.NewLayout(rebuilds[i].State.Marker)}
+		r := &rebuilder{ctx: ctx, worker: w, Rebuild: &rebuilds[i], assignment: assignment, layout: erasure.NewLayout(rebuilds[i].State.Marker)}
 		rebuilders = append(rebuilders, r)
 	}
 	if w.GetClusterVersion() >= format.Version2 {
@@ -101,7 +102,7 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 			task.MemoryBytes += protocol.SlotCount * min(length, maxSpanLength)
 		}
 	}
-	grant, err := s.scheduler.Acquire(s.ctx, task)
+	grant, err := s.scheduler.Acquire(batch[0].ctx, task)
 	if err == nil {
 		defer grant.Release()
 	}
@@ -156,6 +157,7 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 // with its last piece, and every chunk is verified against the version's own checksum seed.
 type rebuilder struct {
 	*recovery.Rebuild
+	ctx        context.Context
 	worker     *worker
 	assignment *protocol.Assignment
 	layout     erasure.Layout
@@ -265,7 +267,7 @@ func (r *rebuilder) appendSpans(piece []byte, spans []spanCall, grant *backgroun
 		}
 		piece, cost = append(piece, span.data...), cost+readCount*(span.Length+requestCost)
 	}
-	return piece, grant.ChargeBytes(r.worker.service.ctx, cost)
+	return piece, grant.ChargeBytes(r.ctx, cost)
 }
 
 // getPriority returns the number of surviving indexes. A planned move has only one source, and

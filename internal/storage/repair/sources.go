@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -66,7 +67,7 @@ func (r *rebuilder) appendStripes(piece []byte, end int64, grant *background.Gra
 			return piece, r.classifyFailure(err)
 		}
 		if err == nil {
-			err = s.waitForStripe(queue[0], grant)
+			err = s.waitForStripe(r.ctx, queue[0], grant)
 		}
 		if err == nil && !r.VerifyOnly {
 			piece, err = queue[0].AppendChunk(piece, r.Index)
@@ -75,12 +76,12 @@ func (r *rebuilder) appendStripes(piece []byte, end int64, grant *background.Gra
 	}
 }
 
-func (s *rebuildSources) waitForStripe(stripe *fetch.StripeFetch, grant *background.Grant) error {
+func (s *rebuildSources) waitForStripe(ctx context.Context, stripe *fetch.StripeFetch, grant *background.Grant) error {
 	// A failure of the first stripe wastes no work, and is left to the next pass of repair.
-	fetchErr := stripe.Wait(s.service.ctx, stripe.Stripe.FragmentOffset != 0)
+	fetchErr := stripe.Wait(ctx, stripe.Stripe.FragmentOffset != 0)
 	byteCount := s.fetcher.TakeFetchedBytes()
 	s.service.metrics.fetchedBytes.Add(int64(byteCount))
-	if err := grant.ChargeBytes(s.service.ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
+	if err := grant.ChargeBytes(ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {
 		return err
 	}
 	return fetchErr

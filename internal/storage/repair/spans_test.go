@@ -59,7 +59,7 @@ func (c *testCluster) rebuildSlot(slot protocol.Slot) {
 		rebuilds = append(rebuilds, recovery.Rebuild{Key: key, State: getState(c.t, s, key).State, Index: slot, Sources: sources})
 		c.dropFragment(s, key)
 	}
-	s.service.getWorker(0).RebuildFragments(&c.control.GetMap().Partitions[0], rebuilds)
+	s.service.getWorker(0).runRebuilds(c.t.Context(), &c.control.GetMap().Partitions[0], rebuilds)
 	for _, rebuild := range rebuilds {
 		require.NoError(c.t, rebuild.Err)
 		require.True(c.t, slices.Equal(expected[rebuild.Key], readOnlyFragment(c.t, s, rebuild.Key)), rebuild.Key)

@@ -75,5 +75,5 @@ func (h taskHost) RunOperations(assignment *protocol.Assignment, keys []string, 
 
 func (h taskHost) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	h.processor.Release()
-	h.worker.RebuildFragments(assignment, rebuilds)
+	h.runRebuilds(h.getStepContext(), assignment, rebuilds)
 }

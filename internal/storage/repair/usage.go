@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/usage"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -14,7 +15,13 @@ func (s *Service) handleUsage(call rpc.Call, payload []byte) {
 		call.Reply(new(usage.Reply))
 		return
 	}
-	s.startTask(func() { call.Reply(s.sumUsage(request)) })
+	s.startTask(func() {
+		reply := s.sumUsage(request)
+		if call.GetVersion() < format.Version3 {
+			reply.Digests = nil
+		}
+		call.Reply(reply)
+	})
 }
 
 func (s *Service) sumUsage(request *usage.Request) *usage.Reply {
@@ -36,10 +43,12 @@ func (s *Service) sumUsage(request *usage.Request) *usage.Reply {
 	}
 	for id, view := range s.listPartitions() {
 		if slot := (usage.SlotTotal{Partition: id}); isVoter(view) {
-			s.store.VisitUsage(id, func(_ string, objectCount, byteCount int64) {
-				slot.Total = slot.Add(usage.Total{Count: objectCount, Bytes: byteCount})
+			var digest uint64
+			s.store.VisitUsage(id, func(prefix string, objectCount, byteCount int64) {
+				total := usage.Total{Count: objectCount, Bytes: byteCount}
+				slot.Total, digest = slot.Add(total), digest+usage.HashPrefix(prefix, total)
 			})
-			reply.Slots = append(reply.Slots, slot)
+			reply.Slots, reply.Digests = append(reply.Slots, slot), append(reply.Digests, digest)
 		}
 	}
 	return reply

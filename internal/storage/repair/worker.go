@@ -33,7 +33,8 @@ type worker struct {
 	mutex     sync.Mutex
 	isRunning bool
 	progress  recovery.Progress
-	// cancelWaits ends the waits for the scheduler around the present step.
+	// stepContext bounds the rebuilds of the present step, and the waits for the scheduler around it. cancelWaits ends it.
+	stepContext context.Context
 	cancelWaits context.CancelFunc
 }
 
@@ -75,7 +76,7 @@ func (w *worker) takePacedStep() (delay time.Duration, isIdle bool) {
 	ctx, cancel := context.WithCancel(w.service.ctx)
 	defer cancel()
 	w.mutex.Lock()
-	w.cancelWaits = cancel
+	w.stepContext, w.cancelWaits = ctx, cancel
 	w.mutex.Unlock()
 	progress, err := w.takeStep(ctx)
 	if err != nil {
@@ -87,13 +88,19 @@ func (w *worker) takePacedStep() (delay time.Duration, isIdle bool) {
 	return progress.Wait, isIdle
 }
 
-// interruptWaits makes a worker that waits for its turn look at the partition again.
+// interruptWaits makes a worker that waits for its turn or for rebuilds look at the partition again.
 func (w *worker) interruptWaits() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.cancelWaits != nil {
 		w.cancelWaits()
 	}
+}
+
+func (w *worker) getStepContext() context.Context {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stepContext
 }
 
 // takeStep fails only when ctx ends. Catch-up has a class of its own, so that paced rebuilds never

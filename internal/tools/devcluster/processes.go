@@ -148,8 +148,12 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 	processCount := (c.NodeCount + c.DisksPerHost - 1) / c.DisksPerHost
 	threadCount := runtime.GOMAXPROCS(0) / processCount
 	for _, node := range nodes {
-		if node.State == placement.StateRemoved || node.ID != 0 && node.Address != c.describeNodes(int(node.ID)-1, 1)[0].Address {
-			continue
+		if node.ID != 0 {
+			// `node update` can change the host in the map, but not the directory.
+			original := c.describeNodes(int(node.ID)-1, 1)[0]
+			if node.Host = original.Host; node.State == placement.StateRemoved || node.Address != original.Address {
+				continue
+			}
 		}
 		if c.DisksPerHost == 1 || node.Host == "" {
 			processes = append(processes, c.describeProcess(clusterfile.RoleStorage, node.Name, node.Address, node.AdminAddress, threadCount))
