@@ -1,6 +1,6 @@
 # Planned moves lowered the tolerance of rack and host losses
 
-**Found by** a tester (a model), in five ways, each with health `ok`:
+**Found by** testers (models), in six ways, each with health `ok`:
 
 | Change | Result |
 |---|---|
@@ -8,6 +8,7 @@
 | A drain while the destination rack was down | 5 slots in one rack |
 | 136 servers added in 4 new racks to a cluster of 14 | 1 tolerated rack loss instead of 4 |
 | A second host in one of 7 racks | A third slot in that rack, so `ok-to-stop --rack` never passed |
+| The replacement of one disk, with 10 hosts in 7 racks | The balance moves afterwards put a third slot into a rack |
 | A dead host in a group of exactly 14 | 2 slots on one host for good, beside 27 working hosts |
 
 **Cause.** The planner ranked the candidates that were up, within one group, by a single number in which a shared host outweighs any shared

@@ -106,7 +106,8 @@ func (p *planner) moveBestSlot(source, destination *member, slots []heldSlot) bo
 	bestScore := overlap(-1)
 	for index := range slots {
 		held := &slots[index]
-		if 2*held.overlap+1 <= bestScore || p.moving[held.partition] {
+		// A former holder may have the fragments of a slot that is still being rebuilt, so the balance can wait for that.
+		if 2*held.overlap+1 <= bestScore || p.moving[held.partition] || slices.Contains(p.Partitions[held.partition].GetFormerHolders(), destination.ID) {
 			continue
 		}
 		score := 2 * (held.overlap - p.getOverlap(&p.Partitions[held.partition], held.slot, destination))

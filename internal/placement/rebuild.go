@@ -68,12 +68,21 @@ func (p *planner) replaceHolder(partition protocol.PartitionID, slot protocol.Sl
 
 // selectLessBusyHost returns the node with the least excess among those that protect the partition as well as
 // preferred does. It accepts more overlap, and after that another group. Planned moves undo either later.
+// It passes over a node that is above the mean and has grown by maxSpreadOverload, which could fill up while preferred stays empty.
 func (p *planner) selectLessBusyHost(r *rebuild, partition protocol.PartitionID, slot protocol.Slot, preferred *member) *member {
 	assignment, best := &p.Partitions[partition], preferred
+	totalWeight := 0.0
+	for _, g := range p.groups {
+		totalWeight += g.weight
+	}
+	maxLoad := max(maxSpreadOverload*float64(len(p.Partitions)*protocol.SlotCount)/totalWeight, preferred.getLoad(1))
+	isOverloaded := func(m *member) bool {
+		return m.getLoad(0) >= max(maxLoad, maxSpreadOverload*m.getLoad(-float64(p.incomingCounts[m.ID])))
+	}
 	for _, candidates := range [][]*member{p.homes[partition].members, p.members[1:]} {
 		excessLimit := r.getExcess(best)
 		for _, candidate := range candidates {
-			if r.getExcess(candidate) >= excessLimit || !p.isEligible(candidate) || !assignment.CanChangeHolder(slot, candidate.ID) {
+			if r.getExcess(candidate) >= excessLimit || isOverloaded(candidate) || !p.isEligible(candidate) || !assignment.CanChangeHolder(slot, candidate.ID) {
 				continue
 			}
 			order := cmp.Or(

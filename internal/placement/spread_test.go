@@ -198,3 +198,31 @@ func TestMovesAfterAReplacementKeepTheTolerance(t *testing.T) {
 	converge(t, m, nil)
 	require.Equal(t, expected, describeRackAndHostTolerances(m))
 }
+
+func TestReplacementOfAHostPrefersItsEmptySuccessor(t *testing.T) {
+	m := mustBuildMap(t, makeRackedHosts(10, 4, 5, 1), 512)
+	before, down := m.CountSlots(), map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true}
+	addHost(t, m, m.Nodes[0].Rack, 4)
+	for id := range down {
+		m.GetNode(id).State = StateRemoved
+	}
+	advanceChecked(t, m, down)
+	require.Zero(t, m.CountSlots()[1])
+	require.LessOrEqual(t, float64(slices.Max(m.CountSlots())), 1.05*float64(slices.Max(before)))
+}
+
+func TestBalanceGivesNoSlotToAFormerHolder(t *testing.T) {
+	m := mustBuildMap(t, makeNodes(0, 16, 16), 16)
+	m.GetNode(6).State = StateDead
+	advanceChecked(t, m, map[protocol.NodeID]bool{6: true})
+	for index := range m.Partitions {
+		m.Partitions[index].FinishJoins(protocol.AllSlots)
+	}
+	m.GetNode(6).State = StateActive
+	advanceChecked(t, m, nil)
+	for _, move := range m.Moves {
+		require.NotContains(t, m.Partitions[move.Partition].GetFormerHolders(), move.Destination)
+	}
+	converge(t, m, nil)
+	require.Equal(t, protocol.SlotCount, m.CountSlots()[6])
+}

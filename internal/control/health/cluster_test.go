@@ -199,3 +199,23 @@ func TestWipedServerWithAnOutdatedMapHasLostNoSlot(t *testing.T) {
 	probes[14].Report.Slots = []SlotReport{{Partition: 0, Slot: 3, ReplicaState: protocol.ReplicaEmpty}, {Partition: 1, Slot: 4, ReplicaState: protocol.ReplicaStale, KeyCount: 1}}
 	require.Equal(t, map[protocol.PartitionID]protocol.Slot{1: 4}, Assess(m, probes).Nodes[14].lostSlots)
 }
+
+func TestPartitionThatOnlyAwaitsJoinsIsNotBlocked(t *testing.T) {
+	m := buildTestMap(t, protocol.SlotCount+protocol.MaxJoiningSlots)
+	assignment := &m.Partitions[0]
+	probes := newHealthyProbes(m)
+	for _, id := range assignment.Nodes[:protocol.MaxJoiningSlots+1] {
+		m.GetNode(id).State = placement.StateRemoved
+	}
+	stopServer(&probes[assignment.Nodes[protocol.MaxJoiningSlots]-1])
+	for _, node := range m.Nodes {
+		if slot := protocol.Slot(assignment.Joining.Count()); !assignment.IsListed(node.ID) {
+			assignment.ChangeHolder(slot, node.ID)
+		}
+	}
+	require.False(t, Assess(m, probes).IsBlocked(0))
+	for _, id := range assignment.GetFormerHolders() {
+		stopServer(&probes[id-1])
+	}
+	require.True(t, Assess(m, probes).IsBlocked(0), "5 disks are lost")
+}

@@ -21,6 +21,13 @@ func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
 	if p.Counted.Count() >= protocol.CommitQuorum && p.HasQuorum() || c.FormatAwaitedServers(partition) != "" {
 		return false
 	}
+	// The new holders of an epoch that enough servers can store count as soon as they have joined.
+	isWorking := func(id protocol.NodeID) bool { return c.Nodes[id-1].IsWorking() }
+	for slot := range (assignment.Joining &^ p.Counted).All() {
+		if isWorking(assignment.Nodes[slot]) && assignment.IsEstablished(isWorking) {
+			return false
+		}
+	}
 	// Joining slots can still inherit the state of their predecessors.
 	return assignment.Joining == 0 || slices.ContainsFunc(ListServers(assignment), func(id protocol.NodeID) bool { return !c.Nodes[id-1].IsWorking() })
 }
