@@ -29,7 +29,9 @@ var (
 	ErrAbandoned = protocol.ErrAbandoned
 	// ErrOtherCompletion means that a record was given to a Compose other than the requested one.
 	ErrOtherCompletion = protocol.ErrOtherCompletion
-	// ErrSuperseded means that an earlier attempt of a Compose has placed it before the key's current state.
+	// ErrClaimed is an ErrUnavailable of a Compose while another with its record may still take effect.
+	ErrClaimed error = protocol.ErrClaimed
+	// ErrSuperseded means that an earlier attempt of a Compose may have taken effect before the key's current state.
 	ErrSuperseded = protocol.ErrSuperseded
 )
 
@@ -210,13 +212,14 @@ type ListPage struct {
 	Truncated bool
 }
 
-// Store is the object store as the S3 front end sees it. Every call ends by its own deadline.
+// Store is the object store as the S3 front end sees it. Every step of a call ends by its own deadline.
 // It retains the strings of a request, so they must not alias a reused buffer.
 type Store interface {
 	Get(request GetRequest) (Object, error)
 	Put(request PutRequest) (Info, error)
 	Compose(request ComposeRequest) error
-	// CancelCompose makes every Compose with recordKey fail, or returns ErrOtherCompletion.
+	// CancelCompose makes every Compose with recordKey fail, or returns ErrOtherCompletion if one may have
+	// taken effect. It waits for one that is in progress.
 	CancelCompose(recordKey string, client Client) error
 	// UpdateTags replaces the tags of the current version and moves no bytes.
 	UpdateTags(key, tags string, client Client) error

@@ -89,6 +89,9 @@ func newMetadataChange(route Route, origin Origin, nonce uint64) *ConditionalCha
 
 // Start implements Operation.
 func (c *ConditionalChange) Start() {
+	if c.write.options.attempt.isExpired() {
+		c.write.end(errRestart)
+	}
 	c.readBase(c.evaluateBase)
 	c.advance()
 }
@@ -433,6 +436,9 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 // finishFailure removes the fragments of a change that has failed for good.
 func (c *ConditionalChange) finishFailure(err error) error {
 	if c.own != nil && !mutation.IsDisabled("the fragments of an undecided proposal stay") {
+		if attempt := c.write.options.attempt; attempt != nil {
+			attempt.mayTakeEffect = true
+		}
 		return ErrUndecided
 	}
 	w := &c.write

@@ -1,35 +1,15 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"ecstore/internal/base/mutation"
 )
 
-// The requests that end a multipart upload agree on one outcome, in the tags of its record: an abort,
-// or a version with its VersionPosition. Every attempt to complete the upload then commits that same version,
-// which cannot undo anything that followed an earlier attempt. See journal/multipart-records.md.
-
-// abortOutcome is the outcome of an abort. That of a completion is an encoded completionOutcome or completionClaim.
-const abortOutcome = "abort"
-
-type completionOutcome struct {
-	Version              VersionID
-	Timestamp, WallNanos uint64
-}
-
-// ErrOtherCompletion means that the outcome of an upload is a completion other than the requested outcome.
-var ErrOtherCompletion = errors.New("another request is completing the upload")
-
-// DecideAbort returns nil if no completion can succeed, and ErrNotFound if the record is deleted.
-func DecideAbort(executor Executor, recordKey string) error {
-	chosen, err := decideOutcome(executor, recordKey, abortOutcome)
-	if err == nil && chosen != abortOutcome {
-		return ErrOtherCompletion
-	}
-	return err
-}
+// The attempts to complete a multipart upload agree on one publication by a claim in its record. An unconditional one
+// names a version with its VersionPosition, and every attempt in it commits that same version, which cannot undo anything
+// that followed an earlier attempt. See docs/design/protocol.md.
 
 // PartJoiner runs the Writes of a Completion. It adds the marker, the values and the Origin to their options.
 type PartJoiner interface {
@@ -40,125 +20,242 @@ type PartJoiner interface {
 	CopyParts(version VersionID, completeOptions func(WriteOptions) (WriteOptions, error)) error
 }
 
-// Completion is one attempt to publish a multipart upload.
+// Completion is one request to publish a multipart upload. If its RecordKey is empty, it agrees with no other.
 type Completion struct {
-	Executor Executor
-	Joiner   PartJoiner
-	Key      string
-	// RecordKey is the key of the upload's record. If it is empty, the attempt agrees with no other,
-	// and Version must be random. Otherwise attempts that publish the same object have the same Version.
-	RecordKey string
-	Version   VersionID
-	// Condition may be nil. The upload stays open if the attempt fails without ErrUndecided.
+	UploadRecord
+	Joiner PartJoiner
+	// Version is equal for requests that publish the same object, and random if RecordKey is empty.
+	Version VersionID
+	// Condition may be nil.
 	Condition *Condition
 
-	position *VersionPosition
+	// initial is the first version that the request has read, and published a current state that has the suffix of Version.
+	initial   *Version
+	published State
+	// awaited is the latest target whose attempts the request has given time to finish.
+	awaited claimTarget
 }
 
-// errPublished ends a Completion that finds its version committed.
-var errPublished = errors.New("the version is already published")
-
-// errBelowFloor fails a Write whose Position a create may have passed.
-var errBelowFloor = fmt.Errorf("the position is below the partition's write floor: %w", ErrSuperseded)
-
-// Run returns nil if the version is published, and ErrSuperseded if an earlier attempt has placed it
-// before the current state. In both cases the record and the parts may be deleted. It returns ErrNotFound
-// if the upload was aborted or its record is deleted.
+// Run returns nil if the object is published and either rebuildable or superseded, and ErrSuperseded if an earlier
+// attempt may have published it before the current state. In both cases the record and the parts may be deleted.
+// It returns ErrNotFound if the upload was aborted or its record is deleted. After any other error but a Refusal
+// the request has had no effect, and neither has it after ErrNoSpace.
 func (c *Completion) Run() error {
-	if err := c.publishVersion(); !errors.Is(err, errPublished) {
-		return err
-	}
-	return nil
-}
-
-func (c *Completion) publishVersion() error {
-	if c.Condition != nil {
-		return c.publishConditionally()
-	}
-	if _, err := c.readCurrent(); err != nil {
-		return err
-	}
-	// Links are not verified, and the parts are deleted afterwards. Only if all slots link does that
-	// keep every intact chunk. Landing before the decision leaves an upload that cannot be stored open.
-	link := WriteOptions{Version: c.Version, NeedsAllSlots: !mutation.IsDisabled("parts are linked on all slots or on none"), LandOnly: true}
-	err := c.Joiner.LinkParts(link)
-	if err == nil {
-		if link.Position, err = c.decidePosition(); err != nil {
+	for range maxClaimCount {
+		var err error
+		if c.Condition != nil {
+			err = c.publishConditionally()
+		} else {
+			err = c.publishVersion()
+		}
+		if conflict, isConflict := errors.AsType[*claimConflict](err); isConflict {
+			err = c.resolveConflict(conflict.claim)
+		} else if errors.Is(err, errPublished) {
+			err = c.restoreFragments()
+		}
+		if !errors.Is(err, errRestart) {
 			return err
 		}
-		link.LandOnly = false
-		err = c.Joiner.LinkParts(link)
 	}
-	if errors.Is(err, ErrNotLanded) {
-		err = c.Joiner.CopyParts(c.Version, func(options WriteOptions) (_ WriteOptions, err error) {
-			options.Position, err = c.decidePosition()
-			return options, err
-		})
-	}
-	if c.position == nil || !errors.Is(err, ErrSuperseded) {
-		return err
-	}
-	// The position was above the current state during this attempt, so the version takes effect
-	// just before a newer one. An absent key may have had both, or neither.
-	isBelowFloor := errors.Is(err, errBelowFloor)
-	switch current, err := c.readCurrent(); {
-	case err != nil:
-		return err
-	case current.Compare(Version{Timestamp: c.position.Timestamp, ID: c.Version}) > 0 && (current.Rank == 0 || !isBelowFloor):
-		return nil
-	case current.IsZero() || isBelowFloor:
-		return ErrSuperseded
-	}
-	return ErrUncommitted
+	return ErrContended
 }
 
-// readCurrent returns the current version of the object, or errPublished.
-func (c *Completion) readCurrent() (Version, error) {
+func (c *Completion) resolveConflict(claim *uploadClaim) error {
+	switch err := c.resolveClaim(claim); {
+	case err == nil, err == errPublished && claim.Version.hasSameSuffix(c.Version):
+		return errRestart
+	case err == errPublished:
+		return ErrOtherCompletion
+	default:
+		return err
+	}
+}
+
+// checkUnpublished returns errPublished if current is a version of this completion.
+func (c *Completion) checkUnpublished(current *State) error {
+	if !current.ID.Version.ID.hasSameSuffix(c.Version) {
+		return nil
+	}
+	c.published = *current
+	return errPublished
+}
+
+// readUnpublished returns the current version of the object, or errPublished.
+func (c *Completion) readUnpublished() (Version, error) {
 	state, err := readState(c.Executor, c.Key)
-	if err == nil && c.isOwnVersion(state.ID.Version.ID) {
-		err = errPublished
+	if err == nil {
+		err = c.checkUnpublished(state)
 	}
 	return state.ID.Version, err
 }
 
-// decidePosition returns the chosen VersionPosition, if that is above the current state.
-func (c *Completion) decidePosition() (*VersionPosition, error) {
-	if c.position != nil || c.RecordKey == "" {
-		return c.position, nil
-	}
-	proposed, err := QueryPosition(c.Executor, c.Key)
+func (c *Completion) publishVersion() error {
+	current, err := c.readUnpublished()
 	if err != nil {
-		return nil, err
+		return err
+	} else if c.RecordKey == "" {
+		return c.writeParts(c.Version, func(options WriteOptions) (WriteOptions, error) { return options, nil })
+	} else if c.initial == nil {
+		c.initial = &current
 	}
-	chosen, err := decideOutcome(c.Executor, c.RecordKey, encodeOutcome(completionOutcome{c.Version, proposed.Timestamp.dataNanos, proposed.WallNanos}))
-	outcome, isCompletion := decodeOutcome[completionOutcome](chosen)
-	if err != nil {
-		return nil, err
-	} else if chosen == abortOutcome {
-		return nil, ErrNotFound
-	} else if !isCompletion || outcome.Version != c.Version {
-		return nil, ErrOtherCompletion
+	switch claim, err := c.readClaim(); {
+	case err != nil:
+		return err
+	case claim == nil && c.UsesFormat3 && !mutation.IsDisabled("concurrent attempts land different versions"):
+		return c.publishNewVersion(c.buildVersionID(c.Executor.GenerateNonce()))
+	case claim == nil:
+		return c.publishPosition(c.Version, nil, new(bool))
+	case claim.IsConditional || !claim.Version.hasSameSuffix(c.Version) || c.initial.Compare(claim.getVersion()) > 0:
+		return &claimConflict{claim}
+	default:
+		return c.publishPosition(claim.Version, &claim.claimTarget, new(bool))
 	}
-	position := VersionPosition{DataTimestamp{outcome.Timestamp}, outcome.WallNanos}
-	if position != proposed {
-		if current, err := c.readCurrent(); err != nil {
-			return nil, err
-		} else if current.Compare(Version{Timestamp: position.Timestamp, ID: c.Version}) > 0 {
-			return nil, ErrSuperseded
-		}
-	}
-	c.position = &position
-	return c.position, nil
 }
 
-// excludesLaterTombstone reports whether no tombstone above version has reached all slots. None can then
-// be reclaimed before a commit of version arrives, which would revive a deleted object. Nor can a create pass version.
-func (v *votes) excludesLaterTombstone(version Version, unreclaimed SlotSet) bool {
-	var older SlotSet
-	for slot := range v.replied.All() {
-		if reported := v.first[slot].ID.Version; reported == version || reported.Compare(version) < 0 && unreclaimed.Contains(slot) {
-			older.Add(slot)
-		}
+// publishNewVersion discards the fragments of version, which is unique, unless a claim may name it.
+func (c *Completion) publishNewVersion(version VersionID) error {
+	var isClaimed bool
+	err := c.publishPosition(version, nil, &isClaimed)
+	if !isClaimed {
+		_ = c.Executor.Execute(c.Key, func(route Route) Operation { // It cannot fail.
+			discard := &versionDiscard{version: version}
+			discard.Route = route
+			return discard
+		})
 	}
-	return older&v.voters != 0 || (older&v.witnesses).Count() > MaxStaleServers || mutation.IsDisabled("completion does not outlive a tombstone")
+	return err
+}
+
+// publishPosition publishes version at the position of adopted, or else at a new one. It sets isClaimed if a claim may name version.
+func (c *Completion) publishPosition(version VersionID, adopted *claimTarget, isClaimed *bool) error {
+	runAttempt := func(write func(completeOptions) error) error {
+		a := c.newAttempt()
+		err := write(func(options WriteOptions) (WriteOptions, error) { return c.claimPosition(a, options, adopted == nil) })
+		if errors.Is(err, ErrSuperseded) || errors.Is(err, errBelowFloor) {
+			err = c.checkSuperseded(a, err)
+		}
+		err = c.endAttempt(a, err)
+		*isClaimed = *isClaimed || a.target != nil
+		return err
+	}
+	// Landing before the claim spares that to an upload that cannot be stored.
+	err := c.Joiner.LinkParts(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks(), LandOnly: true})
+	if err == nil {
+		err = runAttempt(func(complete completeOptions) error { return c.linkParts(version, complete) })
+	}
+	if !errors.Is(err, ErrNotLanded) {
+		return err
+	}
+	if adopted != nil && c.awaited != *adopted {
+		// A server takes the pieces of a fragment from one writer at a time.
+		c.awaited = *adopted
+		if _, err := c.awaitRelease(adopted, c.Executor.GetTiming().Deadline); err != nil {
+			return err
+		}
+		return errRestart
+	}
+	return runAttempt(func(complete completeOptions) error { return c.Joiner.CopyParts(version, complete) })
+}
+
+// completeOptions is called just before NewWrite.
+type completeOptions = func(WriteOptions) (WriteOptions, error)
+
+// needsAllLinks is true because links are not verified, and the parts are deleted afterwards. Only if all slots link
+// does that keep every intact chunk.
+func needsAllLinks() bool { return !mutation.IsDisabled("parts are linked on all slots or on none") }
+
+func (c *Completion) linkParts(version VersionID, complete completeOptions) error {
+	options, err := complete(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks()})
+	if err != nil {
+		return err
+	}
+	return c.Joiner.LinkParts(options)
+}
+
+// writeParts links the parts, or else copies them, without a claim.
+func (c *Completion) writeParts(version VersionID, complete completeOptions) error {
+	if err := c.linkParts(version, complete); !errors.Is(err, ErrNotLanded) {
+		return err
+	}
+	return c.Joiner.CopyParts(version, complete)
+}
+
+// claimPosition lists a in the claim of options.Version, and returns options with its position.
+func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, mayCreate bool) (WriteOptions, error) {
+	now, err := QueryPosition(c.Executor, c.Key)
+	if err != nil {
+		return options, err
+	}
+	own := claimTarget{Version: options.Version, Timestamp: now.Timestamp.dataNanos, WallNanos: now.WallNanos}
+	proposed := &own
+	if !mayCreate {
+		proposed = nil // The creator of the version discards its fragments once it has released the claim.
+	}
+	claim, err := c.joinClaim(a, proposed, func(claim *uploadClaim) bool { return !claim.IsConditional && claim.Version == options.Version })
+	if conflict, isConflict := errors.AsType[*claimConflict](err); isConflict && conflict.claim != nil && conflict.claim.Version.hasSameSuffix(c.Version) {
+		return options, errRestart
+	} else if err != nil {
+		return options, err
+	}
+	options.attempt, options.Position = a, &VersionPosition{DataTimestamp{claim.Timestamp}, claim.WallNanos}
+	if claim.claimTarget == own {
+		a.ignoresClient = claim.isFormat2
+		return options, nil
+	} else if c.initial.Compare(claim.getVersion()) > 0 {
+		return options, errStaleClaim
+	}
+	if date := now.WallNanos - uint64(FailedChangeWindow); date > max(claim.WallNanos, claim.Timestamp)+uint64(c.Executor.GetTiming().Deadline) {
+		a.date = DataTimestamp{date}
+	}
+	// Every update of the version follows this read, and so a.date.
+	_, err = c.readUnpublished()
+	return options, err
+}
+
+// checkSuperseded follows a Write that has failed with err, and sent no commit because of newer versions or floors.
+// The position was above the current state during this request, so the version takes effect just before a newer one.
+func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
+	isBelowFloor := errors.Is(err, errBelowFloor)
+	switch current, readErr := c.readUnpublished(); {
+	case readErr != nil:
+		return readErr
+	case a.isOlderThan(2 * c.Executor.GetTiming().Deadline):
+		// A resolution may have found the newer version absent, and removed the attempt.
+	case current.Compare(a.target.getVersion()) > 0 && (current.Rank == 0 || !isBelowFloor):
+		return nil
+	case isBelowFloor:
+		return err
+	}
+	return errRestart
+}
+
+// restoreFragments returns nil once c.published is superseded, or has the fragments that a successful Write has.
+// Its marker may have spread although its writer has failed for lost fragments.
+func (c *Completion) restoreFragments() error {
+	published := c.published
+	version := published.ID.Version
+	survey, err := surveyVersion(c.Executor, c.Key, version, true)
+	if err != nil || survey.isSafe() || mutation.IsDisabled("a completion succeeds only with the fragments of its version") {
+		return err
+	}
+	err = c.writeParts(version.ID, func(options WriteOptions) (WriteOptions, error) {
+		options.attempt, options.Position = &completionAttempt{published: &published}, &VersionPosition{Timestamp: version.Timestamp}
+		return options, nil
+	})
+	if !errors.Is(err, ErrSuperseded) && !errors.Is(err, errBelowFloor) {
+		return err
+	}
+	switch _, err = c.readUnpublished(); {
+	case errors.Is(err, errPublished):
+		return errRestart
+	default:
+		return err
+	}
+}
+
+// buildVersionID returns c.Version with another prefix.
+func (c *Completion) buildVersionID(prefix uint64) VersionID {
+	id := c.Version
+	binary.BigEndian.PutUint64(id[:], prefix)
+	return id
 }

@@ -1,26 +1,15 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 
 	"ecstore/internal/base/mutation"
 )
 
-// The outcome of a conditional completion is a claim, which names the base in place of a position. Each attempt is a
-// conditional write of its own, and may replace only that base, so at most one takes effect. An attempt that fails for
-// good releases the claim, unless another has joined it.
-
-// maxClaimCount bounds the claims of an attempt whose base keeps being replaced by others that satisfy its condition.
-const maxClaimCount = 8
-
-// completionClaim differs in its encoded length from the other outcomes.
-type completionClaim struct {
-	Version VersionID
-	// Owner is random, and 0 once a second attempt has joined the first.
-	Owner uint64
-	Base  claimedBase
-}
+// The claim of a conditional completion names the base in place of a position. Each attempt is a conditional write of
+// its own, and may replace only that base, so at most one takes effect.
 
 // claimedBase is the only base that a ConditionalChange may replace.
 type claimedBase struct {
@@ -31,7 +20,7 @@ type claimedBase struct {
 }
 
 // errBaseReplaced fails a change whose condition holds, but not for its claimedBase.
-var errBaseReplaced = errors.New("the claimed base was replaced")
+var errBaseReplaced = fmt.Errorf("the claimed base was replaced: %w", errStaleClaim)
 
 // matches reports whether base, which a read has returned with reclaimed, is the claimed one.
 func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
@@ -41,107 +30,86 @@ func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
 	return base.ID.Version.ID == b.ID
 }
 
-func (c *Completion) publishConditionally() error {
-	for range maxClaimCount {
-		err := c.runClaimed(func(claimUpload func(WriteOptions) (WriteOptions, error)) error {
-			options, err := claimUpload(WriteOptions{Version: c.generateVersionID(), NeedsAllSlots: true})
-			if err != nil {
-				return err
-			}
-			return c.Joiner.LinkParts(options)
-		})
-		if errors.Is(err, ErrNotLanded) {
-			err = c.runClaimed(func(claimUpload func(WriteOptions) (WriteOptions, error)) error {
-				return c.Joiner.CopyParts(c.generateVersionID(), claimUpload)
-			})
-		}
-		if !errors.Is(err, errBaseReplaced) {
-			return err
-		}
+// findSuccessor returns the ID prefix of the conditional version that has replaced b, if the lineage of current shows it.
+func (b *claimedBase) findSuccessor(current *State) (prefix uint64, isKnown bool) {
+	// A lineage keeps the timestamp of its first version. A later one may have begun after a reclaimed tombstone.
+	if current.Marker == nil || current.ID.Version.Timestamp.dataNanos >= b.Nanos {
+		return 0, false
 	}
-	return ErrContended
+	prefix = current.ID.Version.ID.getPrefix()
+	for _, ancestor := range current.Marker.Ancestors {
+		if ancestor == b.ID.getPrefix() || ancestor == 0 && !b.IsLive {
+			return prefix, true
+		}
+		prefix = ancestor
+	}
+	return 0, false
 }
 
-// runClaimed calls write, which passes its options through claimUpload just before NewWrite.
-func (c *Completion) runClaimed(write func(claimUpload func(WriteOptions) (WriteOptions, error)) error) error {
-	var own string
-	err := write(func(options WriteOptions) (_ WriteOptions, err error) {
-		options.Condition = &Condition{Check: c.checkCondition, DependsOnMetadata: c.Condition.DependsOnMetadata}
+func (c *Completion) publishConditionally() error {
+	if err := c.runConditionalAttempt(c.linkParts); !errors.Is(err, ErrNotLanded) {
+		return err
+	}
+	return c.runConditionalAttempt(c.Joiner.CopyParts)
+}
+
+func (c *Completion) runConditionalAttempt(write func(VersionID, completeOptions) error) error {
+	a := c.newAttempt()
+	err := write(c.buildVersionID(a.nonce), func(options WriteOptions) (_ WriteOptions, err error) {
+		options.attempt, options.Condition = a, &Condition{Check: c.checkCondition, DependsOnMetadata: c.Condition.DependsOnMetadata}
 		if c.RecordKey != "" {
-			own, options.Condition.claimed, err = c.claimUpload()
+			options.Condition.claimed, err = c.claimBase(a)
 		}
 		return options, err
 	})
-	if own == "" || err == nil || errors.Is(err, errPublished) || errors.Is(err, ErrUndecided) && !mutation.IsDisabled("an undecided completion keeps its claim") {
-		return err
-	}
-	outcome, releaseErr := changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
-		if outcome == own {
-			return ""
-		}
-		return outcome
-	})
-	switch {
-	case !errors.Is(err, errBaseReplaced) || releaseErr == nil && outcome == "":
-		return err
-	case errors.Is(releaseErr, ErrUndecided):
-		return ErrContended
-	case releaseErr != nil:
-		return releaseErr
-	}
-	return ErrSuperseded
+	return c.endAttempt(a, err)
 }
 
 func (c *Completion) checkCondition(current *State, wallNanos uint64) error {
-	if c.isOwnVersion(current.ID.Version.ID) {
-		return errPublished
+	if err := c.checkUnpublished(current); err != nil {
+		return err
 	}
 	return c.Condition.Check(current, wallNanos)
 }
 
-// claimUpload stores the claim own, or joins that of another attempt with the same Version, and returns its base.
-func (c *Completion) claimUpload() (own string, _ *claimedBase, _ error) {
+// claimBase lists a in a new claim of the current version, or in one of the same object, and returns its base.
+func (c *Completion) claimBase(a *completionAttempt) (*claimedBase, error) {
 	position, err := QueryPosition(c.Executor, c.Key)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	current, err := readState(c.Executor, c.Key)
 	if err == nil {
 		err = c.checkCondition(current, position.WallNanos)
 	}
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	own = encodeOutcome(completionClaim{c.Version, c.Executor.GenerateNonce() | 1, claimedBase{current.ID.Version.ID, current.IsLive(), position.Timestamp.dataNanos}})
-	outcome, err := changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
-		if outcome == "" || outcome == own {
-			return own
-		}
-		if other, isClaim := decodeOutcome[completionClaim](outcome); isClaim && other.Version == c.Version {
-			other.Owner = 0
-			return encodeOutcome(other)
-		}
-		return outcome
+	proposed := claimTarget{Version: c.Version, IsConditional: true, Base: claimedBase{current.ID.Version.ID, current.IsLive(), position.Timestamp.dataNanos}}
+	claim, err := c.joinClaim(a, &proposed, func(claim *uploadClaim) bool { return claim.IsConditional && claim.Version == c.Version })
+	if err != nil {
+		return nil, err
+	}
+	return &claim.Base, nil
+}
+
+// resolveBase returns nil if no attempt of claim, which have all ended, has replaced its base or ever will.
+func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
+	var resolution *ConditionalChange
+	err := r.Executor.Execute(r.Key, func(route Route) Operation {
+		options := ResolutionOptions{Origin: r.Executor.GetOrigin(), Nonce: r.Executor.GenerateNonce(), Promised: Ballot{Round: DataTimestamp{claim.Base.Nanos}}}
+		resolution = NewResolution(route, options)
+		return resolution
 	})
-	switch claim, isClaim := decodeOutcome[completionClaim](outcome); {
-	case err != nil:
-		return own, nil, err
-	case isClaim && claim.Version == c.Version:
-		return own, &claim.Base, nil
-	case outcome == abortOutcome:
-		return "", nil, ErrNotFound
+	if err != nil {
+		return err
 	}
-	return "", nil, ErrOtherCompletion
+	return claim.checkState(resolution.Result(), resolution.baseReclaimed)
 }
 
-// generateVersionID returns c.Version with a random prefix.
-func (c *Completion) generateVersionID() VersionID {
-	id := c.Version
-	binary.BigEndian.PutUint64(id[:], c.Executor.GenerateNonce())
-	return id
-}
-
-// isOwnVersion reports whether an attempt with the same Version has written id.
-func (c *Completion) isOwnVersion(id VersionID) bool {
-	return [8]byte(id[8:]) == [8]byte(c.Version[8:])
+// hasLostBase reports whether current, which no attempt of c has written, shows that another change has replaced the base.
+func (c *uploadClaim) hasLostBase(current *State) bool {
+	successor, isKnown := c.Base.findSuccessor(current)
+	return isKnown && (successor == current.ID.Version.ID.getPrefix() || c.listsAllAttempts() && !slices.Contains(c.attempts, successor)) &&
+		!mutation.IsDisabled("a resolution looks the successor of the base up")
 }

@@ -68,12 +68,17 @@ func QueryPosition(executor Executor, key string) (VersionPosition, error) {
 
 // readState returns a current, committed state of key.
 func readState(executor Executor, key string) (*State, error) {
+	read, err := readCurrent(executor, key)
+	return read.Result(), err
+}
+
+func readCurrent(executor Executor, key string) (*Read, error) {
 	read := new(Read)
 	err := executor.Execute(key, func(route Route) Operation {
 		read.Init(route, ReadOptions{precedesChange: true})
 		return read
 	})
-	return read.Result(), err
+	return read, err
 }
 
 func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {

@@ -43,6 +43,9 @@ type WriteOptions struct {
 	StoresCopy bool
 	// Condition, if not nil, takes a ConditionalChange instead of a Write.
 	Condition *Condition
+
+	// attempt is set for the Writes of a Completion that have a Position or a Condition.
+	attempt *completionAttempt
 }
 
 // Write lands the fragments of a new version, then commits its marker. Landing continues until the
@@ -70,6 +73,9 @@ type Write struct {
 func (w *Write) Init(route Route, options WriteOptions) {
 	*w = Write{}
 	w.Route, w.options, w.origin, w.copySlot = route, options, options.Origin, GetCopySlot(route.Key)
+	if options.attempt != nil && options.attempt.ignoresClient {
+		w.origin.Client = nil
+	}
 }
 
 // GetPlacements returns the fragments that have landed or still may.
@@ -85,6 +91,9 @@ func (w *Write) GetPlacements() Placements {
 func (w *Write) Start() {
 	if w.origin.isAbandoned() {
 		w.end(ErrAbandoned)
+		return
+	} else if !w.defersCommit && w.options.attempt.isExpired() {
+		w.end(errRestart)
 		return
 	}
 	for slot := range AllSlots.All() {
@@ -325,15 +334,10 @@ func (w *Write) chooseHost(free SlotSet, index Slot) (_ Slot, exists bool) {
 }
 
 func (w *Write) commitVersion(isExhausted bool) {
-	switch position := w.options.Position; {
-	case position == nil:
+	if w.options.Position != nil {
+		w.commitPosition(isExhausted)
+	} else {
 		w.startCommit(w.buildState(w.choosePosition(w.getTime())))
-	case w.excludesLaterTombstone(Version{Timestamp: position.Timestamp, ID: w.options.Version}, w.unreclaimed):
-		w.startCommit(w.buildState(*position))
-	case isExhausted && w.unreclaimed&w.voters == 0:
-		w.end(errBelowFloor)
-	case isExhausted:
-		w.end(ErrSuperseded)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,7 +45,7 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 	if err != nil {
 		return err
 	}
-	completion := protocol.Completion{Executor: executor{p, request.Client}, Joiner: joiner, Key: request.Key, Version: generateVersionID(), Condition: condition}
+	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Version: generateVersionID(), Condition: condition}
 	if p.decidesOutcomes() && request.RecordKey != "" {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
 		completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
@@ -57,11 +59,34 @@ func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
 	if err != nil {
 		return err
 	}
-	defer p.operations.release(permit)
+	releasePermit := sync.OnceFunc(func() { p.operations.release(permit) })
+	defer releasePermit()
 	if !p.decidesOutcomes() {
 		return nil
 	}
-	return classifyError(protocol.DecideAbort(executor{p, client}, recordKey))
+	record := p.newUploadRecord(object.GetPlacementKey(recordKey), client, releasePermit)
+	record.RecordKey = recordKey
+	return classifyError(record.DecideAbort())
+}
+
+// newUploadRecord returns a record without its RecordKey. beforeSleep is called whenever the request waits for another.
+func (p *Proxy) newUploadRecord(key string, client object.Client, beforeSleep func()) protocol.UploadRecord {
+	return protocol.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key, UsesFormat3: p.usesFormat3()}
+}
+
+// timedExecutor implements protocol.TimedExecutor.
+type timedExecutor struct {
+	executor
+	beforeSleep func()
+}
+
+func (e timedExecutor) GetTiming() protocol.Timing { return e.proxy.cluster.GetTiming() }
+
+func (e timedExecutor) StartStopwatch() protocol.Stopwatch { return e.proxy.cluster.StartStopwatch() }
+
+func (e timedExecutor) Sleep(duration time.Duration) {
+	e.beforeSleep()
+	time.Sleep(duration)
 }
 
 // decidesOutcomes reports whether every proxy can read a record that holds the outcome of its upload.

@@ -50,11 +50,16 @@ func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
 	if err := s.checkBucketEmpty(bucket); err != nil {
 		return err
 	}
-	// A later bucket with the same name must not inherit the uploads.
-	if err := multipart.AbortUploads(s.config.Store, bucket.FormatKey("")); err != nil {
+	// A later bucket with the same name can have the same key prefix, so its uploads are told apart by listing first.
+	uploads, err := multipart.FindUploads(s.config.Store, bucket.FormatKey(""))
+	if err != nil {
 		return err
 	}
-	return convertCatalogError(s.config.Catalog.DeleteBucket(context.Background(), bucket))
+	if err := s.config.Catalog.DeleteBucket(context.Background(), bucket); err != nil {
+		return convertCatalogError(err)
+	}
+	multipart.DeleteRecords(s.config.Store, uploads)
+	return nil
 }
 
 func (s *Server) checkBucketEmpty(bucket *catalog.Bucket) error {

@@ -28,6 +28,30 @@ func TestPutDuringDeleteBucketKeepsTheBucket(t *testing.T) {
 	}
 }
 
+func TestUploadsEndOnlyWithASuccessfulDeleteBucket(t *testing.T) {
+	f := newFixture(t)
+	u := f.createUpload("layer", "", "")
+	part, listCount := u.putPart(1, []byte("data")), 0
+	f.interceptCalls("List", func() error {
+		if listCount++; listCount == 3 {
+			f.sendSigned("PUT", "/tiles/key", "data")
+		}
+		return nil
+	})
+	f.requireError(http.StatusConflict, "BucketNotEmpty", f.sendSigned("DELETE", "/tiles", ""))
+	_, err := u.completeParts(part)
+	require.NoError(t, err)
+	f.requireContent("layer", []byte("data"))
+
+	f.catalog.IsUpgradePending.Store(true) // The next bucket then has the same key prefix.
+	f.createUpload("layer", "", "")
+	for _, target := range []string{"/tiles/layer", "/tiles/key", "/tiles"} {
+		f.requireStatus(http.StatusNoContent, f.sendSigned("DELETE", target, ""))
+	}
+	f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/tiles", ""))
+	require.NotContains(t, f.requireStatus(http.StatusOK, f.sendSigned("GET", "/tiles?uploads", "")).body, "<Key>")
+}
+
 func TestDeleteBucketDuringPutFailsThePut(t *testing.T) {
 	f := newFixture(t)
 	deleteStatus := make(chan int, 1)

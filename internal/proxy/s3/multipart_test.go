@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/multipart"
 )
@@ -97,6 +99,40 @@ func TestMultipartUpload(t *testing.T) {
 	_, err = u.completeParts(resent, last)
 	requireCode(t, "NoSuchUpload", err)
 	f.requireContent("layer", second)
+}
+
+// unreadableStore fails every Compose after its commit, and every read of bytes.
+type unreadableStore struct{ object.Store }
+
+func (s unreadableStore) Compose(request object.ComposeRequest) error {
+	return cmp.Or(s.Store.Compose(request), object.ErrUnavailable)
+}
+
+func (s unreadableStore) Get(request object.GetRequest) (object.Object, error) {
+	result, err := s.Store.Get(request)
+	if result.Bytes != nil {
+		result.Close()
+		return object.Object{}, object.ErrUnavailable
+	}
+	return result, err
+}
+
+func TestCompletionOfAnUnreadableObjectKeepsItsParts(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) { config.Store = unreadableStore{config.Store} })
+	u := f.createUpload("layer", "", "")
+	_, err := u.completeParts(u.putPart(1, []byte("data")))
+	requireCode(t, "ServiceUnavailable", err)
+	require.Contains(t, f.requireStatus(200, f.sendSigned("GET", "/tiles/layer?uploadId="+*u.id, "")).body, "<PartNumber>1<")
+}
+
+func TestShedStepAfterAnOutcomeIsNotSlowDown(t *testing.T) {
+	f := newFixture(t)
+	completed, aborted := f.createUpload("layer", "", ""), f.createUpload("other", "", "")
+	part := completed.putPart(1, []byte("data"))
+	f.injectError("Delete", object.ErrOverloaded)
+	_, err := completed.completeParts(part)
+	requireCode(t, "ServiceUnavailable", err)
+	f.requireError(503, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles/other?uploadId="+*aborted.id, ""))
 }
 
 func digestBytes(algorithm checksum.Algorithm, data []byte) []byte {

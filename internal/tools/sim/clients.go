@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -35,6 +36,8 @@ func drawClientConfig(random *rand.Rand, config *config) clientConfig {
 func (c *cluster) configureClients(clients clientConfig) {
 	if c.clients = clients; clients.uploadRate > 0 {
 		c.upload = c.newUpload()
+		c.upload.upgradedAt = drawOne(c.random, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute), math.MaxInt64)
+		c.upload.writeDelay = drawOne(c.random, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute))
 	}
 	c.drawServerClocks()
 }

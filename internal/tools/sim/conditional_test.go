@@ -437,9 +437,11 @@ func TestCompletionThatLosesItsRaceCanBeAborted(t *testing.T) {
 //mutation:requires an undecided completion keeps its claim
 func TestUndecidedCompletionExcludesAbort(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		s.hold(func(m *message) bool { return acceptsTo(span(9, 13))(m) && m.call.driver.key == s.key })
+		accepts := s.hold(func(m *message) bool { return acceptsTo(span(9, 13))(m) && m.call.driver.key == s.key })
 		require.ErrorIs(s.t, s.requireOutcome(s.beginCreatingCompletion(), outcomeRefused).err, protocol.ErrUndecided)
-		require.ErrorIs(s.t, s.sendRequest(1, u.newAbort()).err, protocol.ErrOtherCompletion)
+		accepts.discard()
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+		s.requireData(u.conditionalWrites[0])
 	})
 }
 

@@ -36,6 +36,20 @@ func (e *executor) GetOrigin() protocol.Origin { return e.request.getOrigin() }
 
 func (e *executor) GenerateNonce() uint64 { return e.request.cluster.random.Uint64() }
 
+func (e *executor) GetTiming() protocol.Timing { return timing }
+
+func (e *executor) StartStopwatch() protocol.Stopwatch {
+	p := e.request.proxy
+	started := p.getUptime()
+	return func() (time.Duration, bool) { return p.getUptime() - started, false }
+}
+
+func (e *executor) Sleep(duration time.Duration) {
+	group := waitGroup{task: e.task, pendingCount: 1}
+	e.request.proxy.startTimer(duration, group.markDone)
+	group.waitForAll()
+}
+
 // runStep sends step through the proxy of the request, as a request of its own. It does not return if
 // that proxy crashes.
 func (e *executor) runStep(step *clientRequest) *clientRequest {

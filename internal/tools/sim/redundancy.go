@@ -13,6 +13,9 @@ const landingTolerance = 2
 // holder counts once it has stored the epoch of its slot, before which it may drop what it has. A damaged
 // copy elsewhere remains a loss, because a move can make it a home fragment before anybody has read it.
 func (c *cluster) raiseTolerance(put *clientRequest) {
+	if len(put.rivalVersions) > 0 && put.key.committed != put.version {
+		return
+	}
 	var homeCounts [stripeCount]int
 	for _, s := range c.servers {
 		for _, f := range s.records[put.key.index].Fragments {

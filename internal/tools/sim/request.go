@@ -93,6 +93,8 @@ type clientRequest struct {
 	version      protocol.Version
 	isCommitSent bool
 	marker       *protocol.Marker
+	// rivalVersions holds the IDs that the attempts of an upload have landed, if there are several. Any may yet be published.
+	rivalVersions []protocol.VersionID
 	// sentID is the state in the first commit of a change.
 	sentID protocol.StateID
 	// acknowledgedLands holds the indexes that each slot has acknowledged to a PUT, less those that a later

@@ -89,7 +89,7 @@ func (s *server) listLosses(k *key, stripes stripeSet, matches func(*protocol.Fr
 	for _, put := range k.history {
 		var destroyed stripeSet
 		for _, f := range s.records[k.index].Fragments {
-			if f.Version == put.version.ID && matches(&f) {
+			if (f.Version == put.version.ID || slices.Contains(put.rivalVersions, f.Version)) && matches(&f) {
 				destroyed |= stripes &^ getDamage(c.payloads[f.Location.Offset])
 			}
 		}
@@ -110,10 +110,10 @@ func (s *server) listDiskLosses() (losses []loss) {
 // mayBecomeCurrent reports whether the version of a PUT is, or may yet be, the newest committed one.
 func (r *clientRequest) mayBecomeCurrent() bool {
 	// A conditional PUT that has lost one position may propose another.
-	if r.isCommitSent && (r.condition == nil || r.outcome != outcomePending) {
+	if r.isCommitSent && len(r.rivalVersions) == 0 && (r.condition == nil || r.outcome != outcomePending) {
 		return r.version.Compare(r.key.committed) >= 0
 	}
-	return r.outcome == outcomePending
+	return r.outcome == outcomePending || len(r.rivalVersions) > 0 && r.version.Compare(r.key.committed) >= 0
 }
 
 func (l loss) exceedsTolerance() bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -19,7 +20,18 @@ type upload struct {
 	record, part *clientRequest
 	// write stands for all attempts to complete the upload, as one PUT from the first to the first success.
 	write     *clientRequest
+	version   protocol.VersionID
 	isAborted bool
+	// landedVersions holds the IDs under which those attempts have landed fragments.
+	landedVersions []protocol.VersionID
+	// upgradedAt is when the cluster reaches version 3.
+	upgradedAt time.Duration
+	// writeDelay stalls the next attempt between its claim and its Write.
+	writeDelay time.Duration
+	// unresolvedCount counts the completions that may be listed in a claim for longer than a resolution waits.
+	unresolvedCount int
+	// publications holds the versions whose marker or proposal an attempt has sent, in that order.
+	publications []*publication
 	// conditionalWrites holds the conditional attempts. Each stands for another list of parts.
 	conditionalWrites []*clientRequest
 }
@@ -57,11 +69,15 @@ func (u *upload) drawRequest() *clientRequest {
 	return completion
 }
 
+func (u *upload) newRecord(e *executor) protocol.UploadRecord {
+	return protocol.UploadRecord{Executor: e, Key: u.objectKey.name, RecordKey: u.recordKey.name, UsesFormat3: u.cluster.now >= u.upgradedAt}
+}
+
 func (u *upload) newAbort() *clientRequest {
 	r := u.cluster.newRequest(requestDelete, u.recordKey)
 	r.procedure = func(e *executor) {
-		err := protocol.DecideAbort(e, u.recordKey.name)
-		if err == nil {
+		err := new(u.newRecord(e)).DecideAbort()
+		if u.checkEnded(err); err == nil {
 			u.cluster.counters.add("upload: aborted")
 			u.isAborted = true
 			u.checkOutcome()
@@ -90,6 +106,7 @@ func (u *upload) publishObject(e *executor) error {
 	if u.write == nil {
 		u.write = c.newRequest(requestPut, u.objectKey)
 		u.write.proxy, u.write.version.ID = e.request.proxy, c.drawVersionID(u.write.id)
+		u.version = u.write.version.ID
 		u.write.recordCall()
 	}
 	head := e.runStep(c.newRequest(requestHead, u.partKey))
@@ -97,7 +114,7 @@ func (u *upload) publishObject(e *executor) error {
 		return errStepFailed
 	}
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
-	err := (&protocol.Completion{Executor: e, Joiner: joiner, Key: u.objectKey.name, RecordKey: u.recordKey.name, Version: u.write.version.ID}).Run()
+	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
 	if err == nil && u.write.outcome == outcomePending {
 		u.write.recordReturn(outcomeSuccess)
@@ -118,10 +135,9 @@ func (u *upload) newConditionalCompletion(write *clientRequest, version protocol
 		p := r.proxy
 		write.proxy, p.pending, u.conditionalWrites = p, append(p.pending, write), append(u.conditionalWrites, write)
 		write.recordCall()
-		write.err = (&protocol.Completion{
-			Executor: e, Joiner: &partJoiner{u, e, c.requests[head.observedData-1], write}, Key: u.objectKey.name, RecordKey: u.recordKey.name,
-			Version: version, Condition: write.buildCondition(),
-		}).Run()
+		write.err = u.runCompletion(&protocol.Completion{
+			UploadRecord: u.newRecord(e), Joiner: &partJoiner{u, e, c.requests[head.observedData-1], write}, Version: version, Condition: write.buildCondition(),
+		})
 		p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == write })
 		switch isMismatch := errors.Is(write.err, protocol.ErrPreconditionFailed); {
 		case write.err == nil:
@@ -140,25 +156,109 @@ func (u *upload) newConditionalCompletion(write *clientRequest, version protocol
 	return r
 }
 
+func (u *upload) runCompletion(completion *protocol.Completion) error {
+	started := u.cluster.now
+	u.unresolvedCount++
+	err := completion.Run()
+	isEnded := errors.Is(err, protocol.ErrSuperseded) || errors.Is(err, protocol.ErrOtherCompletion)
+	isReleased := err != nil && !errors.Is(err, protocol.ErrClaimed) && !errors.Is(err, protocol.ErrUndecided)
+	if isEnded || isReleased && u.cluster.now-started < timing.Deadline*3/2 {
+		u.unresolvedCount--
+	}
+	u.checkEnded(err)
+	return err
+}
+
+// checkEnded requires that the upload stays open after attempts that had no effect, and that have been told so.
+func (u *upload) checkEnded(err error) {
+	isEnded := errors.Is(err, protocol.ErrSuperseded) || errors.Is(err, protocol.ErrOtherCompletion)
+	if isEnded && u.upgradedAt == 0 && u.unresolvedCount == 0 && len(u.publications) == 0 {
+		u.cluster.fail(CheckDurability, "the upload ends with error=%q, although no attempt can have published it", err)
+	}
+}
+
 func (u *upload) deleteKeys(e *executor) {
 	if e.runStep(u.cluster.newRequest(requestDelete, u.recordKey)).outcome == outcomeSuccess {
 		e.runStep(u.cluster.newRequest(requestDelete, u.partKey))
 	}
 }
 
+// publication is a version that may take effect.
+type publication struct {
+	version protocol.Version
+	// isRevoked says that another publication or an abort has followed it, so that it must never be committed.
+	isRevoked bool
+}
+
+// recordLanding makes the losses of version, which an unconditional attempt is about to land, count for u.write.
+func (u *upload) recordLanding(version protocol.VersionID) {
+	if !slices.Contains(u.landedVersions, version) {
+		u.landedVersions = append(u.landedVersions, version)
+	}
+	if len(u.landedVersions) == 1 {
+		u.write.version.ID = version
+	} else {
+		u.write.rivalVersions = u.landedVersions
+	}
+}
+
+func (u *upload) recordPublication(write *clientRequest, version protocol.Version) {
+	index := slices.IndexFunc(u.publications, func(p *publication) bool { return p.version == version })
+	if index < 0 {
+		index, u.publications = len(u.publications), append(u.publications, &publication{version: version})
+	}
+	if u.publications[index].isRevoked {
+		u.cluster.fail(CheckLinearizability, "the revoked version of %v is sent again", write)
+	}
+	u.checkOutcome()
+}
+
+// dropPublication follows a conditional Write that has failed for good.
+func (u *upload) dropPublication(id protocol.VersionID) {
+	u.publications = slices.DeleteFunc(u.publications, func(p *publication) bool { return p.version.ID == id })
+}
+
 // checkOutcome requires that at most one of the abort and the completions has taken effect, or still can.
 func (u *upload) checkOutcome() {
-	var published []int
-	if u.write != nil && (u.write.isCommitSent || u.write.outcome == outcomeSuccess) {
-		published = append(published, u.write.id)
-	}
-	for _, write := range u.conditionalWrites {
-		if write.isCommitSent && write.outcome != outcomePending && !write.hasFailedForGood() {
-			published = append(published, write.id)
+	var acknowledged []int
+	for _, write := range append([]*clientRequest{u.write}, u.conditionalWrites...) {
+		if write != nil && write.outcome == outcomeSuccess && !slices.Contains(acknowledged, getRequestID(write.version.ID)) {
+			acknowledged = append(acknowledged, getRequestID(write.version.ID))
 		}
 	}
-	if len(published) > 1 || len(published) > 0 && u.isAborted {
-		u.cluster.fail(CheckLinearizability, "the upload has published=%v and is_aborted=%t", published, u.isAborted)
+	if len(acknowledged) > 1 || len(acknowledged) > 0 && u.isAborted {
+		u.cluster.fail(CheckLinearizability, "the upload has acknowledged=%v and is_aborted=%t", acknowledged, u.isAborted)
+	}
+	for index, p := range u.publications {
+		isFollowed := u.isAborted || len(acknowledged) > 0 && acknowledged[0] != getRequestID(p.version.ID) ||
+			slices.ContainsFunc(u.publications[index+1:], func(later *publication) bool { return !later.isRivalOf(p) })
+		if isFollowed && !p.isRevoked {
+			p.isRevoked = true
+			u.cluster.counters.add("upload: revoked the publication of a failed attempt")
+			u.checkRevoked(p.version)
+		}
+	}
+}
+
+// isRivalOf reports whether both are conditional successors of one base, of which consensus chooses at most one.
+func (p *publication) isRivalOf(other *publication) bool {
+	return p.version.Rank != 0 && p.version.Rank == other.version.Rank && p.version.Timestamp == other.version.Timestamp &&
+		getRequestID(p.version.ID) == getRequestID(other.version.ID)
+}
+
+// checkRevoked requires that version, unless it is still permitted, has not been committed. u may be nil.
+func (u *upload) checkRevoked(version protocol.Version) {
+	if u == nil || !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.isRevoked && p.version == version }) {
+		return
+	}
+	holderCount := 0
+	for _, s := range u.cluster.servers {
+		if s.records[u.objectKey.index].findLatest(func(r *record) bool { return r.State.ID.Version == version }) != nil {
+			holderCount++
+		}
+	}
+	if holderCount >= commitQuorum || u.objectKey.committed == version {
+		u.cluster.fail(CheckLinearizability, "v%d is published although another outcome has followed it: is_aborted=%t", getRequestID(version.ID), u.isAborted)
 	}
 }
 
@@ -193,6 +293,10 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(
 // runWrite links the fragments of the PUT linked, or sends bytes if that is nil.
 func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientRequest) error {
 	attempt, write, value := j.executor.request, j.write, strconv.Itoa(j.write.id)
+	if delay := j.writeDelay; delay != 0 && !options.LandOnly {
+		j.writeDelay = 0
+		j.executor.Sleep(delay)
+	}
 	// Fragments of earlier attempts may be collected, and links have the damage of their part.
 	write.firstPayload = uint32(len(j.cluster.payloads))
 	for stripe, count := range write.toleratedLosses {
@@ -200,17 +304,27 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 			write.toleratedLosses[stripe] = min(count, landingTolerance, linked.toleratedLosses[stripe])
 		}
 	}
+	if write.condition == nil {
+		j.recordLanding(options.Version)
+	}
+	isConditional := options.Condition != nil
 	j.executor.observeDriver = func(d *driver) {
-		if d.linked = linked; write.condition != nil {
+		if d.linked = linked; isConditional {
 			write.version, write.isCommitSent = protocol.Version{ID: options.Version}, false
 			write.attachDriver(d)
+			d.onSend = func(m *message) bool {
+				if c := m.call.request.Consensus; c != nil && c.Proposal != nil && c.Proposal.State.ID.Version.ID == options.Version {
+					j.recordPublication(write, c.Proposal.State.ID.Version)
+				}
+				return write.observeSend(m)
+			}
 			return
 		}
 		attempt.attachDriver(d)
 		d.onSend = func(m *message) bool {
 			if request := &m.call.request; request.Kind == protocol.RequestCommit {
 				write.isCommitSent, write.version = true, request.State.ID.Version
-				j.checkOutcome()
+				j.recordPublication(write, write.version)
 			}
 			return attempt.observeSend(m)
 		}
@@ -220,8 +334,9 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, _ protocol.Modification) string { return headers }
 		return protocol.NewWrite(route, options)
 	})
-	if write.condition != nil && err != nil && !errors.Is(err, protocol.ErrUndecided) {
+	if isConditional && err != nil && !errors.Is(err, protocol.ErrUndecided) {
 		write.isCommitSent = false // Its claim may be released even if the proxy crashes before the client learns that.
+		j.dropPublication(options.Version)
 	}
 	return err
 }

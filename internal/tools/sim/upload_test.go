@@ -28,6 +28,11 @@ func (s *script) sendRequest(proxyIndex int, r *clientRequest) *clientRequest {
 	return r
 }
 
+func (s *script) requireFailure(r *clientRequest, expected error) {
+	s.t.Helper()
+	require.ErrorIs(s.t, s.requireOutcome(r, outcomeRefused).err, expected)
+}
+
 // commitsOf matches the commits of k to all slots.
 func commitsOf(k *key) matcher {
 	return func(m *message) bool { return commitsTo(allSlots)(m) && m.call.driver.key == k }
@@ -48,7 +53,7 @@ func TestRepeatedCompletionKeepsLaterChanges(t *testing.T) {
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
 		s.requireVersion(u.write, tags)
 		put := s.put()
-		require.ErrorIs(s.t, s.sendRequest(1, u.newCompletion(true)).err, protocol.ErrSuperseded)
+		s.requireFailure(s.sendRequest(1, u.newCompletion(true)), protocol.ErrSuperseded)
 		s.requireData(put)
 	})
 }
@@ -59,7 +64,7 @@ func TestRepeatedCompletionAfterReclaim(t *testing.T) {
 		s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
 		s.change(0, requestDelete)
 		s.requireConvergence()
-		s.sendRequest(1, u.newCompletion(true))
+		s.requireFailure(s.sendRequest(1, u.newCompletion(true)), protocol.ErrSuperseded)
 		s.requireNotFound()
 	})
 }
@@ -69,7 +74,6 @@ func TestCompletionIsRepeatedAfterItsFragmentsWereCollected(t *testing.T) {
 		s.decideWithoutCommit()
 		s.requireConvergence()
 		require.Zero(s.t, s.findFragments(u.write))
-		require.ErrorIs(s.t, s.sendRequest(1, u.newAbort()).err, protocol.ErrOtherCompletion)
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
 		s.requireConvergence()
 		s.requireData(u.write)

@@ -5,23 +5,18 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
 )
 
 const (
 	// maxConcurrency bounds the store calls of one operation on many parts.
 	maxConcurrency = 32
 	scanPageSize   = 1000
-
-	// completionTimeout is how long an abort lets a completion that has preceded it use the parts.
-	completionTimeout = 5 * time.Second
-	// completionPollInterval is how often it checks whether that has finished.
-	completionPollInterval = 20 * time.Millisecond
 )
 
 // CollectUploads aborts the uploads that have reached their expiry, by the servers' clocks, and deletes
@@ -50,39 +45,58 @@ func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (de
 	return recordCount + partCount, cmp.Or(recordError, partError)
 }
 
-// AbortUploads ends every upload to a store key with keyPrefix. CollectUploads deletes the parts.
-func AbortUploads(store object.Store, keyPrefix string) error {
-	_, err := deleteKeys(context.Background(), store, object.UploadNamespace+keyPrefix, selectAll)
-	return err
+// FindUploads returns the uploads to the store keys with keyPrefix.
+func FindUploads(store object.Store, keyPrefix string) (uploads []Upload, _ error) {
+	var parseError error
+	err := scanKeys(context.Background(), store, object.UploadNamespace+keyPrefix, func(key string, _ object.Info) {
+		upload, err := parseKey(key)
+		uploads, parseError = append(uploads, upload), cmp.Or(parseError, err)
+	})
+	return uploads, cmp.Or(err, parseError)
 }
 
-// Abort ends the upload and deletes its parts. It returns ErrNoSuchUpload if a completion came first,
-// even a failed one, since that may have published the object.
+// DeleteRecords ends uploads that no request can reach any more. CollectUploads deletes their parts, and in time
+// also the records whose deletion fails here.
+func DeleteRecords(store object.Store, uploads []Upload) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for _, upload := range uploads {
+		group.Go(func() error { return store.Delete(upload.formatRecordKey(), nil) })
+	}
+	_ = group.Wait()
+}
+
+// Abort ends the upload and deletes its parts. It returns ErrNoSuchUpload if a completion has published the object,
+// or may have.
 func (u Upload) Abort(store object.Store, client object.Client) error {
 	switch err := store.CancelCompose(u.formatRecordKey(), client); {
 	case err == nil:
 		return u.deleteUpload(store)
 	case errors.Is(err, object.ErrNotFound):
 		return ErrNoSuchUpload
-	case !errors.Is(err, object.ErrOtherCompletion):
+	case errors.Is(err, object.ErrOtherCompletion):
+		return cmp.Or[error](u.deleteUpload(store), ErrNoSuchUpload)
+	default:
 		return err
 	}
-	for started := time.Now(); time.Since(started) < completionTimeout; time.Sleep(completionPollInterval) {
-		if _, err := u.GetRecord(store); err != nil {
-			return err
-		}
-	}
-	return cmp.Or[error](u.deleteUpload(store), ErrNoSuchUpload)
 }
 
 // deleteUpload removes an upload whose outcome is decided.
 func (u Upload) deleteUpload(store object.Store) error {
 	if err := store.Delete(u.formatRecordKey(), nil); err != nil {
-		return err
+		return reportPossibleEffect(err)
 	}
 	// The upload has ended, whatever happens here: CollectUploads deletes the parts that remain.
 	_, _ = deleteKeys(context.Background(), store, u.formatPartPrefix(), selectAll)
 	return nil
+}
+
+// reportPossibleEffect converts the error of a late step, since SlowDown tells the client that nothing was done.
+func reportPossibleEffect(err error) error {
+	if errors.Is(err, object.ErrOverloaded) {
+		return s3err.ServiceUnavailable.Errorf("the proxy became overloaded after the request may have taken effect; retry with backoff")
+	}
+	return err
 }
 
 func selectAll(Upload, object.Info) (bool, error) { return true, nil }

@@ -54,15 +54,36 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 	attributes, err := u.composeObject(store, completion, digest)
 	if err != nil {
 		// An earlier or concurrent copy of this request may have removed the record or the parts.
-		current, getError := store.Get(object.GetRequest{Key: u.Key, MetadataOnly: true})
-		if getError != nil && !errors.Is(getError, object.ErrNotFound) {
-			return attributes, getError
-		}
-		if attributes, getError = metadata.DecodeAttributes(current.Attributes); getError != nil || attributes.UploadDigest != digest {
+		var isPublished bool
+		var readError error
+		if attributes, isPublished, readError = u.findPublished(store, digest); readError != nil && !errors.Is(err, object.ErrOverloaded) {
+			return attributes, reportPossibleEffect(readError)
+		} else if !isPublished {
 			return attributes, u.classifyFailure(store, err)
 		}
 	}
 	return attributes, u.deleteUpload(store)
+}
+
+// findPublished reports whether the current object has digest. It opens the bytes of such an object, because the marker
+// of a write that has failed for lost fragments can be current too.
+func (u Upload) findPublished(store object.Store, digest [16]byte) (_ metadata.Attributes, isPublished bool, _ error) {
+	decodeAttributes := func(info object.Info) (_ metadata.Attributes, hasDigest bool) {
+		attributes, err := metadata.DecodeAttributes(info.Attributes)
+		return attributes, err == nil && attributes.UploadDigest == digest
+	}
+	current, err := store.Get(object.GetRequest{Key: u.Key, NeedsBody: func(info object.Info) bool {
+		_, hasDigest := decodeAttributes(info)
+		return hasDigest
+	}})
+	if errors.Is(err, object.ErrNotFound) {
+		return metadata.Attributes{}, false, nil
+	} else if err != nil {
+		return metadata.Attributes{}, false, err
+	}
+	defer current.Close()
+	attributes, isPublished := decodeAttributes(current.Info)
+	return attributes, isPublished, nil
 }
 
 // classifyFailure converts the error of a completion whose object is not current.
@@ -77,7 +98,9 @@ func (u Upload) classifyFailure(store object.Store, err error) error {
 	case errors.Is(err, object.ErrSourceChanged):
 		return s3err.InvalidPart.Errorf("a part was replaced by other bytes during the request")
 	case errors.Is(err, object.ErrOtherCompletion):
-		return s3err.InvalidPart.Errorf("an earlier request has completed the upload with other parts or checksums; repeat that request")
+		return s3err.InvalidPart.Errorf("an earlier request has completed the upload with other parts or checksums")
+	case errors.Is(err, object.ErrClaimed):
+		return s3err.ServiceUnavailable.Errorf("an earlier completion of the upload may still take effect; retry with backoff")
 	}
 	return err
 }

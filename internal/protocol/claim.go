@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ecstore/internal/base/mutation"
+)
+
+// abortOutcome is the outcome of an aborted upload. Every other one is an encoded uploadClaim.
+const abortOutcome = "abort"
+
+const (
+	// maxListedAttempts bounds the encoded length of a claim.
+	maxListedAttempts = 8
+	// unlistedAttempts stands for the attempts that a claim of format 2 does not name.
+	unlistedAttempts = 0
+)
+
+// claimTarget is the one publication that a claim permits.
+type claimTarget struct {
+	// Version is the ID of an unconditional version, which has the position below. The attempts of a conditional
+	// completion share only its suffix, and may replace only Base.
+	Version              VersionID
+	IsConditional        bool
+	Timestamp, WallNanos uint64
+	Base                 claimedBase
+}
+
+func (t *claimTarget) getVersion() Version {
+	return Version{Timestamp: DataTimestamp{t.Timestamp}, ID: t.Version}
+}
+
+// uploadClaim reserves an upload for one publication, for as long as an attempt has made that or still may.
+type uploadClaim struct {
+	claimTarget
+	// attempts has an odd nonce for each of them. An even one stands for several, and only a resolution removes it.
+	attempts  []uint64
+	isFormat2 bool
+}
+
+// These are the encodings of format 2. Their lengths differ from each other and from those of format 3.
+type (
+	positionClaim struct {
+		Version              VersionID
+		Timestamp, WallNanos uint64
+	}
+	baseClaim struct {
+		Version VersionID
+		// Owner is the only attempt, or unlistedAttempts.
+		Owner uint64
+		Base  claimedBase
+	}
+)
+
+// decodeClaim returns nil if outcome is no claim.
+func decodeClaim(outcome string) *uploadClaim {
+	if old, isValid := decodeOutcome[positionClaim](outcome); isValid {
+		return &uploadClaim{claimTarget{Version: old.Version, Timestamp: old.Timestamp, WallNanos: old.WallNanos}, []uint64{unlistedAttempts}, true}
+	}
+	if old, isValid := decodeOutcome[baseClaim](outcome); isValid {
+		return &uploadClaim{claimTarget{Version: old.Version, IsConditional: true, Base: old.Base}, []uint64{old.Owner}, true}
+	}
+	claim, encoded := new(uploadClaim), []byte(outcome)
+	length, err := binary.Decode(encoded, binary.BigEndian, &claim.claimTarget)
+	if encoded = encoded[length:]; err != nil || len(encoded) == 0 || len(encoded)%8 != 0 {
+		return nil
+	}
+	for nonce := range slices.Chunk(encoded, 8) {
+		claim.attempts = append(claim.attempts, binary.BigEndian.Uint64(nonce))
+	}
+	return claim
+}
+
+// encode returns "" for a claim without attempts.
+func (c *uploadClaim) encode() string {
+	switch {
+	case len(c.attempts) == 0:
+		return ""
+	case !c.isFormat2:
+		return encodeOutcome(c.claimTarget) + encodeOutcome(c.attempts)
+	case !c.IsConditional:
+		return encodeOutcome(positionClaim{c.Version, c.Timestamp, c.WallNanos})
+	case len(c.attempts) == 1:
+		return encodeOutcome(baseClaim{c.Version, c.attempts[0], c.Base})
+	}
+	return encodeOutcome(baseClaim{c.Version, unlistedAttempts, c.Base})
+}
+
+// upgradeFormat converts the claim to format 3, in which every further attempt changes its encoding.
+func (c *uploadClaim) upgradeFormat() {
+	if c.isFormat2 {
+		c.isFormat2, c.attempts = false, []uint64{unlistedAttempts}
+	}
+}
+
+func (c *uploadClaim) addAttempt(nonce uint64) {
+	if slices.Contains(c.attempts, nonce) {
+		return
+	}
+	if mutation.IsDisabled("a claim lists the attempts that have joined it") {
+		c.attempts = []uint64{unlistedAttempts}
+		return
+	}
+	if len(c.attempts) == maxListedAttempts {
+		// The replacement is new, so no resolution that began before this attempt removes it.
+		c.attempts = slices.Replace(c.attempts, 0, 2, nonce-1)
+	}
+	c.attempts = append(c.attempts, nonce)
+}
+
+func (c *uploadClaim) removeAttempts(nonces ...uint64) {
+	c.attempts = slices.DeleteFunc(c.attempts, func(nonce uint64) bool { return slices.Contains(nonces, nonce) })
+}
+
+// listsAllAttempts reports whether every nonce stands for one attempt. That of a conditional one is the prefix of its version ID.
+func (c *uploadClaim) listsAllAttempts() bool {
+	return !c.isFormat2 && !slices.ContainsFunc(c.attempts, func(nonce uint64) bool { return nonce%2 == 0 })
+}
+
+// hasSameSuffix reports whether attempts that publish the same object have generated both IDs.
+func (id VersionID) hasSameSuffix(other VersionID) bool { return [8]byte(id[8:]) == [8]byte(other[8:]) }

@@ -1,0 +1,184 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// errRestart ends an attempt without an effect, after which the request begins another.
+var errRestart = errors.New("the attempt must be repeated")
+
+// errStaleClaim fails an attempt because the target of its claim can no longer be published.
+var errStaleClaim = errors.New("the claim is outdated")
+
+// errBelowFloor fails a Write whose Position a create may have passed.
+var errBelowFloor = fmt.Errorf("the position is below the partition's write floor: %w", errStaleClaim)
+
+// claimConflict ends an attempt that has met a claim which it cannot use.
+type claimConflict struct{ claim *uploadClaim }
+
+func (*claimConflict) Error() string { return "another attempt has claimed the upload" }
+
+// completionAttempt is the state of one entry in a claim, which the Completion shares with its Write.
+type completionAttempt struct {
+	nonce uint64
+	// target is not nil once the attempt may be listed in a claim. stopwatch was started before that.
+	target    *claimTarget
+	stopwatch Stopwatch
+	// maxStartDelay bounds the stopwatch at the start of the Write.
+	maxStartDelay time.Duration
+	// ignoresClient is set if the attempt cannot release its claim.
+	ignoresClient bool
+	// date, unless zero, replaces the time of the position as that of the version.
+	date DataTimestamp
+	// published, if not nil, is committed, and the Write only restores its fragments.
+	published *State
+	// mayTakeEffect is set once the Write has sent a marker, or has ended with an undecided proposal.
+	mayTakeEffect bool
+}
+
+// isOlderThan reports whether the claim of a, which may be nil, may be older than age.
+func (a *completionAttempt) isOlderThan(age time.Duration) bool {
+	if a == nil || a.target == nil || mutation.IsDisabled("an attempt ends within two deadlines of its claim") {
+		return false
+	}
+	elapsed, wasSuspended := a.stopwatch()
+	return elapsed > age || wasSuspended
+}
+
+// isExpired reports whether a Write that starts now could outlast a resolution of the claim of a, which may be nil.
+func (a *completionAttempt) isExpired() bool { return a != nil && a.isOlderThan(a.maxStartDelay) }
+
+func (c *Completion) newAttempt() *completionAttempt {
+	return &completionAttempt{nonce: c.Executor.GenerateNonce() | 1, maxStartDelay: c.Executor.GetTiming().Deadline}
+}
+
+// joinClaim lists a in the claim that canJoin accepts, or else in a new one with proposed, unless that is nil.
+func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJoin func(*uploadClaim) bool) (*uploadClaim, error) {
+	a.stopwatch = c.Executor.StartStopwatch()
+	outcome, err := changeOutcome(c.Executor, c.RecordKey, func(outcome string) string {
+		claim := decodeClaim(outcome)
+		switch {
+		case proposed != nil && (outcome == "" || mutation.IsDisabled("upload has one outcome") && outcome == abortOutcome):
+			claim = &uploadClaim{claimTarget: *proposed, isFormat2: !c.UsesFormat3}
+		case claim == nil || !canJoin(claim):
+			return outcome
+		case c.UsesFormat3:
+			claim.upgradeFormat()
+		}
+		claim.addAttempt(a.nonce)
+		a.target = &claim.claimTarget
+		return claim.encode()
+	})
+	if err != nil {
+		return nil, err
+	}
+	claim := decodeClaim(outcome)
+	if claim != nil && canJoin(claim) {
+		return claim, nil
+	}
+	switch a.target = nil; outcome {
+	case abortOutcome:
+		return nil, ErrNotFound
+	case "":
+		return nil, errRestart
+	}
+	return nil, &claimConflict{claim}
+}
+
+// endAttempt removes a from its claim if it has failed with err for good, and returns the error of the attempt.
+func (c *Completion) endAttempt(a *completionAttempt, err error) error {
+	if a.target == nil || err == nil || errors.Is(err, errPublished) || a.mayTakeEffect && !mutation.IsDisabled("an undecided completion keeps its claim") ||
+		!a.target.IsConditional && mutation.IsDisabled("an unconditional attempt without an effect releases its claim") {
+		return err
+	}
+	var remaining *uploadClaim
+	var releaseErr error
+	for range maxReleaseCount {
+		remaining, releaseErr = c.changeClaim(a.target, func(claim *uploadClaim) { claim.removeAttempts(a.nonce) })
+		if _, isRefusal := errors.AsType[Refusal](releaseErr); !isRefusal {
+			break
+		}
+	}
+	switch {
+	case errors.Is(releaseErr, ErrNotFound):
+	case releaseErr != nil && !mutation.IsDisabled("a failed release is reported"):
+		// err would promise that the upload is still open.
+		return fmt.Errorf("%w: its release has failed: %v", ErrClaimed, releaseErr)
+	case errors.Is(err, ErrUndecided):
+		// The change that lists the attempt may still be chosen.
+	case remaining == nil:
+		a.target = nil
+	case errors.Is(err, errStaleClaim):
+		return &claimConflict{remaining}
+	}
+	if errors.Is(err, errStaleClaim) {
+		return errRestart
+	}
+	return err
+}
+
+// maxReleaseCount bounds the changes by which an attempt tries to leave its claim.
+const maxReleaseCount = 3
+
+// commitPosition ends the landing of a Write with a Position.
+func (w *Write) commitPosition(isExhausted bool) {
+	version := Version{Timestamp: w.options.Position.Timestamp, ID: w.options.Version}
+	if published := w.options.attempt.published; published != nil {
+		version = published.ID.Version
+	}
+	switch {
+	case w.excludesLaterTombstone(version, w.unreclaimed):
+		w.startCommit(w.buildClaimedState(version))
+		w.options.attempt.mayTakeEffect = w.committing
+	case !isExhausted:
+	case w.unreclaimed&w.voters != 0, w.includesIntactDisk(w.unreclaimed) && !mutation.IsDisabled("servers that do not vote yet show the write floor"):
+		w.end(ErrSuperseded)
+	default:
+		w.end(errBelowFloor)
+	}
+}
+
+// buildClaimedState returns the state of version, which other Writes may have committed with other dates.
+func (w *Write) buildClaimedState(version Version) State {
+	attempt := w.options.attempt
+	if attempt.published != nil {
+		return *attempt.published
+	} else if attempt.date.IsZero() || mutation.IsDisabled("a late retry dates its version") {
+		return w.buildState(*w.options.Position)
+	}
+	// The date must undo no update of the headers. One that is acknowledged from now on has a later timestamp.
+	for slot := range w.findReporters(version).All() {
+		if state := &w.first[slot]; state.ID.Metadata[RegisterHeaders].metadataNanos != 0 && state.Marker != nil {
+			return *state
+		}
+	}
+	// An overlapping write may sort above the position with an earlier date, so the reported date then stays.
+	dated := VersionPosition{attempt.date, attempt.date.dataNanos}
+	if w.isOverlapped() || w.highest.Compare(version.Timestamp) > 0 {
+		dated = *w.options.Position
+	}
+	state := w.buildState(dated)
+	state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos = version, attempt.date.dataNanos
+	return state
+}
+
+// excludesLaterTombstone reports whether no tombstone above version has reached all slots. None can then
+// be reclaimed before a commit of version arrives, which would revive a deleted object. Nor can a create pass version.
+func (v *votes) excludesLaterTombstone(version Version, unreclaimed SlotSet) bool {
+	var older SlotSet
+	for slot := range v.replied.All() {
+		if reported := v.first[slot].ID.Version; reported == version || reported.Compare(version) < 0 && unreclaimed.Contains(slot) {
+			older.Add(slot)
+		}
+	}
+	return v.includesIntactDisk(older) || mutation.IsDisabled("completion does not outlive a tombstone")
+}
+
+// includesIntactDisk reports whether one of slots has replied, and has lost no data.
+func (v *votes) includesIntactDisk(slots SlotSet) bool {
+	return slots&v.voters != 0 || (slots&v.witnesses).Count() > MaxStaleServers
+}

@@ -1,0 +1,208 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// This file ends the claims of other requests. An attempt starts its write within a deadline of its claim, and that
+// ends within another. After two deadlines the object's servers therefore show whether it can still take effect.
+
+const (
+	// maxClaimCount bounds the claims that one request makes or waits for.
+	maxClaimCount = 8
+	// A request that waits for a claim reads it at doubling intervals.
+	minClaimPollInterval, maxClaimPollInterval = 2 * time.Millisecond, 250 * time.Millisecond
+)
+
+// ErrOtherCompletion means that another completion has published the upload. For an abort it may only have done so.
+var ErrOtherCompletion = errors.New("another request has completed the upload")
+
+// ErrClaimed refuses a completion until the servers show whether a failed one with other parts or conditions takes effect.
+const ErrClaimed Refusal = "the outcome of an earlier completion of the upload is unknown"
+
+// errPublished means that the version of a claim is current.
+var errPublished = errors.New("the version is already published")
+
+// Stopwatch returns the monotonic time since its start, and whether the machine has been suspended for a further time.
+type Stopwatch func() (elapsed time.Duration, wasSuspended bool)
+
+// TimedExecutor is the Executor of a procedure that waits between its Operations.
+type TimedExecutor interface {
+	Executor
+	GetTiming() Timing
+	StartStopwatch() Stopwatch
+	Sleep(duration time.Duration)
+}
+
+// UploadRecord is the record of one multipart upload, as one request uses it.
+type UploadRecord struct {
+	Executor TimedExecutor
+	// Key is that of the object, and RecordKey that of the record.
+	Key, RecordKey string
+	// Without UsesFormat3, a claim ends only if it is conditional, and its only attempt releases it.
+	UsesFormat3 bool
+}
+
+// DecideAbort returns nil if no completion has succeeded or ever will, and ErrNotFound if the record is deleted.
+// It waits for a completion that is in progress, and returns ErrOtherCompletion if that may have taken effect.
+func (r *UploadRecord) DecideAbort() error {
+	for range maxClaimCount {
+		outcome, err := decideOutcome(r.Executor, r.RecordKey, abortOutcome)
+		if err != nil || outcome == abortOutcome {
+			return err
+		}
+		switch err := r.resolveClaim(decodeClaim(outcome)); {
+		case err == errPublished, err == ErrSuperseded, err == ErrClaimed, mutation.IsDisabled("an abort waits for the release of a claim"):
+			return ErrOtherCompletion
+		case err != nil:
+			return err
+		}
+	}
+	return ErrContended
+}
+
+// readClaim returns nil if the upload is open, and ErrNotFound if it has ended.
+func (r *UploadRecord) readClaim() (*uploadClaim, error) {
+	state, err := readState(r.Executor, r.RecordKey)
+	if err != nil {
+		return nil, err
+	}
+	outcome, _ := SplitOutcome(state.Values[RegisterTags])
+	if !state.IsLive() || outcome == abortOutcome {
+		return nil, ErrNotFound
+	}
+	return decodeClaim(outcome), nil
+}
+
+// changeClaim applies change, which must be idempotent, to the claim with target, and returns the result. That is nil if
+// no such claim remains. It does not depend on the client, since it publishes nothing.
+func (r *UploadRecord) changeClaim(target *claimTarget, change func(*uploadClaim)) (*uploadClaim, error) {
+	outcome, err := changeOutcome(detachedExecutor{r.Executor}, r.RecordKey, func(outcome string) string {
+		claim := decodeClaim(outcome)
+		if claim == nil || claim.claimTarget != *target {
+			return outcome
+		}
+		change(claim)
+		return claim.encode()
+	})
+	if claim := decodeClaim(outcome); claim != nil && claim.claimTarget == *target {
+		return claim, nil
+	}
+	return nil, err
+}
+
+// detachedExecutor runs Operations without their Client.
+type detachedExecutor struct{ Executor }
+
+func (e detachedExecutor) GetOrigin() Origin {
+	origin := e.Executor.GetOrigin()
+	if !mutation.IsDisabled("a claim is released without the client") {
+		origin.Client = nil
+	}
+	return origin
+}
+
+// awaitRelease reads the record until its claim no longer has target, but not beyond timeout.
+func (r *UploadRecord) awaitRelease(target *claimTarget, timeout time.Duration) (isReleased bool, _ error) {
+	stopwatch := r.Executor.StartStopwatch()
+	for interval := minClaimPollInterval; ; interval = min(2*interval, maxClaimPollInterval) {
+		elapsed, _ := stopwatch()
+		if elapsed >= timeout {
+			return false, nil
+		} else if origin := r.Executor.GetOrigin(); origin.isAbandoned() {
+			return false, ErrAbandoned
+		}
+		r.Executor.Sleep(min(interval, timeout-elapsed))
+		if claim, err := r.readClaim(); err != nil || claim == nil || claim.claimTarget != *target {
+			return err == nil, err
+		}
+	}
+}
+
+// resolveClaim returns nil once the attempts that claim lists have ended without an effect, and are removed. Otherwise
+// the error is errPublished, ErrSuperseded if a later change hides whether they had one, or a Refusal.
+func (r *UploadRecord) resolveClaim(claim *uploadClaim) (err error) {
+	if claim == nil {
+		return ErrClaimed // The outcome has an unknown encoding.
+	}
+	if claim.isFormat2 && r.UsesFormat3 {
+		if claim, err = r.changeClaim(&claim.claimTarget, (*uploadClaim).upgradeFormat); claim == nil {
+			return err
+		}
+	}
+	// An attempt that fails has normally left its claim half a deadline after the end of its Write. Only the proof that it
+	// never takes effect has to wait for the worst case.
+	deadlineWait, stopwatch := r.Executor.GetTiming().GetDeadlineWait(), r.Executor.StartStopwatch()
+	if mutation.IsDisabled("a resolution outlasts the attempts of its claim") {
+		deadlineWait = 0
+	}
+	if isReleased, err := r.awaitRelease(&claim.claimTarget, deadlineWait*3/2); isReleased || err != nil {
+		return err
+	}
+	if err := r.checkCurrentState(claim); err != nil {
+		return err
+	}
+	elapsed, _ := stopwatch()
+	if isReleased, err := r.awaitRelease(&claim.claimTarget, 2*deadlineWait-elapsed); isReleased || err != nil {
+		return err
+	}
+	if claim.IsConditional {
+		err = r.resolveBase(claim)
+	} else {
+		err = r.resolvePosition(claim)
+	}
+	if err != nil {
+		return err
+	} else if claim.isFormat2 || mutation.IsDisabled("a resolution removes the attempts that had no effect") {
+		return ErrClaimed
+	}
+	_, err = r.changeClaim(&claim.claimTarget, func(current *uploadClaim) { current.removeAttempts(claim.attempts...) })
+	return err
+}
+
+// checkState returns nil if current, which a read has returned with reclaimed, shows that no attempt of c had taken effect.
+// Otherwise it returns errPublished, or ErrSuperseded if one may have.
+func (c *uploadClaim) checkState(current *State, reclaimed DataTimestamp) error {
+	switch version := current.ID.Version; {
+	case version.ID.hasSameSuffix(c.Version):
+		return errPublished
+	case c.IsConditional && (c.Base.matches(current, reclaimed) || c.hasLostBase(current)):
+		return nil
+	case c.IsConditional, version.Compare(c.getVersion()) > 0, current.Marker == nil && reclaimed.dataNanos >= c.Timestamp:
+		return ErrSuperseded
+	}
+	return nil
+}
+
+// checkCurrentState applies checkState to a read of the object.
+func (r *UploadRecord) checkCurrentState(claim *uploadClaim) error {
+	read, err := readCurrent(r.Executor, r.Key)
+	if err != nil {
+		return err
+	}
+	return claim.checkState(read.Result(), read.GetAbsentReclaimed())
+}
+
+// resolvePosition returns nil if the version of claim, whose attempts have all ended, was never committed and never will be.
+// A marker may be on any slot, or on an old disk, so all slots must vote, and repair must have collected the fragments.
+func (r *UploadRecord) resolvePosition(claim *uploadClaim) error {
+	timing, stopwatch := r.Executor.GetTiming(), r.Executor.StartStopwatch()
+	for {
+		survey, err := surveyVersion(r.Executor, r.Key, claim.getVersion(), false)
+		if err == nil {
+			err = r.checkCurrentState(claim)
+		}
+		switch elapsed, _ := stopwatch(); {
+		case err != nil:
+			return err
+		case survey.provesAbandoned(2 * timing.GetDeadlineWait()), mutation.IsDisabled("only a version that no slot has is abandoned"):
+			return nil
+		case survey.unaware != AllSlots || elapsed >= 2*timing.Deadline:
+			return ErrClaimed
+		}
+		r.Executor.Sleep(maxClaimPollInterval)
+	}
+}

@@ -1,0 +1,287 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// ofKey restricts matches to the requests for k.
+func ofKey(k *key, matches matcher) matcher {
+	return func(m *message) bool { return matches(m) && m.call.driver.key == k }
+}
+
+// beginCompletionIf begins a completion with parts of its own that expects base, or an absent key if base is nil.
+func (s *script) beginCompletionIf(proxyIndex int, base *clientRequest) (attempt, write *clientRequest) {
+	write = s.newRequest(requestPut, s.key)
+	if write.condition = new(condition); base != nil {
+		write.condition.data = base.id
+	}
+	return s.sendRequest(proxyIndex, s.upload.newConditionalCompletion(write, s.drawVersionID(write.id))), write
+}
+
+// requireOpenUpload requires that a completion with other parts replaces base without a wait.
+func (s *script) requireOpenUpload(base *clientRequest) {
+	s.t.Helper()
+	started := s.now
+	attempt, write := s.beginCompletionIf(1, base)
+	s.requireOutcome(attempt, outcomeSuccess)
+	require.Less(s.t, s.now-started, timing.Deadline)
+	s.requireData(write)
+}
+
+func (s *script) crashProxy(proxyIndex int) {
+	s.proxies[proxyIndex].crash()
+	s.proxies[proxyIndex].restart()
+}
+
+//mutation:requires a claim lists the attempts that have joined it
+func TestUploadStaysOpenAfterTwoCopiesOfACompletionHaveLost(t *testing.T) {
+	runUploadScript(t, func(s *script, _ *upload) {
+		prepares := s.hold(s.via(0, ofKey(s.key, preparesTo(allSlots))))
+		first, second := s.beginCreatingCompletion(), s.beginCreatingCompletion()
+		winner := s.change(1, requestPut)
+		prepares.release()
+		s.requireFailure(first, protocol.ErrPreconditionFailed)
+		s.requireFailure(second, protocol.ErrPreconditionFailed)
+		s.requireOpenUpload(winner)
+	})
+}
+
+//mutation:requires a claim is released without the client
+func TestUploadStaysOpenAfterAConditionalCompletionIsAbandoned(t *testing.T) {
+	runUploadScript(t, func(s *script, _ *upload) {
+		prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
+		attempt := s.beginCreatingCompletion()
+		attempt.disconnectsAt = s.now
+		prepares.release()
+		s.requireFailure(attempt, protocol.ErrAbandoned)
+		s.requireOpenUpload(s.put())
+	})
+}
+
+// holdClaimedWrite begins an unconditional completion, and holds the links that follow its claim.
+func (s *script) holdClaimedWrite() (attempt *clientRequest, links *rule) {
+	claim := s.hold(ofKey(s.upload.recordKey, preparesTo(allSlots)))
+	attempt = s.sendRequest(0, s.upload.newCompletion(true))
+	links = s.hold(s.via(0, ofKey(s.key, landsTo(allSlots))))
+	claim.release()
+	require.NotEmpty(s.t, links.held)
+	return attempt, links
+}
+
+//mutation:requires an unconditional attempt without an effect releases its claim
+func TestUploadStaysOpenAfterAnUnconditionalCompletionIsAbandoned(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		attempt, links := s.holdClaimedWrite()
+		attempt.disconnectsAt = s.now
+		links.release()
+		s.requireFailure(attempt, protocol.ErrAbandoned)
+		s.settle()
+		require.Zero(s.t, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) > 0 }))
+		s.requireOpenUpload(s.put())
+	})
+}
+
+func TestCompletionAtClusterVersion2CommitsWithoutItsClient(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		u.upgradedAt = math.MaxInt64
+		attempt, links := s.holdClaimedWrite()
+		attempt.disconnectsAt = s.now
+		links.release()
+		s.requireData(u.write)
+	})
+}
+
+//mutation:requires a failed release is reported
+func TestFailedConditionIsNotReportedWithoutTheRelease(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		prepares := s.hold(s.via(0, ofKey(s.key, preparesTo(allSlots))))
+		attempt := s.beginCreatingCompletion()
+		s.change(1, requestPut)
+		s.hold(ofKey(u.recordKey, preparesTo(allSlots)))
+		prepares.release()
+		s.requireFailure(attempt, protocol.ErrClaimed)
+	})
+}
+
+//mutation:requires an abort waits for the release of a claim
+func TestAbortSucceedsBesideACompletionThatLoses(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		prepares := s.hold(s.via(0, ofKey(s.key, preparesTo(allSlots))))
+		attempt := s.beginCreatingCompletion()
+		abort := s.sendRequest(1, u.newAbort())
+		s.change(1, requestPut)
+		prepares.release()
+		s.requireFailure(attempt, protocol.ErrPreconditionFailed)
+		s.requireOutcome(abort, outcomeSuccess)
+	})
+}
+
+//mutation:requires a resolution removes the attempts that had no effect
+func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
+	for _, upgradedAt := range []time.Duration{0, math.MaxInt64} {
+		for _, isConditional := range []bool{false, true} {
+			runUploadScript(t, func(s *script, u *upload) {
+				if u.upgradedAt = upgradedAt; isConditional {
+					prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
+					s.beginCreatingCompletion()
+					s.crashProxy(0)
+					prepares.discard()
+				} else {
+					s.decideWithoutCommit()
+				}
+				u.upgradedAt = min(u.upgradedAt, s.now)
+				s.enableRepair()
+				attempt, write := s.beginCompletionIf(1, nil)
+				s.requireOutcome(attempt, outcomeSuccess)
+				s.requireData(write)
+			})
+		}
+	}
+}
+
+//mutation:requires a resolution looks the successor of the base up
+func TestUploadReopensAfterACrashedCompletionHasLost(t *testing.T) {
+	runUploadScript(t, func(s *script, _ *upload) {
+		prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
+		s.beginCreatingCompletion()
+		s.crashProxy(0)
+		prepares.discard()
+		winner := s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
+		current := s.requireOutcome(s.beginIf(1, requestPut, winner), outcomeSuccess)
+		attempt, write := s.beginCompletionIf(1, current)
+		s.requireOutcome(attempt, outcomeSuccess)
+		s.requireData(write)
+	})
+}
+
+func TestPublishedUploadStaysClosedAfterAConditionalSuccessor(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+		s.requireOutcome(s.beginIf(1, requestPut, u.conditionalWrites[0]), outcomeSuccess)
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+	})
+}
+
+//mutation:requires only a version that no slot has is abandoned
+func TestMarkerOnAStoppedServerExcludesAbort(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		commits := s.hold(ofKey(s.key, commitsTo(span(1, 13))))
+		s.sendRequest(0, u.newCompletion(false))
+		s.crashProxy(0)
+		commits.discard()
+		s.stop(only(0))
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+		attempt, _ := s.beginCompletionIf(1, nil)
+		s.requireFailure(attempt, protocol.ErrClaimed)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		s.requireData(u.write)
+	})
+}
+
+//mutation:requires a resolution outlasts the attempts of its claim
+func TestAbortWaitsForACompletionInProgress(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		prepares := s.hold(s.via(0, ofKey(s.key, preparesTo(allSlots))))
+		attempt := s.beginCreatingCompletion()
+		abort := s.sendRequest(1, u.newAbort())
+		s.wait(time.Second)
+		prepares.release()
+		s.requireOutcome(attempt, outcomeSuccess)
+		s.requireFailure(abort, protocol.ErrOtherCompletion)
+	})
+}
+
+//mutation:requires an attempt ends within two deadlines of its claim
+func TestCompletionThatStallsAfterItsClaimPublishesNothing(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		u.writeDelay = time.Minute
+		attempt := s.beginCreatingCompletion()
+		s.requireOutcome(s.sendRequest(1, u.newAbort()), outcomeSuccess)
+		s.requireFailure(attempt, protocol.ErrNotFound)
+		require.Empty(s.t, u.publications)
+	})
+}
+
+//mutation:requires concurrent attempts land different versions
+func TestConcurrentCopiesOfAnUploadHaveTheirOwnFragments(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		lands := s.hold(ofKey(s.key, landsTo(allSlots)))
+		first, second := s.sendRequest(0, u.newCompletion(false)), s.sendRequest(1, u.newCompletion(false))
+		versions := map[protocol.VersionID]bool{}
+		for _, m := range lands.held {
+			versions[m.call.request.Fragment.Version] = true
+		}
+		require.Len(s.t, versions, 2)
+		lands.release()
+		s.requireOutcome(first, outcomeSuccess)
+		s.requireOutcome(second, outcomeSuccess)
+		require.Len(s.t, u.publications, 1)
+		s.requireData(u.write)
+	})
+}
+
+//mutation:requires a late retry dates its version
+func TestLateRetryOfACompletionHasItsOwnTime(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.decideWithoutCommit()
+		s.wait(time.Minute)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		id := s.getHolder(0).records[0].State.ID
+		require.Equal(s.t, u.publications[0].version, id.Version)
+		require.InDelta(s.t, wallEpoch+s.now, id.GetLatestTime().Nanos(), float64(2*time.Second))
+	})
+}
+
+func TestLateRetryOfACompletionUndoesNoHeaderUpdate(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.decideWithoutCommit()
+		s.wait(time.Minute)
+		_, links := s.holdClaimedWrite()
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+		headers := s.change(1, requestUpdateHeaders)
+		links.release()
+		require.Equal(s.t, headers.id, s.change(1, requestHead).observedValues[protocol.RegisterHeaders])
+	})
+}
+
+//mutation:requires servers that do not vote yet show the write floor
+func TestCompletionIsSupersededJustAfterARestartOfAllServers(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.restart(allSlots)
+		s.wait(100 * time.Millisecond)
+		attempt, links := s.holdClaimedWrite()
+		current := s.requireOutcome(s.beginIf(1, requestPut, s.change(1, requestPut)), outcomeSuccess)
+		links.release()
+		s.requireOutcome(attempt, outcomeSuccess)
+		s.requireData(current)
+	})
+}
+
+//mutation:requires a completion succeeds only with the fragments of its version
+func TestRepeatedCompletionRestoresLostFragments(t *testing.T) {
+	for _, isConditional := range []bool{false, true} {
+		runUploadScript(t, func(s *script, u *upload) {
+			complete := func() *clientRequest {
+				if isConditional {
+					s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+					return u.conditionalWrites[0]
+				}
+				s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+				return u.write
+			}
+			write := complete()
+			s.dropFragments(write, span(0, 4))
+			complete()
+			require.Equal(s.t, allSlots, s.findFragments(write))
+			if isConditional {
+				u.conditionalWrites[1].outcome = outcomeRefused // It has only repeated the first.
+			}
+		})
+	}
+}
