@@ -2,6 +2,7 @@ package object
 
 import (
 	"fmt"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -25,6 +26,8 @@ type Condition struct {
 	Matches func(current Info) bool
 	// DependsOnTags also orders the change with the concurrent tag updates of the object.
 	DependsOnTags bool
+	// GetDate, if not nil, returns the date in Info.Headers. The new version then gets no earlier one.
+	GetDate func(headers string) time.Time
 }
 
 // Check returns nil, ErrPreconditionFailed or ErrKeyAbsent. current is nil for an absent key, and c for an

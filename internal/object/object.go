@@ -119,8 +119,8 @@ type PutRequest struct {
 	// Finish is called once, after Size bytes were read and before anything becomes visible,
 	// with their CRC64NVME. It returns Info.Attributes; an error cancels the write.
 	Finish func(checksum uint64) (attributes string, err error)
-	// MayBeSuperseded lets a concurrent Put of Key overwrite this one before it is stored. Of the returned
-	// Info, only Size, Checksum and Attributes are then set.
+	// MayBeSuperseded lets a concurrent Put of Key overwrite this one before it is stored. The returned
+	// Info then has only Size, Checksum, Attributes, and the Headers of that Put.
 	MayBeSuperseded bool
 	// Part is set when the object is to be a source of Compose.
 	Part PartIdentity
@@ -187,6 +187,10 @@ type MetadataRequest struct {
 
 // AnnexSeparator precedes MetadataRequest.Annex, which must not contain it.
 const AnnexSeparator = protocol.AnnexSeparator
+
+// SplitDate separates what follows the first AnnexSeparator in Info.Headers into the annex and a date. A Store may put
+// the date there instead of calling MetadataRequest.AdvanceDate.
+func SplitDate(suffix string) (annex string, date time.Time) { return protocol.SplitDate(suffix) }
 
 // ListRequest asks for live keys in byte order.
 type ListRequest struct {

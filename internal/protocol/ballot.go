@@ -99,7 +99,8 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted}
 		}
 		for i := range k.Fragments {
-			if f := &k.Fragments[i]; k.isUnfinished(f, request) {
+			// After its deadline a write either has a marker, which the promises show, or is overtaken.
+			if f := &k.Fragments[i]; k.isUnfinished(f, request) && (!f.IsExpired(reply.Clock, DefaultTiming) || mutation.IsDisabled("an expired fragment dates no version")) {
 				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
 			}
 		}

@@ -1,6 +1,9 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // ErrPreconditionFailed fails a conditional change, which has no effect, because of the key's current object.
 var ErrPreconditionFailed = errors.New("the current object does not satisfy the condition")
@@ -21,6 +24,8 @@ type Condition struct {
 	// DependsOnMetadata must be set if Check reads current.Values. Every acknowledged Update of the replaced
 	// version then precedes the check.
 	DependsOnMetadata bool
+	// GetDate, if not nil, returns the Modification.Time in the headers of a live state. It must not block.
+	GetDate func(current *State) time.Time
 
 	// claimed, if not nil, is the only base that the change may replace.
 	claimed *claimedBase

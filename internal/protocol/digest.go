@@ -34,6 +34,9 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	if annex := id.Metadata[RegisterAnnex]; id.hasAnnex() {
 		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, annex.metadataNanos), annex.writer)
 	}
+	if id.hasDate() {
+		input = binary.LittleEndian.AppendUint64(input, id.Metadata[RegisterDate].metadataNanos)
+	}
 	return siphash.Hash(k[0], k[1], input)
 }
 

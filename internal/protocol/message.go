@@ -203,7 +203,7 @@ type Reply struct {
 	Consensus *Consensus
 	// CreateFloor (Ballot) is Floors.Create.
 	CreateFloor DataTimestamp
-	// UnfinishedAge (Ballot) is the age of the oldest fragment of another unconfirmed write, or 0 if there is none.
+	// UnfinishedAge (Ballot) is the age of the oldest fragment of another write that may be in progress, or 0 if there is none.
 	UnfinishedAge time.Duration
 
 	// Fragments all belong to FragmentVersion.

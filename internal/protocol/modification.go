@@ -3,6 +3,8 @@ package protocol
 import (
 	"math"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // Modification is the time of a version or of a header update, for clients that identify what they
@@ -150,13 +152,18 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 	// A read after the promises has advanced wallNanos beyond the ballot.
 	ballotTime := min(c.wallNanos, c.ballot.Round.dataNanos)
 	date := ballotTime
-	if age := uint64(c.promises.unfinishedAge); age != 0 {
+	// A server of format 2 also reports the age of expired fragments.
+	if age := uint64(min(c.promises.unfinishedAge, DefaultTiming.GetDeadlineWait())); age != 0 {
 		date -= min(date, age+second)
 	}
 	for _, other := range &c.promises.versions {
 		if other.Compare(version) > 0 {
 			date = min(date, other.Timestamp.dataNanos-min(other.Timestamp.dataNanos, second))
 		}
+	}
+	// A write that sorts after version also sorts after the base, and so is not validated by the date of that.
+	if getDate := c.check.GetDate; getDate != nil && c.base.IsLive() && !mutation.IsDisabled("a successor is not dated before its base") {
+		date = max(date, min(uint64(max(getDate(&c.base).UnixMilli(), 0))*uint64(time.Millisecond), ballotTime))
 	}
 	return buildModification(date, ballotTime, latest.dataNanos)
 }

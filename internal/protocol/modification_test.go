@@ -171,3 +171,28 @@ func TestConditionalDateDoesNotExceedItsBallot(t *testing.T) {
 	const laterTime = uint64(52*time.Second + 300*time.Millisecond)
 	require.True(t, buildModification(laterTime, laterTime, round.dataNanos).MayBeModifiedSince(conditional.Time))
 }
+
+//mutation:requires an expired fragment dates no version
+func TestPromiseReportsOnlyWritesInProgress(t *testing.T) {
+	record := KeyState{Consensus: new(Consensus), Fragments: []Fragment{
+		{Version: VersionID{1}, Landed: Instant{1, time.Second}}, {Version: VersionID{2}, Landed: Instant{1, time.Minute}},
+	}}
+	for uptime, expected := range map[time.Duration]time.Duration{time.Minute + time.Second: time.Second, time.Hour: 0} {
+		reply := Reply{Clock: Instant{1, uptime}}
+		record.Report(&Request{Kind: RequestBallot}, &reply)
+		require.Equal(t, expected, reply.UnfinishedAge)
+	}
+}
+
+//mutation:requires a successor is not dated before its base
+func TestConditionalDateBesideAnUnfinishedWrite(t *testing.T) {
+	const ballotSecond = 100
+	for baseSecond, expectedSecond := range map[int64]int64{10: 93, 98: 98, 200: ballotSecond} {
+		now := uint64(ballotSecond * time.Second)
+		change := ConditionalChange{wallNanos: now, ballot: Ballot{Round: DataTimestamp{now}}, promises: &ballotRound{unfinishedAge: time.Minute}}
+		change.base.Marker, change.check.GetDate = new(Marker), func(*State) time.Time { return time.Unix(baseSecond, 0) }
+		modification := change.getModification(Version{}, DataTimestamp{uint64(baseSecond) * uint64(time.Second)})
+		require.Equal(t, expectedSecond, modification.Time.Unix())
+		require.True(t, modification.MayBeModifiedSince(modification.Time))
+	}
+}

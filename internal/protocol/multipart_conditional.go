@@ -56,7 +56,8 @@ func (c *Completion) publishConditionally() error {
 func (c *Completion) runConditionalAttempt(write func(VersionID, completeOptions) error) error {
 	a := c.newAttempt()
 	err := write(c.buildVersionID(a.nonce), func(options WriteOptions) (_ WriteOptions, err error) {
-		options.attempt, options.Condition = a, &Condition{Check: c.checkCondition, DependsOnMetadata: c.Condition.DependsOnMetadata}
+		options.attempt, options.Condition = a, new(*c.Condition)
+		options.Condition.Check = c.checkCondition
 		if c.RecordKey != "" {
 			options.Condition.claimed, err = c.claimBase(a)
 		}

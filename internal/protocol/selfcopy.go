@@ -13,7 +13,8 @@ type SelfCopy struct {
 	// ComputeHeaders has the meaning of UpdateOptions.ComputeValue. Its result must not have a later
 	// second as its date.
 	ComputeHeaders func(current *State) (string, error)
-	// AdvanceDate is applied to the new headers if no later version can report an earlier Modification.
+	// AdvanceDate returns the new headers with a date that no later version can precede by its Modification.
+	// With UsesFormat3 the date goes into RegisterDate instead, and readers apply it to the headers.
 	AdvanceDate func(headers string, date time.Time) string
 	// IsAmendment says that the new headers repeat those that were read. They then sort directly
 	// after them, so that they undo no concurrent update, and they keep the second of their date.
@@ -44,26 +45,51 @@ func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	return update.Result(), nil
 }
 
-// publishDate amends the headers of committed unless they have been replaced. A failure only leaves
-// them with their earlier date.
+// publishDate advances the date of committed. A failure only leaves it with its earlier date.
 func (c *SelfCopy) publishDate(executor Executor, committed *State, date time.Time) *State {
 	undated := committed.SplitValues()[RegisterHeaders]
 	headers := c.AdvanceDate(undated, date)
 	if headers == undated {
 		return committed
 	}
-	amendment, err := runUpdate(executor, c.Key, UpdateOptions{
+	options := buildDateAmendment(committed, headers)
+	if c.UsesFormat3 && !mutation.IsDisabled("the date of a self-copy has its own register") {
+		options = buildDateUpdate(committed.ID.Version, MetadataTimestamp{metadataNanos: uint64(date.UnixNano())})
+	}
+	update, err := runUpdate(executor, c.Key, options)
+	if err != nil {
+		return committed
+	}
+	return update.Result()
+}
+
+// buildDateUpdate raises RegisterDate of version to date, so that no concurrent update of the headers undoes it.
+func buildDateUpdate(version Version, date MetadataTimestamp) UpdateOptions {
+	return UpdateOptions{
+		Register: RegisterDate,
+		ComputeValue: func(current *State) (string, error) {
+			if current.ID.Version != version && !mutation.IsDisabled("self-copy dates only the version that it read") {
+				return "", ErrSuperseded
+			}
+			if present := current.ID.Metadata[RegisterDate]; present.Compare(date) > 0 {
+				date = present
+			}
+			return formatDate(date), nil
+		},
+		chooseTimestamp: func(MetadataTimestamp) (MetadataTimestamp, error) { return date, nil },
+	}
+}
+
+// buildDateAmendment replaces the headers of committed by dated, unless another update has replaced them.
+func buildDateAmendment(committed *State, dated string) UpdateOptions {
+	return UpdateOptions{
 		Register: RegisterHeaders,
 		ComputeValue: func(current *State) (string, error) {
 			if current.ID.compareRegister(&committed.ID, RegisterHeaders) != 0 && !mutation.IsDisabled("self-copy changes only the version that it read") {
 				return "", ErrSuperseded
 			}
-			return headers, nil
+			return dated, nil
 		},
 		chooseTimestamp: func(present MetadataTimestamp) (MetadataTimestamp, error) { return present.amend(0), nil },
-	})
-	if err != nil {
-		return committed
 	}
-	return amendment.Result()
 }

@@ -58,6 +58,7 @@ const (
 	RegisterHeaders Register = iota
 	RegisterTags
 	RegisterAnnex
+	RegisterDate
 	// TimestampCount counts all registers, and RegisterCount those with their own element of State.Values.
 	TimestampCount
 	RegisterCount = RegisterAnnex
@@ -89,7 +90,8 @@ func (id *StateID) Covers(other *StateID) bool {
 	}
 	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
 		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0 &&
-		id.Metadata[RegisterAnnex].Compare(other.Metadata[RegisterAnnex]) >= 0
+		id.Metadata[RegisterAnnex].Compare(other.Metadata[RegisterAnnex]) >= 0 &&
+		id.Metadata[RegisterDate].Compare(other.Metadata[RegisterDate]) >= 0
 }
 
 // Merge raises id to the least ID that covers both, and reports whether id changed.
@@ -111,7 +113,7 @@ func (id *StateID) Merge(other *StateID) bool {
 
 // allowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
 func (id *StateID) allowsDeltaCommit() bool {
-	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasAnnex()
+	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasAnnex() && !id.hasDate()
 }
 
 // Holder is one entry of a marker's slot list.
@@ -194,7 +196,7 @@ func (s *State) replaceKnown(known *StateID, source *State) {
 		return
 	}
 	s.Marker = source.Marker
-	if s.ID.Metadata[RegisterHeaders] == known.Metadata[RegisterHeaders] && s.ID.Metadata[RegisterAnnex] == known.Metadata[RegisterAnnex] {
+	if s.ID.Metadata[RegisterHeaders] == known.Metadata[RegisterHeaders] && [2]MetadataTimestamp(s.ID.Metadata[RegisterAnnex:]) == [2]MetadataTimestamp(known.Metadata[RegisterAnnex:]) {
 		s.Values[RegisterHeaders] = source.Values[RegisterHeaders]
 	}
 	if s.ID.Metadata[RegisterTags] == known.Metadata[RegisterTags] {

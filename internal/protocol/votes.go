@@ -95,9 +95,9 @@ func (v *votes) findFloor(register Register, exhausted bool) *State {
 func (v *votes) findFloors(exhausted bool) [TimestampCount]*State {
 	floor := v.findFloor(RegisterHeaders, exhausted)
 	if !v.hasDisagreed {
-		return [...]*State{floor, floor, floor}
+		return [...]*State{floor, floor, floor, floor}
 	}
-	return [...]*State{floor, v.findFloor(RegisterTags, exhausted), v.findFloor(RegisterAnnex, exhausted)}
+	return [...]*State{floor, v.findFloor(RegisterTags, exhausted), v.findFloor(RegisterAnnex, exhausted), v.findFloor(RegisterDate, exhausted)}
 }
 
 // selectOldest returns the rank-th oldest first reply among slots, or nil if there are fewer.

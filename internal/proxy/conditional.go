@@ -17,12 +17,18 @@ func (p *Proxy) convertCondition(condition *object.Condition) (*protocol.Conditi
 	if err := p.GetClusterVersion().Require(format.Version2, "a conditional write"); err != nil {
 		return nil, err
 	}
-	return &protocol.Condition{DependsOnMetadata: condition.DependsOnTags, Check: func(current *protocol.State, _ uint64) error {
+	converted := &protocol.Condition{DependsOnMetadata: condition.DependsOnTags, Check: func(current *protocol.State, _ uint64) error {
 		if !current.IsLive() {
 			return condition.Check(nil)
 		}
 		return condition.Check(new(buildInfo(current)))
-	}}, nil
+	}}
+	if condition.GetDate != nil {
+		converted.GetDate = func(current *protocol.State) time.Time {
+			return condition.GetDate(current.Values[protocol.RegisterHeaders])
+		}
+	}
+	return converted, nil
 }
 
 // keyQueue lets one conditional change of a key run at a time. Those behind it then fail their check with 5 requests,

@@ -99,7 +99,10 @@ func (p *Proxy) writeVersion(
 		defer p.conditionalQueue.enter(request.Key)()
 		err = execute()
 	case request.MayBeSuperseded && transfer.IsInline(marker):
-		err = p.putSharer.shareChange(request.Key, execute)
+		info.Headers, err = p.putSharer.shareWrite(request.Key, func() (string, error) {
+			err := execute()
+			return info.Headers, err
+		})
 	default:
 		err = execute()
 	}

@@ -103,13 +103,20 @@ func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
 // shareChange is shareRound for a change that replaces everything that an earlier one of its kind has set.
 // If the client of the change that runs has disconnected, the others take another round.
 func (s *sharer) shareChange(key string, change func() error) error {
+	_, err := s.shareWrite(key, func() (string, error) { return "", change() })
+	return err
+}
+
+// shareWrite is shareChange that also returns the headers which the write of the round has stored.
+func (s *sharer) shareWrite(key string, write func() (headers string, _ error)) (headers string, _ error) {
 	for hasRun := false; ; {
-		_, err := s.shareRound(key, func(*overwriteStreak) (object.Object, error) {
+		result, err := s.shareRound(key, func(*overwriteStreak) (result object.Object, err error) {
 			hasRun = true
-			return object.Object{}, change()
+			result.Headers, err = write()
+			return result, err
 		})
 		if hasRun || !errors.Is(err, object.ErrAbandoned) {
-			return err
+			return result.Headers, err
 		}
 	}
 }

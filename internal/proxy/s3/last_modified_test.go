@@ -118,3 +118,39 @@ func TestDatesOfOverlappingChangesValidateOnlyTheLastVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestPutReportsTheExpiryOfItsStoredDate(t *testing.T) {
+	t.Parallel()
+	stoppedTime := time.Now().AddDate(0, 0, -2).Truncate(24 * time.Hour).Add(time.Hour)
+	cluster, getServerTime := storagetest.StartCluster(t, protocol.SlotCount, 1), func() time.Time { return stoppedTime }
+	cluster.WallClock.Store(&getServerTime)
+	f := newClusterFixture(t, cluster, time.Now)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles?lifecycle",
+		"<LifecycleConfiguration><Rule><ID>a</ID><Filter/><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>"))
+	var expirations [16]string
+	var writers sync.WaitGroup
+	for index := range expirations {
+		// Some of these share a round.
+		writers.Go(func() { expirations[index] = f.sendSigned("PUT", "/tiles/a", "data").Header.Get("x-amz-expiration") })
+	}
+	writers.Wait()
+	expected := f.sendSigned("HEAD", "/tiles/a", "").Header.Get("x-amz-expiration")
+	require.Contains(t, expected, stoppedTime.UTC().AddDate(0, 0, 10).Format("02 Jan 2006"))
+	for _, actual := range expirations {
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestDateOfADeletedBucketValidatesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for range 3 {
+		f.putObject("a", []byte("old"))
+		date := f.sendSigned("GET", "/tiles/a", "").Header.Get("Last-Modified")
+		f.requireStatus(204, f.sendSigned("DELETE", "/tiles/a", ""))
+		f.requireStatus(204, f.sendSigned("DELETE", "/tiles", ""))
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles", ""))
+		f.putObject("a", []byte("new"))
+		f.requireStatus(200, f.sendSigned("GET", "/tiles/a", "", "If-Modified-Since: "+date))
+	}
+}

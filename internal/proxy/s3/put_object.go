@@ -32,6 +32,7 @@ func (s *Server) putObject(r *request) error {
 		return err
 	}
 	if r.bucket.Lifecycle != "" {
+		headers.LastModified = metadata.GetDate(info.Headers)
 		decodedTags, _ := metadata.DecodeTags(tags) // extractRegisters has encoded them.
 		s.addExpirationHeader(r, &version{size: info.Size, headers: headers, tags: decodedTags})
 	}

@@ -16,8 +16,8 @@ const maxSelfCopyAttemptCount = 8
 // copyToSelf changes the metadata of one version. It never writes a new one, which could undo a
 // concurrent change.
 func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) error {
-	if !options.replacesHeaders && options.algorithm == checksum.None {
-		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE")
+	if !options.replacesHeaders && options.algorithm == checksum.None && r.Headers.Get("x-amz-storage-class") == "" {
+		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE, x-amz-checksum-algorithm or x-amz-storage-class")
 	}
 	for range maxSelfCopyAttemptCount {
 		if err := s.updateSource(r, source, options); !errors.Is(err, object.ErrSuperseded) {
@@ -68,7 +68,7 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 		update.Tags = &options.tags
 	}
 	stored, err := s.config.Store.UpdateMetadata(update)
-	if !options.replacesHeaders && !options.replacesTags && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
+	if options.algorithm != checksum.None && !options.replacesHeaders && !options.replacesTags && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
 		// The hashed version was current during the request, so the copy takes effect just before its replacement.
 		// New headers or tags cannot: that replacement may be an expiry, which they would have prevented.
 		stored = hashed

@@ -51,3 +51,17 @@ func TestSelfCopyOfAReplacedVersionSucceedsOnlyWithItsMetadata(t *testing.T) {
 	output := f.requireContent("a", []byte{})
 	require.Equal(t, []string{base64.StdEncoding.EncodeToString(digestBytes(checksum.SHA256, nil)), "1"}, []string{*output.ChecksumSHA256, output.Metadata["a"]})
 }
+
+func TestSelfCopyThatNamesOnlyAStorageClass(t *testing.T) {
+	f := newFixture(t)
+	sendCopy := func(headers ...string) response {
+		return f.sendSigned("PUT", "/tiles/a", "", append(headers, "x-amz-copy-source: tiles/a")...)
+	}
+	f.requireError(404, "NoSuchKey", sendCopy("x-amz-storage-class: STANDARD"))
+	etag := f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "data", "x-amz-meta-a: 1", "x-amz-tagging: t=1")).Header.Get("ETag")
+	f.requireError(400, "InvalidRequest", sendCopy())
+	f.requireError(501, "NotImplemented", sendCopy("x-amz-storage-class: GLACIER"))
+	f.requireStatus(200, sendCopy("x-amz-storage-class: STANDARD_IA"))
+	output := f.requireContent("a", []byte("data"))
+	require.Equal(t, []any{etag, "1", int32(1)}, []any{*output.ETag, output.Metadata["a"], *output.TagCount})
+}

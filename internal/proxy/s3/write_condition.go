@@ -63,7 +63,7 @@ func newETagCondition(name, etags string) (*object.Condition, error) {
 	}
 	// The store may call Matches after the request's buffer has been reused.
 	etags = strings.Clone(etags)
-	return &object.Condition{Matches: func(current object.Info) bool {
+	return &object.Condition{GetDate: metadata.GetDate, Matches: func(current object.Info) bool {
 		attributes, err := metadata.DecodeAttributes(current.Attributes)
 		return err == nil && matchETag(etags, &attributes, false)
 	}}, nil

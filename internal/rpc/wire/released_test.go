@@ -17,6 +17,8 @@ func TestStateIDFlagsKeepTheirBits(t *testing.T) {
 		0b00100: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterTags: timestamp}},
 		0b01001: {Version: protocol.Version{ID: protocol.VersionID{1}, Rank: 1}},
 		0b10000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterAnnex: timestamp}},
+
+		0b100000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterDate: timestamp}},
 	} {
 		encoded := AppendStateID(nil, &id)
 		require.Equal(t, expected, encoded[0], "id=%+v", id)

@@ -74,11 +74,12 @@ const (
 	idHasTags
 	idHasRank
 	idHasAnnex
-	idAllFlags = idHasAnnex<<1 - 1
+	idHasDate
+	idAllFlags = idHasDate<<1 - 1
 )
 
 // idRegisterFlags is indexed by protocol.Register.
-var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex}
+var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate}
 
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {

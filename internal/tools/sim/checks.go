@@ -119,7 +119,7 @@ func (r *clientRequest) checkReadResult(state *protocol.State) {
 	if values[protocol.RegisterAnnex] == "" {
 		values[protocol.RegisterAnnex] = strconv.Itoa(r.getObservedContent()) // A PUT writes the empty annex.
 	}
-	for register, value := range values {
+	for register, value := range values[:valueRegisterCount] {
 		var err error
 		if r.observedValues[register], err = strconv.Atoi(value); err != nil {
 			c.fail(CheckBytes, "%v: register %d has value=%q, which nobody wrote", r, register, value)

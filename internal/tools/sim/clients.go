@@ -53,7 +53,7 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 		r = c.drawSimpleRequest(drawOne(c.random, c.keys...))
 	}
 	if r.kind == requestUpdateHeaders && c.drawChance(c.clients.selfCopyRate) {
-		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5))
+		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5)).usesFormat3 = r.id%2 == 0
 	}
 	isSimpleChange := r.kind <= requestDelete && r.procedure == nil && !r.isPart && (c.upload == nil || r.key == c.upload.objectKey)
 	if isSimpleChange && c.drawChance(c.clients.conditionalRate) {

@@ -57,7 +57,7 @@ func (r *clientRequest) buildCondition() *protocol.Condition {
 	}
 	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, Check: func(current *protocol.State, _ uint64) error {
 		r.cluster.recordCommitted(r.key, current.ID.Version)
-		if r.observedData, r.observedValues = 0, [protocol.TimestampCount]int{}; current.IsLive() {
+		if r.observedData, r.observedValues = 0, [valueRegisterCount]int{}; current.IsLive() {
 			r.observedData = getRequestID(current.ID.Version.ID)
 		} else {
 			if !current.ID.Version.IsZero() {

@@ -76,7 +76,7 @@ var objectModel = porcupine.Model{
 // checkLinearizability checks, for every key, data with each of the registers.
 func (c *cluster) checkLinearizability() {
 	for _, k := range c.keys {
-		for register := range protocol.TimestampCount {
+		for register := range valueRegisterCount {
 			operations := buildOperations(k.history, register)
 			if result := porcupine.CheckOperationsTimeout(objectModel, operations, searchTimeout); result != porcupine.Ok {
 				c.fail(CheckLinearizability, "key %s, register %d: result=%s\n%s", k.name, register, result, formatHistory(k.history))

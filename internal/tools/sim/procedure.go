@@ -107,8 +107,9 @@ func (e *executor) runSelfCopy() {
 		selfCopy.Tags = &value
 	}
 	if r.setsRegister(protocol.RegisterAnnex) {
-		selfCopy.Annex, selfCopy.UsesFormat3 = value, true
+		selfCopy.Annex = value
 	}
+	selfCopy.UsesFormat3 = selfCopy.Annex != "" || r.usesFormat3
 	e.observeDriver = r.attachDriver
 	r.recordCall()
 	state, err := selfCopy.Run(e)

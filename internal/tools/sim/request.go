@@ -35,6 +35,9 @@ func (k requestKind) getRegister() protocol.Register {
 	return protocol.RegisterHeaders
 }
 
+// valueRegisterCount counts the registers whose value is the ID of a request. The date only has to advance, which checkVoters requires.
+const valueRegisterCount = protocol.RegisterDate
+
 type outcome int
 
 const (
@@ -71,7 +74,9 @@ type clientRequest struct {
 	// procedure, if set, runs instead of one Operation.
 	procedure func(*executor)
 	// copiedRegisters says which registers a self-copy sets.
-	copiedRegisters [protocol.TimestampCount]bool
+	copiedRegisters [valueRegisterCount]bool
+	// usesFormat3 makes a self-copy use the date register even if it sets no annex.
+	usesFormat3 bool
 	// copied, if set, is the state whose data and values a PUT repeats.
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.
@@ -87,7 +92,7 @@ type clientRequest struct {
 	outcome                      outcome
 	err                          error
 	observedData                 int
-	observedValues               [protocol.TimestampCount]int
+	observedValues               [valueRegisterCount]int
 
 	// version is that of a PUT or a DELETE. It has its timestamp once isCommitSent.
 	version      protocol.Version

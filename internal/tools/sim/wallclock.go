@@ -57,7 +57,7 @@ func (r *clientRequest) outranks(later *clientRequest) bool {
 	if !later.kind.isUpdate() {
 		return r.sentID.Version.Compare(later.sentID.Version) > 0
 	}
-	for register := range protocol.TimestampCount {
+	for register := range valueRegisterCount {
 		if later.setsRegister(register) && r.sentID.Version == later.sentID.Version && r.sentID.Metadata[register].Compare(later.sentID.Metadata[register]) > 0 {
 			return true
 		}

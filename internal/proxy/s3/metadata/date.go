@@ -26,6 +26,12 @@ func DateHeaders(encoded string, modification object.Modification) string {
 	return h.replaceModification(modification).Encode()
 }
 
+// GetDate is the value of object.Condition.GetDate. It returns the zero time for invalid headers.
+func GetDate(encoded string) time.Time {
+	h, _ := DecodeHeaders(encoded)
+	return h.LastModified
+}
+
 // ReplaceLines returns the headers after an update. Their date advances only within its second.
 func (h Headers) ReplaceLines(lines string) Headers {
 	h.Lines = lines

@@ -74,7 +74,7 @@ func EncodeChecksum(value checksum.Value) string {
 	return value.Algorithm.String() + " " + value.String()
 }
 
-// DecodeHeaders reverses Encode, and takes the Checksum from an annex if there is one. It allocates only for a Checksum.
+// DecodeHeaders reverses Encode, and applies the Checksum of an annex and the date that follows it. It allocates only for a Checksum.
 func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt
@@ -82,7 +82,11 @@ func DecodeHeaders(encoded string) (Headers, error) {
 	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
 	h := Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}
 	var annex string
-	h.Lines, annex, _ = strings.Cut(h.Lines, object.AnnexSeparator)
+	if h.Lines, annex, _ = strings.Cut(h.Lines, object.AnnexSeparator); annex != "" {
+		var date time.Time
+		annex, date = object.SplitDate(annex)
+		h = h.replaceModification(h.GetModification().AdvanceTo(date.Truncate(time.Millisecond).UTC()))
+	}
 	line, hasChecksum := strings.CutPrefix(h.Lines, checksumLinePrefix)
 	if hasChecksum {
 		line, h.Lines, _ = strings.Cut(line, "\r\n")

@@ -11,6 +11,22 @@ import (
 	"ecstore/internal/proxy/s3/checksum"
 )
 
+func TestHeadersTakeTheLaterDateAndTheAnnex(t *testing.T) {
+	value := checksum.FromCRC64NVME(7)
+	stored, annex := Headers{LastModified: time.Unix(100, 0), Lines: "A: b\r\n"}.Encode(), "\x00"+EncodeChecksum(value)
+	for suffix, expected := range map[string]Headers{
+		annex:                       {LastModified: time.Unix(100, 0).UTC(), Checksum: value},
+		"\x00@99000000000":          {LastModified: time.Unix(100, 0).UTC()},
+		"\x00@102000000000":         {LastModified: time.Unix(102, 0).UTC()},
+		annex + "\x00@102000000000": {LastModified: time.Unix(102, 0).UTC(), Checksum: value},
+	} {
+		expected.Lines = "A: b\r\n"
+		actual, err := DecodeHeaders(stored + suffix)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 // Every release must read these encodings.
 func TestStoredFormats(t *testing.T) {
 	const md5, uploadDigest = "0123456789abcdef", "fedcba9876543210"

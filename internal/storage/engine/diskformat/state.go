@@ -12,6 +12,7 @@ const (
 	idHasTags
 	idHasRank
 	idHasAnnex
+	idHasDate
 )
 
 // The first byte of a marker.
@@ -27,14 +28,14 @@ const (
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	var zero protocol.MetadataTimestamp
 	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	annex := id.Metadata[protocol.RegisterAnnex]
-	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero)); hasVersion {
+	annex, date := id.Metadata[protocol.RegisterAnnex], id.Metadata[protocol.RegisterDate]
+	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero, date != zero)); hasVersion {
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
 	}
 	if id.Version.Rank != 0 {
 		buffer = codec.AppendUint64(buffer, id.Version.Rank)
 	}
-	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags, annex} {
+	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags, annex, date} {
 		if nanos, writer := timestamp.Parts(); timestamp != zero {
 			buffer = appendPair(buffer, nanos, writer)
 		}
@@ -44,7 +45,7 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex)
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex|idHasDate)
 	if flags&idHasVersion != 0 {
 		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
 	}
@@ -59,6 +60,9 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 	}
 	if flags&idHasAnnex != 0 {
 		id.Metadata[protocol.RegisterAnnex] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+	}
+	if flags&idHasDate != 0 {
+		id.Metadata[protocol.RegisterDate] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 	}
 	return id
 }

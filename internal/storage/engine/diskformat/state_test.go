@@ -33,6 +33,17 @@ func TestStateKeepsTheBytesOfFormat1(t *testing.T) {
 	require.NoError(t, reader.Finish())
 }
 
+func TestStateIDKeepsTheRegistersOfFormat3(t *testing.T) {
+	for register, expectedFlags := range map[protocol.Register]byte{protocol.RegisterAnnex: 0b010111, protocol.RegisterDate: 0b100111} {
+		id := sampleState.ID
+		id.Metadata[register] = protocol.NewMetadataTimestamp(7, 8)
+		encoded := AppendStateID(nil, &id)
+		require.Equal(t, expectedFlags, encoded[0])
+		reader := NewReader(encoded)
+		require.Equal(t, id, reader.ReadStateID())
+	}
+}
+
 func FuzzState(f *testing.F) {
 	f.Add(AppendState(nil, &sampleState))
 	f.Fuzz(func(t *testing.T, input []byte) {
