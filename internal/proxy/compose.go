@@ -32,6 +32,17 @@ func (s sourceList) Attach(request *protocol.Request) {
 	}
 }
 
+// fitsMessage reports whether a request can name all sources. A failure to send it would mark its server as down.
+func (s sourceList) fitsMessage() bool {
+	// headerSize exceeds the rest of the request, and overhead the version and the key length of one source.
+	const headerSize, overhead = 64 << 10, 20
+	size := headerSize
+	for _, source := range s {
+		size += len(source.Key) + overhead
+	}
+	return size <= rpc.MaxMessageSize
+}
+
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
 	condition, err := p.convertCondition(request.Condition)
@@ -156,7 +167,7 @@ func joinMarkers(parts []*protocol.Marker) (joined *protocol.Marker, isLinkable 
 }
 
 func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
-	if !j.isLinkable {
+	if !j.isLinkable || !j.sources.fitsMessage() {
 		return protocol.ErrNotLanded
 	}
 	p, request := j.proxy, j.request

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,4 +125,15 @@ func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 		node.Stop()
 	}
 	checkContent(t, p, request.Key, whole, func(int) {})
+}
+
+func TestLinkRequestAboveTheMessageLimitMarksNoServerDown(t *testing.T) {
+	t.Parallel()
+	p, _ := newSmallProxy(t, t.TempDir())
+	request, _ := putParts(t, p, 100)
+	joiner, err := p.newPartJoiner(&request)
+	require.NoError(t, err)
+	joiner.sources = slices.Repeat(sourceList{{Key: strings.Repeat("k", 1024)}}, 10000)
+	require.ErrorIs(t, joiner.LinkParts(protocol.WriteOptions{Version: generateVersionID(), NeedsAllSlots: true, LandOnly: true}), protocol.ErrNotLanded)
+	require.False(t, p.cluster.IsUnresponsive(request.Key))
 }
