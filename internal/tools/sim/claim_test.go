@@ -140,6 +140,7 @@ func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
 				attempt, write := s.beginCompletionIf(1, nil)
 				s.requireOutcome(attempt, outcomeSuccess)
 				s.requireData(write)
+				require.Equal(s.t, !isConditional, s.counters["upload: revoked the publication of a failed attempt"] > 0)
 			})
 		}
 	}
