@@ -81,6 +81,12 @@ func (b *blob) findExtent(offset int64) int {
 type release struct {
 	count uint64
 	due   time.Duration
+	// isUpload says that due is the timeout of an unfinished upload.
+	isUpload bool
+}
+
+func (r release) isDue(now, uploadTime time.Duration) bool {
+	return r.due <= now || r.isUpload && r.due <= uploadTime
 }
 
 func (s *Store) newBlobID() blobID { return blobID(s.lastBlobID.Add(1)) }
@@ -145,7 +151,7 @@ func (s *Store) setRelease(id blobID, r release) {
 
 func (s *Store) scheduleRelease(id blobID, due time.Duration) {
 	pending := s.releases[id]
-	s.setRelease(id, release{pending.count + 1, max(pending.due, due)})
+	s.setRelease(id, release{count: pending.count + 1, due: max(pending.due, due)})
 }
 
 // appendPiece keeps a release pending for an unfinished blob, which frees it if the upload stops.
@@ -173,7 +179,7 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 	case o.hasMore && s.isReplaying:
 		s.setRelease(b.id, release{count: 1})
 	case o.hasMore:
-		s.setRelease(b.id, release{1, now + s.options.UploadTimeout})
+		s.setRelease(b.id, release{count: 1, due: now + s.options.UploadTimeout, isUpload: true})
 	default:
 		if o.pieceOffset != 0 || s.releases[b.id].count != 0 {
 			s.setRelease(b.id, release{})
@@ -259,10 +265,11 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 // releaseBlobs applies the releases that are due, and reports whether others remain. It needs no log
 // record, because a checkpoint holds either the pending release or its effect.
 func (s *Store) releaseBlobs(now time.Duration) bool {
+	uploadTime := s.getUploadTime(now)
 	var due []blobID
 	s.mutex.Lock()
 	for id, pending := range s.releases {
-		if pending.due <= now {
+		if pending.isDue(now, uploadTime) {
 			due = append(due, id)
 		}
 	}
@@ -271,7 +278,7 @@ func (s *Store) releaseBlobs(now time.Duration) bool {
 		if s.isClosed.Load() || s.isBacklogged.Load() {
 			break
 		}
-		if err := s.releaseBlob(id, now); err != nil {
+		if err := s.releaseBlob(id, now, uploadTime); err != nil {
 			s.logFailure("cannot release a blob", err)
 		}
 	}
@@ -280,7 +287,7 @@ func (s *Store) releaseBlobs(now time.Duration) bool {
 	return len(s.releases) != 0
 }
 
-func (s *Store) releaseBlob(id blobID, now time.Duration) error {
+func (s *Store) releaseBlob(id blobID, now, uploadTime time.Duration) error {
 	b, err := s.pinBlob(id)
 	if err == nil {
 		defer s.unpinBlob(b)
@@ -291,7 +298,7 @@ func (s *Store) releaseBlob(id blobID, now time.Duration) error {
 	case errors.Is(err, ErrNotFound):
 		s.setRelease(id, release{})
 		return nil
-	case err == nil && isPending && pending.due <= now && b.pinCount == 1:
+	case err == nil && isPending && pending.isDue(now, uploadTime) && b.pinCount == 1:
 		s.applyRelease(b, now)
 	}
 	return err

@@ -10,9 +10,9 @@ const (
 	minSegmentCount       = 256
 	minScaledSegmentBytes = 64 << 10
 	// The reserve for deletes and checkpoints is a hundredth of the capacity within these bounds, plus
-	// a copy of the index up to maxIndexReserveBytes.
+	// a copy of the index up to indexCopyBytes, or half of it if that is more. A rebuild needs that.
 	minControlBytes, maxControlBytes = 256 << 10, 256 << 20
-	maxIndexReserveBytes             = 1 << 30
+	indexCopyBytes                   = 1 << 30
 	// reserveSegmentCount segments are reserved for compaction.
 	reserveSegmentCount = 2
 	// Compaction keeps headroomSegmentCount segments and 1/headroomDivisor of the live bytes free
@@ -23,14 +23,19 @@ const (
 	// bounds the write amplification.
 	garbageDivisor  = 20
 	nearFullDivisor = 10
+	// unlimitedBytes is Store.spareBytes without a measurement.
+	unlimitedBytes = math.MaxInt64 / 2
 )
 
 // diskSpace is one measurement of the file system.
 type diskSpace struct {
 	capacityBytes, availableBytes int64
-	// compactionBytes is what compaction may write, and headroomBytes its target for Store.spareBytes.
-	compactionBytes, headroomBytes int64
-	isLow, isNearFull, isFull      bool
+	// headroomBytes is the target of compaction for Store.spareBytes.
+	headroomBytes int64
+	// marginBytes is the part of the reserve that changes may use. Below it are the segments of compaction, down to
+	// compactionFloor, and then the space for the compactions of Pebble.
+	marginBytes, compactionFloor int64
+	isLow, isNearFull, isFull    bool
 }
 
 // scaleSegments reduces the segment size on a small file system.
@@ -44,16 +49,19 @@ func (o *Options) scaleSegments() {
 func (s *Store) checkFreeSpace() *diskSpace {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
-	disk, spareBytes := &diskSpace{compactionBytes: math.MaxInt64}, int64(math.MaxInt64/2)
+	disk, spareBytes := new(diskSpace), int64(unlimitedBytes)
 	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil {
 		s.mutex.Lock()
 		liveBytes, garbageBytes, freeFileBytes := s.space.liveBytes, s.space.fileBytes-s.space.liveBytes, s.space.getFreeFileBytes()
 		s.mutex.Unlock()
 		disk.capacityBytes, disk.availableBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)
-		controlBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes) + min(s.counters.indexBytes.Load(), maxIndexReserveBytes)
+		baseBytes, indexBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes), s.counters.indexBytes.Load()
+		controlBytes := baseBytes + max(min(indexBytes, indexCopyBytes), indexBytes/2)
 		usableBytes, segmentBytes := disk.availableBytes+freeFileBytes, s.options.SegmentBytes
 		spareBytes = usableBytes - controlBytes - reserveSegmentCount*segmentBytes
-		disk.compactionBytes, disk.headroomBytes = usableBytes-controlBytes/2, headroomSegmentCount*segmentBytes+liveBytes/headroomDivisor
+		disk.marginBytes = controlBytes - baseBytes/4
+		disk.compactionFloor = -disk.marginBytes - reserveSegmentCount*segmentBytes
+		disk.headroomBytes = headroomSegmentCount*segmentBytes + liveBytes/headroomDivisor
 		growthBytes := spareBytes + garbageBytes - headroomSegmentCount*segmentBytes - liveBytes/garbageDivisor
 		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes/4
 		disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
@@ -69,4 +77,4 @@ func (s *Store) newNoSpaceError() error {
 }
 
 // getLandQueueLimit returns the size up to which the queue admits fragments, so that they leave the reserve.
-func (s *Store) getLandQueueLimit() int64 { return min(maxQueuedBytes, s.spareBytes.Load()) }
+func (s *Store) getLandQueueLimit() int64 { return min(maxQueuedBytes, s.getUnclaimedBytes()) }

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/protocol"
 	"ecstore/internal/testutil/faultfs"
 )
 
@@ -137,4 +140,115 @@ func TestRetiredFragmentsSurviveCompactionOfAFullDisk(t *testing.T) {
 		fragments := findFragments(t, d.Store, fmt.Sprint("key", index), version)
 		require.NoError(t, d.VerifyFragment(fmt.Sprint("key", index), &fragments[0]))
 	}
+}
+
+// newTagUpdate returns a commit that gives the version of a key tagBytes of tags.
+func newTagUpdate(version, number uint64, tagBytes int) *protocol.Mutation {
+	update := newCommit(version)
+	update.State.ID.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(number, 1)
+	update.State.Values[protocol.RegisterTags] = strings.Repeat("t", tagBytes)
+	return update
+}
+
+// applyUnlessOverloaded repeats a change while compaction is behind.
+func (d *smallDisk) applyUnlessOverloaded(index int, mutation *protocol.Mutation) (err error) {
+	isApplied := func() bool {
+		err = d.Apply(fmt.Sprint("key", index), testPartition, mutation, nil)
+		return !errors.Is(err, ErrOverloaded)
+	}
+	if !isApplied() {
+		waitUntil(d.t, "compaction", isApplied)
+	}
+	return err
+}
+
+func (d *smallDisk) fill() {
+	var err error
+	for err == nil {
+		err = d.writeKey(len(d.versions))
+	}
+	require.ErrorIs(d.t, err, ErrNoSpace)
+}
+
+// requireDeletesFreeSpace deletes every second key, and then writes one.
+func (d *smallDisk) requireDeletesFreeSpace() {
+	for index := 0; index < len(d.versions); index += 2 {
+		d.lastVersion++
+		require.NoError(d.t, d.applyUnlessOverloaded(index, newDelete(d.lastVersion)))
+		require.NoError(d.t, d.applyUnlessOverloaded(index, newConfirm(d.lastVersion)))
+	}
+	waitUntil(d.t, "free space", func() bool { return !d.GetStats().IsFull })
+	require.NoError(d.t, d.writeKey(0))
+	for index := 1; index < len(d.versions); index += 2 {
+		requireVersion(d.t, d.Store, fmt.Sprint("key", index), d.versions[index], smallDiskFragmentBytes)
+	}
+}
+
+func TestTagUpdatesLeaveSpaceForDeletes(t *testing.T) {
+	d := newSmallDisk(t)
+	d.fill()
+	var err error
+	updateCount := 0
+	for ; err == nil && updateCount < len(d.versions); updateCount++ {
+		d.lastVersion++
+		err = d.applyUnlessOverloaded(updateCount, newTagUpdate(d.versions[updateCount], d.lastVersion, 8000))
+	}
+	require.ErrorIs(t, err, ErrNoSpace)
+	require.Greater(t, updateCount, 50, "a full store accepts tag updates")
+
+	// Catch-up does not take the rest either.
+	for index, err := len(d.versions), error(nil); !errors.Is(err, ErrNoSpace); index++ {
+		waiter := NewWaiter()
+		err = waiter.Wait(d.SubmitRequired(fmt.Sprint("key", index), testPartition, newTagUpdate(1, 1, 8000), waiter))
+		require.Less(t, index, 2*len(d.versions))
+	}
+	require.ErrorIs(t, d.applyUnlessOverloaded(-1, newTagUpdate(1, 1, 8000)), ErrNoSpace)
+	d.requireDeletesFreeSpace()
+	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
+}
+
+func TestLandsLeaveSpaceForThePostponedCheckpoint(t *testing.T) {
+	d := newSmallDisk(t)
+	require.NoError(t, d.Close())
+	options := newTestOptions(d.fileSystem)
+	options.CacheBytes, options.SegmentBytes, options.CheckpointInterval = 256<<20, 0, time.Hour
+	d.Store = openStore(t, options)
+	for index := 0; ; index++ {
+		err := d.writeKey(index)
+		if err == nil {
+			err = d.applyUnlessOverloaded(index, newTagUpdate(d.versions[index], d.lastVersion, 6000))
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrNoSpace)
+			break
+		}
+	}
+	d.requireDeletesFreeSpace()
+	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
+}
+
+func TestRefusedUploadDoesNotKeepTheStoreFull(t *testing.T) {
+	d := newSmallDisk(t)
+	require.Error(t, landInPieces(d.Store, "large", 1, 2*smallDiskBytes, 100_000))
+	waitUntil(t, "the release of the pieces", func() bool { return d.GetStats().LiveBytes == 0 })
+	require.NoError(t, d.writeKey(0))
+}
+
+func TestIndexOfAFullDiskIsRebuilt(t *testing.T) {
+	d := newSmallDisk(t)
+	d.fill()
+	for index := 0; ; index++ {
+		d.lastVersion++
+		if err := d.applyUnlessOverloaded(index, newTagUpdate(d.versions[index], d.lastVersion, 8000)); err != nil {
+			require.ErrorIs(t, err, ErrNoSpace)
+			break
+		}
+	}
+	require.NoError(t, errors.Join(d.Close(), d.root.requestRebuild(ErrCorrupt)))
+	d.openStore()
+	require.Error(t, d.GetRecovery().Damage)
+	require.Len(t, getState(t, d.Store, "key1").State.Values[protocol.RegisterTags], 8000)
+	d.requireKeys()
+	d.requireDeletesFreeSpace()
+	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }

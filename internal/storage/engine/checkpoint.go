@@ -22,6 +22,8 @@ const (
 	maxActiveIntervals = 12
 	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
 	backlogFactor = 2
+	// A checkpoint is also due when it may take half the spare bytes, and 1/dueMarginDivisor of diskSpace.marginBytes.
+	dueMarginDivisor = 8
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
 	entriesPerLock = 32
 )
@@ -106,7 +108,9 @@ func (s *Store) scheduleCheckpoint() {
 		s.checkpointScheduled.notify()
 		s.maintenanceWakeup.notify()
 	}
-	if d.memoryBytes < d.dueMemoryBytes && d.logBytes < d.dueLogBytes {
+	s.updateCheckpointBytes()
+	dueDiskBytes := max(s.spareBytes.Load()/2, s.disk.Load().marginBytes/dueMarginDivisor)
+	if d.memoryBytes < min(d.dueMemoryBytes, dueDiskBytes) && d.logBytes < d.dueLogBytes {
 		return
 	}
 	if !d.isDue {
@@ -202,7 +206,7 @@ func (s *Store) beginCheckpoint() {
 	s.mutex.Lock()
 	allowanceBytes := s.getStateAllowance()
 	s.mutex.Unlock()
-	maxCopiedBytes := max(s.checkpointMemoryBytes/copyMemoryDivisor, minCompactionBytes)
+	maxCopiedBytes := min(max(s.checkpointMemoryBytes/copyMemoryDivisor, minCompactionBytes), max(s.getReleasableBytes()/2, 0))
 	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, s.beginTimeSlice()); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
@@ -220,6 +224,7 @@ func (s *Store) beginCheckpoint() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c.dirtySet, s.dirty, s.unfinished = s.dirty, s.newDirtySet(s.dirty.generation+1), c
+	s.updateCheckpointBytes()
 	if c.states.isCopyLimited {
 		s.dirty.dueMemoryBytes /= copyMemoryDivisor
 	}
@@ -269,9 +274,12 @@ func (s *Store) finishCheckpoint() error {
 	if err := c.states.publish(s.beginTimeSlice()); err != nil {
 		s.logFailure("cannot delete a file of the state log", err)
 	}
+	s.measureIndex()
+	s.checkFreeSpace()
 	s.mutex.Lock()
-	s.durableGeneration.Store(uint64(c.generation))
 	s.unfinished = nil
+	s.updateCheckpointBytes()
+	s.durableGeneration.Store(uint64(c.generation))
 	if c.states.next.getExcessBytes() > 0 {
 		s.scheduleCheckpoint()
 	}
@@ -286,7 +294,6 @@ func (s *Store) finishCheckpoint() error {
 			s.cache.evictEntries(chunk)
 		}
 	})
-	s.measureIndex()
 	s.maintenanceWakeup.notify()
 	s.checkpointFinished.notify()
 	return nil

@@ -87,12 +87,17 @@ func getGroupLength(operations []*operation) int {
 
 // commitGroup takes a part of a batch, with the number of the latest batch that is complete with it.
 func (s *Store) commitGroup(group queuedBatch) {
+	// The misses of queued changes are repeated only by a later group, so any stall of this one counts.
+	call := s.monitor.beginCall()
 	operations, err := group.operations, s.waitForCheckpoint()
 	if err == nil {
 		s.prepareOperations(operations)
+		s.refuseExcessFragments(operations)
 		s.refuseExcessKeys(operations)
+		s.refuseExcessBytes(operations)
 		err = s.writeGroup(group.appliedRecords, operations)
 	}
+	s.monitor.endCall(call)
 	s.applyMutex.Lock()
 	flushers, shouldSeal := s.applyGroup(operations, err)
 	s.sealLogSegments(shouldSeal)

@@ -13,6 +13,8 @@ const (
 	idleGarbageShare = 0.1
 	// minGarbageShare applies while the disk lacks its headroom. It is below 1/garbageDivisor less 1/headroomDivisor.
 	minGarbageShare = 0.025
+	// reserveGarbageShare selects the victims while only deletes are admitted, however little garbage the store has.
+	reserveGarbageShare = 0.01
 	// victimShareFactor times that share is the least garbage of a victim. Some segment has more.
 	victimShareFactor = 0.88
 	// A busy store is also allowed churnFactor times its recently retired bytes as garbage, up to its
@@ -39,7 +41,7 @@ func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, i
 	if !isDue {
 		return nil, false
 	}
-	lowest, sampleCount := 1/(1+victimShareFactor*share), 0
+	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, s.getUnclaimedBytes()-disk.compactionFloor
 	for _, g := range s.segments.byID {
 		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
 			break
@@ -47,7 +49,7 @@ func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, i
 		copiedBytes := g.getCopiedBytes(now, disk.isLow)
 		utilization := float64(copiedBytes) / float64(g.fileBytes)
 		switch {
-		case g.isActive && !isIdle, !g.isActive && copiedBytes == 0, copiedBytes > disk.compactionBytes:
+		case g.isActive && !isIdle, !g.isActive && copiedBytes == 0, copiedBytes > maxCopiedBytes:
 		case g.fileBytes-copiedBytes < minVictimGarbageBytes || utilization >= lowest || s.space.missing[g]:
 		case g.nextCompaction > now:
 			isPostponed = true
@@ -87,6 +89,8 @@ func (s *Store) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool)
 	churnBytes := min(churnFactor*s.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
 	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+churnBytes
 	switch {
+	case s.getUnclaimedBytes() < disk.getFloor(classRequired):
+		return reserveGarbageShare, true
 	case spareBytes+pendingBytes < disk.headroomBytes:
 		share, allowance = minGarbageShare, 0
 	case isIdle || disk.isLow:
@@ -107,7 +111,7 @@ func (s *Store) requestSeal() error {
 // compactSegment copies the live records of g, after which g is empty.
 func (s *Store) compactSegment(g *segment) error {
 	s.mutex.Lock()
-	isActive := g.isActive
+	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), s.disk.Load().isLow)
 	s.mutex.Unlock()
 	if g == s.compacted.active {
 		s.sealSegment(&s.compacted)
@@ -116,6 +120,8 @@ func (s *Store) compactSegment(g *segment) error {
 	if isActive {
 		return s.requestSeal()
 	}
+	s.victimBytes.Store(copiedBytes)
+	defer s.victimBytes.Store(0)
 	c := compaction{store: s, slice: s.beginTimeSlice(), copiesRetired: s.disk.Load().isLow}
 	err := errors.Join(c.copyLiveRecords(g), c.flush())
 	if err != nil && !errors.Is(err, ErrCorrupt) {

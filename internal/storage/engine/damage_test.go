@@ -115,6 +115,9 @@ func classifyDamage(t *testing.T, fileSystem vfs.FS, expected *model, descriptio
 			outcome = "reported by a read"
 			continue
 		}
+		if expectedState := expected.states[key]; expectedState != nil && !s.GetRecovery().MayLackMarkers {
+			require.Equal(t, expectedState.State.ID, state.State.ID, description)
+		}
 		if expectedState := expected.states[key]; !isReported && (expectedState != nil || !state.IsEmpty()) {
 			require.NotNil(t, expectedState, description)
 			// Compaction may already have found the damage. A mark requires that the fragment is unreadable.
@@ -134,13 +137,16 @@ func classifyDamage(t *testing.T, fileSystem vfs.FS, expected *model, descriptio
 			}
 		}
 	}
-	if !isReported {
+	if s.GetRecovery().MayLackMarkers {
+		require.Empty(t, s.named, description)
+	} else {
 		for name, value := range expected.named {
 			require.Equal(t, value, string(s.GetRecord(name)), description)
 		}
+	}
+	if !isReported {
 		return outcome
 	}
-	require.Empty(t, s.named, description)
 	writeVersion(t, s, "after", 1000, 100)
 	requireVersion(t, s, "after", 1000, 100)
 	return "reported by Open"
@@ -166,10 +172,47 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 
 	damaged, damagedFiles := reopenWithDamage("second")
 	require.ErrorIs(t, damaged.GetRecovery().Damage, ErrCorrupt)
-	require.Nil(t, damaged.GetRecord("cursor"))
+	require.Equal(t, "1", string(damaged.GetRecord("cursor")), "a corrupt fragment loses no marker")
 	requireVersion(t, damaged, "first", 1, 100)
 	requireVersion(t, damaged, "third", 3, 100)
-	require.Nil(t, openStore(t, newManualOptions(cloneSynced(damagedFiles))).GetRecord("cursor"))
+	require.Equal(t, []string{"second"}, listDamagedKeys(t, openStore(t, newManualOptions(cloneSynced(damagedFiles)))))
+}
+
+func TestNamedRecordsSurviveOnlyDamageThatLosesNoMarker(t *testing.T) {
+	t.Parallel()
+	const fragmentBytes, commitBytes = 20, 256
+	fileSystem := vfs.NewCrashableMem()
+	s := openStoppedStore(t, newManualOptions(fileSystem))
+	outcomes, commit := make(Waiter, 3), newCommit(1)
+	require.NoError(t, s.PutRecord("cursor", []byte("1"), outcomes))
+	require.NoError(t, s.Submit("key", testPartition, newLand(1, 0), &protocol.Upload{Data: make([]byte, fragmentBytes)}, outcomes))
+	// With this length, one flipped bit makes the fragment end where the commit does.
+	for len((&record{kind: recordMutation, key: "key", partition: testPartition, mutation: *commit}).appendTo(nil)) < commitBytes {
+		commit.State.Values[protocol.RegisterTags] += "t"
+	}
+	require.NoError(t, s.Submit("key", testPartition, commit, nil, outcomes))
+	s.start()
+	require.NoError(t, errors.Join(<-outcomes, <-outcomes, <-outcomes))
+	writeVersion(t, s, "later", 2, 1)
+	location := getState(t, s, "key").Fragments[0].Location
+	// The boot's first checkpoint may include the group, so the index of the copies is that of a new store.
+	empty := vfs.NewCrashableMem()
+	require.NoError(t, openStoppedStore(t, newManualOptions(empty)).writeCheckpoint())
+
+	fragmentEnd := int64(location.Offset + location.Length)
+	for offset := int64(location.Offset); offset < fragmentEnd+2*recordHeaderBytes; offset++ {
+		damaged := cloneSynced(empty)
+		_, err := vfs.Clone(fileSystem, damaged, s.segments.directory, s.segments.directory, vfs.CloneSync)
+		require.NoError(t, errors.Join(err, syncDirectory(damaged, s.segments.directory)))
+		flipBit(t, damaged, s.segments.getPath(location.Segment), offset, 0)
+		reopened := openStore(t, newManualOptions(damaged))
+		require.ErrorIs(t, reopened.GetRecovery().Damage, ErrCorrupt, "offset=%d", offset)
+		hasRecord := reopened.GetRecord("cursor") != nil
+		require.True(t, !hasRecord || getState(t, reopened, "key").State.ID == commit.State.ID, "offset=%d lost the marker", offset)
+		require.True(t, hasRecord || offset < fragmentEnd-fragmentBytes || offset >= fragmentEnd, "offset=%d dropped the named record", offset)
+		require.Equal(t, hasRecord, openStore(t, newManualOptions(cloneSynced(damaged))).GetRecord("cursor") != nil, "offset=%d", offset)
+		require.NoError(t, reopened.Close())
+	}
 }
 
 func TestMissingTailSegmentIsReported(t *testing.T) {
@@ -288,4 +331,30 @@ func TestCompactionDoesNotCopyDamagedRecord(t *testing.T) {
 	require.NotEqual(t, damaged.Segment, getState(t, s, "key2").Fragments[0].Location.Segment)
 	require.Equal(t, []string{"key1"}, listDamagedKeys(t, s))
 	requireNoLeak(t, s)
+}
+
+func TestDamagedGroupHeaderHidesNoFragment(t *testing.T) {
+	for _, rebuilds := range []bool{true, false} {
+		fileSystem := vfs.NewMem()
+		s := openStore(t, newManualOptions(fileSystem))
+		writeVersion(t, s, "first", 1, 1000)
+		writeVersion(t, s, "second", 2, 1000)
+		first, second := getState(t, s, "first").Fragments[0].Location, getState(t, s, "second").Fragments[0].Location
+		require.NoError(t, s.Close())
+		for _, location := range []protocol.Location{first, second} {
+			flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset&^(blockBytes-1)), 0)
+		}
+		if rebuilds {
+			require.NoError(t, s.root.requestRebuild(ErrCorrupt))
+		}
+		s = openStore(t, newManualOptions(fileSystem))
+		if !rebuilds {
+			s.maintenanceMutex.Lock()
+			err := s.compactSegment(s.segments.cloneIndex()[first.Segment])
+			s.maintenanceMutex.Unlock()
+			require.NoError(t, err)
+		}
+		requireVersion(t, s, "first", 1, 1000)
+		requireVersion(t, s, "second", 2, 1000)
+	}
 }

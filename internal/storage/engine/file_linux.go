@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"unsafe"
 
@@ -18,12 +19,12 @@ func readCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int64)
 	return count
 }
 
-// readWithoutWaiting returns a negative count after an error. The call cannot block, so it bypasses
-// the scheduler: an ordinary system call wakes the sysmon thread, which then polls every 20 µs.
+// readWithoutWaiting returns a negative count after an error. It can block while the queue of the device is full,
+// so it must not be a raw system call, which would stop the whole process at the next garbage collection.
 func readWithoutWaiting(descriptor uintptr, buffer []byte, offset int64) int {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))
-	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	count, _, _ := unix.Syscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return int(count)
 }
 
@@ -39,6 +40,14 @@ func startWriteback(file vfs.File, offset, length int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.SyncFileRange(int(descriptor), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	}
+}
+
+// punchHole deallocates a range of a file, which then reads as zeros.
+func punchHole(file vfs.File, offset, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
 // mapAnonymous returns zeroed, resident memory outside the Go heap. Like make, it panics if there is none.

@@ -2,7 +2,11 @@
 
 package engine
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // readCached reads nothing, because only Linux has a non-blocking read of regular files.
 func readCached(*vfs.File, uintptr, []byte, int64) int { return 0 }
@@ -10,6 +14,8 @@ func readCached(*vfs.File, uintptr, []byte, int64) int { return 0 }
 func disableAccessTimes(vfs.File) {}
 
 func startWriteback(vfs.File, int64, int64) {}
+
+func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func mapAnonymous(size int) []byte { return make([]byte, size) }
 

@@ -72,7 +72,7 @@ func (s *Store) resolveReferences(operations []*operation) (resolved []*operatio
 			return resolved, err
 		}
 		if o == nil || o.isCorrupt {
-			s.noteDamage("segment=%016x has no valid record at offset=%d, to which the log refers", target.Segment, target.Offset)
+			s.noteFragmentDamage("segment=%016x has no valid record at offset=%d, to which the log refers", target.Segment, target.Offset)
 		}
 		if o != nil {
 			resolved = append(resolved, o)

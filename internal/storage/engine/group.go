@@ -107,6 +107,43 @@ func (r *groupReader) findHeader(offset uint32) (header groupHeader, isFound boo
 	return groupHeader{}, false, nil
 }
 
+// findGroup is findHeader that also finds a group whose header is damaged, by the checksums of its records. The
+// result then has noPredecessor, and ends before the first invalid record. An erased header is that of a failed write.
+func (r *groupReader) findGroup(offset uint32) (header groupHeader, isFound bool, err error) {
+	for ; offset < MaxSegmentBytes; offset += blockBytes {
+		data, err := r.read(offset, groupHeaderBytes)
+		if len(data) < groupHeaderBytes {
+			return groupHeader{}, false, err
+		}
+		start := logPosition{r.segment, offset}
+		if header, isFound = decodeGroupHeader(data, start); isFound {
+			return header, true, nil
+		}
+		if [groupHeaderBytes]byte(data) == [groupHeaderBytes]byte{} {
+			continue
+		}
+		if length, err := r.measureRecords(offset + groupHeaderBytes); length != 0 || err != nil {
+			return groupHeader{start, groupHeaderBytes + length, noPredecessor}, err == nil, err
+		}
+	}
+	return groupHeader{}, false, nil
+}
+
+// measureRecords returns the length of the consecutive valid records from start on.
+func (r *groupReader) measureRecords(start uint32) (length uint32, _ error) {
+	for {
+		data, err := r.read(start+length, recordHeaderBytes+1)
+		if len(data) <= recordHeaderBytes || !recordKind(data[recordHeaderBytes]).isKnown() || getRecordLength(data) > maxRecordBytes {
+			return length, err
+		}
+		location := protocol.Location{Segment: r.segment, Offset: start + length, Length: getRecordLength(data)}
+		if data, err = r.read(location.Offset, location.Length); err != nil || verifyChecksum(data, location) != nil {
+			return length, err
+		}
+		length += location.Length
+	}
+}
+
 // splitRecords yields the unverified records of a group. If a length is out of range or the group
 // is truncated, it yields a nil record and stops.
 func splitRecords(header *groupHeader, group []byte) iter.Seq2[protocol.Location, []byte] {

@@ -56,7 +56,7 @@ func getTestFlags(sequence Sequence) uint64 {
 func TestTableEntryLocatesRecordsAfterItsPositionWraps(t *testing.T) {
 	for _, base := range []int64{0, maxStateLogBytes - 8, 5*maxStateLogBytes + 4096} {
 		for _, distance := range []int64{0, 8, 1 << 35, maxStateLogBytes - stateAlignment} {
-			for _, length := range []int{12, minReadBytes, minReadBytes + 4, maxStateRecordBytes} {
+			for _, length := range []int{12, minReadBytes, minReadBytes + 4, minReadBytes << maxSizeClass} {
 				e := tableEntry{packed: math.MaxUint64}
 				e.setRecord(base+distance, length)
 				require.Equal(t, base+distance, e.getPosition(base))

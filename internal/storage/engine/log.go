@@ -50,7 +50,9 @@ func (s *Store) appendGroup(appliedRecords []byte, operations []*operation) erro
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
+	call := s.monitor.beginCall()
 	err := writeAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
+	s.monitor.endCall(call)
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -66,6 +68,9 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 		return err
 	}
 	s.spareBytes.Add(-int64(len(group)))
+	if w == &s.compacted {
+		s.victimBytes.Store(max(s.victimBytes.Load()-int64(len(group)), 0))
+	}
 	w.offset += uint32(len(group))
 	return nil
 }
@@ -74,7 +79,7 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
 	end, disk := int64(w.offset)+int64(groupBytes), s.disk.Load()
 	// Only the writer changes fileBytes of an active segment.
-	if w != &s.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk == nil || disk.isLow {
+	if w != &s.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk.isLow {
 		return 0
 	}
 	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (blockBytes - 1)

@@ -76,7 +76,7 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	if s.getFailure() != nil {
 		return false, false
 	}
-	hasRetired, hasUploads, hasReleases := s.retired.expire(now), s.uploads.expire(now), s.releaseBlobs(now)
+	hasRetired, hasUploads, hasReleases := s.retired.expire(now), s.uploads.expire(s.getUploadTime(now)), s.releaseBlobs(now)
 	s.sealMissingOutput()
 	s.freeEmptySegments(now)
 
@@ -99,6 +99,9 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !hasProgressed && !s.space.hasUnpinnedEmptySegment() {
+		s.fruitlessRoundCount.Add(1)
+	}
 	hasSegments := len(s.space.empty) != 0 || len(s.space.free) != 0 || victim != nil || isPostponed
 	return hasProgressed, !isIdle || hasRetired || hasUploads || hasReleases || hasSegments || disk.isLow
 }

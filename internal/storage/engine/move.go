@@ -55,7 +55,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 	defer groupReaders.Put(reader)
 	*reader = groupReader{file: file, segment: g.id, window: reader.window[:0]}
 	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
-		header, isFound, err := reader.findHeader(offset)
+		header, isFound, err := reader.findGroup(offset)
 		var group []byte
 		if isFound {
 			group, err = reader.read(header.start.offset, header.length)

@@ -16,8 +16,10 @@ type Recovery struct {
 	// IsNew is true if the directory held no store.
 	IsNew bool
 	// Damage is not nil if acknowledged changes may have been lost. The store then holds what could
-	// be salvaged, and no named records.
+	// be salvaged.
 	Damage error
+	// MayLackMarkers says that Damage is not limited to fragments. The store then has no named records.
+	MayLackMarkers bool
 	// ReplayedRecordCount is the number of log records after the last checkpoint.
 	ReplayedRecordCount int
 }
@@ -50,10 +52,13 @@ func openStopped(options Options) (*Store, error) {
 		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.path, err)
 	}
 	options.scaleSegments()
-	s, err := recoverStore(options, root)
+	s, err := recoverStore(options, root, nil)
+	if errors.Is(err, errNoCheckpointSpace) {
+		s, err = recoverStore(options, root, &holePuncher{offsets: make(map[uint64]uint32)})
+	}
 	if errors.Is(err, ErrIndexDamaged) {
 		if err = root.requestRebuild(err); err == nil {
-			s, err = recoverStore(options, root)
+			s, err = recoverStore(options, root, nil)
 		}
 	}
 	if err != nil {
@@ -66,8 +71,12 @@ func openStopped(options Options) (*Store, error) {
 // GetRecovery returns what Open found.
 func (s *Store) GetRecovery() Recovery { return s.recovery }
 
-func recoverStore(options Options, root directory) (_ *Store, err error) {
+// errNoCheckpointSpace ends a recovery that has decoded the whole log, and is to be repeated with a holePuncher.
+var errNoCheckpointSpace = errors.New("the disk lacks the space for a checkpoint")
+
+func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Store, err error) {
 	s := newStore(options, root)
+	s.puncher = puncher
 	defer func() {
 		if err != nil {
 			s.closeFiles()
@@ -236,7 +245,10 @@ func (s *Store) finishRecovery() error {
 	if err := s.states.removeUnusedFiles(); err != nil {
 		return err
 	}
-	if s.recovery.Damage != nil {
+	if s.puncher == nil && !s.recovery.IsNew && !s.isRebuilding && s.lacksCheckpointSpace() {
+		return errNoCheckpointSpace
+	}
+	if s.recovery.MayLackMarkers {
 		for name := range s.named {
 			s.setNamedRecord(name, nil)
 		}

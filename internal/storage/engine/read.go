@@ -98,7 +98,7 @@ func (s *Store) readRecord(r *record, buffer []byte, g *segment, location protoc
 		if err := s.readSegment(g, buffer, int64(location.Offset)); err != nil {
 			return err
 		}
-	} else if file := g.file.Load(); file == nil || readCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
+	} else if file := g.file.Load(); file == nil || s.monitor.readCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
 		return ErrWouldBlock
 	}
 	if err := verifyChecksum(buffer, location); err != nil {
@@ -113,8 +113,9 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	start := s.getUptime()
+	start, call := s.getUptime(), s.monitor.beginCall()
 	count, err := file.ReadAt(buffer, offset)
+	s.monitor.endCall(call)
 	s.pacer.observeRead(s.getUptime()-start, len(buffer))
 	if count == len(buffer) {
 		return nil

@@ -32,6 +32,8 @@ const (
 	recordReference
 )
 
+func (k recordKind) isKnown() bool { return recordMutation <= k && k <= recordReference }
+
 const (
 	// recordHeaderBytes holds the checksum and the length of a record.
 	recordHeaderBytes = 8

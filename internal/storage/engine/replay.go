@@ -23,8 +23,16 @@ type replaySpan struct {
 	start, end uint32
 }
 
-// noteDamage keeps the first evidence that acknowledged changes may be lost.
+// noteDamage records that any acknowledged change may be lost, and keeps the first evidence of that.
 func (s *Store) noteDamage(format string, arguments ...any) {
+	if !s.recovery.MayLackMarkers {
+		s.recovery.Damage, s.recovery.MayLackMarkers = nil, true
+	}
+	s.noteFragmentDamage(format, arguments...)
+}
+
+// noteFragmentDamage is noteDamage for evidence that concerns only fragments.
+func (s *Store) noteFragmentDamage(format string, arguments ...any) {
 	if s.recovery.Damage == nil {
 		s.recovery.Damage = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 	}
@@ -38,6 +46,10 @@ func (s *Store) replayLog() error {
 	if err != nil {
 		return err
 	}
+	if s.puncher != nil {
+		s.measureIndex()
+		s.punchSegments(false)
+	}
 	for _, span := range spans {
 		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
 		if err != nil {
@@ -46,6 +58,7 @@ func (s *Store) replayLog() error {
 	}
 	s.applied.isSealed = true
 	if !s.isRebuilding {
+		s.advancePuncher(true)
 		return nil
 	}
 	if err := s.salvageCompactedSegments(); err != nil {
@@ -135,10 +148,14 @@ func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
 		s.noteDamage("segment=%016x is truncated to size=%d, before the checkpoint", g.id, g.fileBytes)
 	}
 	// The segment must stay until a checkpoint is past it, even if it has no live record.
-	s.adjustLiveBytes(g, 0)
+	defer s.adjustLiveBytes(g, 0)
 	s.applied = appliedPosition{logPosition: logPosition{span.segment, span.start}}
+	findGroup := reader.findHeader
+	if s.isRebuilding {
+		findGroup = reader.findGroup
+	}
 	for offset := span.start; offset < span.end; {
-		header, isFound, err := reader.findHeader(offset)
+		header, isFound, err := findGroup(offset)
 		if err != nil {
 			return err
 		}
@@ -152,6 +169,7 @@ func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
 		if err := s.replayGroup(reader, &header, span.end != unknownEnd); err != nil {
 			return err
 		}
+		s.advancePuncher(false)
 		offset = header.getEnd()
 	}
 	return nil
@@ -174,7 +192,9 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 	if err != nil {
 		return err
 	}
-	if cause != nil {
+	if cause != nil && hasOnlyCorruptFragments(header, operations) {
+		s.noteFragmentDamage("a fragment of a synced group is damaged: %v", cause)
+	} else if cause != nil {
 		s.noteDamage("a synced group is damaged: %v", cause)
 	}
 	if operations, err = s.resolveReferences(operations); err != nil {
@@ -200,6 +220,36 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 		return s.writeCheckpoint()
 	}
 	return nil
+}
+
+// hasOnlyCorruptFragments reports whether a damaged group has lost no marker and no named record: operations cover it, and
+// each corrupt one was written as a fragment or a piece of that length.
+func hasOnlyCorruptFragments(header *groupHeader, operations []*operation) bool {
+	length := uint32(groupHeaderBytes)
+	for _, o := range operations {
+		if length += o.location.Length; o.isCorrupt && hidesOtherRecord(o.encoded, o.location) {
+			return false
+		}
+	}
+	return length == header.length
+}
+
+// hidesOtherRecord reports whether a corrupt record is valid with another kind, or has a valid record within its length.
+func hidesOtherRecord(encoded []byte, location protocol.Location) bool {
+	candidate := slices.Clone(encoded)
+	for kind := recordMutation; kind.isKnown(); kind++ {
+		if candidate[recordHeaderBytes] = byte(kind); verifyChecksum(candidate, location) == nil {
+			return true
+		}
+	}
+	for offset := recordHeaderBytes; offset+recordHeaderBytes < len(encoded); offset++ {
+		rest := encoded[offset:]
+		inner := protocol.Location{Segment: location.Segment, Offset: location.Offset + uint32(offset), Length: getRecordLength(rest)}
+		if recordKind(rest[recordHeaderBytes]).isKnown() && int64(inner.Length) <= int64(len(rest)) && verifyChecksum(rest[:inner.Length], inner) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // decodeGroup returns the valid records of a group, and in cause what is wrong with the others. It also

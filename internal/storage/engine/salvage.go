@@ -20,11 +20,26 @@ func (s *Store) salvageMarkers() error {
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
 	}
+	lacksSpace := s.lacksRebuildSpace(&replaced)
+	if lacksSpace {
+		if err := s.RemoveReplacedIndex(); err != nil {
+			return err
+		}
+	}
 	var r stateRecord
 	reader := stateReader{log: &replaced}
 	for _, file := range replaced.getFiles() {
 		reader.position, reader.window = max(reader.position, file.start), nil
 		for hasMore := true; hasMore; {
+			if lacksSpace && findFile(replaced.getFiles(), reader.position) > 0 {
+				if err := s.writeCheckpoint(); err != nil {
+					return err
+				}
+				if err := replaced.removeCompactedFiles(reader.position); err != nil {
+					return err
+				}
+				s.checkFreeSpace()
+			}
 			switch err := reader.readRecord(&r); {
 			case errors.Is(err, ErrUnknownFormat):
 				return err
@@ -39,7 +54,29 @@ func (s *Store) salvageMarkers() error {
 			}
 		}
 	}
-	return nil
+	if !lacksSpace {
+		return nil
+	}
+	if err := s.writeCheckpoint(); err != nil {
+		return err
+	}
+	replaced.close()
+	defer s.checkFreeSpace()
+	return s.fs.RemoveAll(replaced.path)
+}
+
+// lacksRebuildSpace reports whether the disk cannot hold a new state log, its garbage and its reserve beside replaced. The
+// rebuild then deletes each replaced file once a checkpoint has its markers.
+func (s *Store) lacksRebuildSpace(replaced *stateLog) bool {
+	const spaceFactor = 3
+	var replacedBytes int64
+	for _, f := range replaced.getFiles() {
+		if info, err := f.file.Stat(); err == nil {
+			replacedBytes += info.Size()
+		}
+	}
+	s.checkFreeSpace()
+	return s.spareBytes.Load() < spaceFactor*replacedBytes
 }
 
 func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
@@ -72,7 +109,7 @@ func (s *Store) salvageCompactedSegments() error {
 	for _, id := range slices.Sorted(maps.Keys(s.segments.byID)) {
 		err := s.withGroupReader(id, func(reader *groupReader) error {
 			for offset := uint32(0); ; {
-				header, isFound, err := reader.findHeader(offset)
+				header, isFound, err := reader.findGroup(offset)
 				if !isFound || header.previous != noPredecessor {
 					return err
 				}

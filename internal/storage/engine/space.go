@@ -28,6 +28,16 @@ func (a *spaceAccount) getFreeFileBytes() (byteCount int64) {
 	return byteCount
 }
 
+// hasUnpinnedEmptySegment reports whether a segment waits for nothing but a checkpoint or the grace period.
+func (a *spaceAccount) hasUnpinnedEmptySegment() bool {
+	for g := range a.empty {
+		if g.pinCount.Load() == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 type freeFile struct {
 	id        uint64
 	fileBytes int64

@@ -87,11 +87,14 @@ func (r stateLogRange) getExcessBytes() int64 {
 // getStateAllowance returns the further garbage that the state log may hold while the store is busy, and
 // more while checkpoints are due by size. It requires s.mutex.
 func (s *Store) getStateAllowance() (byteCount int64) {
-	liveBytes := s.states.committed.liveBytes
+	liveBytes, disk := s.states.committed.liveBytes, s.disk.Load()
+	if disk.isLow {
+		return 0
+	}
 	if s.dirty.isDue || s.dirty.logBytes >= busyBytes {
 		byteCount = liveBytes/stateGarbageDivisor - liveBytes/idleStateGarbageDivisor
 	}
-	if disk := s.disk.Load(); s.dirty.isDue && disk != nil && !disk.isLow {
+	if s.dirty.isDue {
 		byteCount += min(liveBytes, disk.availableBytes/freeSpaceDivisor/2)
 	}
 	return byteCount

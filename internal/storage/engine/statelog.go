@@ -57,8 +57,9 @@ func (f *stateFile) close() {
 // Any goroutine may read it, and only the checkpointer changes it.
 type stateLog struct {
 	directory
-	boots *bootTable
-	salt  uint32
+	monitor *callMonitor
+	boots   *bootTable
+	salt    uint32
 	// files is in ascending order, and is replaced as a whole.
 	files atomic.Pointer[[]*stateFile]
 	// isAppendable says that this boot has created the last file, and that no write of it has failed.
@@ -68,6 +69,7 @@ type stateLog struct {
 
 func (l *stateLog) initialize(d directory, minFileBytes int64) {
 	l.directory, l.boots, l.salt, l.minFileBytes = d, newBootTable(), rand.Uint32(), minFileBytes
+	l.monitor = new(callMonitor)
 	l.files.Store(new([]*stateFile))
 }
 
@@ -187,6 +189,7 @@ func (l *stateLog) appendRecords(data []byte, committed stateLogRange) (err erro
 		files = l.getFiles()
 	}
 	last := files[len(files)-1]
+	defer l.monitor.endCall(l.monitor.beginCall())
 	return writeAndSync(last.file, data, committed.end-last.start, stateChunkBytes)
 }
 
@@ -210,9 +213,9 @@ func (l *stateLog) readRecord(r *stateRecord, e *tableEntry, memory *[]byte, may
 	case f.file == nil:
 		err = errStateMoved
 	case mayBlock:
-		count, err = f.file.ReadAt(data, position-f.start)
+		data, count, err = l.readWholeRecord(f.file, data, position-f.start)
 	default:
-		count = readCached(&f.file, f.descriptor, data, position-f.start)
+		count = l.monitor.readCached(&f.file, f.descriptor, data, position-f.start)
 	}
 	f.mutex.RUnlock()
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -225,6 +228,27 @@ func (l *stateLog) readRecord(r *stateRecord, e *tableEntry, memory *[]byte, may
 		return ErrWouldBlock
 	}
 	return newStateCorruption(position)
+}
+
+// readWholeRecord reads into buffer, or into a larger one if the record at offset exceeds it.
+func (l *stateLog) readWholeRecord(file vfs.File, buffer []byte, offset int64) (_ []byte, count int, err error) {
+	defer l.monitor.endCall(l.monitor.beginCall())
+	if count, err = file.ReadAt(buffer, offset); count < len(buffer) || int(getRecordLength(buffer)) <= count {
+		return buffer, count, err
+	}
+	length := int64(getRecordLength(buffer))
+	if isInside, err := containsRange(file, offset, length); !isInside {
+		return buffer, count, err
+	}
+	buffer = make([]byte, length)
+	count, err = file.ReadAt(buffer, offset)
+	return buffer, count, err
+}
+
+// containsRange keeps a corrupt length from causing a huge allocation.
+func containsRange(file vfs.File, offset, length int64) (bool, error) {
+	info, err := file.Stat()
+	return err == nil && offset+length <= info.Size(), err
 }
 
 func newStateCorruption(position int64) error {
@@ -247,8 +271,9 @@ type stateReader struct {
 
 // readRecord advances by one record, unless it returns an error. r is valid until the next call.
 func (s *stateReader) readRecord(r *stateRecord) error {
-	err := s.fillWindow(recordHeaderBytes)
-	if err == nil && len(s.window) >= recordHeaderBytes && getRecordLength(s.window) <= maxStateRecordBytes {
+	err := s.fillWindow(recordHeaderBytes + 1)
+	if err == nil && len(s.window) > recordHeaderBytes &&
+		(getRecordLength(s.window) <= readAheadBytes || stateRecordKind(s.window[recordHeaderBytes]).isKnown()) {
 		err = s.fillWindow(int(getRecordLength(s.window)))
 	}
 	if err != nil {
@@ -277,6 +302,11 @@ func (s *stateReader) fillWindow(length int) error {
 	index := findFile(files, s.position)
 	if index < 0 {
 		return nil
+	}
+	if length > readAheadBytes {
+		if isInside, err := containsRange(files[index].file, s.position-files[index].start, int64(length)); !isInside {
+			return err
+		}
 	}
 	if length = max(length, readAheadBytes); index+1 < len(files) {
 		length = int(min(int64(length), files[index+1].start-s.position))

@@ -24,6 +24,8 @@ const (
 	stateRecordPadding
 )
 
+func (k stateRecordKind) isKnown() bool { return stateRecordPut <= k && k <= stateRecordPadding }
+
 // stateRecord is the decoded form of a record of the state log. key and value alias the encoding.
 type stateRecord struct {
 	kind stateRecordKind

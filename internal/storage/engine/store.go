@@ -34,6 +34,8 @@ type Store struct {
 	isReplaying, isRebuilding bool
 	salvaged                  map[blobID]*salvagedBlob
 	targetReader              groupReader
+	// puncher is nil unless the disk has lacked the space for a checkpoint at Open.
+	puncher *holePuncher
 	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
 	checkpointMemoryBytes int64
 
@@ -44,6 +46,7 @@ type Store struct {
 	retired  retiredTable
 	uploads  uploadTable
 	queue    operationQueue
+	monitor  *callMonitor
 
 	// Owned by the committer, except for commitPacer.observeRead and isCongested.
 	log, fragmentLog logWriter
@@ -85,6 +88,10 @@ type Store struct {
 	disk      atomic.Pointer[diskSpace]
 	// spareBytes is the free space beyond the reserve, less what has been written since the update of disk.
 	spareBytes atomic.Int64
+	// checkpointBytes bounds what the unfinished and the next checkpoint write, and victimBytes what the running compaction does.
+	checkpointBytes, victimBytes atomic.Int64
+	// fruitlessRoundCount counts the rounds of maintenance after which no space was about to be freed.
+	fruitlessRoundCount atomic.Int64
 
 	durableGeneration                                  atomic.Uint64
 	lastSegmentCounter                                 atomic.Uint32
@@ -138,7 +145,9 @@ func newStore(options Options, root directory) *Store {
 		cacheBytes: indexCacheBytes / heapFactor, logger: options.Logger,
 		onDamage: s.handleIndexDamage, checkDirectory: s.checkDirectory,
 	}
-	s.dirty = s.newDirtySet(1)
+	s.dirty, s.monitor = s.newDirtySet(1), s.states.log.monitor
+	s.disk.Store(new(diskSpace))
+	s.spareBytes.Store(unlimitedBytes)
 	s.lastBlobID.Store(rand.Uint64())
 	return s
 }

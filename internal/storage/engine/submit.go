@@ -54,7 +54,7 @@ func (s *Store) submit(key string, partition protocol.PartitionID, mutation *pro
 	isAnswered, needsRecord := false, true
 	switch {
 	case e == nil:
-	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load():
+	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load() && s.getReleasableBytes() > 0:
 		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
 		if completion != nil {
 			e.copyState(state)

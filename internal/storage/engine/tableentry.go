@@ -34,7 +34,7 @@ const (
 	consensusFlag = 1 << 47
 	// positionShift locates the upper 6 bits of the position.
 	positionShift = 48
-	// sizeShift locates 4 bits: the record has at most minReadBytes << size bytes.
+	// sizeShift locates 4 bits: the record has at most minReadBytes << size bytes, unless size is maxSizeClass.
 	sizeShift = 54
 	// heldShift locates 4 bits: the fragment index plus 1 if the state IsSettled, and otherwise 0.
 	heldShift       = 58
@@ -43,8 +43,8 @@ const (
 
 	minReadBytes = 256
 	// maxStateLogBytes is the modulus of the position in an entry.
-	maxStateLogBytes    = stateAlignment << (32 + sizeShift - positionShift)
-	maxStateRecordBytes = minReadBytes << 15
+	maxStateLogBytes = stateAlignment << (32 + sizeShift - positionShift)
+	maxSizeClass     = 15
 )
 
 // tableEntry describes the latest state record of one key. It has no key, so two keys with the same
@@ -91,7 +91,7 @@ func (e *tableEntry) setRecord(position int64, length int) {
 	const mask = 1<<heldShift - 1<<positionShift
 	units := uint64(position) % maxStateLogBytes / stateAlignment
 	e.positionLow = uint32(units)
-	e.packed = e.packed&^mask | units>>32<<positionShift | uint64(bits.Len(uint(length-1)/minReadBytes))<<sizeShift
+	e.packed = e.packed&^mask | units>>32<<positionShift | uint64(min(bits.Len(uint(length-1)/minReadBytes), maxSizeClass))<<sizeShift
 }
 
 // getPosition takes a position that is at most maxStateLogBytes before the result.
@@ -106,7 +106,8 @@ func (e *tableEntry) getSequence() Sequence { return Sequence(e.packed % (1 << s
 
 func (e *tableEntry) getHeldIndex() (_ protocol.Slot, isSettled bool) {
 	held := protocol.Slot(e.packed >> heldShift & 15)
-	return held - 1, held != 0
+	// In a snapshot of an earlier release, the size of a record above 8 MiB has overflowed into held.
+	return held - 1, held != 0 && e.digest != 0
 }
 
 // filterFlags has the bits of tableEntry.packed that each Filter requires.

@@ -65,6 +65,15 @@ func (t *uploadTable) finish(r *record) {
 	}
 }
 
+// getUploadTime returns the time with which the expiry of an unfinished upload is compared. A full store would refuse the
+// next piece, so it keeps the earlier ones only for the grace period.
+func (s *Store) getUploadTime(now time.Duration) time.Duration {
+	if s.disk.Load().isFull {
+		return now + max(s.options.UploadTimeout-s.options.GracePeriod, 0)
+	}
+	return now
+}
+
 // expire reports whether uploads remain.
 func (t *uploadTable) expire(now time.Duration) bool {
 	t.mutex.Lock()

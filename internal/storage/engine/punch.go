@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A disk without the space for the next checkpoint frees no segment. Open then replays the log in steps: it deallocates
+// the blocks of the records that are dead as of the last checkpoint, writes a checkpoint that fits in those, and repeats.
+
+// maxPunchedSegmentCount bounds what one step reads.
+const maxPunchedSegmentCount = 256
+
+// holePuncher is the progress of such a replay.
+type holePuncher struct {
+	// offsets has the offset up to which each segment has been examined.
+	offsets map[uint64]uint32
+	// err ends the steps. The rest of the log is then replayed as usual.
+	err error
+}
+
+// lacksCheckpointSpace reports whether the next checkpoint would leave compaction no space.
+func (s *Store) lacksCheckpointSpace() bool {
+	s.measureIndex()
+	return s.checkFreeSpace().capacityBytes != 0 && s.getUnclaimedBytes() < s.disk.Load().compactionFloor+s.options.SegmentBytes
+}
+
+// advancePuncher follows each replayed group, and with isFinal the last. A damaged log gets no checkpoint before
+// finishRecovery has recorded the damage.
+func (s *Store) advancePuncher(isFinal bool) {
+	p := s.puncher
+	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.checkpointBytes.Load() < s.disk.Load().availableBytes/2 {
+		return
+	}
+	if p.err = s.writeCheckpoint(); p.err != nil {
+		s.isCheckpointFailing.Store(true)
+		s.logFailure("cannot free space for a checkpoint", p.err)
+		return
+	}
+	s.punchSegments(isFinal)
+}
+
+// punchSegments requires that nothing has changed since the last checkpoint. Until isReplayed, it leaves the segments
+// outside the log alone, because the rest of the log may refer to their records.
+func (s *Store) punchSegments(isReplayed bool) {
+	p := s.puncher
+	segments := slices.DeleteFunc(slices.Collect(maps.Values(s.segments.byID)), func(g *segment) bool {
+		return !isReplayed && g.id > s.applied.segment || s.space.missing[g] || p.offsets[g.id] == unknownEnd || g.fileBytes-g.liveBytes < blockBytes
+	})
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.fileBytes-b.liveBytes, a.fileBytes-a.liveBytes) })
+	for _, g := range segments[:min(len(segments), maxPunchedSegmentCount)] {
+		if s.checkFreeSpace(); p.err != nil || s.getReleasableBytes() > 0 {
+			break
+		}
+		if p.err = s.punchSegment(g, isReplayed); p.err != nil {
+			s.logFailure("cannot deallocate the garbage of a segment", p.err)
+		}
+	}
+	s.checkFreeSpace()
+}
+
+func (s *Store) punchSegment(g *segment, isReplayed bool) (err error) {
+	file, err := s.fs.OpenReadWrite(s.segments.getPath(g.id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Some file systems count the blocks as free only after the sync.
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	reader, offsets := groupReader{file: file, segment: g.id}, s.puncher.offsets
+	for {
+		header, isFound, err := reader.findHeader(offsets[g.id])
+		if !isFound {
+			offsets[g.id] = unknownEnd
+			return err
+		}
+		if !isReplayed && (header.previous == noPredecessor || g.id == s.applied.segment && header.getEnd() > s.applied.offset) {
+			return nil
+		}
+		if err := s.punchGroup(file, &reader, &header); err != nil {
+			return err
+		}
+		offsets[g.id] = header.getEnd()
+	}
+}
+
+// punchGroup deallocates a group without a live record. In another, it keeps each block with the header of a record,
+// which leads a reader to the next one.
+func (s *Store) punchGroup(file vfs.File, reader *groupReader, header *groupHeader) error {
+	group, err := reader.read(header.start.offset, header.length)
+	if err != nil {
+		return err
+	}
+	type hole struct{ start, end uint32 }
+	var holes []hole
+	hasLiveRecord, c := false, compaction{store: s}
+	for location, encoded := range splitRecords(header, group) {
+		var r record
+		isLive := verifyChecksum(encoded, location) != nil || r.decode(encoded) != nil
+		if !isLive && (r.kind == recordFragment || r.belongsToBlob()) {
+			if isLive, err = c.isRecordLive(&r, location); err != nil {
+				return err
+			}
+		}
+		if hasLiveRecord = hasLiveRecord || isLive; !isLive {
+			holes = append(holes, hole{alignToBlock(location.Offset + recordHeaderBytes), (location.Offset + location.Length) &^ (blockBytes - 1)})
+		}
+	}
+	if !hasLiveRecord {
+		holes = []hole{{header.start.offset, header.getEnd()}}
+	}
+	for _, h := range holes {
+		if h.start < h.end {
+			if err := punchHole(file, int64(h.start), int64(h.end-h.start)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

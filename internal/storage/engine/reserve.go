@@ -1,0 +1,163 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// Only a checkpoint frees a segment, so the next checkpoint must always fit. Every change is therefore charged for its
+// record and for its key state, and each class of changes leaves a part of the reserve to the classes after it.
+
+// spaceClass is the number of quarters of diskSpace.marginBytes that a change may use.
+type spaceClass int64
+
+const (
+	// classUpdate is that of the changes that can enlarge the store for good.
+	classUpdate spaceClass = iota + 2
+	// classRequired is that of catch-up, and of the changes that end a multipart upload.
+	classRequired
+	// classRelease is that of deletes and of the other changes that add only garbage.
+	classRelease
+)
+
+const (
+	// spaceTimeout bounds the time for which a group waits for a checkpoint and for compaction.
+	spaceTimeout = time.Second
+	// With nothing to compact, a group of classRelease may use 1/overdraftDivisor of a segment beyond its floor.
+	overdraftDivisor = 4
+)
+
+// getFloor returns the least Store.getUnclaimedBytes that a change of class may leave.
+func (d *diskSpace) getFloor(class spaceClass) int64 { return -d.marginBytes * int64(class) / 4 }
+
+// getUnclaimedBytes returns the free space beyond the reserve once the checkpoints and the running compaction have been written.
+func (s *Store) getUnclaimedBytes() int64 {
+	return s.spareBytes.Load() - s.checkpointBytes.Load() - s.victimBytes.Load()
+}
+
+// getReleasableBytes returns the unclaimed space above the floor of classRelease.
+func (s *Store) getReleasableBytes() int64 {
+	return s.getUnclaimedBytes() - s.disk.Load().getFloor(classRelease)
+}
+
+// updateCheckpointBytes requires s.mutex. The memory of a changed key exceeds its state record and its index entry.
+func (s *Store) updateCheckpointBytes() {
+	byteCount := s.dirty.memoryBytes
+	if c := s.unfinished; c != nil {
+		byteCount += c.memoryBytes + int64(c.states.copiedBytes)
+	}
+	s.checkpointBytes.Store(max(byteCount, 0))
+}
+
+// getSpaceClass requires Store.mutex, as does getSpaceCost.
+func (o *operation) getSpaceClass() spaceClass {
+	if o.kind == recordNamed {
+		return classRelease
+	}
+	if o.kind != recordMutation {
+		return classUpdate
+	}
+	switch m := &o.mutation; m.Kind {
+	case protocol.MutationCommit:
+		if o.entry.summary.exists() && m.State.Marker != nil && m.State.Marker.Deleted {
+			return classRelease
+		}
+	case protocol.MutationBallot, protocol.MutationMergeConsensus:
+		if proposal := m.Consensus.Proposal; o.entry.summary.exists() && (proposal == nil || !proposal.State.IsLive()) {
+			return classRelease
+		}
+	case protocol.MutationAbstain:
+	default:
+		return classRelease
+	}
+	if o.isRequired || belongsToUpload(o.key) {
+		return classRequired
+	}
+	return classUpdate
+}
+
+// getSpaceCost returns what the record of o and its part of the next checkpoint may take.
+func (o *operation) getSpaceCost() int64 {
+	byteCount := int64(len(o.encoded))
+	if !o.hasFragmentBytes() {
+		byteCount += heapFactor * int64(len(o.encoded))
+	}
+	if o.entry != nil {
+		byteCount += o.entry.cost
+	}
+	return byteCount
+}
+
+// sumSpaceCosts returns the cost of a group, and the class with the highest floor in it.
+func (s *Store) sumSpaceCosts(operations []*operation) (totalBytes int64, class spaceClass) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	totalBytes, class = blockBytes, classRelease
+	for _, o := range operations {
+		if o.needsRecord() {
+			totalBytes, class = totalBytes+o.getSpaceCost(), min(class, o.getSpaceClass())
+		}
+	}
+	return totalBytes, class
+}
+
+// refuseExcessBytes fails the prepared operations that would take the free space below the floor of their class.
+func (s *Store) refuseExcessBytes(operations []*operation) {
+	totalBytes, class := s.sumSpaceCosts(operations)
+	hasRoom := func() bool { return s.getUnclaimedBytes()-totalBytes >= s.disk.Load().getFloor(class) }
+	if totalBytes == blockBytes || hasRoom() {
+		return
+	}
+	isExhausted := s.waitForSpace(hasRoom)
+	disk, unclaimedBytes := s.disk.Load(), s.getUnclaimedBytes()-blockBytes
+	// If nothing can be freed, only a delete can change that, so the group may make a few below their floor.
+	var overdraftBytes int64
+	if isExhausted {
+		overdraftBytes = s.options.SegmentBytes / overdraftDivisor
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, o := range operations {
+		if !o.needsRecord() {
+			continue
+		}
+		switch class, cost := o.getSpaceClass(), o.getSpaceCost(); {
+		case unclaimedBytes-cost >= disk.getFloor(class):
+			unclaimedBytes -= cost
+		case class == classRelease && overdraftBytes > 0:
+			unclaimedBytes, overdraftBytes = unclaimedBytes-cost, overdraftBytes-cost
+		case class != classRelease && isExhausted:
+			o.err = s.newNoSpaceError()
+		default:
+			o.err = fmt.Errorf("%w: available_bytes=%d are reserved until compaction has freed a segment", ErrOverloaded, disk.availableBytes)
+		}
+	}
+}
+
+// waitForSpace waits for a checkpoint and then for compaction, until hasRoom. isExhausted says that neither can free more.
+func (s *Store) waitForSpace(hasRoom func() bool) (isExhausted bool) {
+	deadline := s.getUptime() + spaceTimeout
+	waitUntil := func(isFinished func() bool, wakeups ...signal) bool {
+		for !hasRoom() && s.getUptime() < deadline && !s.isClosed.Load() && !s.isCheckpointFailing.Load() {
+			if isFinished() {
+				return true
+			}
+			for _, wakeup := range wakeups {
+				wakeup.notify()
+			}
+			time.Sleep(backlogPollDelay)
+		}
+		return false
+	}
+	s.mutex.Lock()
+	required, isDirty := s.dirty.generation, s.checkpointBytes.Load() != 0
+	s.mutex.Unlock()
+	if isDirty && !waitUntil(func() bool { return s.getDurableGeneration() >= required }, s.checkpointScheduled, s.checkpointDue) {
+		return false
+	}
+	// The round that is running may have begun before the checkpoint.
+	requiredCount := s.fruitlessRoundCount.Load() + 2
+	return waitUntil(func() bool { return s.fruitlessRoundCount.Load() >= requiredCount }, s.maintenanceWakeup)
+}
