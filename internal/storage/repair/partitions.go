@@ -194,9 +194,11 @@ func (s *Service) adoptMap() (isAdopted bool) {
 		id, assignment := protocol.PartitionID(index), &clusterMap.Partitions[index]
 		view := s.Server.GetPartition(id)
 		_, isHolder := assignment.FindSlot(s.Node)
-		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination) && view.Adopt(s.Node, assignment) != view {
+		// A store that has lost its views still has to serve the keys of former slots, and then to drop them.
+		hasKeys := s.store.GetPartitionStats(id).KeyCount > 0
+		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination || hasKeys) && view.Adopt(s.Node, assignment) != view {
 			writes.Go(func() error { return s.adoptAssignment(id, assignment) })
-		} else if view != nil && !view.IsHolder && s.store.GetPartitionStats(id).KeyCount > 0 {
+		} else if view != nil && !view.IsHolder && hasKeys {
 			s.getWorker(id).wake() // Its drop may have waited for the cluster version.
 		}
 	}
