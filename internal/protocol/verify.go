@@ -23,6 +23,12 @@ const (
 	maxUnrequestedVerifyCount = 16
 )
 
+// GetVerificationLifetime returns how long a verification of byteCount bytes answers further requests, which bounds what the
+// reads of a key make a server read. The writer's own evidence of the first pieces of a large fragment is as old.
+func GetVerificationLifetime(byteCount int64) time.Duration {
+	return recentLandingAge * time.Duration(max(byteCount/maxUnrequestedVerifyBytes, 1))
+}
+
 func (f *Fragment) isRecent(now Instant) bool {
 	return f.Landed.Boot == now.Boot && now.Uptime-f.Landed.Uptime < recentLandingAge
 }

@@ -19,8 +19,7 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 	}
 	for i := range e.unverified {
 		if err := e.server.store.VerifyFragment(e.request.Key, &e.unverified[i]); err != nil {
-			e.omitFragment(&e.unverified[i], err)
-			e.unread = slices.DeleteFunc(e.unread, func(f protocol.Fragment) bool { return f == e.unverified[i] })
+			e.omitUnverified(&e.unverified[i], err)
 		}
 	}
 	for len(e.unread) > 0 {
@@ -86,6 +85,12 @@ func (s *Server) openFragment(key string, fragment *protocol.Fragment) (*openFra
 	}
 	open.FragmentReader, err = s.store.OpenFragment(key, fragment)
 	return open, err
+}
+
+// omitUnverified is omitFragment for a fragment that has failed its verification, and may be in e.unread.
+func (e *exchange) omitUnverified(fragment *protocol.Fragment, cause error) {
+	e.omitFragment(fragment, cause)
+	e.unread = slices.DeleteFunc(e.unread, func(f protocol.Fragment) bool { return f.Version == fragment.Version && f.Index == fragment.Index })
 }
 
 // omitFragment withdraws an unreadable fragment from the report. The store has marked it as damaged.

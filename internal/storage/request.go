@@ -28,6 +28,8 @@ type exchange struct {
 	// verification of unverified.
 	hasReport          bool
 	unread, unverified []protocol.Fragment
+	// verification is that of a fragment that has left unverified, until the reply has its result.
+	verification *verification
 	// buffers holds the pooled memory behind reply.Fragments.
 	buffers [][]byte
 	// batch is set while the store's Complete call owns the exchange.
@@ -46,7 +48,7 @@ func (s *Server) newExchange(call rpc.Call, scheduling wire.Scheduling) *exchang
 		e = new(exchange)
 		e.visitState = e.reportState
 	}
-	e.server, e.call, e.scheduling, e.hasReport, e.batch = s, call, scheduling, false, nil
+	e.server, e.call, e.scheduling, e.hasReport, e.batch, e.verification = s, call, scheduling, false, nil, nil
 	return e
 }
 
@@ -106,19 +108,30 @@ func (e *exchange) shed() { e.refuse(protocol.StatusOverloaded) }
 func (e *exchange) advance(mayBlock bool) {
 	status, isDone := e.buildReport(mayBlock)
 	if isDone && status == protocol.StatusOK {
+		if !e.awaitVerifications() {
+			return
+		}
 		status, isDone = e.readFragments(mayBlock)
 	}
 	switch {
 	case !isDone:
-		e.request.Key = strings.Clone(e.request.Key)
-		request := buildAdmissionRequest(e.scheduling, e.request.Key)
-		request.HasStarted, e.batch = e.request.Kind != protocol.RequestRead, nil
-		e.server.workers.submitTask(e, request)
+		e.detach()
+		e.submitToWorkers()
 	case status != protocol.StatusOK:
 		e.refuse(status)
 	default:
 		e.finish()
 	}
+}
+
+// detach prepares e for another goroutine.
+func (e *exchange) detach() { e.request.Key, e.batch = strings.Clone(e.request.Key), nil }
+
+// submitToWorkers follows detach.
+func (e *exchange) submitToWorkers() {
+	request := buildAdmissionRequest(e.scheduling, e.request.Key)
+	request.HasStarted = e.request.Kind != protocol.RequestRead || e.verification != nil
+	e.server.workers.submitTask(e, request)
 }
 
 // buildReport reads the key's state, again whenever a new view was published in between. A change

@@ -53,13 +53,14 @@ type Server struct {
 	admission        sync.RWMutex
 	committedReplies replyBatch
 
-	workers    *workerPool
-	streams    *streamTable
-	handlers   [256]atomic.Pointer[rpc.Handler]
-	copies     copyKeeper
-	metrics    metrics
-	logger     *slog.Logger
-	logLimiter rate.Sometimes
+	workers       *workerPool
+	streams       *streamTable
+	verifications verificationTable
+	handlers      [256]atomic.Pointer[rpc.Handler]
+	copies        copyKeeper
+	metrics       metrics
+	logger        *slog.Logger
+	logLimiter    rate.Sometimes
 }
 
 const laneCount = rpc.LaneRepair + 1
@@ -85,6 +86,7 @@ func Open(config Config) (*Server, error) {
 	s.partitions.initialize(config.PartitionCount)
 	s.workers = newWorkerPool(maxWorkerCount, getWorkerLimits(), queuePolicy)
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
+	s.verifications.entries = make(map[verificationID]*verification)
 	s.metrics.initialize(config.Store.Directory)
 	s.startCopyKeeper()
 	return s, nil
