@@ -441,13 +441,7 @@ func (c *ConditionalChange) finishFailure(err error) error {
 		}
 		return ErrUndecided
 	}
-	w := &c.write
-	for slot, indexes := range &w.sent {
-		for index := range indexes.All() {
-			w.prepareRequest(RequestDiscard).Fragment = Upload{Version: w.options.Version, Index: index}
-			w.sendRequest(Slot(slot), tagConfirm)
-		}
-	}
+	c.write.discardFragments()
 	return err
 }
 

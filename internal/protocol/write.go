@@ -41,6 +41,9 @@ type WriteOptions struct {
 	Placements *Placements
 	// StoresCopy gives the land of the copy slot Upload.HasCopy. It needs format 2 and Marker.AllowsCopy.
 	StoresCopy bool
+	// DiscardsOnFailure says that no other Write has Version, so that a failure before the commit may remove the
+	// fragments. It needs format 2.
+	DiscardsOnFailure bool
 	// Condition, if not nil, takes a ConditionalChange instead of a Write.
 	Condition *Condition
 
@@ -235,6 +238,7 @@ func (w *Write) recordLandError(slot, index Slot) {
 func (w *Write) HandleTimer(timer Timer) {
 	if w.done || timer == TimerDeadline {
 		w.handleCommitTimer(timer)
+		w.discardIfFailed()
 		return
 	}
 	w.timedOut = w.timedOut || timer == TimerReplyTimeout
@@ -261,6 +265,7 @@ func (w *Write) hasLanded() bool {
 }
 
 func (w *Write) advanceLanding() {
+	defer w.discardIfFailed()
 	isSafe := w.hasLanded()
 	if w.options.NeedsAllSlots && !w.committing {
 		if !isSafe && (w.failed != 0 || w.timedOut) {
@@ -288,6 +293,25 @@ func (w *Write) advanceLanding() {
 	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots:
 		w.end(GetLandingFailure(w.failed, w.full))
 	}
+}
+
+// discardIfFailed removes the fragments of a Write that has ended without sending a marker. Repair collects them only
+// while all slots vote, so every retry during an outage would enlarge the state of the key.
+func (w *Write) discardIfFailed() {
+	if w.err != nil && w.options.DiscardsOnFailure && !w.defersCommit && (!w.committing || mutation.IsDisabled("a write that has sent a marker discards nothing")) {
+		w.discardFragments()
+	}
+}
+
+// discardFragments requires that the version can never be committed.
+func (w *Write) discardFragments() {
+	for slot, indexes := range &w.sent {
+		for index := range indexes.All() {
+			w.prepareRequest(RequestDiscard).Fragment = Upload{Version: w.options.Version, Index: index}
+			w.sendRequest(Slot(slot), tagConfirm)
+		}
+	}
+	w.sent = Placements{}
 }
 
 // handOffFragments sends the fragments of slow and failed slots to other slots, unless the healthy

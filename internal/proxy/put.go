@@ -36,7 +36,7 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
-	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition}, nil)
+	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: p.usesFormat2()}, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is

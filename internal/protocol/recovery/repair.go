@@ -59,12 +59,16 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records, withAgedMarker []*
 	return errors.Join(rebuildErr, r.confirmTargets(p, incomplete))
 }
 
+// maxDropsPerKey bounds the time for which one pass occupies the store: a drop takes time in proportion to the key's fragments.
+const maxDropsPerKey = 256
+
 // dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
 func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInventory, records []*protocol.Record, expired [][]protocol.Fragment) error {
 	var changes []Change
 	for i, f := range inventories {
+		lastCount := len(changes) + maxDropsPerKey
 		for _, fragment := range expired[i] {
-			if f.IsAbandoned(fragment.Version) {
+			if len(changes) < lastCount && f.IsAbandoned(fragment.Version) {
 				// A commit or confirm from before the inventory query may be from a restored disk, and of a deleted version.
 				// A fragment that landed after the confirm has no timestamp.
 				wasCommitted := !fragment.Timestamp.IsZero() || records[i].Confirmed.Version.ID == fragment.Version

@@ -129,7 +129,8 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 			values = r.copied.Values
 		}
 		return protocol.NewWrite(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker, Condition: r.buildCondition(),
-			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, StoresCopy: c.config.usesFormat2 && !c.config.streamsFragments && !r.isPart})
+			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, DiscardsOnFailure: c.config.usesFormat2,
+			StoresCopy: c.config.usesFormat2 && !c.config.streamsFragments && !r.isPart})
 	case r.condition != nil:
 		r.version.ID = c.drawVersionID(r.id)
 		return protocol.NewConditionalChange(route, protocol.WriteOptions{Version: r.version.ID, Origin: r.getOrigin(), Condition: r.buildCondition()})
