@@ -230,7 +230,7 @@ func TestLandsLeaveSpaceForThePostponedCheckpoint(t *testing.T) {
 func TestRefusedUploadDoesNotKeepTheStoreFull(t *testing.T) {
 	d := newSmallDisk(t)
 	require.Error(t, landInPieces(d.Store, "large", 1, 2*smallDiskBytes, 100_000))
-	waitUntil(t, "the release of the pieces", func() bool { return d.GetStats().LiveBytes == 0 })
+	waitUntil(t, "the release of the pieces", func() bool { return d.GetStats().LiveBytes == 0 && d.CheckWrites() == nil })
 	require.NoError(t, d.writeKey(0))
 }
 

@@ -128,17 +128,24 @@ func (s *Store) takeFreeFile() (file freeFile, isFound bool) {
 
 // deleteFreeFiles deletes the files that were freed no later than freedBy.
 func (s *Store) deleteFreeFiles(freedBy time.Duration) {
-	for {
-		s.mutex.Lock()
-		if len(s.space.free) == 0 || s.space.free[0].freed > freedBy {
-			s.mutex.Unlock()
-			return
-		}
-		id := s.space.free[0].id
-		s.space.free = s.space.free[1:]
-		s.mutex.Unlock()
-		s.deleteSegmentFile(id)
+	for s.deleteOldestFreeFile(freedBy) {
 	}
+}
+
+// deleteOldestFreeFile holds s.diskMutex, so that checkFreeSpace counts the file either as free or as available space.
+func (s *Store) deleteOldestFreeFile(freedBy time.Duration) (isDeleted bool) {
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	s.mutex.Lock()
+	if len(s.space.free) == 0 || s.space.free[0].freed > freedBy {
+		s.mutex.Unlock()
+		return false
+	}
+	id := s.space.free[0].id
+	s.space.free = s.space.free[1:]
+	s.mutex.Unlock()
+	s.deleteSegmentFile(id)
+	return true
 }
 
 // deleteSegmentFile leaves a file that it cannot delete to the next Open.
