@@ -11,12 +11,16 @@ client's kernel retransmitted the DELETE, which removed the later PUT on 5 of 5 
 bytes of `HTTP/1.1 ` as two segments, or two spaces in a response with heartbeats, and waits for their acknowledgement. A closed socket answers with a reset.
 Cost: one round trip for such a change. By Linux's rules one segment would be acknowledged only after 40 ms, and two once the client has read them.
 
+Behind a load balancer the probe reaches only the balancer. `haproxy.cfg` marks such a change with a header, and the proxy waits 100 ms for the FIN. That undid 0 of 5 PUTs,
+against 5 of 5 without the header. Cost: those 100 ms.
+
 | Rejected | Why |
 |---|---|
+| A delay by HAProxy's `inspect-delay` | Tried: it does not delay a request that has arrived whole |
 | The signed date | It has whole seconds, a client's clock may be 15 minutes off, and a presigned URL has none for its use |
 | An unsolicited `100 Continue` | Not every client or load balancer expects one |
 | Acknowledging at once and waiting for a FIN | The absence of a FIN proves nothing if the network fails again |
 
-**What remains.** Behind a load balancer the probe reaches only the balancer. And a client may leave unseen after the probe, while its change waits for the servers.
+**What remains.** Behind a load balancer, a FIN that takes over 100 ms, or a body that is delayed after its head. And a client may leave unseen after the probe, while its change waits for the servers.
 
-**Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`.
+**Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`, `TestChangeOfAnUnconfirmedClientWaitsForItsFIN`, `TestHAProxyMarksChangesOnIdleConnections`.

@@ -22,9 +22,9 @@ import (
 	"ecstore/test/clients"
 )
 
-// startHAProxy runs deploy/haproxy/haproxy.cfg with table, in front of servers that answer with their group.
+// startHAProxy runs deploy/haproxy/haproxy.cfg with table, in front of one server for each group, which calls handle.
 // Each group also has a server that refuses connections, and that no health check has marked down.
-func startHAProxy(t *testing.T, table routingTable, groupCount int) (endpoint string) {
+func startHAProxy(t *testing.T, table routingTable, groupCount int, handle func(group int, w http.ResponseWriter, r *http.Request)) (endpoint string) {
 	_, err := exec.LookPath("haproxy")
 	clients.RequireInstalled(t, "haproxy", err)
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", testport.Reserve(t, 1))
@@ -33,7 +33,7 @@ func startHAProxy(t *testing.T, table routingTable, groupCount int) (endpoint st
 	configuration, _, _ := strings.Cut(strings.NewReplacer("/etc/haproxy", directory, ":9000\n", address+"\n").Replace(string(example)), "\nbackend ")
 	closedPort := testport.Reserve(t, 1)
 	for group := range groupCount {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, group, " ", r.RequestURI) }))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(group, w, r) }))
 		t.Cleanup(server.Close)
 		configuration += fmt.Sprintf("\nbackend group-%d\n  server stopped 127.0.0.1:%d\n  server proxy %s\n", group, closedPort, server.Listener.Addr())
 	}
@@ -59,7 +59,7 @@ func TestHAProxyRoutesEachKeyToItsGroup(t *testing.T) {
 	for partition := range uint32(partitionCount) {
 		table.PartitionGroups = append(table.PartitionGroups, partition%groupCount)
 	}
-	endpoint := startHAProxy(t, table, groupCount)
+	endpoint := startHAProxy(t, table, groupCount, func(group int, w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, group, " ", r.RequestURI) })
 	requireGroup := func(expectedGroup uint32, target string) {
 		t.Helper()
 		response, err := http.Get(endpoint + target)

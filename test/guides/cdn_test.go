@@ -3,7 +3,9 @@ package guides
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,9 +19,9 @@ import (
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
-// startCDN runs deploy/nginx/cdn.conf in front of the first proxy and of a port that refuses connections.
-func startCDN(t *testing.T, cluster *devclustertest.Cluster) (endpoint string) {
-	directory, port := t.TempDir(), testport.Reserve(t, 2)
+// startCDN runs deploy/nginx/cdn.conf in front of the first proxy and of otherAddress.
+func startCDN(t *testing.T, cluster *devclustertest.Cluster, otherAddress string) (endpoint string) {
+	directory, port := t.TempDir(), testport.Reserve(t, 1)
 	site, err := os.ReadFile("../../deploy/nginx/cdn.conf")
 	require.NoError(t, err)
 	configuration := "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
@@ -27,7 +29,7 @@ func startCDN(t *testing.T, cluster *devclustertest.Cluster) (endpoint string) {
 		configuration += fmt.Sprintf("%s_temp_path %s;\n", kind, filepath.Join(directory, kind))
 	}
 	configuration += strings.NewReplacer("/var/cache/nginx", directory, "listen 8080", fmt.Sprint("listen 127.0.0.1:", port),
-		"127.0.0.1:9000", strings.TrimPrefix(cluster.Endpoints[0], "http://"), "127.0.0.1:9001", fmt.Sprint("127.0.0.1:", port+1)).Replace(string(site)) + "}"
+		"127.0.0.1:9000", strings.TrimPrefix(cluster.Endpoints[0], "http://"), "127.0.0.1:9001", otherAddress).Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	endpoint = fmt.Sprint("http://127.0.0.1:", port)
 	startServer(t, endpoint, nil, "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
@@ -35,7 +37,7 @@ func startCDN(t *testing.T, cluster *devclustertest.Cluster) (endpoint string) {
 }
 
 func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
-	endpoint := startCDN(t, cluster)
+	endpoint := startCDN(t, cluster, fmt.Sprint("127.0.0.1:", testport.Reserve(t, 1)))
 	origin := createBucket(t, cluster.NewS3Client(0), "cdn")
 	_, err := origin.client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{Bucket: &origin.name, Policy: new(`{"Version": "2012-10-17", "Statement": [
 		{"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectTagging"], "Resource": "arn:aws:s3:::cdn/public/*"}]}`)})
@@ -65,7 +67,7 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	}
 
 	origin.putObject("public/a//b+c.png", []byte("render 1"), s3.PutObjectInput{Tagging: new("render=1")})
-	for _, cacheStatus := range []string{"MISS", "HIT", "REVALIDATED"} {
+	for _, cacheStatus := range []string{"MISS", "HIT", "EXPIRED"} {
 		waitForTile("public/a//b%2Bc.png", cacheStatus, "render 1")
 	}
 	origin.putObject("public/a//b+c.png", []byte("render 2"), s3.PutObjectInput{})
@@ -76,12 +78,39 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	require.Equal(t, []any{http.StatusPartialContent, "0123"}, []any{response.StatusCode, body})
 	waitForTile("public/layer.tif", "MISS", "0123456789")
 
+	// The cached entry stays valid for an hour, and must not answer what only the proxy can decide.
+	origin.putObject("public/layer.tif", []byte("abcdefghij"), s3.PutObjectInput{})
+	for _, header := range []http.Header{
+		{"Range": {"bytes=0-9"}}, {"If-Modified-Since": {"Sat, 01 Jan 2000 00:00:00 GMT"}}, {"If-Unmodified-Since": {"Fri, 01 Jan 2100 00:00:00 GMT"}},
+		{"X-Amz-Checksum-Mode": {"ENABLED"}},
+	} {
+		_, body = sendRequest(http.MethodGet, "public/layer.tif", header)
+		require.Equal(t, "abcdefghij", body, header)
+	}
+	response, _ = sendRequest(http.MethodGet, "public/layer.tif", nil)
+	response, _ = sendRequest(http.MethodGet, "public/layer.tif", http.Header{"If-None-Match": response.Header["Etag"], "If-Modified-Since": response.Header["Last-Modified"]})
+	require.Equal(t, []any{http.StatusNotModified, "HIT"}, []any{response.StatusCode, response.Header.Get("X-Cache-Status")})
+
+	longKey := "public/" + strings.Repeat("図", 300)
+	for _, contentType := range []string{"image/png", "image/webp"} {
+		origin.putObject(longKey, []byte("same bytes"), s3.PutObjectInput{ContentType: &contentType, Metadata: map[string]string{"note": strings.Repeat("n", 2000)}})
+		waitForTile(url.PathEscape(longKey), "HIT", "same bytes")
+		require.Eventually(t, func() bool {
+			response, _ := sendRequest(http.MethodGet, url.PathEscape(longKey), nil)
+			return response.Header.Get("Content-Type") == contentType
+		}, time.Minute, 50*time.Millisecond)
+	}
+
 	origin.putObject("private.png", []byte("secret"), s3.PutObjectInput{})
 	_, err = cluster.NewS3Client(0, func(options *s3.Options) { options.BaseEndpoint = &endpoint }).
 		GetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
 	require.ErrorContains(t, err, "AccessDenied")
-	presigned, err := s3.NewPresignClient(origin.client, s3.WithPresignClientFromClientOptions(func(options *s3.Options) { options.BaseEndpoint = &endpoint })).
-		PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
+	presigner := s3.NewPresignClient(origin.client, s3.WithPresignClientFromClientOptions(func(options *s3.Options) { options.BaseEndpoint = &endpoint }))
+	presigned, err := presigner.PresignHeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &origin.name, Key: new("private.png")})
+	require.NoError(t, err)
+	response, _ = sendRequest(http.MethodHead, strings.TrimPrefix(presigned.URL, endpoint+"/cdn/"), nil)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	presigned, err = presigner.PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &origin.name, Key: new("private.png")})
 	require.NoError(t, err)
 	waitForTile(strings.TrimPrefix(presigned.URL, endpoint+"/cdn/"), "HIT", "secret")
 	// With virtual-hosted addressing, only the host distinguishes the same key in two buckets.
@@ -89,6 +118,20 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	require.Equal(t, http.StatusForbidden, response.StatusCode, body)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		response, _ = sendRequest(method, "private.png", nil)
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	}
+}
+
+func testCDNWithSilentProxy(t *testing.T, cluster *devclustertest.Cluster) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	// nginx's default timeout is 60 s.
+	endpoint, client := startCDN(t, cluster, silent.Addr().String()), http.Client{Timeout: 50 * time.Second}
+	for range 2 {
+		response, err := client.Get(endpoint)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
 }

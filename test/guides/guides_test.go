@@ -22,7 +22,7 @@ import (
 func TestGuides(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{})
 	for name, run := range map[string]func(*testing.T, *devclustertest.Cluster){
-		"cdn": testCDN, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
+		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
 		"marker": testCopyOfDirectoryMarker,
 	} {

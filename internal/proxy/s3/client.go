@@ -3,8 +3,16 @@ package s3
 import (
 	"context"
 	"errors"
+	"time"
 
 	"ecstore/internal/object"
+)
+
+const (
+	// unconfirmedClientHeader is set by a load balancer, which cannot probe its client as the proxy does.
+	unconfirmedClientHeader = "x-ecstore-unconfirmed-client"
+	// lateFINDelay covers the balancer's delayed acknowledgement, and a round trip of 50 ms for the FIN that follows it.
+	lateFINDelay = 100 * time.Millisecond
 )
 
 // canceledContext makes a lookup in the catalog return without a request to the control plane.
@@ -43,6 +51,9 @@ func (r *request) explainAbandonment(err error) error {
 
 // confirmClient follows the last input of a change, which the network may have delayed beyond the client's timeout.
 func (r *request) confirmClient() error {
+	if r.Headers.Get(unconfirmedClientHeader) != "" {
+		time.Sleep(lateFINDelay)
+	}
 	if h := r.heartbeat; h != nil {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
