@@ -141,12 +141,16 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 		return false
 	}
 	// Every slot has held a tombstone before any reclaims it. These slots have held none above version.
-	var unaware SlotSet
+	var unaware, reclaiming SlotSet
+	isLive := false
 	for slot := range v.replied.All() {
+		isLive = isLive || v.first[slot].ID.Version == version && v.first[slot].IsLive()
 		switch reported := v.first[slot].ID.Version; {
 		case reported.IsZero():
 			if v.reclaimed[slot].Compare(version.Timestamp) < 0 && !mutation.IsDisabled("a lower reclaimed timestamp shows that no tombstone was reclaimed") {
 				unaware.Add(slot)
+			} else {
+				reclaiming.Add(slot)
 			}
 		case reported == version, reported.Compare(version) < 0 && !mutation.IsDisabled("an older marker shows that no tombstone was reclaimed"):
 			unaware.Add(slot)
@@ -155,7 +159,11 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 	if !mutation.IsDisabled("only witnesses outvote a reclaimed tombstone") {
 		unaware &= v.witnesses
 	}
-	return unaware&v.voters == 0 && unaware.Count() <= MaxStaleServers
+	// So many servers lack an acknowledged version only after more losses than it tolerates. More old disks than
+	// MaxStaleServers give the same reports, so serving the version could undo a DELETE.
+	isContradicted := isLive && (reclaiming&v.witnesses).Count() > MaxUnavailableSlots+ToleratedLossCount &&
+		!mutation.IsDisabled("7 witnesses that have reclaimed a tombstone contradict any number of old disks")
+	return unaware&v.voters == 0 && (unaware.Count() <= MaxStaleServers || isContradicted)
 }
 
 // provesAbsence reports whether a current version that mayBeReclaimed leaves the key absent either
