@@ -54,6 +54,26 @@ func TestPinnedFragmentOutlivesGracePeriod(t *testing.T) {
 	}
 }
 
+func TestOpenFragmentsDoNotKeepTheirSegments(t *testing.T) {
+	const readerCount, overwriteCount, fragmentBytes = 4, 50, 20_000
+	options := newTestOptions(vfs.NewMem())
+	options.SegmentBytes = 1 << 20
+	s, readers := openStore(t, options), make(map[uint64]*FragmentReader)
+	for number := uint64(1); number <= readerCount*overwriteCount; number++ {
+		if writeVersion(t, s, "key", number, fragmentBytes); number%overwriteCount == 1 {
+			readers[number] = openVersion(t, s, "key", number)
+		}
+	}
+	waitUntil(t, "the release of the segments", func() bool {
+		return s.GetStats().DiskBytes-s.counters.indexBytes.Load() < 3*options.SegmentBytes/2
+	})
+	for number, reader := range readers {
+		requireRanges(t, reader, generateBytes(newVersionID(number), 0, fragmentBytes))
+		require.NoError(t, reader.Close())
+	}
+	requireNoLeak(t, s)
+}
+
 func TestUploadMustBeContiguous(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
 	sendPiece := func(offset int64, data string, hasMore bool) error {

@@ -97,6 +97,7 @@ func (s *Store) maintain(now time.Duration) (hasProgressed, isWaiting bool) {
 			s.logFailure("compaction failed", err)
 		}
 	}
+	hasProgressed = s.evacuateOpenRecords(now) || hasProgressed
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !hasProgressed && !s.space.hasUnpinnedEmptySegment() {

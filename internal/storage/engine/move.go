@@ -102,7 +102,7 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 	if r.decode(encoded) != nil {
 		return nil
 	}
-	s, w := c.store, &c.store.compacted
+	s := c.store
 	if isLive, err := c.isRecordLive(&r, location); !isLive {
 		return err
 	}
@@ -113,9 +113,16 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 		}
 		return err
 	}
+	_, err := c.copyRecord(location, encoded)
+	return err
+}
+
+// copyRecord adds a verified record to the copies, and returns its location after the next flush.
+func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (protocol.Location, error) {
+	s, w := c.store, &c.store.compacted
 	if len(c.moves) == 0 {
 		if err := s.ensureSegment(w); err != nil {
-			return err
+			return protocol.Location{}, err
 		}
 		c.group = w.beginGroup()
 	}
@@ -124,9 +131,9 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 	c.group, move.destination = w.appendRecord(c.group, encoded)
 	bindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
 	if c.moves = append(c.moves, move); len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
-		return nil
+		return move.destination, nil
 	}
-	return c.flush()
+	return move.destination, c.flush()
 }
 
 // flush writes the copies, and then makes them the live records.

@@ -30,8 +30,9 @@ func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*Fragment
 		if reader.fragment = current; isBlobLocation(current.Location) {
 			reader.blob, err = s.pinBlob(blobID(current.Location.Segment))
 		} else {
-			reader.record.extent = extent{current.Size, current.Location}
-			reader.record.segment, err = s.segments.pin(current.Location.Segment)
+			reader.mutex.Lock()
+			defer reader.mutex.Unlock()
+			err = reader.pinRecord(current.Location)
 		}
 		return err
 	})
@@ -84,11 +85,49 @@ func (r *FragmentReader) Close() error {
 	if r.blob != nil {
 		r.store.unpinBlob(r.blob)
 	}
-	if r.record.segment != nil {
-		r.record.segment.unpin()
-	}
-	r.blob, r.record.segment = nil, nil
+	r.unpinRecord()
+	r.blob = nil
 	return nil
+}
+
+// moveRecord points r at a copy of its record, unless it is closed.
+func (r *FragmentReader) moveRecord(destination protocol.Location) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.record.segment == nil {
+		return nil
+	}
+	return r.pinRecord(destination)
+}
+
+// pinRecord replaces r.record. It requires r.mutex, as does unpinRecord.
+func (r *FragmentReader) pinRecord(location protocol.Location) error {
+	g, err := r.store.segments.pin(location.Segment)
+	if err != nil {
+		return err
+	}
+	r.unpinRecord()
+	r.record = pinnedExtent{extent: extent{r.fragment.Size, location}, segment: g}
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	if g.readers == nil {
+		g.readers = make(map[*FragmentReader]protocol.Location)
+	}
+	g.readers[r] = location
+	return nil
+}
+
+func (r *FragmentReader) unpinRecord() {
+	g := r.record.segment
+	if r.record.segment = nil; g == nil {
+		return
+	}
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	if delete(g.readers, r); len(g.readers) == 0 {
+		g.readers = nil
+	}
+	g.unpin()
 }
 
 func (s *Store) readBlobRange(b *blob, buffer []byte, offset int64) (total int, err error) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -39,6 +41,8 @@ type segment struct {
 	retired       retiredBytes
 	// nextCompaction postpones another attempt after compaction has left live records behind.
 	nextCompaction time.Duration
+	// readers has the location of the record that each FragmentReader has open in the segment.
+	readers map[*FragmentReader]protocol.Location
 }
 
 // retiredBytes sums the records that are in their grace period, in buckets by expiry.

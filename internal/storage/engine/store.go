@@ -17,7 +17,7 @@ import (
 
 // Store is an open data directory.
 //
-// Lock order: maintenanceMutex, applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
+// Lock order: maintenanceMutex, FragmentReader.mutex, applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
 // held during completions, and only maintenanceMutex and diskMutex during I/O. Reading a cached key or a single-record fragment
 // takes neither applyMutex nor mutex.
 type Store struct {

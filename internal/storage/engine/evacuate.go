@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// maxEvacuatedCount bounds the records that one round of maintenance evacuates, each with a sync.
+const maxEvacuatedCount = 16
+
+// evacuateOpenRecords copies the records that readers keep open in an otherwise empty segment, so that a slow download
+// keeps its record instead of the segment. The copies are not live, and only the readers' pins protect them.
+func (s *Store) evacuateOpenRecords(now time.Duration) (hasProgressed bool) {
+	g, readers := s.findEvacuableSegment(now)
+	locations := slices.Collect(maps.Keys(readers))
+	for _, location := range locations[:min(len(locations), maxEvacuatedCount)] {
+		if err := s.evacuateRecord(g, location, readers[location]); err != nil {
+			s.logFailure("cannot copy the record of an open fragment", err)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			g.nextCompaction = now + damagedSegmentDelay
+			return false
+		}
+	}
+	return len(locations) != 0
+}
+
+// findEvacuableSegment returns an empty segment of which open records take less than half, and their readers.
+func (s *Store) findEvacuableSegment(now time.Duration) (*segment, map[protocol.Location][]*FragmentReader) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for g := range s.space.empty {
+		if len(g.readers) == 0 || g.readableUntil > now || g.nextCompaction > now {
+			continue
+		}
+		readers, openBytes := make(map[protocol.Location][]*FragmentReader), int64(0)
+		for reader, location := range g.readers {
+			if readers[location] = append(readers[location], reader); len(readers[location]) == 1 {
+				openBytes += int64(alignToBlock(groupHeaderBytes + location.Length))
+			}
+		}
+		if 2*openBytes < g.fileBytes && openBytes < s.getUnclaimedBytes()-s.disk.Load().compactionFloor {
+			return g, readers
+		}
+	}
+	return nil, nil
+}
+
+// evacuateRecord relies on its caller being the only goroutine that frees segments.
+func (s *Store) evacuateRecord(g *segment, location protocol.Location, readers []*FragmentReader) error {
+	if _, err := s.segments.pin(g.id); err != nil {
+		return err
+	}
+	defer g.unpin()
+	encoded, c := make([]byte, location.Length), compaction{store: s, slice: s.beginTimeSlice()}
+	if err := s.readRecord(new(record), encoded, g, location, true); err != nil {
+		return err
+	}
+	destination, err := c.copyRecord(location, encoded)
+	if err == nil {
+		err = c.flush()
+	}
+	for _, reader := range readers {
+		if err == nil {
+			err = reader.moveRecord(destination)
+		}
+	}
+	return err
+}
