@@ -29,11 +29,44 @@ func (s *Store) lacksCheckpointSpace() bool {
 	return s.checkFreeSpace().capacityBytes != 0 && s.getUnclaimedBytes() < s.disk.Load().compactionFloor+s.options.SegmentBytes
 }
 
+// startPuncher precedes the replay.
+func (s *Store) startPuncher() {
+	s.measureIndex()
+	if s.puncher.err = s.states.log.punchFailedAppends(s.states.committed.end); s.puncher.err != nil {
+		s.logFailure("cannot deallocate the garbage of the state log", s.puncher.err)
+	}
+	s.punchSegments(false)
+}
+
+// punchFailedAppends deallocates what follows the committed records of each file. A failed checkpoint has left there all
+// the space that the disk had.
+func (l *stateLog) punchFailedAppends(end int64) error {
+	for _, f := range slices.Backward(l.getFiles()) {
+		info, err := f.file.Stat()
+		if length := end - f.start; err == nil && info.Size() > length {
+			err = withPunchedFile(l.fs, l.getFilePath(f.start), func(file vfs.File) error { return punchHole(file, length, info.Size()-length) })
+		}
+		if end = f.start; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withPunchedFile syncs the file after punch, because some file systems count the blocks as free only then.
+func withPunchedFile(fileSystem vfs.FS, path string, punch func(vfs.File) error) error {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(punch(file), file.Sync(), file.Close())
+}
+
 // advancePuncher follows each replayed group, and with isFinal the last. A damaged log gets no checkpoint before
 // finishRecovery has recorded the damage.
 func (s *Store) advancePuncher(isFinal bool) {
 	p := s.puncher
-	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.checkpointBytes.Load() < s.disk.Load().availableBytes/2 {
+	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.checkpointBytes.Load() < s.disk.Load().availableBytes {
 		return
 	}
 	if p.err = s.writeCheckpoint(); p.err != nil {
@@ -56,20 +89,15 @@ func (s *Store) punchSegments(isReplayed bool) {
 		if s.checkFreeSpace(); p.err != nil || s.getReleasableBytes() > 0 {
 			break
 		}
-		if p.err = s.punchSegment(g, isReplayed); p.err != nil {
+		p.err = withPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return s.punchSegment(file, g, isReplayed) })
+		if p.err != nil {
 			s.logFailure("cannot deallocate the garbage of a segment", p.err)
 		}
 	}
 	s.checkFreeSpace()
 }
 
-func (s *Store) punchSegment(g *segment, isReplayed bool) (err error) {
-	file, err := s.fs.OpenReadWrite(s.segments.getPath(g.id), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// Some file systems count the blocks as free only after the sync.
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+func (s *Store) punchSegment(file vfs.File, g *segment, isReplayed bool) error {
 	reader, offsets := groupReader{file: file, segment: g.id}, s.puncher.offsets
 	for {
 		header, isFound, err := reader.findHeader(offsets[g.id])

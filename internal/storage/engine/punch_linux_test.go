@@ -52,14 +52,26 @@ func (f *quotaFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestStoreWithoutSpaceForItsCheckpointRecoversAtOpen(t *testing.T) {
+	t.Run("dead records before the checkpoint", func(t *testing.T) { checkRecoveryWithoutSpace(t, false) })
+	t.Run("failed append to the state log", func(t *testing.T) { checkRecoveryWithoutSpace(t, true) })
+}
+
+func checkRecoveryWithoutSpace(t *testing.T, hasFailedAppend bool) {
 	t.Parallel()
 	const keyCount, fragmentBytes, tagBytes = 100, 20_000, 5000
 	options := newManualOptions(vfs.NewMem())
 	s := openStore(t, options)
 	for index := range keyCount {
 		writeVersion(t, s, fmt.Sprint("key", index), 1, fragmentBytes)
+		if hasFailedAppend && index == 0 || !hasFailedAppend && index == keyCount-1 {
+			requestCheckpoint(t, s)
+		}
 	}
-	requestCheckpoint(t, s)
+	if hasFailedAppend {
+		last := s.states.log.getFiles()[len(s.states.log.getFiles())-1]
+		_, err := last.file.WriteAt(generateBytes(newVersionID(1), 0, 200<<10), s.states.getCommitted().end-last.start)
+		require.NoError(t, err)
+	}
 	for index := range keyCount {
 		require.NoError(t, s.Apply(fmt.Sprint("key", index), testPartition, newTagUpdate(1, 2, tagBytes), nil))
 	}

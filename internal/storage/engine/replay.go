@@ -47,8 +47,7 @@ func (s *Store) replayLog() error {
 		return err
 	}
 	if s.puncher != nil {
-		s.measureIndex()
-		s.punchSegments(false)
+		s.startPuncher()
 	}
 	for _, span := range spans {
 		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
