@@ -66,3 +66,20 @@ func TestSelfCopyKeepsTheAnnexOfAConcurrentOne(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedSelfCopyUndoesNoLaterAnnex(t *testing.T) {
+	for _, replacesHeaders := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			commits := s.hold(commitsTo(span(4, 13)))
+			s.sendRequest(0, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(replacesHeaders, false))
+			s.crashProxy(0)
+			commits.discard()
+			s.stop(span(0, 3))
+			s.wait(3 * time.Second)
+			annex := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
+			s.restart(span(0, 3))
+			s.requireConvergence()
+			require.Equal(s.t, annex.id, s.change(1, requestHead).observedValues[protocol.RegisterAnnex])
+		})
+	}
+}
