@@ -6,8 +6,14 @@
 
 **Cause.** A date is ambiguous only by the history of its store key, and the new bucket has another key prefix.
 
-**Fix.** After its last listing, DeleteBucket waits until the servers' clocks reach the next second. Treating the second of a bucket's creation as ambiguous was rejected: the first objects of every new bucket would never get 304 by date.
+**Fix.** CreateBucket waits a second if the control plane has recorded the deletion of a bucket with that name.
 
-**Cost.** DeleteBucket takes up to 1 s longer. The two buckets' keys have different servers, so the rule is only as exact as their clocks.
+| Attempt | Why it was dropped |
+|---|---|
+| DeleteBucket waits for the servers' next second | It worked, but slowed every deletion, and a concurrent PUT then canceled all 120 deletions of an audit scenario |
+| The second of a bucket's creation is ambiguous (not built) | The first objects of every new bucket would never get 304 by date |
 
-**Test.** `TestDateOfADeletedBucketValidatesNothing`.
+**Cost.** One etcd read in each CreateBucket, and 1 s for a name that is used again. The two buckets' keys have different servers, so the rule is only as exact as their clocks.
+A CreateBucket that begins before the deletion has ended does not wait.
+
+**Test.** `TestBucketIsCreatedASecondAfterItsPredecessorWasDeleted`.

@@ -74,12 +74,36 @@ func (o *Operator) ReadBucket(ctx context.Context, name string) (*catalog.Bucket
 
 // CreateBucket implements catalog.Catalog. On return, every proxy with a lease knows the bucket.
 func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error {
+	if err := c.outlastDeletedBucket(ctx, bucket.Name); err != nil {
+		return err
+	}
 	err := c.InsertBucket(ctx, bucket)
 	if err != nil && err != catalog.ErrBucketExists {
 		return err
 	}
 	// The creation of an existing bucket may have failed, or not yet finished, in these steps.
 	return cmp.Or(c.flushLog(ctx), c.WaitForReplicas(ctx), c.waitForCurrentCatalog(ctx), err)
+}
+
+// outlastDeletedBucket waits a second if name is free and a deleted bucket has had it. The objects of the two buckets
+// have different store keys, so the store cannot mark a Last-Modified that they share as ambiguous.
+func (d database) outlastDeletedBucket(ctx context.Context, name string) error {
+	response, err := d.commit(ctx, nil, clientv3.OpGet(bucketPrefix+name, clientv3.WithCountOnly()),
+		clientv3.OpGet(deletedBucketPrefix+name+"/", clientv3.WithCountOnly()),
+		clientv3.OpGet(deletedBucketPrefix+name+":", clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	if err != nil {
+		return err
+	}
+	getCount := func(index int) int64 { return response.Responses[index].GetResponseRange().Count }
+	if getCount(0) > 0 || getCount(1)+getCount(2) == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(time.Second):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait after the deletion of bucket %q: %w", name, ctx.Err())
+	}
 }
 
 // InsertBucket adds bucket to etcd, or returns catalog.ErrBucketExists. It waits for no proxy or storage server.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +37,17 @@ func TestOnlyDeleteBucketMakesAPrefixDeleted(t *testing.T) {
 	c.restoreBackup(backup)
 	requireDeleted(withID, false)
 	requireDeleted(withoutID, false)
+}
+
+func TestBucketIsCreatedASecondAfterItsPredecessorWasDeleted(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	proxy := c.connect(t.TempDir(), true)
+	for _, first := range []catalog.Bucket{{Name: "tiles", ID: "FIRST"}, {Name: "layers"}} {
+		require.NoError(t, proxy.CreateBucket(ctx, first))
+		require.NoError(t, proxy.DeleteBucket(ctx, &first))
+		deletedAt := time.Now()
+		require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: first.Name, ID: "SECOND"}))
+		require.GreaterOrEqual(t, time.Since(deletedAt), time.Second)
+	}
 }

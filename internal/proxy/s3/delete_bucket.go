@@ -5,9 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
@@ -57,27 +55,11 @@ func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
 	if err != nil {
 		return err
 	}
-	if err := s.awaitNextSecond(bucket); err != nil {
-		return err
-	}
 	if err := s.config.Catalog.DeleteBucket(context.Background(), bucket); err != nil {
 		return convertCatalogError(err)
 	}
 	multipart.DeleteRecords(s.config.Store, uploads)
 	return nil
-}
-
-// awaitNextSecond keeps the objects of a later bucket with this name from sharing a Last-Modified with those of the
-// empty bucket. They have other store keys, so the store cannot mark that date as ambiguous.
-func (s *Server) awaitNextSecond(bucket *catalog.Bucket) error {
-	if s.config.Store.GetClusterVersion() < format.Version2 {
-		return nil
-	}
-	now, err := s.config.Store.ReadClock(bucket.FormatKey(""))
-	if err == nil {
-		time.Sleep(now.Truncate(time.Second).Add(time.Second).Sub(now))
-	}
-	return err
 }
 
 func (s *Server) checkBucketEmpty(bucket *catalog.Bucket) error {

@@ -140,17 +140,3 @@ func TestPutReportsTheExpiryOfItsStoredDate(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
-
-func TestDateOfADeletedBucketValidatesNothing(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	for range 3 {
-		f.putObject("a", []byte("old"))
-		date := f.sendSigned("GET", "/tiles/a", "").Header.Get("Last-Modified")
-		f.requireStatus(204, f.sendSigned("DELETE", "/tiles/a", ""))
-		f.requireStatus(204, f.sendSigned("DELETE", "/tiles", ""))
-		f.requireStatus(200, f.sendSigned("PUT", "/tiles", ""))
-		f.putObject("a", []byte("new"))
-		f.requireStatus(200, f.sendSigned("GET", "/tiles/a", "", "If-Modified-Since: "+date))
-	}
-}
