@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cespare/xxhash/v2"
@@ -57,6 +59,15 @@ func (c *Client) execute(request *Request, call func(context.Context) error) {
 		request.Status = failure.HTTPStatusCode()
 		request.parseReadHeaders(failure.Response.Header)
 	}
+	if failure, found := errors.AsType[smithy.APIError](err); found && request.Status == http.StatusInternalServerError {
+		request.Status = cmp.Or(lateErrorStatuses[failure.ErrorCode()], request.Status)
+	}
+}
+
+// lateErrorStatuses has the status of each error that can follow a heartbeat, in the body of a 200. The SDK reports 500 for all of them.
+var lateErrorStatuses = map[string]int{
+	"NoSuchKey": http.StatusNotFound, "NoSuchUpload": http.StatusNotFound,
+	"PreconditionFailed": http.StatusPreconditionFailed, "ServiceUnavailable": http.StatusServiceUnavailable,
 }
 
 func (c *Client) record(request *Request, call func(context.Context) error) *Request {
