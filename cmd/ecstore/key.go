@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -152,6 +153,15 @@ func (s *operatorSession) useStore(ctx context.Context, use func(object.Store) e
 	}
 	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
 	defer client.Close()
-	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
-	return use(proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()}))
+	return use(openStore(client, func() *placement.Map { return clusterMap }))
+}
+
+// openCatalogLog returns the catalog's log for a process that is not a proxy.
+func openCatalogLog(client *rpc.Client, getMap func() *placement.Map, credentials *security.Credentials) *mirror.Log {
+	return mirror.NewLog(openStore(client, getMap), credentials)
+}
+
+func openStore(client *rpc.Client, getMap func() *placement.Map) *proxy.Proxy {
+	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: getMap, Timing: protocol.DefaultTiming})
+	return proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
 }

@@ -77,7 +77,7 @@ func withDataPath(withCatalog bool, serve serveFunc) serveFunc {
 		}
 		defer p.faults.Close()
 		access := control.Access{Endpoints: p.controlEndpoints, TLS: p.credentials.NewClientTLSConfig()}
-		if p.control, err = control.Connect(ctx, control.ClientOptions{Access: access, Directory: p.directory, WithCatalog: withCatalog}); err != nil {
+		if p.control, err = control.Connect(ctx, control.ClientOptions{Access: access, Directory: p.directory, WithCatalog: withCatalog, Name: p.name}); err != nil {
 			return err
 		}
 		defer p.control.Close()
@@ -157,7 +157,7 @@ func (p *process) serveWithAdmin(ctx context.Context, getMapVersion func() uint6
 	if err != nil {
 		return fmt.Errorf("--admin-address: %w", err)
 	}
-	p.setAdminHandlers(func() error { return errors.New("starting") }, func() any { return nil })
+	p.setAdminHandlers(func() error { return errors.New("starting") }, func() any { return struct{}{} })
 	p.metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "ecstore_map_version", Help: "Version of the cluster map in use."},
 		func() float64 { return float64(getMapVersion()) }))

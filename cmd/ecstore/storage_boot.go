@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/control"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/storage/repair"
@@ -35,8 +37,12 @@ func (s *storageServer) serveBoots(ctx context.Context) error {
 	}
 	for {
 		err := s.serveBoot(ctx)
-		s.setAdminHandlers(func() error { return cmp.Or(err, ctx.Err()) }, func() any { return nil })
-		switch {
+		s.setAdminHandlers(func() error { return cmp.Or(err, ctx.Err()) }, func() any { return struct{}{} })
+		switch mismatch, isMismatch := errors.AsType[*storage.IdentityError](err); {
+		case isMismatch:
+			if s.identity, err = mismatch.Stored.Resolve(s.control.GetMap(), s.name); err != nil {
+				return err
+			}
 		case errors.Is(err, engine.ErrIndexDamaged):
 			s.logger.Error("reopening the store to rebuild its index")
 		case errors.Is(err, rpc.ErrSuperseded):
@@ -56,7 +62,8 @@ func (s *storageServer) waitForIdentity(ctx context.Context) error {
 		return err
 	}
 	for range s.watchControl(ctx) {
-		if s.identity, err = stored.Resolve(s.control.GetMap(), s.name); !errors.Is(err, storage.ErrNotAdded) {
+		identity := cmp.Or(stored, storage.GuessIdentity(s.options.Directory, s.control.GetMap(), s.name))
+		if s.identity, err = identity.Resolve(s.control.GetMap(), s.name); !errors.Is(err, storage.ErrNotAdded) {
 			return err
 		}
 		s.logger.Warn("waiting for `ecstore node add`", "error", err)
@@ -118,7 +125,8 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	defer service.Close()
 	s.metrics.MustRegister(service)
 	defer s.metrics.Unregister(service)
-	expiry := service.NewExpiry(s.control)
+	server.RegisterHandler(wire.MessageMap, rpc.HandlerFunc(s.control.HandleMapRequest))
+	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(client, s.control.GetMap, s.credentials)})
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)
 

@@ -29,13 +29,15 @@ func (o *Operator) CreateAccessKey(ctx context.Context, log *mirror.Log, key cat
 		return err
 	}
 	// The caller must learn the secret of a key that exists.
-	if err := cmp.Or(o.flushOutbox(ctx, log, m.ClusterVersion), o.WaitForReplicas(ctx)); err != nil {
+	if err := cmp.Or(o.flushOutbox(ctx, log, m.ClusterVersion), o.WaitForReplicas(ctx)); errors.Is(err, errReplayPending) {
+		return fmt.Errorf("key %q may not outlast the replay; revoke it and create another: %w", key.ID, err)
+	} else if err != nil {
 		slog.Warn("the key exists, but has not reached every proxy and the storage servers yet", "error", err)
 	}
 	return nil
 }
 
-// RevokeAccessKey deletes a key. It writes to log for an unknown key too, so that it can be repeated after a failure.
+// RevokeAccessKey deletes a key, and waits for the proxies. It writes to log for an unknown key too, so that it can be repeated after a failure.
 func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id string) error {
 	deletionError := o.changeAccessKey(ctx, log, id, nil)
 	if deletionError != nil && !errors.Is(deletionError, catalog.ErrNoSuchAccessKey) {
@@ -46,6 +48,9 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 		err = log.StoreRevocation(id)
 	} else if err == nil {
 		err = o.flushOutbox(ctx, log, m.ClusterVersion)
+	}
+	if err == nil {
+		err = o.WaitForReplicas(ctx)
 	}
 	if err != nil {
 		err = fmt.Errorf("a proxy that is cut off from the control plane may accept key %q until this command is repeated: %w", id, err)

@@ -18,10 +18,11 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// The gRPC headers with which a process identifies itself. Version 1 sends neither.
+// The gRPC headers with which a process identifies itself. Version 1 sends none.
 const (
-	versionHeader   = "ecstore-version"
-	clusterIDHeader = "ecstore-cluster-id"
+	versionHeader    = "ecstore-version"
+	clusterIDHeader  = "ecstore-cluster-id"
+	mapVersionHeader = "ecstore-map-version"
 )
 
 // addIdentityHeaders is a grpc.UnaryClientInterceptor.
@@ -29,6 +30,9 @@ func (a Access) addIdentityHeaders(ctx context.Context, method string, request, 
 	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)))
 	if a.getClusterID != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, clusterIDHeader, a.getClusterID())
+	}
+	if a.getMapVersion != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, mapVersionHeader, strconv.FormatUint(a.getMapVersion(), 10))
 	}
 	return invoke(ctx, method, request, reply, connection, options...)
 }
@@ -39,6 +43,7 @@ type clientFilter struct {
 	// local bypasses the filter. It is set before started is closed.
 	local   database
 	started chan struct{}
+	fence   *generationFence
 	// oldClient is the host of the latest admitted request of an older version.
 	oldClient atomic.Pointer[string]
 }
@@ -59,7 +64,11 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 		return handle(ctx, request)
 	}
 	<-f.started
-	err := f.checkVersion(ctx)
+	err := f.checkVersion(ctx, isWrite)
+	if err == nil {
+		mapVersion, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)
+		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), mapVersion)
+	}
 	// A process of another cluster may read, which is how it finds that out.
 	if err == nil && isWrite {
 		err = f.checkClusterID(ctx)
@@ -74,7 +83,7 @@ func getHeader(ctx context.Context, name string) string {
 	return cmp.Or(metadata.ValueFromIncomingContext(ctx, name)...)
 }
 
-func (f *clientFilter) checkVersion(ctx context.Context) error {
+func (f *clientFilter) checkVersion(ctx context.Context, isWrite bool) error {
 	supported, err := decodeVersion([]byte(cmp.Or(getHeader(ctx, versionHeader), "1")))
 	if err != nil || supported >= format.Latest {
 		return err
@@ -87,6 +96,12 @@ func (f *clientFilter) checkVersion(ctx context.Context) error {
 		host, _, _ := net.SplitHostPort(sender.Addr.String())
 		f.oldClient.Store(&host)
 	}
+	// An empty control plane has no required version, and an old `control restore` would lose later changes.
+	if err == nil && isWrite {
+		if _, err = f.local.readIdentity(ctx); err == ErrNotInitialized {
+			return status.Errorf(codes.FailedPrecondition, "the control plane is empty and has version %d, and this ecstore supports only version %d: install the current release", format.Latest, supported)
+		}
+	}
 	return err
 }
 
@@ -95,11 +110,7 @@ func (f *clientFilter) checkClusterID(ctx context.Context) error {
 	if clusterID == "" {
 		return nil
 	}
-	value, _, err := f.local.readValue(ctx, mapVersionKey, ErrNotInitialized)
-	if err != nil {
-		return err
-	}
-	identity, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
+	identity, err := f.local.readIdentity(ctx)
 	if err == nil && identity.ClusterID != clusterID {
 		return status.Errorf(codes.FailedPrecondition, "the process has cluster_id=%q and the control plane has %q", clusterID, identity.ClusterID)
 	}

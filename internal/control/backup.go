@@ -16,6 +16,9 @@ import (
 // may have cached, so that the process replaces its map instead of uploading it.
 const resumeVersionIncrement = 1 << 24
 
+// getGeneration returns the number of calls of ResumeMembership in the history of a map.
+func getGeneration(mapVersion uint64) uint64 { return mapVersion / resumeVersionIncrement }
+
 // Backup writes the map, the settings and the catalog of one revision to a file with mode 0600.
 func (o *Operator) Backup(ctx context.Context, path string) error {
 	response, err := o.commit(ctx, nil, clientv3.OpGet(mapKey), clientv3.OpGet(watchedPrefix, clientv3.WithPrefix()))
@@ -51,21 +54,25 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 		return fmt.Errorf("%s has no buckets or access keys: expected a backup or the cache file of a proxy", path)
 	}
 	// An interrupted restore may have left the entries of another file.
-	if err := o.commitIfUninitialized(ctx, []clientv3.Op{clientv3.OpDelete(catalogPrefix, clientv3.WithPrefix())}); err != nil {
+	if err := o.commitIfUninitialized(ctx, []clientv3.Op{clientv3.OpDelete(watchedPrefix, clientv3.WithPrefix())}); err != nil {
 		return err
 	}
 	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for _, batch := range splitOperations(putEntries(s.catalog)) {
+	for _, batch := range splitOperations(append(putEntries(s.catalog), putIncarnations(s.incarnations, nil)...)) {
 		if err := o.commitIfUninitialized(ctx, batch); err != nil {
 			return err
 		}
 	}
+	replay, err := o.beginReplay(ctx, s.catalog.LogSequence)
+	if err != nil {
+		return err
+	}
 	s.settings.MembershipPaused = true
-	return o.createCluster(ctx, s.clusterMap, s.settings, clientv3.OpPut(restoredSequenceKey, encodeJSON(s.catalog.LogSequence)))
+	return o.createCluster(ctx, s.clusterMap, s.settings, append(replay, clientv3.OpPut(restoreKey, ""))...)
 }
 
-// ResumeMembership ends the pause after Restore. Unless force is set, every server that holds a
-// slot must confirm that it uses the map in etcd, which proves that none has a newer epoch.
+// ResumeMembership ends the pause after Restore. Every server that holds a slot must confirm that it uses
+// the map in etcd, which proves that none has a newer epoch. force excuses those that are down or have an older map.
 func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.Credentials, force bool) error {
 	settings, err := o.readSettings(ctx)
 	if err != nil {
@@ -80,13 +87,23 @@ func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.C
 	}
 	settings.MembershipPaused = false
 	_, err = o.updateMap(ctx, func(m *placement.Map) error {
+		if newest := findNewestMapVersion(answer.Nodes); newest > m.Version {
+			return fmt.Errorf("a running server has map_version=%d and has not uploaded it yet: the control plane has map_version=%d", newest, m.Version)
+		}
 		if err := checkMapVersions(answer.Nodes, m); err != nil && !force {
 			return err
 		}
 		m.Version += resumeVersionIncrement
 		return nil
-	}, clientv3.OpPut(settingsKey, encodeJSON(settings)))
+	}, clientv3.OpPut(settingsKey, encodeJSON(settings)), clientv3.OpDelete(restoreKey))
 	return err
+}
+
+func findNewestMapVersion(nodes []health.Node) (version uint64) {
+	for index := range nodes {
+		version = max(version, nodes[index].MapVersion)
+	}
+	return version
 }
 
 func checkMapVersions(nodes []health.Node, m *placement.Map) error {

@@ -119,13 +119,24 @@ func (e *tokenElection) pollMembers(ctx context.Context) (isDecided bool, _ erro
 	if own := e.ballot.Load(); own.Vote == "" && len(proposals) >= majority {
 		e.ballot.Store(&ballot{own.Proposal, candidates[0]})
 	}
-	for index := majority - 1; index < len(votes); index++ {
-		if votes[index] == votes[index-majority+1] {
-			e.config.InitialClusterToken = votes[index]
-			return true, nil
+	token, isDecided := countVotes(votes, len(e.members))
+	if isDecided {
+		e.config.InitialClusterToken = token
+	}
+	return isDecided, nil
+}
+
+// countVotes returns the token with a majority or, if all members have voted and none has one, the lowest. votes is sorted.
+func countVotes(votes []string, memberCount int) (token string, isDecided bool) {
+	for index := memberCount / 2; index < len(votes); index++ {
+		if votes[index] == votes[index-memberCount/2] {
+			return votes[index], true
 		}
 	}
-	return false, nil
+	if len(votes) == memberCount {
+		return votes[0], true
+	}
+	return "", false
 }
 
 // adoptRunningCluster decides for the cluster of the member at peerURL, if that has started etcd.

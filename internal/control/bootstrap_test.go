@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,12 @@ func TestFiveMembersElectOneToken(t *testing.T) {
 	unlisted.Directory, unlisted.PeerAddress = t.TempDir(), c.allocateAddress()
 	_, err := StartServer(t.Context(), unlisted)
 	require.ErrorContains(t, err, "the member list does not contain control-0="+unlisted.PeerAddress)
+}
+
+func TestSplitVoteElectsAToken(t *testing.T) {
+	for votes, expected := range map[string]string{"a a b b c": "a", "a b c c c": "c", "b b b": "b", "a a b b": "", "a b": ""} {
+		token, isDecided := countVotes(strings.Fields(votes), 5)
+		require.Equal(t, expected, token, votes)
+		require.Equal(t, expected != "", isDecided, votes)
+	}
 }

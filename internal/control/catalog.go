@@ -20,6 +20,19 @@ const barrierInterval = 5 * time.Millisecond
 
 var errNoLease = errors.New("the copy of the catalog may be incomplete without the control plane")
 
+var errCatalogBehind = errors.New("this proxy knows of a change of the catalog or of the cluster version that it cannot read")
+
+// CheckCatalog returns an error while the copy of the catalog is known to lack a change. Every lookup then fails.
+func (c *Client) CheckCatalog() error {
+	current := c.state.Load()
+	// The log exists only from cluster version 2 on.
+	isMapBehind := current.catalog.LogSequence > 0 && current.clusterMap.ClusterVersion < format.Version2
+	if isMapBehind || current.knownSequence > current.catalog.LogSequence && (current.catalogRevision == 0 || !c.HasLease()) {
+		return errCatalogBehind
+	}
+	return nil
+}
+
 var _ catalog.Catalog = (*Client)(nil)
 
 // GetAccessKey implements catalog.Catalog.
@@ -35,6 +48,9 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, e
 // lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
 // proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
+	if err := c.CheckCatalog(); err != nil {
+		return nil, err
+	}
 	if entry := find(c.state.Load()); entry != nil {
 		return entry, nil
 	}
@@ -57,6 +73,9 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if err := c.CheckCatalog(); err != nil {
+		return nil, err
 	}
 	return c.state.Load().catalog.ListBuckets(), nil
 }

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"time"
@@ -12,20 +14,29 @@ import (
 
 const (
 	logPollInterval = time.Second
-	// logTimeout bounds a wait for another goroutine's use of the log, whose every call can last a deadline.
+	// pollingLeaseRemainder starts the polls before the lease ends, so that a proxy that is cut off has read
+	// a change by the time that WaitForReplicas gives it up.
+	pollingLeaseRemainder = 1500 * time.Millisecond
+	// logTimeout bounds a wait for the progress of another goroutine's use of the log, whose every call can last a deadline.
 	logTimeout = 10 * time.Second
 	// ProxyReplayDelay is the time in which a running proxy notices a restore and uploads its copy of the catalog.
 	ProxyReplayDelay = 2*maxRetryDelay + 2*logTimeout
 )
 
 // FollowCatalogLog must precede any change of a bucket. Until Close, the client then reads log once per
-// logPollInterval while it has no lease, and otherwise completes the flushes of processes that have failed.
+// logPollInterval while its lease is not being renewed, and otherwise completes the flushes of processes that have failed.
 // FollowCatalogLog returns once the catalog is current, or after logTimeout.
 func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	c.log = log
 	startCtx, reportStart := context.WithTimeout(ctx, logTimeout)
+	firstCheck, reportCheck := context.WithTimeout(ctx, logPollInterval)
+	c.goroutines.Go(func() { c.checkLogAfterLoads(reportCheck) })
 	c.goroutines.Go(func() {
-		if c.state.Load().catalogRevision == 0 {
+		if c.state.Load().catalogRevision != 0 {
+			<-firstCheck.Done()
+		}
+		if c.state.Load().catalogRevision == 0 || c.CheckCatalog() != nil {
+			c.fetchNewerMap()
 			c.pollLog()
 		} else {
 			c.waitForFirstLease()
@@ -33,7 +44,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		reportStart()
 		for flushedSequence := int64(-1); sleep(c.lifetime, logPollInterval); {
 			sequence := c.state.Load().catalog.LogSequence
-			if !c.HasLease() {
+			if !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
 			} else if sequence != flushedSequence && c.GetClusterVersion() >= format.Version2 && c.flushLog(c.lifetime) == nil {
 				flushedSequence = sequence
@@ -43,6 +54,35 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	<-startCtx.Done()
 }
 
+// checkLogAfterLoads compares each catalog that the client loads from etcd with the log, until Close. It calls
+// reportAttempt after each attempt.
+func (c *Client) checkLogAfterLoads(reportAttempt func()) {
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-c.logChecks:
+		}
+		missingSequence, err := c.checkLogEnd(c.lifetime, c.log)
+		if missingSequence > 0 {
+			c.leaseEnd.Store(nil)
+			c.recordKnownSequence(missingSequence)
+		}
+		reportAttempt()
+		if err != nil && sleep(c.lifetime, logPollInterval) {
+			notify(c.logChecks)
+		}
+	}
+}
+
+func (c *Client) recordKnownSequence(sequence int64) {
+	c.updateState(func(s *state) bool {
+		isNews := sequence > max(s.knownSequence, s.catalog.LogSequence)
+		s.knownSequence = sequence
+		return isNews
+	})
+}
+
 func (c *Client) waitForFirstLease() {
 	ctx, cancel := context.WithTimeout(c.lifetime, leaseRenewalInterval)
 	defer cancel()
@@ -50,26 +90,69 @@ func (c *Client) waitForFirstLease() {
 	}
 }
 
-// flushLog admits one flush at a time, because concurrent ones would each store all entries.
+// flushLog admits one flush at a time, because concurrent ones would each store all entries. It waits for as long as
+// the earlier flushes make progress.
 func (c *Client) flushLog(ctx context.Context) error {
-	waitCtx, cancel := context.WithTimeout(ctx, logTimeout)
+	waitCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go cancelWithoutProgress(waitCtx, cancel, logTimeout, func() int64 { return c.log.GetStoredCount() + c.flushCount.Load() })
 	if err := c.flushSemaphore.Acquire(waitCtx, 1); err != nil {
-		return err
+		return cmp.Or(ctx.Err(), fmt.Errorf("the catalog's log has stored no entry for %s", logTimeout))
 	}
 	defer c.flushSemaphore.Release(1)
-	return c.flushOutbox(ctx, c.log, c.GetClusterVersion())
+	err := c.flushOutbox(ctx, c.log, c.GetClusterVersion())
+	if err == nil {
+		c.flushCount.Add(1)
+	}
+	return err
+}
+
+// cancelWithoutProgress calls cancel when ctx ends, or once getProgress has not changed for timeout.
+func cancelWithoutProgress(ctx context.Context, cancel func(), timeout time.Duration, getProgress func() int64) {
+	defer cancel()
+	for progress, lastChange := getProgress(), time.Now(); time.Since(lastChange) < timeout && sleep(ctx, timeout/10); {
+		if current := getProgress(); current != progress {
+			progress, lastChange = current, time.Now()
+		}
+	}
 }
 
 func (c *Client) pollLog() {
-	if err := c.applyLog(); err != nil {
+	// Reads that fail can last several deadlines.
+	slowRead := time.AfterFunc(2*logPollInterval, c.probeNextEntry)
+	err := c.applyLog()
+	if slowRead.Stop(); err != nil {
 		slog.Debug("cannot update the catalog from the storage servers", "error", err)
+		c.probeNextEntry()
 	}
-	if current := c.state.Load(); current.isReplayPending {
-		if err := c.replayCatalogLog(c.lifetime, c.log, current.catalog, false); err != nil {
-			slog.Warn("cannot complete the restore of the catalog", "error", err)
-		}
+	switch current := c.state.Load(); {
+	case current.isReplayPending:
+		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, false)
+	case current.isAhead:
+		err = c.reconcileCatalog(current.catalog.LogSequence)
+	default:
+		return
 	}
+	if err != nil && err != errUploadPeriod && err != errReplayPending {
+		slog.Warn("cannot complete the restore of the catalog", "error", err)
+	}
+}
+
+// reconcileCatalog handles a control plane that was behind the client's copy, which has sequence.
+func (c *Client) reconcileCatalog(sequence int64) error {
+	defer c.RequestRefresh()
+	if isDiverged, err := c.offerCatalog(c.lifetime, c.log, sequence); !isDiverged {
+		return err
+	}
+	restored, err := c.readCatalog(c.lifetime)
+	if err == nil && !restored.isReplayPending {
+		slog.Error("discarding changes of the catalog that a restore has missed and replaced", "log_sequence", sequence, "restored_sequence", restored.catalog.LogSequence)
+		c.updateState(func(s *state) bool {
+			s.catalog, s.catalogRevision, s.knownSequence, s.isAhead = restored.catalog, 0, 0, false
+			return true
+		})
+	}
+	return err
 }
 
 // applyLog changes only the client's copy of the catalog, and yields to a concurrent change from etcd.
@@ -90,8 +173,12 @@ func (c *Client) applyLog() error {
 	}
 	isUnchanged := next.catalog.LogSequence == current.catalog.LogSequence &&
 		maps.Equal(next.catalog.Buckets, current.catalog.Buckets) && maps.Equal(next.catalog.AccessKeys, current.catalog.AccessKeys)
-	if next.catalogRevision = 0; !isUnchanged && c.state.CompareAndSwap(current, next) {
-		c.notifySubscribers()
+	// The entry that a server has shown may have been an unfinished write.
+	isRefuted := err == nil && !current.isReplayPending && current.knownSequence > next.catalog.LogSequence
+	if isRefuted {
+		next.knownSequence = 0
+	}
+	if next.catalogRevision = 0; (!isUnchanged || isRefuted) && c.replaceState(current, next) == nil {
 		c.RequestRefresh()
 	}
 	return err

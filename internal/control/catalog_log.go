@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,7 +30,7 @@ const (
 	catalogBatchSize = 64
 )
 
-var errReplayPending = errors.New("the restored catalog does not have the changes since its backup yet: the storage servers must be running")
+var errReplayPending = errors.New("the control plane is restored or outdated, and does not have the later changes of the catalog yet: the storage servers must be running")
 
 func decodeLogSequence(entry *mvccpb.KeyValue) (int64, error) {
 	offset, err := strconv.ParseInt(string(entry.Value), 10, 64)
@@ -109,11 +110,18 @@ func (d database) changeCatalog(ctx context.Context, key string, change func(cat
 		} else if s.isReplayPending {
 			return 0, errReplayPending
 		}
-		isUnchanged := []clientv3.Cmp{hasRevision(key, 0)}
+		isUnchanged := []clientv3.Cmp{hasRevision(restoredSequenceKey, 0), isUnchangedSince(key, s.catalogRevision)}
 		if len(s.catalog.Buckets)+len(s.catalog.AccessKeys) > 0 {
-			isUnchanged = []clientv3.Cmp{hasKey(key), clientv3.Compare(clientv3.ModRevision(key), "<", s.catalogRevision+1)}
+			isUnchanged = append(isUnchanged, hasKey(key))
+		} else if name, isBucket := strings.CutPrefix(key, bucketPrefix); isBucket {
+			// A bucket with this name may be created and deleted again before the commit arrives.
+			isUnchanged = append(isUnchanged, isUnchangedSince(deletedBucketPrefix+name+":", s.catalogRevision).WithPrefix())
 		}
 		if err := change(s.catalog); err != nil {
+			return 0, err
+		}
+		// The check follows the read, so a change that begins after the client has left makes this commit fail, or follows it.
+		if err := catalog.CheckClient(ctx); err != nil {
 			return 0, err
 		}
 		logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)},
@@ -126,6 +134,10 @@ func (d database) changeCatalog(ctx context.Context, key string, change func(cat
 		}
 	}
 	return 0, newConflictError(key)
+}
+
+func isUnchangedSince(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
 }
 
 func hasKey(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), ">", 0) }
@@ -205,7 +217,11 @@ func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int6
 		}
 		change.Contents = current.catalog
 	}
-	if err := log.StoreChange(sequence, *change); err != nil {
+	err = log.StoreChange(sequence, *change)
+	if conflict, isConflict := errors.AsType[*mirror.ConflictError](err); isConflict {
+		err = d.resolveConflict(ctx, conflict, entry)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = d.commit(ctx, nil, clientv3.OpDelete(string(entry.Key)))

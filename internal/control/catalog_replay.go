@@ -2,8 +2,10 @@ package control
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/control/catalog"
@@ -11,10 +13,33 @@ import (
 )
 
 // ReplayCatalogLog applies the changes since the backup to a restored catalog, which proxies then adopt.
-// It does nothing in any other state, and several processes may call it at once. With force, it abandons
-// the changes that it cannot read.
+// It does the same for a catalog that is behind log, and nothing in any other state. Several processes may call it at once.
+// It first waits for the end of the upload period. With force, it abandons the changes that it cannot read.
 func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force bool) error {
-	return d.replayCatalogLog(ctx, log, catalog.Contents{}, force)
+	if _, err := d.checkLogEnd(ctx, log); err != nil && !errors.Is(err, errReplayPending) {
+		slog.Debug("cannot compare the catalog with its log", "error", err)
+	}
+	for {
+		if err := d.replayCatalogLog(ctx, log, catalog.Contents{}, force); err != errUploadPeriod || !sleep(ctx, maxReplicaPollInterval) {
+			return err
+		}
+	}
+}
+
+// uploadPeriodSeconds is the time in which a running proxy reconnects and uploads its copy. Only tests change it.
+var uploadPeriodSeconds int64 = 10
+
+var errUploadPeriod = errors.New("the proxies may still upload a newer catalog")
+
+// beginReplay returns the operations that make the catalog wait for the changes after sequence.
+func (d database) beginReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	lease, err := d.etcd.Grant(ctx, uploadPeriodSeconds)
+	if err != nil {
+		return nil, d.wrapError(err)
+	}
+	return []clientv3.Op{clientv3.OpPut(restoredSequenceKey, encodeJSON(sequence)), clientv3.OpPut(uploadPeriodKey, "", clientv3.WithLease(lease.ID))}, nil
 }
 
 // replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes.
@@ -27,10 +52,20 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 		if err != nil || !restored.isReplayPending {
 			return err
 		}
-		if replica.LogSequence > restored.catalog.LogSequence {
-			err = d.replaceContents(ctx, restored, replica.Clone(), clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
-		} else {
-			err = d.completeRestore(ctx, log, restored, force)
+		response, err := d.commit(ctx, nil, clientv3.OpGet(uploadPeriodKey), clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+		if err != nil {
+			return err
+		}
+		// An outbox holds the changes of an outdated control plane, which replica may have in place of the log's.
+		switch outbox := response.Responses[1].GetResponseRange().Kvs; {
+		case replica.LogSequence > restored.catalog.LogSequence && len(outbox) == 0:
+			contents := restored.catalog.Clone()
+			contents.ApplyChange(new(replica.BuildCheckpoint()))
+			err = d.replaceContents(ctx, restored, contents, nil, clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
+		case response.Responses[0].GetResponseRange().Count > 0:
+			err = errUploadPeriod
+		default:
+			err = d.completeRestore(ctx, log, restored, outbox, force)
 		}
 		if err != nil {
 			return err
@@ -38,7 +73,8 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 	}
 }
 
-func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, force bool) error {
+// completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.
+func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue, force bool) error {
 	contents, completion := restored.catalog.Clone(), []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
 	if err := recoverContents(log, &contents); err != nil && !force {
 		return err
@@ -48,10 +84,14 @@ func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored
 		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
 		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
 	}
-	if contents.LogSequence > 0 {
+	var checkpoints []clientv3.Op
+	for _, entry := range outbox {
+		checkpoints = append(checkpoints, clientv3.OpPut(string(entry.Key), encodeJSON(catalog.Change{IsCheckpoint: true})))
+	}
+	if contents.LogSequence += int64(len(outbox)); contents.LogSequence > 0 {
 		completion = append(completion, createLogSequence(contents.LogSequence))
 	}
-	return d.replaceContents(ctx, restored, contents, completion...)
+	return d.replaceContents(ctx, restored, contents, checkpoints, completion...)
 }
 
 // removeLifecycles keeps a rule that an abandoned change may have removed from deleting objects.
@@ -66,13 +106,13 @@ func removeLifecycles(contents catalog.Contents) {
 	}
 }
 
-// replaceContents stores contents in batches, and then commits completion. It stops without an error as
+// replaceContents stores contents and extraOperations in batches, and then commits completion. It stops without an error as
 // soon as another process has changed the catalog since restored was read.
-func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, completion ...clientv3.Op) error {
+func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, extraOperations []clientv3.Op, completion ...clientv3.Op) error {
 	keepDifferences(contents.Buckets, restored.catalog.Buckets)
 	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
 	revision := restored.catalogRevision
-	for _, batch := range append(splitOperations(putEntries(contents)), completion) {
+	for _, batch := range append(splitOperations(append(putEntries(contents), extraOperations...)), completion) {
 		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, revision)}, append(batch, touchCatalog())...)
 		if err != nil || !response.Succeeded {
 			return err

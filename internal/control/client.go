@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +18,10 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 )
 
 const (
@@ -35,6 +40,8 @@ type ClientOptions struct {
 	Directory string
 	// WithCatalog replicates buckets and access keys, which the catalog.Catalog methods require.
 	WithCatalog bool
+	// Name is that of the process, which for a storage server is its name in the map.
+	Name string
 }
 
 // Client is a replica of the cluster state that keeps working while the control plane is down.
@@ -46,7 +53,7 @@ type Client struct {
 	instanceID string
 	// mismatches receives errClusterMismatch.
 	mismatches chan error
-	// state is nil only inside Connect. Only the synchronization goroutine and applyLog store it.
+	// state is nil only inside Connect. After that, only replaceState stores it.
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}
 	barrier         catalogBarrier
@@ -56,6 +63,14 @@ type Client struct {
 	// log is nil before FollowCatalogLog.
 	log            *mirror.Log
 	flushSemaphore *semaphore.Weighted
+	// flushCount counts the flushes that have succeeded.
+	flushCount atomic.Int64
+	// logChecks receives a value after each load from etcd, which may be another control plane than before.
+	logChecks chan struct{}
+	// servers is nil before FollowServers.
+	servers *rpc.Client
+	// cacheMutex guards cachedState and the cache file.
+	cacheMutex sync.Mutex
 	// cachedState is what writeCache has last written, or nil.
 	cachedState *state
 
@@ -74,8 +89,9 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	c := &Client{
 		options: options, instanceID: rand.Text(), mismatches: make(chan error, 1), flushSemaphore: semaphore.NewWeighted(1),
 		readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
+		logChecks: make(chan struct{}, 1),
 	}
-	options.getClusterID = c.getClusterID
+	options.getClusterID, options.getMapVersion, options.isProxy = c.getClusterID, c.getMapVersion, options.WithCatalog
 	var err error
 	if c.database, err = dialDatabase(options.Access); err != nil {
 		return nil, err
@@ -119,8 +135,15 @@ func (c *Client) getClusterID() string {
 	return ""
 }
 
-// WaitForMismatch returns an error once the control plane turns out to belong to another cluster than
-// the client's state, or when ctx ends. The process must then stop serving.
+func (c *Client) getMapVersion() uint64 {
+	if current := c.state.Load(); current != nil {
+		return current.clusterMap.Version
+	}
+	return 0
+}
+
+// WaitForMismatch returns an error once the client's directory turns out to belong to another cluster than
+// the control plane, or when ctx ends. The process must then stop serving.
 func (c *Client) WaitForMismatch(ctx context.Context) error {
 	select {
 	case err := <-c.mismatches:
@@ -164,9 +187,47 @@ func (c *Client) Subscribe() (changes <-chan struct{}, unsubscribe func()) {
 // watch. It never blocks and may be called on every such reply.
 func (c *Client) RequestRefresh() { notify(c.refreshRequests) }
 
-func (c *Client) publishState(next *state) {
-	c.state.Store(next)
+// errStateChanged means that another goroutine has replaced the state from which a new one was derived.
+var errStateChanged = errors.New("the local state has changed concurrently")
+
+// replaceState publishes next if the state is still previous. A server first stores a map that gives one of its
+// partitions a new epoch, so that its cache is never older than its store, and a restore finds every epoch in use.
+func (c *Client) replaceState(previous, next *state) error {
+	if previous != nil && !c.options.WithCatalog && hasNewEpoch(previous.clusterMap, next.clusterMap, c.options.Name) {
+		c.cacheMutex.Lock()
+		defer c.cacheMutex.Unlock()
+		c.writeCacheLocked(next)
+	}
+	if !c.state.CompareAndSwap(previous, next) {
+		return errStateChanged
+	}
 	c.notifySubscribers()
+	return nil
+}
+
+// updateState publishes a copy of the state if update, which may run again, returns true for it.
+func (c *Client) updateState(update func(*state) bool) {
+	for {
+		previous := c.state.Load()
+		if next := *previous; !update(&next) || c.replaceState(previous, &next) == nil {
+			return
+		}
+	}
+}
+
+// hasNewEpoch reports whether next has changed a partition in which the named server has or had a role.
+func hasNewEpoch(previous, next *placement.Map, serverName string) bool {
+	if previous == next {
+		return false
+	}
+	isOwn := func(id protocol.NodeID) bool { node := next.GetNode(id); return node != nil && node.Name == serverName }
+	for index := range min(len(previous.Partitions), len(next.Partitions)) {
+		before, after := &previous.Partitions[index], &next.Partitions[index]
+		if before.Epoch != after.Epoch && slices.ContainsFunc(append(health.ListServers(before), health.ListServers(after)...), isOwn) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) notifySubscribers() {
@@ -186,11 +247,17 @@ func notify(channel chan<- struct{}) {
 
 func (c *Client) getCachePath() string { return filepath.Join(c.options.Directory, CacheFileName) }
 
-// writeCache only logs a failure: a server with a full disk must keep following the map.
 func (c *Client) writeCache() {
-	current, cached := c.state.Load(), c.cachedState
-	// Each start of a server changes the state in all processes, but no part of their caches.
-	if cached != nil && cached.clusterMap == current.clusterMap && reflect.DeepEqual(cached.settings, current.settings) && reflect.DeepEqual(cached.catalog, current.catalog) {
+	c.cacheMutex.Lock()
+	defer c.cacheMutex.Unlock()
+	c.writeCacheLocked(c.state.Load())
+}
+
+// writeCacheLocked only logs a failure: a server with a full disk must keep following the map.
+func (c *Client) writeCacheLocked(current *state) {
+	// Each start of a server changes the incarnations in all processes. Only the proxies write that at once.
+	if cached := c.cachedState; cached != nil && cached.clusterMap == current.clusterMap && reflect.DeepEqual(cached.settings, current.settings) &&
+		reflect.DeepEqual(cached.catalog, current.catalog) && (!c.options.WithCatalog || maps.Equal(cached.incarnations, current.incarnations)) {
 		return
 	}
 	c.cachedState = current

@@ -23,6 +23,7 @@ const (
 type controller struct {
 	database
 	monitor *monitor
+	fence   *generationFence
 }
 
 // run returns when ctx ends.
@@ -64,13 +65,17 @@ func (d database) forwardEvents(ctx context.Context, prefix string, events chan<
 
 // runStep applies the servers' reports and the latest observation of the monitor, and returns the map.
 func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
+	latest := c.monitor.latest.Load()
 	m, err := c.readMap(ctx)
-	if err != nil {
-		return nil, err
+	if err != nil || latest == nil {
+		return m, err
+	}
+	// The servers were probed before the read, so a newer map is not from this control plane's history.
+	if newest := findNewestMapVersion(latest.cluster.Nodes); newest > m.Version {
+		return m, c.fence.checkGeneration(ctx, c.database, m.ClusterID, newest)
 	}
 	settings, err := c.readSettings(ctx)
-	latest := c.monitor.latest.Load()
-	if err != nil || latest == nil || settings.MembershipPaused {
+	if err != nil || settings.MembershipPaused {
 		return m, err
 	}
 	reports, deletions, err := c.readReports(ctx)

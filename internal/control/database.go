@@ -38,6 +38,10 @@ type Access struct {
 	TLS       *tls.Config
 	// getClusterID, if set, returns the cluster that the process belongs to, or "" before it has one.
 	getClusterID func() string
+	// getMapVersion, if set, returns the version of the process's map, or 0.
+	getMapVersion func() uint64
+	// isProxy shortens the delay before a reconnection.
+	isProxy bool
 }
 
 // database holds the etcd operations that Client, Operator and the controller share.
@@ -48,6 +52,9 @@ type database struct {
 // dialDatabase does not wait for a connection.
 func dialDatabase(access Access) (database, error) {
 	retry := backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.5, MaxDelay: 10 * time.Second}
+	if access.isProxy {
+		retry.MaxDelay = maxProxyRetryDelay
+	}
 	etcd, err := clientv3.New(clientv3.Config{
 		Endpoints:            access.Endpoints,
 		TLS:                  access.TLS,
@@ -183,6 +190,14 @@ func (d database) readMap(ctx context.Context) (*placement.Map, error) {
 		return nil, err
 	}
 	return placement.Decode(value)
+}
+
+func (d database) readIdentity(ctx context.Context) (*mapIdentity, error) {
+	value, _, err := d.readValue(ctx, mapVersionKey, ErrNotInitialized)
+	if err != nil {
+		return nil, err
+	}
+	return decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
 }
 
 func (d database) readSettings(ctx context.Context) (*Settings, error) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
 )
 
 // WatchLifecycles calls announce with the name of each bucket that has lifecycle rules: at the start, after
@@ -55,4 +57,30 @@ func (d database) ReadCurrentBucket(ctx context.Context, name string) (*catalog.
 		return nil, catalog.ErrNoSuchBucket
 	}
 	return s.catalog.Buckets[name], nil
+}
+
+// RuleSource gives a storage server the lifecycle rules by which it may delete objects.
+type RuleSource struct {
+	*Client
+	Log *mirror.Log
+}
+
+// ReadCurrentBucket returns a bucket with rules only if the control plane is known to be current: it belongs
+// to this cluster, has the end of the log, and has been resumed after a restore.
+func (s RuleSource) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
+	bucket, err := s.database.ReadCurrentBucket(ctx, name)
+	if err != nil || bucket.Lifecycle == "" {
+		return bucket, err
+	}
+	if identity, err := s.readIdentity(ctx); err != nil || identity.ClusterID != s.getClusterID() {
+		return nil, cmp.Or(err, errClusterMismatch)
+	}
+	if _, err := s.checkLogEnd(ctx, s.Log); err != nil {
+		return nil, err
+	}
+	// A replay that has ended since the read of bucket has left membership paused.
+	if settings, err := s.readSettings(ctx); err != nil || settings.MembershipPaused {
+		return nil, cmp.Or(err, errMembershipPaused)
+	}
+	return bucket, nil
 }

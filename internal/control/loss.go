@@ -107,16 +107,16 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 		return nil
 	}
 	current, err := o.readCatalog(ctx)
-	if err == nil {
-		err = o.flushOutbox(ctx, log, format.Version2)
-	}
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
 		var isReadable bool
 		if isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index]); err == nil && !isReadable {
 			err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.flushOutbox(ctx, log, format.Version2)
 }
 
 // abandonRemovedHolders changes the map only if it is still that of cluster.

@@ -8,5 +8,6 @@ import (
 
 func TestMain(m *testing.M) {
 	testparallel.RaiseLimit()
+	uploadPeriodSeconds = 2 // The minimum of etcd.
 	m.Run()
 }

@@ -86,9 +86,11 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 }
 
 // HasLease implements catalog.Catalog.
-func (c *Client) HasLease() bool {
+func (c *Client) HasLease() bool { return c.hasLeaseFor(0) }
+
+func (c *Client) hasLeaseFor(duration time.Duration) bool {
 	end, now := c.leaseEnd.Load(), c.readClocks()
-	return end != nil && now.monotonic < end.monotonic && now.wall < end.wall
+	return end != nil && now.monotonic+duration < end.monotonic && now.wall+duration < end.wall
 }
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited

@@ -42,8 +42,12 @@ const (
 	mapKey = "/v1/map"
 	// initialNodeCountKey is absent in a restored control plane.
 	initialNodeCountKey = "/v1/initial-node-count"
-	firstStartPrefix    = "/v1/first-start/"
-	reportPrefix        = "/v1/reports/"
+	// restoreKey exists from Restore until ResumeMembership.
+	restoreKey = "/v1/restore"
+	// uploadPeriodKey expires uploadPeriodSeconds after the start of a replay, which cannot end before.
+	uploadPeriodKey  = "/v1/upload-period"
+	firstStartPrefix = "/v1/first-start/"
+	reportPrefix     = "/v1/reports/"
 	// replicaPrefix holds one key per running proxy, with the catalog revision that it has applied.
 	replicaPrefix = "/v1/replicas/"
 	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
@@ -65,7 +69,7 @@ var (
 	ErrNotInitialized     = errors.New("the control plane has no cluster map: run `ecstore control restore` if the cluster has ever stored data, and `ecstore init` only for a new one")
 	ErrAlreadyInitialized = errors.New("the control plane already has a cluster map")
 	errClusterMismatch    = errors.New("the directory belongs to another cluster")
-	errMembershipPaused   = errors.New("membership changes are paused after a restore: run `ecstore control resume`")
+	errMembershipPaused   = errors.New("membership changes are paused after a restore, or because the control plane was outdated: run `ecstore control resume`")
 )
 
 // Settings are the cluster-wide values that an operator can change at run time.
@@ -76,7 +80,7 @@ type Settings struct {
 	ScrubGeneration uint64 `json:"scrub_generation"`
 	// DeadServerTimeout is how long a server may be down before it is replaced. 0 means forever.
 	DeadServerTimeout time.Duration `json:"dead_server_timeout"`
-	// MembershipPaused is set from a restore until Operator.ResumeMembership.
+	// MembershipPaused is set from a restore, or the discovery of an outdated control plane, until Operator.ResumeMembership.
 	MembershipPaused bool `json:"membership_paused"`
 }
 

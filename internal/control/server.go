@@ -22,8 +22,12 @@ import (
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 )
+
+// tlsDirectoryName has the files that each start of a member writes.
+const tlsDirectoryName = "tls"
 
 // ServerOptions configures one member of the control plane.
 type ServerOptions struct {
@@ -46,11 +50,11 @@ type ServerOptions struct {
 type Server struct {
 	etcd *embed.Etcd
 	// local is a client inside the process.
-	local         database
-	filter        *clientFilter
-	etcdLogLevel  zap.AtomicLevel
-	name, address string
-	credentials   *security.Credentials
+	local                    database
+	filter                   *clientFilter
+	etcdLogLevel             zap.AtomicLevel
+	name, address, directory string
+	credentials              *security.Credentials
 	// monitor is nil unless the member leads.
 	monitor atomic.Pointer[monitor]
 }
@@ -65,12 +69,16 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	fence, err := openGenerationFence(config.Dir)
+	if err != nil {
+		return nil, err
+	}
 	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	logCore := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, logLevel)
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
-	filter := &clientFilter{started: make(chan struct{})}
+	filter := &clientFilter{started: make(chan struct{}), fence: fence}
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest)}
-	s := &Server{filter: filter, etcdLogLevel: logLevel, name: options.Name, address: options.Address, credentials: options.Credentials}
+	s := &Server{filter: filter, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
@@ -83,7 +91,7 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 }
 
 func newEtcdConfig(options ServerOptions) (*embed.Config, error) {
-	files, err := options.Credentials.WriteTLSFiles(filepath.Join(options.Directory, "tls"))
+	files, err := options.Credentials.WriteTLSFiles(filepath.Join(options.Directory, tlsDirectoryName, fmt.Sprint(format.Latest)))
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +164,8 @@ func (s *Server) Run(ctx context.Context) error {
 		case <-leaderChanged:
 		case <-ctx.Done():
 		case err = <-s.etcd.Err():
+		case <-s.filter.fence.superseded.Done():
+			err = context.Cause(s.filter.fence.superseded)
 		case <-s.etcd.Server.StopNotify():
 			err = errors.New("etcd stopped: this member may have been removed from the control plane")
 		}
@@ -185,7 +195,7 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.run(ctx) })
 	tasks.Go(func() { m.refreshUsage(ctx) })
-	tasks.Go(func() { (&controller{database: m.database, monitor: m}).run(ctx) })
+	tasks.Go(func() { (&controller{database: m.database, monitor: m, fence: s.filter.fence}).run(ctx) })
 	return func() {
 		s.monitor.Store(nil)
 		cancel()

@@ -2,11 +2,14 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"os"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 const snapshotFormat = 1
@@ -16,12 +19,18 @@ type snapshot struct {
 	Format   int      `json:"format"`
 	Map      []byte   `json:"map"`
 	Settings Settings `json:"settings"`
+	// Contents includes the keys whose secrets are unknown, with an empty one.
 	catalog.Contents
+	// Incarnations needs cluster version 3.
+	Incarnations map[protocol.NodeID]uint64 `json:"incarnations,omitempty"`
 }
 
 func writeSnapshot(path string, s *state) error {
-	data := encodeJSON(snapshot{snapshotFormat, s.clusterMap.Encode(), s.settings, s.catalog})
-	return fsutil.WriteFile(path, []byte(data), 0o600)
+	stored := snapshot{Format: snapshotFormat, Map: s.clusterMap.Encode(), Settings: s.settings, Contents: s.catalog.BuildCheckpoint().Contents}
+	if s.clusterMap.ClusterVersion >= format.Version3 {
+		stored.Incarnations = s.incarnations
+	}
+	return fsutil.WriteFile(path, []byte(encodeJSON(stored)), 0o600)
 }
 
 func readSnapshot(path string) (*state, error) {
@@ -41,6 +50,7 @@ func readSnapshot(path string) (*state, error) {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
 	s.settings = stored.Settings
+	maps.Copy(s.incarnations, stored.Incarnations)
 	s.catalog.ApplyChange(&catalog.Change{Contents: stored.Contents})
 	return s, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,14 +27,16 @@ func TestSpaceAlarmIsReportedAndEndsByItself(t *testing.T) {
 	waitUntil(t, "the space alarm", func() bool {
 		index++
 		_, err := c.commit(ctx, nil, clientv3.OpPut(fmt.Sprint("/filler/", index), strings.Repeat("x", 1<<18)))
-		return errors.Is(err, rpctypes.ErrNoSpace)
+		if !errors.Is(err, rpctypes.ErrNoSpace) {
+			return false
+		}
+		// A defragmentation can end the first alarm before the query, while few values are live.
+		answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true, WithProxies: true})
+		return assert.NoError(t, err) && slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" })
 	})
-	answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true, WithProxies: true})
-	require.NoError(t, err)
-	require.True(t, slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" }))
 
 	// The values stay in the history, as those of a map that changes often do.
-	_, err = c.etcd.Delete(ctx, "/filler/", clientv3.WithPrefix())
+	_, err := c.etcd.Delete(ctx, "/filler/", clientv3.WithPrefix())
 	require.NoError(t, err)
 	waitUntil(t, "a revocation", func() bool { return c.RevokeAccessKey(ctx, c.log, c.accessKey.ID) == nil })
 }

@@ -17,7 +17,7 @@ import (
 type state struct {
 	clusterMap *placement.Map
 	settings   Settings
-	// requiredVersion is the value of versionKey. It and incarnations are empty in a cached state.
+	// requiredVersion is the value of versionKey. It is 0 in a cached state.
 	requiredVersion format.Version
 	incarnations    map[protocol.NodeID]uint64
 	catalog         catalog.Contents
@@ -25,6 +25,10 @@ type state struct {
 	catalogRevision int64
 	// isReplayPending is set while restoredSequenceKey exists.
 	isReplayPending bool
+	// isAhead means that etcd had an older catalog than the local copy, which was kept.
+	isAhead bool
+	// knownSequence is the number of a change that is known to exist, and that catalog may lack.
+	knownSequence int64
 }
 
 func newState() *state {

@@ -19,29 +19,35 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// maxProxyRetryDelay lets a proxy reach a restored control plane well within uploadPeriodSeconds.
+	maxProxyRetryDelay = 1500 * time.Millisecond
 	// refreshDelay gives the watch time to deliver the map before RequestRefresh restarts it.
 	refreshDelay = time.Second
 )
 
-// synchronize follows etcd until Close. It sends errClusterMismatch to mismatches.
+// synchronize follows etcd until Close. It sends errClusterMismatch to mismatches, unless an earlier load has
+// shown that the directory is right: the control plane is then the wrong one, and counts as unreachable.
 func (c *Client) synchronize(mismatches chan<- error) {
-	delay := minRetryDelay
+	delay, maxDelay, hasLoaded := minRetryDelay, maxRetryDelay, false
+	if c.options.WithCatalog {
+		maxDelay = maxProxyRetryDelay
+	}
 	for {
 		revision, err := c.loadState()
 		if err == nil {
-			delay = minRetryDelay
+			delay, hasLoaded = minRetryDelay, true
 			err = c.watchState(revision)
 		}
-		if errors.Is(err, errClusterMismatch) && len(mismatches) == 0 {
+		if errors.Is(err, errClusterMismatch) && !hasLoaded && len(mismatches) == 0 {
 			mismatches <- err
 		}
-		if err != nil && c.lifetime.Err() == nil {
+		if err != nil && err != errStateChanged && c.lifetime.Err() == nil {
 			slog.Warn("not synchronized with the control plane", "error", err)
 		}
 		if !sleep(c.lifetime, delay/2+rand.N(delay)) {
 			return
 		}
-		delay = min(2*delay, maxRetryDelay)
+		delay = min(2*delay, maxDelay)
 	}
 }
 
@@ -78,15 +84,23 @@ func (c *Client) loadState() (int64, error) {
 	if identity == nil {
 		return 0, ErrNotInitialized
 	}
-	if next.clusterMap, err = c.reconcileMap(*identity); err != nil {
+	previous := c.state.Load()
+	if next.clusterMap, err = c.reconcileMap(*identity); errors.Is(err, errClusterMismatch) && next.settings.MembershipPaused {
+		return 0, fmt.Errorf("the control plane was restored from the backup of another cluster: it has cluster_id=%q, expected %q", identity.ClusterID, c.getClusterID())
+	} else if err != nil {
 		return 0, err
 	}
-	if next.isReplayPending {
-		// The backup may grant access that has been withdrawn since.
-		next.catalog, next.catalogRevision = cmp.Or(c.state.Load(), newState()).catalog, 0
+	local := cmp.Or(previous, newState())
+	c.mergeIncarnations(next, local.incarnations)
+	next.requiredVersion = max(next.requiredVersion, local.requiredVersion)
+	// The catalog in etcd may grant access that has been withdrawn since.
+	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
+		next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
+		next.catalog, next.catalogRevision = local.catalog, 0
+		c.leaseEnd.Store(nil)
 	}
-	c.publishState(next)
-	return response.Header.Revision, nil
+	defer notify(c.logChecks)
+	return response.Header.Revision, c.replaceState(previous, next)
 }
 
 // getCatalogEnd returns the end of the range of catalog keys to load, which may be empty.
@@ -97,8 +111,8 @@ func (c *Client) getCatalogEnd() string {
 	return catalogPrefix
 }
 
-// reconcileMap returns the newer of the local map and the one in etcd. The local one is newer only
-// after a restore from backup; uploading it brings back the epochs that the servers have adopted.
+// reconcileMap returns the newer of the local map and the one in etcd. The local one is newer only if the control plane
+// is restored or outdated; uploading it brings back the epochs that the servers have adopted, and pauses membership.
 func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 	current := c.state.Load()
 	if current == nil {
@@ -112,13 +126,14 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 	case local.Version < remote.Version:
 		return c.readMap(c.lifetime)
 	case local.Version > remote.Version:
-		slog.Warn("uploading the local map to a restored control plane", "map_version", local.Version, "restored_version", remote.Version)
 		_, err := c.updateValue(c.lifetime, mapVersionKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
 			latest, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
 			if err != nil || latest.Version >= local.Version {
 				return nil, err
 			}
-			return putMap(local, local), nil
+			slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", latest.Version)
+			pause, err := c.pauseMembership(c.lifetime)
+			return append(putMap(local, local), pause), err
 		})
 		return local, err
 	}
@@ -175,8 +190,12 @@ func (c *Client) serveRefreshRequests(ctx context.Context, restartWatch func()) 
 }
 
 func (c *Client) applyEvents(events []*clientv3.Event) error {
-	next := c.state.Load().clone()
+	previous := c.state.Load()
+	next := previous.clone()
 	for _, event := range events {
+		if key := string(event.Kv.Key); key == restoredSequenceKey || key == logSequenceKey && event.Type == clientv3.EventTypeDelete {
+			return errors.New("a replay of the catalog's log has begun or advanced")
+		}
 		if next.catalogRevision == 0 && bytes.HasPrefix(event.Kv.Key, []byte(catalogPrefix)) {
 			return errors.New("the catalog has changed, and the local copy is not from the control plane")
 		}
@@ -199,6 +218,5 @@ func (c *Client) applyEvents(events []*clientv3.Event) error {
 			return err
 		}
 	}
-	c.publishState(next)
-	return nil
+	return c.replaceState(previous, next)
 }

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/fsutil"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 
@@ -154,6 +157,23 @@ func (s *Server) runUpgrade(ctx context.Context) {
 		}
 		return status.ClusterVersion, format.Version1
 	}, s.filter.takeOldClient)
+	if ctx.Err() == nil {
+		if err := blockOlderReleases(s.directory); err != nil {
+			slog.Warn("an older release could still start this member", "error", err)
+		}
+	}
+}
+
+// blockOlderReleases keeps the releases of versions 1 and 2, which would admit old clients, from starting a member in
+// directory. They check no version there, but exit if they cannot write their ca.pem.
+func blockOlderReleases(directory string) error {
+	path := filepath.Join(directory, tlsDirectoryName, "ca.pem")
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return fsutil.CreateDirectory(path)
 }
 
 type upgrader struct {

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -90,11 +92,7 @@ func TestOldClientHoldsTheUpgrade(t *testing.T) {
 	t.Parallel()
 	for _, version := range []format.Version{format.Version1, format.Version2} {
 		c := startClusterAtVersion(t, version)
-		old, err := clientv3.New(clientv3.Config{
-			Endpoints: c.access.Endpoints, TLS: c.access.TLS, DialOptions: []grpc.DialOption{grpc.WithAuthority(c.access.TLS.ServerName)},
-		})
-		require.NoError(t, err)
-		defer old.Close()
+		old := c.dialWithoutHeaders()
 		waitUntil(t, "the member reports its old client", func() bool {
 			response, err := old.Get(metadata.AppendToOutgoingContext(t.Context(), versionHeader, fmt.Sprint(version)), oldClientPrefix, clientv3.WithPrefix())
 			return err == nil && len(listOldClients(response.Kvs)) > 0
@@ -132,4 +130,38 @@ func TestReportOfASilentProxyOutlastsItsReconnection(t *testing.T) {
 		require.NoError(t, u.removeStoppedProxies(ctx, response.Kvs))
 	}
 	require.Equal(t, 1+oldProcessSilenceSteps, stepCount)
+}
+
+func TestOlderReleaseCannotStartAnUpgradedMember(t *testing.T) {
+	t.Parallel()
+	member := startTestCluster(t, 1, protocol.SlotCount).members[0]
+	waitUntil(t, "the failure of an older release's first step", func() bool {
+		_, err := os.Stat(filepath.Join(member.options.Directory, "tls", "ca.pem"))
+		return err == nil
+	})
+	_, err := testCredentials.WriteTLSFiles(filepath.Join(member.options.Directory, "tls"))
+	require.Error(t, err)
+	member.stop()
+	member.start(t)
+}
+
+func TestEmptyControlPlaneRefusesAnOlderRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, protocol.SlotCount)
+	c.members[0].stop()
+	c.members[0].options.Directory = t.TempDir()
+	c.members[0].start(t)
+	c.waitForQuorum()
+	_, err := c.dialWithoutHeaders().Put(t.Context(), mapKey, "")
+	require.ErrorContains(t, err, "install the current release")
+}
+
+// dialWithoutHeaders returns a client of version 1.
+func (c *testCluster) dialWithoutHeaders() *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: c.access.Endpoints, TLS: c.access.TLS, DialOptions: []grpc.DialOption{grpc.WithAuthority(c.access.TLS.ServerName)},
+	})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { client.Close() })
+	return client
 }

@@ -57,6 +57,23 @@ func WriteIdentity(directory string, identity Identity) error {
 	return fsutil.CreateFile(filepath.Join(directory, identityFileName), []byte(identity.String()+"\n"), 0o600)
 }
 
+// GuessIdentity is for a directory without an identity file, which version 1 did not write. It returns the zero value unless
+// the directory has a store, which may belong to a removed node. Open returns an *IdentityError if the guess is wrong.
+func GuessIdentity(directory string, m *placement.Map, name string) Identity {
+	entries, _ := os.ReadDir(directory) // Open reports a directory that cannot be read.
+	if newest := m.FindNode(name); newest != nil && len(entries) > 0 {
+		return Identity{m.ClusterID, newest.ID}
+	}
+	return Identity{}
+}
+
+// IdentityError means that a store has another identity than the server that opens it.
+type IdentityError struct{ Stored, Expected Identity }
+
+func (e *IdentityError) Error() string {
+	return fmt.Sprintf("the data belongs to %s, but this server has %s", e.Stored, e.Expected)
+}
+
 // Resolve returns the identity of the server called name, whose directory has the identity i.
 func (i Identity) Resolve(m *placement.Map, name string) (Identity, error) {
 	own, newest := m.GetNode(i.Node), m.FindNode(name)
@@ -84,6 +101,10 @@ func claimStore(disk *engine.Store, identity Identity) error {
 		waiter := engine.NewWaiter()
 		return waiter.Wait(disk.PutRecord(identityRecord, []byte(identity.String()), waiter))
 	default:
-		return fmt.Errorf("the data belongs to %s, but this server has %s", actual, identity)
+		mismatch := &IdentityError{Expected: identity}
+		if _, err := fmt.Sscanf(actual, identityLayout, &mismatch.Stored.ClusterID, &mismatch.Stored.Node); err != nil {
+			return fmt.Errorf("decode the store's identity %q: %w", actual, err)
+		}
+		return mismatch
 	}
 }

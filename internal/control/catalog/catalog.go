@@ -12,7 +12,7 @@ import (
 	"ecstore/internal/base/format"
 )
 
-// Any other error of a Catalog means that the control plane is unreachable, and is retryable.
+// Any other error of a Catalog is object.ErrAbandoned (see WithClient), or means that the control plane or the log is unavailable, and is retryable.
 var (
 	ErrNoSuchBucket     = errors.New("bucket does not exist")
 	ErrBucketExists     = errors.New("bucket already exists")

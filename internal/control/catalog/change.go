@@ -12,6 +12,8 @@ type Contents struct {
 	AccessKeys map[string]*AccessKey `json:"access_keys"`
 	// LogSequence is the number of that change in the catalog's log, or 0 before the log has started.
 	LogSequence int64 `json:"log_sequence,omitempty"`
+	// undecryptedKeys holds, without their Secret, the keys that exist but are missing from AccessKeys. It is nil if there are none.
+	undecryptedKeys map[string]*AccessKey
 }
 
 // Change is one entry of the catalog's log. A nil bucket is deleted, and a nil access key is revoked.
@@ -28,7 +30,15 @@ func NewContents() Contents {
 
 // Clone returns a copy that shares only the immutable entries.
 func (c Contents) Clone() Contents {
-	return Contents{maps.Clone(c.Buckets), maps.Clone(c.AccessKeys), c.LogSequence}
+	return Contents{maps.Clone(c.Buckets), maps.Clone(c.AccessKeys), c.LogSequence, maps.Clone(c.undecryptedKeys)}
+}
+
+// BuildCheckpoint returns the Change that replaces another catalog by c. That catalog keeps the secrets that c lacks.
+func (c Contents) BuildCheckpoint() Change {
+	checkpoint := Change{Contents: c.Clone(), IsCheckpoint: true}
+	maps.Copy(checkpoint.AccessKeys, c.undecryptedKeys)
+	checkpoint.undecryptedKeys = nil
+	return checkpoint
 }
 
 // ListBuckets returns the buckets in the order of their names.
@@ -36,10 +46,11 @@ func (c Contents) ListBuckets() []*Bucket {
 	return slices.SortedFunc(maps.Values(c.Buckets), func(a, b *Bucket) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added.
+// ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added to AccessKeys.
 func (c *Contents) ApplyChange(change *Change) {
 	if change.IsCheckpoint {
 		clear(c.Buckets)
+		c.undecryptedKeys = nil
 		maps.DeleteFunc(c.AccessKeys, func(id string, _ *AccessKey) bool { return change.AccessKeys[id] == nil })
 	}
 	for name, bucket := range change.Buckets {
@@ -50,10 +61,17 @@ func (c *Contents) ApplyChange(change *Change) {
 		}
 	}
 	for id, key := range change.AccessKeys {
-		if key == nil {
+		delete(c.undecryptedKeys, id)
+		switch {
+		case key == nil:
 			delete(c.AccessKeys, id)
-		} else if key.Secret != "" {
+		case key.Secret != "":
 			c.AccessKeys[id] = key
+		case c.AccessKeys[id] != nil:
+		case c.undecryptedKeys == nil:
+			c.undecryptedKeys = map[string]*AccessKey{id: key}
+		default:
+			c.undecryptedKeys[id] = key
 		}
 	}
 	c.LogSequence = change.LogSequence

@@ -34,7 +34,7 @@ func (s *Server) createBucket(r *request) error {
 		bucket.ID = rand.Text()[:bucketIDLength]
 	}
 	if isAllowedByKey(r.accessKey, bucket.Name, policy.CreateBucket, "") {
-		err = s.config.Catalog.CreateBucket(context.Background(), bucket)
+		err = s.config.Catalog.CreateBucket(r.newChangeContext(), bucket)
 	} else if _, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name); err == nil {
 		err = catalog.ErrBucketExists
 	} else if errors.Is(err, catalog.ErrNoSuchBucket) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/cors"
@@ -45,12 +46,19 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 	return rules
 }
 
-// updateBucket applies update and answers with status.
+// updateBucket applies update and answers with status. A change of who has access first waits for the other proxies.
 func (s *Server) updateBucket(r *request, status int, update func(*catalog.Bucket)) error {
-	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucket, func(bucket *catalog.Bucket) {
+	changesAccess := false
+	err := s.config.Catalog.UpdateBucket(r.newChangeContext(), r.bucket, func(bucket *catalog.Bucket) {
+		previous := *bucket
 		update(bucket)
 		bucket.ConfigurationVersion++
-	}); err != nil {
+		changesAccess = bucket.Policy != previous.Policy || bucket.PublicRead != previous.PublicRead
+	})
+	if err == nil && changesAccess {
+		err = s.config.Catalog.WaitForReplicas(context.Background())
+	}
+	if err != nil {
 		return convertCatalogError(err)
 	}
 	return r.sendStatus(status)
@@ -61,8 +69,15 @@ func (s *Server) putBucketPolicy(r *request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := policy.Parse(r.bucketName, string(body)); err != nil {
+	parsed, err := policy.Parse(r.bucketName, string(body))
+	if err != nil {
 		return err
+	}
+	// A proxy of version 1 would discard the whole policy.
+	if parsed.Names(policy.GetObjectAttributes | policy.GetObjectVersionAttributes) {
+		if err := s.config.Catalog.GetClusterVersion().Require(format.Version2, "a policy with the attributes of objects"); err != nil {
+			return err
+		}
 	}
 	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
 
@@ -26,6 +27,11 @@ var canceledContext = func() context.Context {
 // is also true once the access key has been revoked or has expired.
 func (r *request) IsDisconnected() bool {
 	return r.Exchange.IsDisconnected() || r.recheckAccessKey(canceledContext) != nil
+}
+
+// newChangeContext returns the context of a change of the catalog, which checks the client before each attempt.
+func (r *request) newChangeContext() context.Context {
+	return catalog.WithClient(context.Background(), r.IsDisconnected)
 }
 
 func (r *request) recheckAccessKey(ctx context.Context) error {

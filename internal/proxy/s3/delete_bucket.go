@@ -23,7 +23,7 @@ func (s *Server) deleteBucket(r *request) error {
 		return err
 	}
 	var marked catalog.Bucket
-	if err := s.config.Catalog.UpdateBucket(context.Background(), r.bucket, func(bucket *catalog.Bucket) {
+	if err := s.config.Catalog.UpdateBucket(r.newChangeContext(), r.bucket, func(bucket *catalog.Bucket) {
 		if bucket.DeletionToken == "" {
 			bucket.DeletionToken, bucket.DeletionCount = rand.Text(), bucket.DeletionCount+1
 		}
@@ -31,7 +31,7 @@ func (s *Server) deleteBucket(r *request) error {
 	}); err != nil {
 		return convertCatalogError(err)
 	}
-	if err := s.deleteMarkedBucket(&marked); err != nil {
+	if err := s.deleteMarkedBucket(r.newChangeContext(), &marked); err != nil {
 		// A mark that stays is cleared by the next write, which then depends on the control plane.
 		_ = s.retainBucket(r.bucket)
 		return err
@@ -40,7 +40,7 @@ func (s *Server) deleteBucket(r *request) error {
 	return r.sendStatus(http.StatusNoContent)
 }
 
-func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
+func (s *Server) deleteMarkedBucket(ctx context.Context, bucket *catalog.Bucket) error {
 	if err := mirror.StoreFences(s.config.Store, bucket); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (s *Server) deleteMarkedBucket(bucket *catalog.Bucket) error {
 	if err != nil {
 		return err
 	}
-	if err := s.config.Catalog.DeleteBucket(context.Background(), bucket); err != nil {
+	if err := s.config.Catalog.DeleteBucket(ctx, bucket); err != nil {
 		return convertCatalogError(err)
 	}
 	multipart.DeleteRecords(s.config.Store, uploads)

@@ -56,8 +56,8 @@ func classifyError(err error) *s3err.Error {
 // convertCatalogError returns nil for nil.
 func convertCatalogError(err error) error {
 	switch {
-	case err == nil:
-		return nil
+	case err == nil || errors.Is(err, object.ErrAbandoned):
+		return err
 	case errors.Is(err, catalog.ErrNoSuchBucket):
 		return s3err.NoSuchBucket.Errorf("the bucket does not exist")
 	case errors.Is(err, catalog.ErrBucketExists):
@@ -67,7 +67,7 @@ func convertCatalogError(err error) error {
 	case errors.Is(err, catalog.ErrNoSuchAccessKey):
 		return s3err.InvalidAccessKeyID.Errorf("the access key ID does not exist")
 	}
-	return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("the control plane is unreachable; retry with backoff"), err)
+	return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("the control plane or its log on the storage servers is unavailable; retry with backoff"), err)
 }
 
 type errorDocument struct {

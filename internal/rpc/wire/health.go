@@ -17,6 +17,8 @@ const (
 	// Package control/usage encodes these two.
 	MessageUsage
 	MessageUsageReply
+	MessageMap
+	MessageMapReply
 )
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.
@@ -46,4 +48,29 @@ func DecodeAcceptLossReply(payload []byte) error {
 		return errors.New(text)
 	}
 	return r.Finish()
+}
+
+// maxMapLength is the size of the largest message.
+const maxMapLength = 8 << 20
+
+// AppendMapRequest appends the request for the server's cluster map, if that is newer than knownVersion.
+func AppendMapRequest(buffer []byte, knownVersion uint64) []byte {
+	return codec.AppendUvarint(append(buffer, byte(MessageMap)), knownVersion)
+}
+
+// DecodeMapRequest reverses AppendMapRequest.
+func DecodeMapRequest(payload []byte) (knownVersion uint64, _ error) {
+	r := NewMessageReader(payload, MessageMap)
+	return r.ReadUvarint(), r.Finish()
+}
+
+// AppendMapReply appends encodedMap, which is empty unless the map is newer than the client's.
+func AppendMapReply(buffer, encodedMap []byte) []byte {
+	return codec.AppendString(append(buffer, byte(MessageMapReply)), string(encodedMap))
+}
+
+// DecodeMapReply reverses AppendMapReply.
+func DecodeMapReply(payload []byte) (encodedMap []byte, _ error) {
+	r := NewMessageReader(payload, MessageMapReply)
+	return []byte(r.ReadString(maxMapLength)), r.Finish()
 }

@@ -66,7 +66,10 @@ func (c *Catalog) ListBuckets(context.Context) ([]*catalog.Bucket, error) {
 }
 
 // CreateBucket implements catalog.Catalog.
-func (c *Catalog) CreateBucket(_ context.Context, bucket catalog.Bucket) error {
+func (c *Catalog) CreateBucket(ctx context.Context, bucket catalog.Bucket) error {
+	if err := catalog.CheckClient(ctx); err != nil {
+		return err
+	}
 	if _, found := c.buckets.LoadOrStore(bucket.Name, &bucket); found {
 		return catalog.ErrBucketExists
 	}
@@ -83,6 +86,9 @@ func (c *Catalog) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, upda
 		}
 		updated := *current
 		update(&updated)
+		if err := catalog.CheckClient(ctx); err != nil {
+			return err
+		}
 		if c.buckets.CompareAndSwap(bucket.Name, current, &updated) {
 			return nil
 		}
@@ -98,6 +104,9 @@ func (c *Catalog) DeleteBucket(ctx context.Context, marked *catalog.Bucket) erro
 		}
 		if current.DeletionToken != marked.DeletionToken {
 			return catalog.ErrDeletionCanceled
+		}
+		if err := catalog.CheckClient(ctx); err != nil {
+			return err
 		}
 		if c.buckets.CompareAndDelete(marked.Name, current) {
 			c.deletedPrefixes.Store(marked.FormatKey(""), true)

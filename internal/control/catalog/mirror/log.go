@@ -9,6 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
@@ -22,6 +27,7 @@ type Log struct {
 	store object.Store
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
 	secretCipher cipher.AEAD
+	storedCount  atomic.Int64
 }
 
 // seriesLength exceeds the number of changes in the life of a cluster.
@@ -35,14 +41,60 @@ func NewLog(store object.Store, credentials *security.Credentials) *Log {
 	// Neither call fails for a key of security.MACSize bytes.
 	block, _ := aes.NewCipher(credentials.ComputeMAC("catalog log", nil))
 	secretCipher, _ := cipher.NewGCMWithRandomNonce(block)
-	return &Log{store, secretCipher}
+	return &Log{store: store, secretCipher: secretCipher}
 }
 
-// StoreChange stores the entry with number sequence. A checkpoint may have a later LogSequence.
+// ConflictError means that the log has another change with the same number.
+type ConflictError struct {
+	Sequence int64
+	Stored   *catalog.Change
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("entry %d of the catalog's log is another change", e.Sequence)
+}
+
+// StoreChange stores the entry with number sequence, and never replaces one: it returns a *ConflictError if
+// the entry exists and differs. A checkpoint may have a later LogSequence.
 func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
+	err := l.writeChange(sequence, change, new(object.Condition))
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		var stored *catalog.Change
+		if stored, err = l.readChange(sequence); err == nil && stored == nil {
+			err = fmt.Errorf("entry %d of the catalog's log was deleted during its comparison: %w", sequence, object.ErrUnavailable)
+		} else if err == nil && !IsSameChange(*stored, change) {
+			err = &ConflictError{sequence, stored}
+		}
+	}
+	if err == nil {
+		l.storedCount.Add(1)
+	}
+	return err
+}
+
+// GetStoredCount returns the number of successful calls of StoreChange.
+func (l *Log) GetStoredCount() int64 { return l.storedCount.Load() }
+
+// IsSameChange ignores the secrets of access keys, whose encryption is randomized. A key's ID is random too.
+func IsSameChange(a, b catalog.Change) bool {
+	return a.IsCheckpoint == b.IsCheckpoint && a.LogSequence == b.LogSequence &&
+		maps.EqualFunc(a.AccessKeys, b.AccessKeys, func(a, b *catalog.AccessKey) bool { return (a == nil) == (b == nil) }) &&
+		maps.EqualFunc(a.Buckets, b.Buckets, func(a, b *catalog.Bucket) bool {
+			if a == nil || b == nil {
+				return a == b
+			}
+			withSameLocation := *b
+			withSameLocation.Created = a.Created
+			return a.HasSameIdentity(b) && *a == withSameLocation
+		})
+}
+
+func (l *Log) writeChange(sequence int64, change catalog.Change, condition *object.Condition) error {
 	content, err := l.encodeChange(change)
 	if err == nil {
-		err = storeRecord(l.store, object.FormatLogKey(sequence), content)
+		request := newRecordRequest(object.FormatLogKey(sequence), content, "")
+		request.Condition = condition
+		_, err = l.store.Put(request)
 	}
 	if err != nil {
 		return fmt.Errorf("write entry %d of the catalog's log to the storage servers: %w", sequence, err)
@@ -116,6 +168,30 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 	}
 }
 
+// FindLaterSequence returns the number of a change after sequence that the log has, or 0 if it ends there.
+func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
+	candidates := []int64{sequence + 1, GetNextSeriesStart(sequence), 0}
+	var reads errgroup.Group
+	for index := range candidates[:2] {
+		reads.Go(func() error {
+			exists, err := l.hasEntry(candidates[index])
+			if !exists {
+				candidates[index] = 0
+			}
+			return err
+		})
+	}
+	reads.Go(func() (err error) {
+		candidates[2], err = l.readSnapshotSequence()
+		return err
+	})
+	err := reads.Wait()
+	if newest := slices.Max(candidates); newest > sequence {
+		return newest, nil
+	}
+	return 0, err
+}
+
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
 // hold changes that its control plane had not copied to the log yet.
 func (l *Log) ExtendToContents(contents catalog.Contents) error {
@@ -124,7 +200,7 @@ func (l *Log) ExtendToContents(contents catalog.Contents) error {
 		return err
 	}
 	for sequence := lastSequence + 1; sequence <= contents.LogSequence; sequence++ {
-		if err := l.StoreChange(sequence, catalog.Change{Contents: contents, IsCheckpoint: true}); err != nil {
+		if err := l.StoreChange(sequence, contents.BuildCheckpoint()); err != nil {
 			return err
 		}
 	}
@@ -132,15 +208,23 @@ func (l *Log) ExtendToContents(contents catalog.Contents) error {
 }
 
 // findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops
-// at the number before the series. An entry that has lost its fragments exists.
+// at the number before the series.
 func (l *Log) findLastEntry(sequence int64, exists bool) (int64, error) {
 	for ; sequence%seriesLength > 0; sequence-- {
-		_, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(sequence), MetadataOnly: true})
-		if err != nil && !errors.Is(err, object.ErrNotFound) {
-			return 0, fmt.Errorf("look up entry %d of the catalog's log on the storage servers: %w", sequence, err)
-		} else if (err == nil) == exists {
+		if isStored, err := l.hasEntry(sequence); err != nil {
+			return 0, err
+		} else if isStored == exists {
 			break
 		}
 	}
 	return sequence, nil
+}
+
+// hasEntry is true for an entry that has lost its fragments too.
+func (l *Log) hasEntry(sequence int64) (bool, error) {
+	_, err := l.store.Get(object.GetRequest{Key: object.FormatLogKey(sequence), MetadataOnly: true})
+	if err != nil && !errors.Is(err, object.ErrNotFound) {
+		return false, fmt.Errorf("look up entry %d of the catalog's log on the storage servers: %w", sequence, err)
+	}
+	return err == nil, nil
 }

@@ -9,8 +9,8 @@ import (
 	"ecstore/internal/object"
 )
 
-// ReplaceLostRecord overwrites or deletes the unreadable hidden record with the given store key. The log
-// must already have every change of current.
+// ReplaceLostRecord overwrites or deletes the unreadable hidden record with the given store key. The caller
+// then flushes the changes of current that the log lacks.
 func (l *Log) ReplaceLostRecord(key string, current catalog.Contents) error {
 	sequence, _ := strconv.ParseInt(path.Base(key), 10, 64)
 	switch {
@@ -21,7 +21,7 @@ func (l *Log) ReplaceLostRecord(key string, current catalog.Contents) error {
 		if sequence > current.LogSequence {
 			return fmt.Errorf("entry %d of the catalog's log is newer than the catalog, which ends with entry %d", sequence, current.LogSequence)
 		}
-		return l.StoreChange(sequence, catalog.Change{Contents: current, IsCheckpoint: true})
+		return l.writeChange(sequence, current.BuildCheckpoint(), nil)
 	case object.GetPlacementKey(key) != key || path.Base(key) == "configuration":
 		// A multipart upload cannot complete without its record or part, and the log has replaced configurations.
 		return l.store.Delete(key, nil)

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// A control plane is outdated if the log or a process has changes that it lacks: its members run on old directories, a
+// second control plane has written to the log, or a proxy has missed a restore. It is then put into the state after Restore.
+
+// checkLogEnd returns nil if the catalog has every change in log. Otherwise it reopens the replay, and returns
+// errReplayPending with the number of a missing change.
+func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequence int64, _ error) {
+	position, err := d.readLogPosition(ctx)
+	if err != nil {
+		return 0, err
+	}
+	laterSequence, err := log.FindLaterSequence(position.sequence)
+	if err != nil || laterSequence == 0 {
+		return 0, err
+	}
+	// The entry may be that of a change since the first read.
+	if position, err = d.readLogPosition(ctx); err == nil && position.sequence >= laterSequence {
+		return 0, nil
+	} else if err == nil {
+		err = d.reopenReplay(ctx, position, position.sequence-position.outboxCount)
+	}
+	return laterSequence, err
+}
+
+// resolveConflict returns nil if the stored entry of conflict includes the change in outboxEntry. Otherwise it reopens the replay.
+func (d database) resolveConflict(ctx context.Context, conflict *mirror.ConflictError, outboxEntry *mvccpb.KeyValue) error {
+	// Each writer of a checkpoint reads the catalog at another moment.
+	if conflict.Stored.IsCheckpoint {
+		current, err := d.readCatalog(ctx)
+		if err != nil || conflict.Stored.LogSequence < current.catalog.LogSequence || mirror.IsSameChange(*conflict.Stored, current.catalog.BuildCheckpoint()) {
+			return err
+		}
+	}
+	position, err := d.readLogPosition(ctx)
+	if err != nil {
+		return err
+	}
+	if _, revision, err := d.readValue(ctx, string(outboxEntry.Key), nil); err != nil || revision != outboxEntry.ModRevision {
+		return errors.Join(err, conflict) // Another process has flushed or replaced the entry.
+	}
+	return d.reopenReplay(ctx, position, conflict.Sequence-1)
+}
+
+// offerCatalog reopens the replay for a proxy whose copy has replicaSequence, if the catalog is behind that. It reports
+// isDiverged instead if the catalog has had changes of its own since a restore that lacked the proxy's.
+func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequence int64) (isDiverged bool, _ error) {
+	position, err := d.readLogPosition(ctx)
+	switch {
+	case err != nil || position.sequence >= replicaSequence:
+		return false, err
+	case position.hasChangedSinceRestore:
+		_, err := d.checkLogEnd(ctx, log)
+		return err == nil, err
+	}
+	return false, d.reopenReplay(ctx, position, position.sequence, clientv3.OpDelete(outboxPrefix, clientv3.WithPrefix()))
+}
+
+// logPosition relates the catalog at one revision to its log.
+type logPosition struct {
+	catalogRevision, sequence, outboxCount int64
+	hasChangedSinceRestore                 bool
+}
+
+// readLogPosition returns errReplayPending during a replay.
+func (d database) readLogPosition(ctx context.Context) (position logPosition, _ error) {
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(restoredSequenceKey, 0)}, clientv3.OpGet(catalogRevisionKey), clientv3.OpGet(logSequenceKey),
+		clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()), clientv3.OpGet(initialNodeCountKey))
+	if err != nil {
+		return position, err
+	} else if !response.Succeeded {
+		return position, errReplayPending
+	}
+	revisions, counters := response.Responses[0].GetResponseRange().Kvs, response.Responses[1].GetResponseRange().Kvs
+	if len(revisions) == 0 {
+		return position, ErrNotInitialized
+	}
+	position.catalogRevision, position.outboxCount = revisions[0].ModRevision, response.Responses[2].GetResponseRange().Count
+	if len(counters) > 0 {
+		position.hasChangedSinceRestore = counters[0].Version > 1 && response.Responses[3].GetResponseRange().Count == 0
+		position.sequence, err = decodeLogSequence(counters[0])
+	}
+	return position, err
+}
+
+// reopenReplay makes the catalog wait for the changes after sequence, with extraOperations, and returns errReplayPending.
+// It pauses membership, because the map may be as old. It does nothing and returns another error if position has changed.
+func (d database) reopenReplay(ctx context.Context, position logPosition, sequence int64, extraOperations ...clientv3.Op) error {
+	pause, err := d.pauseMembership(ctx)
+	if err != nil {
+		return err
+	}
+	operations, err := d.beginReplay(ctx, sequence)
+	if err != nil {
+		return err
+	}
+	operations = append(operations, pause, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog())
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, position.catalogRevision)}, append(operations, extraOperations...)...)
+	if err != nil {
+		return err
+	} else if !response.Succeeded {
+		return errors.New("the control plane has an outdated catalog, which has changed during the attempt to update it")
+	}
+	slog.Error("the control plane has an outdated catalog: replaying the later changes; membership is paused until `ecstore control resume`", "log_sequence", sequence)
+	return errReplayPending
+}
+
+// pauseMembership returns the operation that sets Settings.MembershipPaused.
+func (d database) pauseMembership(ctx context.Context) (clientv3.Op, error) {
+	settings, err := d.readSettings(ctx)
+	if err != nil {
+		return clientv3.Op{}, err
+	}
+	settings.MembershipPaused = true
+	return clientv3.OpPut(settingsKey, encodeJSON(settings)), nil
+}

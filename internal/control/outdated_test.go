@@ -1,0 +1,341 @@
+package control
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+)
+
+// startLoggingCluster returns a cluster whose log has started.
+func startLoggingCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	c := startTestCluster(t, 1, protocol.SlotCount)
+	require.NoError(t, c.flushOutbox(t.Context(), c.log, format.Latest))
+	return c
+}
+
+// copyMemberDirectory returns a function that restarts the only member on its present state.
+func (c *testCluster) copyMemberDirectory() (rollBack func()) {
+	member, directory := c.members[0], c.t.TempDir()
+	restart := func() {
+		member.start(c.t)
+		waitUntil(c.t, "the reconnection", func() bool { _, err := c.readMap(c.t.Context()); return err == nil })
+	}
+	member.stop()
+	require.NoError(c.t, os.CopyFS(directory, os.DirFS(member.options.Directory)))
+	restart()
+	return func() {
+		member.stop()
+		member.options.Directory = directory
+		restart()
+	}
+}
+
+// cacheUnloggedBuckets returns the directory of a stopped proxy that knows buckets which the log lacks.
+func (c *testCluster) cacheUnloggedBuckets(names ...string) (directory string) {
+	directory = c.t.TempDir()
+	c.isUnavailable.Store(true)
+	defer c.isUnavailable.Store(false)
+	for _, name := range names {
+		require.NoError(c.t, c.InsertBucket(c.t.Context(), catalog.Bucket{Name: name}))
+	}
+	require.NoError(c.t, c.connect(directory, true).Close())
+	return directory
+}
+
+func (c *testCluster) waitForContents(proxy *Client, expected catalog.Contents) {
+	waitUntil(c.t, "the proxy's lease", func() bool { return proxy.HasLease() && proxy.state.Load().catalogRevision != 0 })
+	require.Equal(c.t, expected, proxy.state.Load().catalog)
+	require.Equal(c.t, expected, c.readContents())
+}
+
+func (c *testCluster) requireLogMatchesCatalog() {
+	require.NoError(c.t, c.flushOutbox(c.t.Context(), c.log, format.Latest))
+	replayed := catalog.NewContents()
+	require.NoError(c.t, c.log.UpdateContents(&replayed))
+	require.Equal(c.t, c.readContents(), replayed)
+}
+
+func TestRestoreWaitsForTheProxiesUploads(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.restoreBackup(c.takeBackup())
+	require.NoError(t, c.ReplayCatalogLog(t.Context(), c.log, false))
+	response, err := c.readKeys(t.Context(), uploadPeriodKey)
+	require.NoError(t, err)
+	require.Zero(t, response.Count)
+}
+
+func TestLateProxyRestoresTheChangesThatTheLogLacks(t *testing.T) {
+	c := startLoggingCluster(t)
+	backup, directory, expected := c.takeBackup(), c.cacheUnloggedBuckets("unlogged"), c.readContents()
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(t.Context(), c.log, false))
+	c.waitForContents(c.connect(directory, true), expected)
+	c.requireLogMatchesCatalog()
+}
+
+func TestLateProxyUndoesNoChangeSinceTheRestore(t *testing.T) {
+	c := startLoggingCluster(t)
+	backup, directory := c.takeBackup(), c.cacheUnloggedBuckets("a", "b")
+	c.restoreBackup(backup)
+	require.NoError(t, c.RevokeAccessKey(t.Context(), c.log, c.accessKey.ID))
+	expected := c.readContents()
+	c.waitForContents(c.connect(directory, true), expected)
+}
+
+func TestRolledBackControlPlaneIsUpdatedByAProxy(t *testing.T) {
+	for name, hasCache := range map[string]bool{"cache": true, "log": false} {
+		t.Run(name, func(t *testing.T) {
+			c, directory := startLoggingCluster(t), t.TempDir()
+			rollBack := c.copyMemberDirectory()
+			require.NoError(t, c.RevokeAccessKey(t.Context(), c.log, c.accessKey.ID))
+			if hasCache {
+				require.NoError(t, c.connect(directory, true).Close())
+			}
+			expected := c.readContents()
+			rollBack()
+			proxy := c.connect(directory, true)
+			waitUntil(t, "the replay", func() bool { return c.readContents().LogSequence == expected.LogSequence })
+			c.waitForContents(proxy, expected)
+			require.True(t, proxy.GetSettings().MembershipPaused)
+		})
+	}
+}
+
+func TestRolledBackControlPlaneExpiresNothing(t *testing.T) {
+	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", Lifecycle: "rules"}
+	require.NoError(t, c.InsertBucket(ctx, bucket))
+	rollBack, proxy := c.copyMemberDirectory(), c.connect(t.TempDir(), true)
+	source := RuleSource{c.connect(t.TempDir(), false), c.log}
+	_, err := source.ReadCurrentBucket(ctx, bucket.Name)
+	require.NoError(t, err)
+	require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(bucket *catalog.Bucket) { bucket.Lifecycle = "" }))
+	require.NoError(t, proxy.Close())
+	rollBack()
+	_, err = RuleSource{c.connect(t.TempDir(), false), c.log}.ReadCurrentBucket(ctx, bucket.Name)
+	require.ErrorIs(t, err, errReplayPending)
+}
+
+func TestRestoredRulesApplyOnlyAfterTheResume(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: "tiles", Lifecycle: "rules"}))
+	c.restoreBackup(c.takeBackup())
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	source := RuleSource{c.connect(t.TempDir(), false), c.log}
+	_, err := source.ReadCurrentBucket(ctx, "tiles")
+	require.ErrorIs(t, err, errMembershipPaused)
+	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
+	_, err = source.ReadCurrentBucket(ctx, "tiles")
+	require.NoError(t, err)
+}
+
+func TestSecondControlPlaneOverwritesNoEntry(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	rollBack := c.copyMemberDirectory()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	rollBack()
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: name}))
+	}
+	divergedSequence := c.readContents().LogSequence
+	require.ErrorIs(t, c.flushOutbox(ctx, c.log, format.Latest), errReplayPending)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Empty(t, c.readContents().AccessKeys)
+	require.Greater(t, c.readContents().LogSequence, divergedSequence)
+	c.requireLogMatchesCatalog()
+}
+
+func TestSecondForcedReplayKeepsTheChangesAfterTheFirst(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	backup := c.takeBackup()
+	forceReplay := func() {
+		c.restoreBackup(backup)
+		c.isUnavailable.Store(true)
+		require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+		c.isUnavailable.Store(false)
+	}
+	forceReplay()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	forceReplay()
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("second")))
+	require.NotContains(t, c.readContents().AccessKeys, c.accessKey.ID)
+	c.requireLogMatchesCatalog()
+}
+
+func TestCopyWithoutOldSecretsDeletesNoKey(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	c.log = mirror.NewLog(c.store, security.GenerateCredentials())
+	backup := c.takeBackup()
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	expected, proxy := c.readContents(), newDisconnectedClient(c.log, catalog.NewContents())
+	require.NoError(t, proxy.applyLog())
+	require.Len(t, proxy.state.Load().catalog.AccessKeys, 1)
+	cached, path := proxy.state.Load(), filepath.Join(t.TempDir(), CacheFileName)
+	var err error
+	cached.clusterMap, err = c.readMap(ctx)
+	require.NoError(t, err)
+	require.NoError(t, writeSnapshot(path, cached))
+	cached, err = readSnapshot(path)
+	require.NoError(t, err)
+
+	c.restoreBackup(backup)
+	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, cached.catalog, false) == nil })
+	require.Equal(t, expected, c.readContents())
+}
+
+func TestForcedResumeKeepsANewerMap(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.restoreBackup(c.takeBackup())
+	c.servers[0].client.Store(newClientWithMapVersion(7))
+	require.ErrorContains(t, c.ResumeMembership(t.Context(), testCredentials, true), "map_version=7")
+}
+
+func newClientWithMapVersion(version uint64) *Client {
+	client := new(Client)
+	client.state.Store(&state{clusterMap: &placement.Map{Version: version}})
+	return client
+}
+
+func TestMemberThatMissedARestoreStops(t *testing.T) {
+	for name, showGeneration := range map[string]func(*testCluster){
+		"client": func(c *testCluster) {
+			m, err := c.readMap(c.t.Context())
+			require.NoError(c.t, err)
+			access := c.access
+			access.getClusterID, access.getMapVersion = func() string { return m.ClusterID }, func() uint64 { return m.Version + resumeVersionIncrement }
+			operator, err := NewOperator(access)
+			require.NoError(c.t, err)
+			defer operator.Close()
+			_, err = operator.ReadMap(c.t.Context())
+			require.Error(c.t, err)
+		},
+		"probe": func(c *testCluster) { c.servers[0].client.Store(newClientWithMapVersion(1 + resumeVersionIncrement)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			member := c.members[0]
+			showGeneration(c)
+			waitUntil(t, "the stop of the member", func() bool { return isClosed(member.server.etcd.Server.StopNotify()) })
+			member.stop()
+			_, err := StartServer(t.Context(), member.options)
+			require.ErrorContains(t, err, "has missed a restore")
+		})
+	}
+}
+
+func TestBackupOfAnotherClusterStopsNoProcess(t *testing.T) {
+	c, other := startLoggingCluster(t), startTestCluster(t, 1, protocol.SlotCount)
+	directory := t.TempDir()
+	require.NoError(t, c.connect(directory, true).Close())
+	c.restoreBackup(other.takeBackup())
+	proxy := c.connect(directory, true)
+	_, err := proxy.loadState()
+	require.ErrorContains(t, err, "the backup of another cluster")
+	require.Empty(t, proxy.mismatches)
+	_, err = proxy.GetAccessKey(t.Context(), c.accessKey.ID)
+	require.NoError(t, err)
+}
+
+func TestRestoreKeepsTheIncarnations(t *testing.T) {
+	c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+	proxy := c.connect(directory, true)
+	proxy.PublishIncarnation(ctx, 1, 10)
+	backup := c.takeBackup()
+	proxy.PublishIncarnation(ctx, 2, 20)
+	waitUntil(t, "the delivery", func() bool { return proxy.GetIncarnations()[2] == 20 })
+	require.NoError(t, proxy.Close())
+	c.restoreBackup(backup)
+	server := c.connect(t.TempDir(), false)
+	require.EqualValues(t, 10, server.GetIncarnations()[1])
+	c.connect(directory, true)
+	waitUntil(t, "the proxy's upload", func() bool { return server.GetIncarnations()[2] == 20 })
+}
+
+func TestServerStoresItsMapBeforeItUsesANewEpoch(t *testing.T) {
+	c := startLoggingCluster(t)
+	previous, client := newState(), &Client{options: ClientOptions{Directory: t.TempDir(), Name: "storage-0"}}
+	var err error
+	previous.clusterMap, err = c.readMap(t.Context())
+	require.NoError(t, err)
+	client.state.Store(previous)
+	next := previous.clone()
+	next.clusterMap = previous.clusterMap.Clone()
+	next.clusterMap.Partitions[3].Epoch++
+	require.NoError(t, client.replaceState(previous, next))
+	cached, err := readSnapshot(client.getCachePath())
+	require.NoError(t, err)
+	require.Equal(t, next.clusterMap.Partitions[3].Epoch, cached.clusterMap.Partitions[3].Epoch)
+}
+
+func TestAbandonedChangeUndoesNoLaterOne(t *testing.T) {
+	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "A"}
+	proxy := c.connect(t.TempDir(), true)
+	// The client leaves directly after the first check, and laterChange precedes the commit.
+	leaveBefore := func(laterChange func()) context.Context {
+		hasLeft := false
+		return catalog.WithClient(ctx, func() bool {
+			if hasLeft {
+				return true
+			}
+			hasLeft = true
+			laterChange()
+			return false
+		})
+	}
+	require.ErrorIs(t, proxy.CreateBucket(leaveBefore(func() {
+		require.NoError(t, proxy.CreateBucket(ctx, bucket))
+		require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
+	}), bucket), object.ErrAbandoned)
+	require.NoError(t, proxy.CreateBucket(ctx, bucket))
+	require.ErrorIs(t, proxy.UpdateBucket(leaveBefore(func() {
+		require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(bucket *catalog.Bucket) { bucket.Policy = "" }))
+	}), &bucket, func(bucket *catalog.Bucket) { bucket.Policy = "open" }), object.ErrAbandoned)
+	require.Empty(t, c.readContents().Buckets[bucket.Name].Policy)
+}
+
+func TestFlushWaitsForAsLongAsEntriesAreStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var storedCount atomic.Int64
+		ctx, cancel := context.WithCancel(t.Context())
+		go cancelWithoutProgress(ctx, cancel, logTimeout, storedCount.Load)
+		for range 10 {
+			time.Sleep(logTimeout / 2)
+			storedCount.Add(1)
+		}
+		require.NoError(t, ctx.Err())
+		time.Sleep(2 * logTimeout)
+		require.Error(t, ctx.Err())
+	})
+}
+
+func TestRevocationWaitsForTheProxies(t *testing.T) {
+	c := startLoggingCluster(t)
+	_, err := c.commit(t.Context(), nil, clientv3.OpPut(replicaPrefix+"cut-off", "1"))
+	require.NoError(t, err)
+	require.NoError(t, c.RevokeAccessKey(t.Context(), c.log, c.accessKey.ID))
+	response, err := c.readKeys(t.Context(), replicaPrefix, clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Zero(t, response.Count, "the report is deleted when the wait has outlasted the lease")
+}
+
+func TestProxyThatKnowsOfTheLogRefusesAtVersion1(t *testing.T) {
+	proxy := newDisconnectedClient(nil, catalog.Contents{Buckets: map[string]*catalog.Bucket{"tiles": {}}, LogSequence: 1})
+	proxy.GetMap().ClusterVersion = format.Version1
+	_, err := proxy.GetBucket(t.Context(), "tiles")
+	require.ErrorIs(t, err, errCatalogBehind)
+}

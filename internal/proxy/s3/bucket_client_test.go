@@ -1,0 +1,70 @@
+package s3_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/proxy/s3"
+)
+
+const attributesPolicy = `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectAttributes"], "Resource": "arn:aws:s3:::tiles/*"}}`
+
+// hookedCatalog calls beforeChange at the start of each change, as if the control plane were slow.
+type hookedCatalog struct {
+	catalog.Catalog
+	beforeChange func(method string)
+}
+
+func (c hookedCatalog) CreateBucket(ctx context.Context, bucket catalog.Bucket) error {
+	c.beforeChange("CreateBucket")
+	return c.Catalog.CreateBucket(ctx, bucket)
+}
+
+func (c hookedCatalog) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
+	c.beforeChange("UpdateBucket")
+	return c.Catalog.UpdateBucket(ctx, bucket, update)
+}
+
+func (c hookedCatalog) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
+	c.beforeChange("DeleteBucket")
+	return c.Catalog.DeleteBucket(ctx, marked)
+}
+
+func TestBucketChangeChecksItsClientInTheCatalog(t *testing.T) {
+	for _, test := range []struct{ catalogMethod, method, target, body string }{
+		{"CreateBucket", "PUT", "/other", ""},
+		{"UpdateBucket", "PUT", "/tiles?policy", attributesPolicy},
+		{"UpdateBucket", "DELETE", "/tiles", ""},
+		{"DeleteBucket", "DELETE", "/tiles", ""},
+	} {
+		var f *fixture
+		f = newFixture(t, func(config *s3.Config) {
+			config.Catalog = hookedCatalog{config.Catalog, func(method string) {
+				if method == test.catalogMethod {
+					f.catalog.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Expires: time.Now().Add(-time.Hour)})
+				}
+			}}
+		})
+		f.requireError(403, "InvalidAccessKeyId", f.sendSigned(test.method, test.target, test.body))
+		buckets, err := f.catalog.ListBuckets(t.Context())
+		require.NoError(t, err)
+		require.Len(t, buckets, 1, test)
+		require.Empty(t, buckets[0].Policy+buckets[0].DeletionToken, test)
+	}
+}
+
+type version1Catalog struct{ catalog.Catalog }
+
+func (version1Catalog) GetClusterVersion() format.Version { return format.Version1 }
+
+func TestPolicyThatVersion1CannotParseAwaitsTheUpgrade(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) { config.Catalog = version1Catalog{config.Catalog} })
+	f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles?policy", attributesPolicy))
+	f = newFixture(t)
+	f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", attributesPolicy))
+}

@@ -1,0 +1,13 @@
+# A burst of bucket changes got 503, and five members could fail to form a cluster
+
+**Found by** a tester (a model) as an intermittent failure of `TestNoWriteToADeletedBucketIsAcknowledged/CutOff`; the split by reading the code.
+
+**Causes.** A change waited at most 10 s for its turn to write the catalog's log, even while the log advanced. Five members that voted 2, 2 and 1 for their token had no rule for that.
+
+**Fixes.** The wait ends only after 10 s without a stored entry. If all members have voted and no token has a majority, the lowest wins. `/status` of a starting process is now `{}`, not `null`.
+
+**Cost.** None.
+
+**Tests.** `TestFlushWaitsForAsLongAsEntriesAreStored`, `TestSplitVoteElectsAToken`.
+
+`TestSpaceAlarmIsReportedAndEndsByItself` failed once, probably because the first defragmentation ended the alarm before the query. It now fills the database until the alarm is reported.
