@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
 
@@ -40,7 +41,17 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return e.batch.Send(node.Peer, r.lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)
-	if err := e.batch.Send(node.Peer, r.lane, e, size, r, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	var receiver rpc.Receiver = r
+	if r.permit != nil && request.Kind == protocol.RequestLand {
+		if r.permit.skipped.Contains(slot) {
+			return false
+		}
+		receiver = r.permit.TrackCall(slot, node, r)
+	}
+	if err := e.batch.Send(node.Peer, r.lane, e, size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+		if call, isTracked := receiver.(*PieceCall); isTracked {
+			call.Cancel()
+		}
 		r.recordError(node, err)
 		return false
 	}

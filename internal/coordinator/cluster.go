@@ -48,6 +48,8 @@ type Cluster struct {
 	hasJitter atomic.Bool
 	// lagEnd is the latest Node.lagEnd, or 0 once that has passed.
 	lagEnd atomic.Int64
+	_      [prefetch.LineBytes]byte
+	pieces pieceQueue
 }
 
 // view pairs a map with its nodes, which are created on first use and indexed by ID.

@@ -52,6 +52,8 @@ type Node struct {
 
 	pings, diskProbes probeSchedule
 	latencies         [trafficClassCount]serverLatency
+	// window is guarded by the mutex of Cluster.pieces.
+	window sendWindow
 }
 
 // clockSample is an immutable PeerClock, with its last reading.

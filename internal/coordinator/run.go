@@ -51,6 +51,7 @@ type Run struct {
 	described protocol.State
 
 	cluster   *Cluster
+	permit    *PiecePermit
 	lane      rpc.Lane
 	priority  admission.Priority
 	partition protocol.PartitionID
@@ -91,13 +92,18 @@ func (e *event) AppendTo(buffer []byte) []byte {
 
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.
-func (r *Run) Execute(operation protocol.Operation) error {
+func (r *Run) Execute(operation protocol.Operation) error { return r.ExecuteWithPermit(operation, nil) }
+
+// ExecuteWithPermit is Execute for an operation whose lands carry the piece of permit, which it finishes. permit may be nil.
+func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermit) error {
+	defer permit.Finish()
 	if r.result == nil {
 		r.result = make(chan struct{}, 1)
 	}
 	r.mutex.Lock()
 	timing := r.cluster.config.Timing
 	r.beginEvent()
+	r.permit = permit
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}

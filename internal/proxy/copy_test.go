@@ -48,11 +48,23 @@ func (f *copyFixture) waitForCopy(key string, isExpected bool) {
 
 // waitForRequestCount repeats a read, because one that a busy machine delays sends hedges.
 func (f *copyFixture) waitForRequestCount(key string, expected int) {
-	require.Eventually(f.t, func() bool {
+	f.repeatReadUntil(func() bool {
 		result, _ := f.Get(object.GetRequest{Key: key})
 		result.Close()
 		return result.BackendRequests == expected
-	}, time.Minute, time.Millisecond, "key=%s request_count=%d", key, expected)
+	}, "key=%s request_count=%d", key, expected)
+}
+
+// repeatReadUntil is bounded by a count, because a copyPolicy changes after about 700 reads, however long they take.
+func (f *copyFixture) repeatReadUntil(read func() bool, messageAndArguments ...any) {
+	const maxReadCount = 10_000
+	for range maxReadCount {
+		if read() {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+	require.Fail(f.t, "no read had the expected result", messageAndArguments...)
 }
 
 func TestUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
@@ -139,11 +151,11 @@ func TestRangesOfLargeObjectsBeginWithTenSlotsBesideTiles(t *testing.T) {
 	f := newCopyFixture(t)
 	f.putObject("b/layer", protocol.MaxCopySize+1)
 	f.putObject("b/tile", 100)
-	require.Eventually(t, func() bool {
+	f.repeatReadUntil(func() bool {
 		result, _ := f.Get(object.GetRequest{Key: "b/layer", SelectRange: func(object.Info) (int64, int64) { return 0, 100 }})
 		result.Close()
 		return !f.rangeCopies.expectsCopy() && result.BackendRequests == protocol.DataFragmentCount
-	}, time.Minute, time.Microsecond)
+	})
 	f.waitForRequestCount("b/tile", protocol.VoteQuorum)
 	require.True(t, f.copies.expectsCopy())
 }

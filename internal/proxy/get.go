@@ -174,7 +174,7 @@ func (c *readCall) release() {
 
 func (c *readCall) getStreams() *transfer.Streams {
 	return &transfer.Streams{
-		Nodes: c.run.Nodes, Route: c.read.Route, ControlLane: rpc.LaneInteractive, DataLane: rpc.LaneBulk,
+		Nodes: c.run.Nodes, Route: c.read.Route, ControlLane: rpc.LaneInteractive, DataLane: rpc.LaneDownload,
 		Contacted: c.run.GetContacted(), Spare: c.read.GetSpareSlots(),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/rpc"
 )
 
 // writeCall is the pooled state of one write.
@@ -18,6 +19,8 @@ type writeCall struct {
 	run     coordinator.Run
 	write   protocol.Write
 	encoder transfer.Encoder
+	// isExecuted says that run has to be released.
+	isExecuted bool
 }
 
 var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
@@ -65,9 +68,10 @@ func (p *Proxy) writeVersion(
 	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
 	}
-	call, isExecuted := writeCalls.Get().(*writeCall), false
+	call := writeCalls.Get().(*writeCall)
+	call.isExecuted = false
 	defer func() {
-		if call.encoder.Close(); isExecuted {
+		if call.encoder.Close(); call.isExecuted {
 			call.run.Release()
 		} else {
 			call.Recycle()
@@ -89,8 +93,7 @@ func (p *Proxy) writeVersion(
 	}
 	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
 	execute := func() (err error) {
-		isExecuted, options.Origin = true, p.getOrigin(request.Client)
-		info, err = p.executeWrite(call, request.Key, options, pieceNodes)
+		info, err = p.executeWrite(call, request.Key, request.Client, options, pieceNodes)
 		return err
 	}
 	switch {
@@ -131,7 +134,7 @@ func (p *Proxy) receiveBody(encoder *transfer.Encoder, request *object.PutReques
 }
 
 // executeWrite lands the last piece and commits.
-func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
+func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
 	lane := p.lanes.chooseLane(options.Marker.Size)
 	call.run.Attacher, call.run.Recycler = &call.encoder, call
 	route := call.run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
@@ -144,6 +147,14 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 			options.Placements[slot] = 0 // The slot moved during the upload.
 		}
 	}
+	var permit *coordinator.PiecePermit
+	if lane == rpc.LaneBulk {
+		var err error
+		if permit, err = p.cluster.AcquirePiecePermit(call.run.Nodes[:], options.Placements, call.encoder.GetPieceLength()); err != nil {
+			return object.Info{}, err
+		}
+	}
+	call.isExecuted, options.Origin = true, p.getOrigin(client)
 	options.StoresCopy = p.usesFormat2() && options.Marker.AllowsCopy()
 	var write protocol.Change = &call.write
 	if options.Condition != nil {
@@ -151,7 +162,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, options protocol.Write
 	} else {
 		call.write.Init(route, options)
 	}
-	if err := call.run.Execute(write); err != nil {
+	if err := call.run.ExecuteWithPermit(write, permit); err != nil {
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.

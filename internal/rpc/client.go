@@ -33,7 +33,7 @@ type ClientConfig struct {
 	// Faults may be nil.
 	Faults *fault.Injector
 	// MaxQueuedBytes limits the unsent bytes per peer and lane. The peers of one Host pool
-	// their limits. Default: 64 MiB.
+	// their limits. On LaneInteractive they shrink once all peers together have three times as much. Default: 64 MiB.
 	MaxQueuedBytes int
 	// MaxOutstandingCalls limits the unanswered calls per peer and lane. Default: 32,768.
 	MaxOutstandingCalls int
@@ -56,6 +56,7 @@ type ClientConfig struct {
 type Client struct {
 	config   ClientConfig
 	flushers flusherPool
+	queues   [laneCount]queueBudget
 	stop     chan struct{}
 	// goroutines counts everything that may invoke a Receiver.
 	goroutines sync.WaitGroup
@@ -171,6 +172,7 @@ func (c *Client) replaceChannel(peer *Peer, lane Lane, stripe int, previous *cli
 func (c *Client) startConnectionLocked(peer *Peer, lane Lane, stripe int) *clientChannel {
 	connection := &clientConnection{config: &c.config, stripe: stripe, load: stripeLoad{windowStartTime: readClock(), lastBusyTime: readClock()}}
 	connection.initializeLink(lane, c.config.StallTimeout)
+	connection.budget = &c.queues[lane]
 	connection.dialed = connection.addChannelLocked(peer)
 	c.connections[connection] = struct{}{}
 	connect := c.planDialLocked(connection)

@@ -82,7 +82,7 @@ func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, toke
 
 // exceedsSizeLimitLocked reports whether factor times the queued bytes reach their limit.
 func (c *clientChannel) exceedsSizeLimitLocked(factor int) bool {
-	return factor*int(c.connection.queuedSize.Load()) >= c.connection.config.MaxQueuedBytes*len(c.connection.channels)
+	return factor*int(c.connection.queuedSize.Load()) >= c.connection.getQueueLimit()*len(c.connection.channels)
 }
 
 // exceedsLimitsLocked is exceedsSizeLimitLocked that also covers the outstanding calls.
@@ -109,6 +109,7 @@ func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver,
 	}
 	if !c.blocker.shouldDropOutbound() {
 		connection.enqueueLocked(draft, kind, c.id.tagCallID(callID))
+		connection.chargeQueueLocked()
 	}
 }
 
@@ -217,6 +218,7 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 	if connection.dialed.bindRouteLocked(dialed); connection.dialed.blocker.shouldDropOutbound() {
 		connection.discardFramesLocked()
 		connection.queuedSize.Store(0)
+		connection.chargeQueueLocked()
 	}
 	connection.startWriterAndUnlock()
 	return nil

@@ -106,7 +106,7 @@ func (c *clientConnection) connectSocket() error {
 	}
 	tcp.SetDeadline(time.Now().Add(c.config.StallTimeout))
 	identity := newHelloIdentity(c.config.ClusterID, c.dialed.peer.client.getIncarnation(c.dialed.peer.id))
-	server, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane, nodeID: c.dialed.peer.id, name: c.config.Name, helloIdentity: identity})
+	server, err := runClientHandshake(socket, c.config.Credentials, hello{lane: c.lane.getWireLane(), nodeID: c.dialed.peer.id, name: c.config.Name, helloIdentity: identity})
 	if err != nil {
 		return err
 	}

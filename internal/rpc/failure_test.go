@@ -156,6 +156,29 @@ func TestClientQueuesAreBounded(t *testing.T) {
 	require.ErrorIs(t, peer.Notify(LaneRepair, nil), ErrClosed)
 }
 
+func TestStalledPeersShareOneQueueBudget(t *testing.T) {
+	const peerCount, maxQueuedBytes = 12, 8 << 20
+	// This server never completes a handshake, so nothing leaves the queues.
+	address, message := listenOnLoopback(t).Addr().String(), make(Bytes, 64<<10)
+	client := newTestPeer(t, ClientConfig{MaxQueuedBytes: maxQueuedBytes, StallTimeout: time.Hour}, address).client
+	queuedBytes := 0
+	for range maxQueuedBytes / len(message) {
+		for id := range uint32(peerCount) {
+			if err := client.GetPeer(id+1, address).Notify(LaneInteractive, message); err == nil {
+				queuedBytes += len(message)
+			} else {
+				require.ErrorIs(t, err, ErrQueueFull)
+			}
+		}
+	}
+	require.InDelta(t, totalQueueFactor*maxQueuedBytes*peerCount/(peerCount+1), queuedBytes, float64(peerCount*len(message)))
+	for range 1 << 20 / len(message) {
+		require.NoError(t, client.GetPeer(peerCount+1, address).Notify(LaneInteractive, message))
+	}
+	client.Close()
+	require.Zero(t, client.queues[LaneInteractive].used.Load())
+}
+
 func TestOversizedMessageFailsOnlyItsCall(t *testing.T) {
 	address, calls := startManualServer(t, ServerConfig{})
 	peer := newTestPeer(t, ClientConfig{}, address)

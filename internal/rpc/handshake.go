@@ -231,9 +231,9 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 	if !h.credentials.VerifyMAC(purpose, h.transcript[:len(h.transcript)-security.MACSize], mac) {
 		return hello{}, errSecretMismatch
 	}
-	if header.Version < minVersion || header.Version > format.Latest || header.Lane >= laneCount {
+	if header.Version < minVersion || header.Version > format.Latest || header.Lane >= LaneDownload {
 		return hello{}, fmt.Errorf("%w: hello has wire_version=%d lane=%d, expected wire_version from %d to %d and lane below %d",
-			ErrProtocol, header.Version, header.Lane, minVersion, format.Latest, laneCount)
+			ErrProtocol, header.Version, header.Lane, minVersion, format.Latest, LaneDownload)
 	}
 	return hello{header.Version, header.Lane, header.NodeID, string(name), identity, routes}, nil
 }

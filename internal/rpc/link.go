@@ -33,6 +33,8 @@ const (
 type link struct {
 	lane         Lane
 	writeTimeout time.Duration
+	// budget is nil on a server.
+	budget *queueBudget
 	// lifetime ends when the link is closed; its cause is the reason.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -73,6 +75,8 @@ type link struct {
 	dueDelay time.Duration
 	// isWriting grants one goroutine the batch fields and the socket's write side.
 	isWriting bool
+	// chargedSize is the part of queuedSize that budget counts.
+	chargedSize int64
 	// needsFlush records a flush request that arrived while isWriting was set.
 	needsFlush bool
 }
@@ -254,6 +258,7 @@ func (l *link) finishBatch() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queuedSize.Add(-l.batchSize)
+	l.chargeQueueLocked()
 	l.drained.Broadcast()
 	l.isWriting = false
 	return l.needsFlush && l.takeBatchLocked()
@@ -301,6 +306,7 @@ func (l *link) closeAndUnlock(cause error) {
 	}
 	l.isClosed = true
 	l.discardFramesLocked()
+	l.chargeQueueLocked()
 	l.endLifetime(cause)
 	l.drained.Broadcast()
 	l.mutex.Unlock()

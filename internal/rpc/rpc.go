@@ -25,15 +25,26 @@ const (
 	LaneInteractive Lane = iota
 	LaneBulk
 	LaneRepair
+	// LaneDownload is a second connection of LaneBulk, which is what a server sees. Its long replies therefore delay
+	// neither the acknowledgements of uploads nor listings.
+	LaneDownload
 	laneCount
 )
+
+// getWireLane returns the lane that the handshake names.
+func (l Lane) getWireLane() Lane {
+	if l == LaneDownload {
+		return LaneBulk
+	}
+	return l
+}
 
 // String returns the name of the lane.
 func (l Lane) String() string {
 	if l >= laneCount {
 		return fmt.Sprintf("lane(%d)", uint8(l))
 	}
-	return [...]string{"interactive", "bulk", "repair"}[l]
+	return [...]string{"interactive", "bulk", "repair", "download"}[l]
 }
 
 // Encoder produces a payload. AppendTo runs at most once, synchronously and

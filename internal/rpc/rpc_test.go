@@ -178,7 +178,7 @@ func TestMessagesAreHandledInOrder(t *testing.T) {
 			}
 		}
 		for index := range messageCount {
-			require.Equal(t, fmt.Sprintf("proxy-0 %s %v %d", lane, index%2 == 1, index), awaitValue(t, received))
+			require.Equal(t, fmt.Sprintf("proxy-0 %s %v %d", lane.getWireLane(), index%2 == 1, index), awaitValue(t, received))
 		}
 		require.NoError(t, peer.Notify(lane, Bytes("last")))
 		require.Contains(t, awaitValue(t, received), "last")

@@ -36,6 +36,8 @@ const (
 	TransferResume = 20 * time.Second
 	// ClientStall ends a transfer whose client moves no byte.
 	ClientStall = 30 * time.Second
+	// PieceKeepAlive is the interval at which an upload sends an empty piece while it waits for its client.
+	PieceKeepAlive = 5 * time.Minute
 	// UnfinishedFragment is how long a server keeps the pieces of a fragment after the latest one.
 	UnfinishedFragment = 15 * time.Minute
 )

@@ -35,6 +35,8 @@ var memoryShares = [...]float64{admission.PriorityWrite: 0.9, admission.Priority
 // waits for its client only if it has pinned it. A third of the memory cannot be pinned, so no number
 // of slow clients stops the other transfers. journal/slow-clients.md has the measurements.
 type Budget struct {
+	// PieceKeepAlive may be changed before the first transfer.
+	PieceKeepAlive       time.Duration
 	spoolDirectory       string
 	memory, pins, relays *admission.Semaphore
 }
@@ -44,6 +46,7 @@ type Budget struct {
 func NewBudget(limit int64, spoolDirectory string) *Budget {
 	shares := [admission.PriorityCount]float64{admission.PriorityBulk: longShare}
 	return &Budget{
+		PieceKeepAlive: timeout.PieceKeepAlive,
 		spoolDirectory: spoolDirectory,
 		memory:         admission.NewSemaphore(admission.Config{Policy: memoryPolicy, Capacity: limit, Shares: memoryShares}),
 		pins:           admission.NewSemaphore(admission.Config{Capacity: 2 * limit / 3, Shares: shares}),

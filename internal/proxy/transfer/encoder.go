@@ -73,6 +73,9 @@ func (e *Encoder) releaseMemory() {
 // HasMore reports whether another piece follows the current one.
 func (e *Encoder) HasMore() bool { return e.more }
 
+// GetPieceLength returns the length of the current piece of each fragment.
+func (e *Encoder) GetPieceLength() int { return len(e.fragments[0]) }
+
 // GetLastStripe returns the bytes read last, which are the whole of an inline object.
 func (e *Encoder) GetLastStripe() []byte { return e.data }
 

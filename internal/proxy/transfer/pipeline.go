@@ -22,11 +22,12 @@ const (
 // pipeline sends the pieces between the first and the last. Its acknowledgements are flow control
 // only: a server acknowledges the last piece only if it has stored all the others.
 type pipeline struct {
-	nodes   [protocol.SlotCount]*coordinator.Node
-	request protocol.Request
-	started time.Time
-	delays  [protocol.SlotCount]time.Duration
-	wake    chan struct{}
+	nodes             [protocol.SlotCount]*coordinator.Node
+	request           protocol.Request
+	started           time.Time
+	keepAliveInterval time.Duration
+	delays            [protocol.SlotCount]time.Duration
+	wake              chan struct{}
 
 	mutex        sync.Mutex
 	placements   protocol.Placements
@@ -43,32 +44,76 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	run, first := &coordinator.Run{Attacher: e}, &protocol.Write{}
 	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
 	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
-	if err := run.Execute(first); err != nil {
+	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength())
+	if err == nil {
+		err = run.ExecuteWithPermit(first, permit)
+	}
+	if err != nil {
 		return nil, protocol.Placements{}, err
 	}
 	p := &pipeline{
 		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
+		keepAliveInterval: e.account.budget.PieceKeepAlive,
 		request: protocol.Request{
 			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: key,
 			Fragment: protocol.Upload{Version: version},
 		},
 	}
 	for {
-		if err := e.EncodePiece(); err != nil {
+		if err := p.encodeNextPiece(e); err != nil {
 			return nil, protocol.Placements{}, err
 		}
 		placements, err := p.awaitCapacity(cluster.GetTiming().Deadline)
 		if err != nil || !e.more {
 			return &p.nodes, placements, err
 		}
-		p.sendPiece(e, &placements)
+		if permit, err = cluster.AcquirePiecePermit(p.nodes[:], &placements, e.GetPieceLength()); err != nil {
+			return nil, protocol.Placements{}, err
+		}
+		p.sendPiece(e, &placements, permit)
+	}
+}
+
+// encodeNextPiece sends empty pieces while the client is slow, since a server drops a fragment that gets none.
+func (p *pipeline) encodeNextPiece(e *Encoder) error {
+	var mutex sync.Mutex
+	var timer *time.Timer
+	keepAlive := p.request
+	keepAlive.Fragment = protocol.Upload{Version: p.request.Fragment.Version, Offset: e.next.FragmentOffset, More: true}
+	mutex.Lock()
+	timer = time.AfterFunc(p.keepAliveInterval, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			p.sendKeepAlives(&keepAlive)
+			timer.Reset(p.keepAliveInterval)
+		}
+	})
+	mutex.Unlock()
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}()
+	return e.EncodePiece()
+}
+
+// sendKeepAlives ignores the outcomes. A server that has lost the fragment also refuses the next piece.
+func (p *pipeline) sendKeepAlives(request *protocol.Request) {
+	placements, _ := p.getPlacements()
+	for slot, indexes := range placements {
+		for request.Fragment.Index = range indexes.All() {
+			_ = p.nodes[slot].Peer.Call(rpc.LaneBulk, rpc.Bytes(wire.AppendRequest(nil, request)), rpc.ReceiverFunc(func(uint32, []byte, error) {}), 0)
+		}
 	}
 }
 
 // AppendTo implements rpc.Encoder.
 func (p *pipeline) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, &p.request) }
 
-func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements) {
+func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements, permit *coordinator.PiecePermit) {
+	defer permit.Finish()
 	for slot, indexes := range placements {
 		for index := range indexes.All() {
 			p.request.Fragment.Index = index
@@ -76,8 +121,9 @@ func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements) 
 			p.mutex.Lock()
 			p.inFlight[slot]++
 			p.mutex.Unlock()
-			if err := p.nodes[slot].Peer.Call(rpc.LaneBulk, p, p, uint32(slot)); err != nil {
-				p.Receive(uint32(slot), nil, err)
+			call := permit.TrackCall(protocol.Slot(slot), p.nodes[slot], p)
+			if err := p.nodes[slot].Peer.Call(rpc.LaneBulk, p, call, uint32(slot)); err != nil {
+				call.Receive(uint32(slot), nil, err)
 			}
 		}
 	}
@@ -99,7 +145,8 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 	signal(p.wake)
 }
 
-// awaitCapacity returns the remaining placements once each of them can take another piece.
+// awaitCapacity returns the remaining placements once each of them can take another piece. It fails after timeout
+// only if the servers that it waits for have stopped acknowledging the pieces of other uploads too.
 func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, error) {
 	start := time.Now()
 	for {
@@ -109,7 +156,7 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 			return all, p.getFailure()
 		case all == ready:
 			return all, nil
-		case time.Since(start) > timeout:
+		case time.Since(start) > timeout && !p.isProgressing(all, &ready):
 			return all, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, timeout)
 		}
 		waitStart := time.Now()
@@ -123,6 +170,16 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 	}
 }
 
+// isProgressing reports whether the slots of placements that are ready or work off a queue suffice.
+func (p *pipeline) isProgressing(placements protocol.Placements, ready *protocol.Placements) bool {
+	for slot := range placements {
+		if placements[slot] != ready[slot] && !p.nodes[slot].HasRecentAcknowledgement() {
+			placements[slot] = 0
+		}
+	}
+	return placements.SurvivesTwoLosses()
+}
+
 func (p *pipeline) getFailure() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -133,7 +190,7 @@ func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot, indexes := range p.placements {
-		if p.inFlight[slot] < maxPiecesInFlight*indexes.Count() {
+		if p.inFlight[slot] < maxPiecesInFlight*indexes.Count() && !p.nodes[slot].HasPieceBacklog() {
 			ready[slot] = indexes
 		}
 	}

@@ -1,0 +1,241 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// A piece of an upload on the bulk lane waits until it has room in the sendWindow of the servers that it needs, and in
+// one that all servers share, which stands for this process's link. Only then does the deadline of its Write start.
+const (
+	// initialWindow is one piece of one fragment.
+	initialWindow = 256 << 10
+	// maxServerWindow leaves room below the transport's limit, which also counts sent bytes for a while.
+	maxServerWindow, maxSharedWindow = 6 << 20, 64 << 20
+	// maxSkippedPieces bounds the work per acknowledgement. The pieces behind that many blocked ones rely on their timers.
+	maxSkippedPieces = 64
+	// A waiting piece checks its servers checksPerDeadline times per deadline.
+	checksPerDeadline = 40
+)
+
+// pieceQueue holds the pieces that wait for a PiecePermit.
+type pieceQueue struct {
+	// mutex also guards Node.window and every PiecePermit.
+	mutex  sync.Mutex
+	shared sendWindow
+	// waiting is sorted by finishTag. virtualTime is what each would have sent if they all sent at once.
+	waiting     []*PiecePermit
+	virtualTime int64
+}
+
+// PiecePermit allows one piece of each fragment to be sent. Its calls pass through TrackCall, and Finish follows the last.
+type PiecePermit struct {
+	cluster *Cluster
+	nodes   [protocol.SlotCount]*Node
+	// placements is nil while fragments can still be handed off.
+	placements *protocol.Placements
+	size       int64
+	// finishTag orders the queue fairly by bytes, so a short upload passes long pieces.
+	finishTag int64
+	admitted  chan struct{}
+
+	// skipped holds the slots that get no fragment, because of their backlog.
+	skipped protocol.SlotSet
+	// reserved holds the charges that no call has taken over.
+	reserved                        [protocol.SlotCount]windowCharge
+	shared                          windowCharge
+	callCount, acknowledgementCount int
+	isAdmitted, isFinished          bool
+}
+
+// AcquirePiecePermit waits until size bytes of each fragment may go to nodes. placements is nil for a first piece. It
+// fails only if servers that the piece needs have acknowledged nothing for a whole deadline.
+func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placements, size int) (*PiecePermit, error) {
+	q, p := &c.pieces, &PiecePermit{cluster: c, nodes: [protocol.SlotCount]*Node(nodes), placements: placements, size: int64(size), admitted: make(chan struct{})}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	p.finishTag = q.virtualTime + p.size
+	index, _ := slices.BinarySearchFunc(q.waiting, p.finishTag+1, func(other *PiecePermit, tag int64) int { return cmp.Compare(other.finishTag, tag) })
+	q.waiting = slices.Insert(q.waiting, index, p)
+	start, deadline := getUptime(), c.config.Timing.Deadline
+	for c.admitPieces(start, p); !p.isAdmitted; c.admitPieces(getUptime(), p) {
+		if now := getUptime(); now-start > deadline && !p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || !n.window.isSilent }) {
+			q.waiting = slices.DeleteFunc(q.waiting, func(other *PiecePermit) bool { return other == p })
+			return nil, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, deadline)
+		}
+		q.mutex.Unlock()
+		select {
+		case <-p.admitted:
+		case <-time.After(deadline / checksPerDeadline):
+		}
+		q.mutex.Lock()
+	}
+	return p, nil
+}
+
+// admitPieces admits the first waiting pieces that have room. It always considers own, which may be nil.
+func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
+	q := &c.pieces
+	for index := 0; index < len(q.waiting) && q.shared.hasRoom(protocol.SlotCount*initialWindow, maxSharedWindow, now, c.config.Timing); {
+		if index == maxSkippedPieces {
+			if index = slices.Index(q.waiting, own); index < maxSkippedPieces {
+				return
+			}
+			own = nil
+		}
+		p := q.waiting[index]
+		hasRoom := p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) })
+		if hasRoom {
+			q.virtualTime += 1 + p.size/int64(len(q.waiting))
+			q.waiting = slices.Delete(q.waiting, index, index+1)
+			p.reserveWindows(now)
+		}
+		if index >= maxSkippedPieces {
+			return
+		} else if !hasRoom {
+			index++
+		}
+	}
+}
+
+// getWindowState reports whether a piece may go to the server now, and whether the server is so far behind that it must
+// get none although the others are ready. A backlog that the window has earned does not count.
+func (n *Node) getWindowState(now time.Duration) (hasRoom, hasBacklog bool) {
+	w := &n.window
+	hasRoom = w.hasRoom(initialWindow, maxServerWindow, now, n.cluster.config.Timing)
+	hasBacklog = (w.isSilent || w.isDraining || w.inFlight > w.earnedLimit) && n.Peer.HasBacklog(rpc.LaneBulk)
+	return hasRoom && !hasBacklog, hasBacklog
+}
+
+func (n *Node) hasWindowRoom(now time.Duration) bool {
+	hasRoom, _ := n.getWindowState(now)
+	return hasRoom
+}
+
+func (n *Node) hasBacklog(now time.Duration) bool {
+	_, hasBacklog := n.getWindowState(now)
+	return hasBacklog
+}
+
+// hasEnoughSlots reports whether the piece can do without the servers that are not ready, or fails whatever they do.
+func (p *PiecePermit) hasEnoughSlots(isReady func(*Node) bool) bool {
+	var ready, blocked protocol.SlotSet
+	for slot := range protocol.AllSlots.All() {
+		switch node := p.nodes[slot]; {
+		case node == nil || p.placements != nil && p.placements[slot] == 0:
+		case !isReady(node):
+			blocked.Add(slot)
+		case p.placements != nil || !node.hasCondition(conditionDown):
+			ready.Add(slot)
+		}
+	}
+	if blocked == 0 || p.placements == nil {
+		return blocked == 0 || ready.Count() >= protocol.CommitQuorum
+	}
+	remaining := *p.placements
+	for slot := range blocked.All() {
+		remaining[slot] = 0
+	}
+	return remaining.SurvivesTwoLosses()
+}
+
+func (p *PiecePermit) reserveWindows(now time.Duration) {
+	for slot, node := range p.nodes {
+		switch {
+		case node == nil || p.placements != nil && p.placements[slot] == 0:
+		case p.placements == nil && node.hasBacklog(now):
+			p.skipped.Add(protocol.Slot(slot))
+		default:
+			p.reserved[slot] = node.window.addCharge(p.size, now)
+		}
+	}
+	p.shared, p.isAdmitted = p.cluster.pieces.shared.addCharge(protocol.SlotCount*p.size, now), true
+	close(p.admitted)
+}
+
+// PieceCall is a call that carries a piece of one fragment. It implements rpc.Receiver.
+type PieceCall struct {
+	permit   *PiecePermit
+	charge   windowCharge
+	receiver rpc.Receiver
+}
+
+// TrackCall returns the receiver for a call to node, which passes the outcome on. If the call is not sent, Cancel must follow.
+func (p *PiecePermit) TrackCall(slot protocol.Slot, node *Node, receiver rpc.Receiver) *PieceCall {
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	call := &PieceCall{permit: p, receiver: receiver}
+	if p.callCount++; p.reserved[slot].window == &node.window {
+		call.charge, p.reserved[slot] = p.reserved[slot], windowCharge{}
+	} else {
+		call.charge = node.window.addCharge(p.size, getUptime())
+	}
+	return call
+}
+
+// Receive implements rpc.Receiver.
+func (c *PieceCall) Receive(token uint32, payload []byte, err error) {
+	c.endCall(err == nil)
+	c.receiver.Receive(token, payload, err)
+}
+
+// Cancel ends a call that was not sent.
+func (c *PieceCall) Cancel() { c.endCall(false) }
+
+func (c *PieceCall) endCall(isAcknowledged bool) {
+	p, timing := c.permit, c.permit.cluster.config.Timing
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	now := getUptime()
+	c.charge.window.isSilent = false
+	if p.callCount--; isAcknowledged {
+		c.charge.recordAcknowledgement(now, timing)
+		// The quickest servers show the state of the shared link. On a very slow one, the commit goes before the next piece.
+		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum && !p.shared.recordAcknowledgement(now, timing) {
+			p.shared.releaseCharge()
+		}
+	}
+	c.charge.releaseCharge()
+	p.admitOthers(now)
+}
+
+// Finish says that no further call follows. p may be nil.
+func (p *PiecePermit) Finish() {
+	if p == nil {
+		return
+	}
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	for slot := range p.reserved {
+		p.reserved[slot].releaseCharge()
+	}
+	p.isFinished = true
+	p.admitOthers(getUptime())
+}
+
+func (p *PiecePermit) admitOthers(now time.Duration) {
+	if p.isFinished && (p.callCount == 0 || p.acknowledgementCount >= protocol.VoteQuorum) {
+		p.shared.releaseCharge()
+	}
+	p.cluster.admitPieces(now, nil)
+}
+
+// HasRecentAcknowledgement reports whether the server has acknowledged a piece of any upload within the last deadline.
+func (n *Node) HasRecentAcknowledgement() bool {
+	n.cluster.pieces.mutex.Lock()
+	defer n.cluster.pieces.mutex.Unlock()
+	return n.window.lastAcknowledgement != 0 && getUptime()-n.window.lastAcknowledgement < n.cluster.config.Timing.Deadline
+}
+
+// HasPieceBacklog reports whether the server is so far behind that it must get no further piece.
+func (n *Node) HasPieceBacklog() bool {
+	n.cluster.pieces.mutex.Lock()
+	defer n.cluster.pieces.mutex.Unlock()
+	return n.hasBacklog(getUptime())
+}

@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// sendWindow bounds the unacknowledged bytes on one path by what it delivers in a target time. That is a tenth of the
+// deadline, plus the latency without a queue up to an eighth of it, so the rounds of a change fit in its deadline.
+type sendWindow struct {
+	// earnedLimit applies if it is not 0, and otherwise the caller's initial limit.
+	earnedLimit int64
+	// Of the inFlight bytes, the delivered ones are acknowledged but not yet released.
+	inFlight, delivered int64
+	// baseLatency is the latency of the last charge that was alone in flight, or a lower one since.
+	baseLatency time.Duration
+	// lastProgress is the uptime of the last acknowledgement or, if that is later, of the first charge after an idle time.
+	lastProgress, lastAcknowledgement time.Duration
+	// isDraining says that the last acknowledgement took twice the target, as after a sudden loss of bandwidth.
+	isDraining bool
+	// isSilent says that no call has ended since charges were given up.
+	isSilent bool
+	// generation counts the times that the charges were given up.
+	generation int
+}
+
+// windowCharge is bytes in a sendWindow. The zero windowCharge holds none.
+type windowCharge struct {
+	window *sendWindow
+	// inFlight includes size.
+	size, inFlight int64
+	// lastProgress is that of the window at start.
+	start, lastProgress time.Duration
+	generation          int
+	isDelivered         bool
+}
+
+func (w *sendWindow) getTarget(timing protocol.Timing) time.Duration {
+	return timing.Deadline/10 + min(w.baseLatency, timing.Deadline/8)
+}
+
+// hasRoom ignores the size of the next charge, since small ones would otherwise starve the others.
+func (w *sendWindow) hasRoom(initialLimit, maxLimit int64, now time.Duration, timing protocol.Timing) bool {
+	// An idle path may have become slower. The calls on a silent one may be lost, and fail only much later.
+	if age := now - w.lastProgress; w.inFlight == 0 && age > w.getTarget(timing) || age > timing.Deadline {
+		*w = sendWindow{isSilent: w.isSilent || w.inFlight > 0, lastProgress: now, lastAcknowledgement: w.lastAcknowledgement, generation: w.generation + 1}
+	}
+	limit := initialLimit
+	if w.earnedLimit != 0 {
+		limit = w.earnedLimit
+	}
+	return w.inFlight == 0 || !w.isDraining && w.inFlight < min(limit, maxLimit)
+}
+
+func (w *sendWindow) addCharge(size int64, now time.Duration) windowCharge {
+	if w.inFlight == 0 {
+		w.lastProgress = now
+	}
+	w.inFlight += size
+	return windowCharge{w, size, w.inFlight - w.delivered, now, w.lastProgress, w.generation, false}
+}
+
+// recordAcknowledgement adjusts the limit, and reports whether the acknowledgement has missed the target.
+func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.Timing) (isLate bool) {
+	w, latency := c.window, max(now-c.start, time.Microsecond)
+	if w.lastProgress, w.lastAcknowledgement = now, now; c.inFlight == c.size || latency < w.baseLatency {
+		w.baseLatency = latency
+	}
+	if c.isDelivered = true; c.generation == w.generation {
+		w.delivered += c.size
+	}
+	target := w.getTarget(timing)
+	// The path has delivered c.inFlight bytes since c.lastProgress.
+	limit := max(int64(float64(c.inFlight)*min(float64(target)/float64(latency+c.start-c.lastProgress), 2)), 1)
+	if isLate = latency > target; w.earnedLimit == 0 || isLate == (limit < w.earnedLimit) {
+		w.earnedLimit = limit
+	}
+	w.isDraining = latency > 2*target
+	return isLate
+}
+
+// releaseCharge may be called more than once.
+func (c *windowCharge) releaseCharge() {
+	if c.window != nil && c.generation == c.window.generation {
+		if c.window.inFlight -= c.size; c.isDelivered {
+			c.window.delivered -= c.size
+		}
+	}
+	*c = windowCharge{}
+}
