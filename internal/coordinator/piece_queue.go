@@ -16,8 +16,8 @@ import (
 const (
 	// initialWindow is one piece of one fragment.
 	initialWindow = 256 << 10
-	// maxServerWindow leaves room below the transport's limit, which also counts sent bytes for a while.
-	maxServerWindow, maxSharedWindow = 6 << 20, 64 << 20
+	// What is in flight still meets its deadline if a server's link suddenly falls to 20 Mbit/s, or this process's to 100.
+	maxServerWindow, maxSharedWindow = 4 << 20, 32 << 20
 	// maxSkippedPieces bounds the work per acknowledgement. The pieces behind that many blocked ones rely on their timers.
 	maxSkippedPieces = 64
 	// A waiting piece checks its servers checksPerDeadline times per deadline.

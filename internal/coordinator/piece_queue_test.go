@@ -143,6 +143,17 @@ func TestPiecesFillASlowLinkAndLeaveTimeForTheCommit(t *testing.T) {
 	}
 }
 
+func TestPiecesInFlightSurviveASuddenLossOfBandwidth(t *testing.T) {
+	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
+		time.AfterFunc(20*time.Millisecond, func() {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.shared.rate = 100 * megabit
+		})
+		require.Greater(t, m.runUploads(t, 40, 5), 2*protocol.DefaultTiming.Deadline)
+	})
+}
+
 func TestLagIsNotTakenForAQueue(t *testing.T) {
 	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
 		const pieceCount = 20

@@ -11,7 +11,7 @@ import (
 type sendWindow struct {
 	// earnedLimit applies if it is not 0, and otherwise the caller's initial limit.
 	earnedLimit int64
-	// Of the inFlight bytes, the delivered ones are acknowledged but not yet released.
+	// delivered counts all acknowledged bytes.
 	inFlight, delivered int64
 	// baseLatency is the latency of the last charge that was alone in flight, or a lower one since.
 	baseLatency time.Duration
@@ -28,12 +28,14 @@ type sendWindow struct {
 // windowCharge is bytes in a sendWindow. The zero windowCharge holds none.
 type windowCharge struct {
 	window *sendWindow
-	// inFlight includes size.
-	size, inFlight int64
-	// lastProgress is that of the window at start.
-	start, lastProgress time.Duration
-	generation          int
-	isDelivered         bool
+	size   int64
+	start  time.Duration
+	// previous is the state of window just before start.
+	previous struct {
+		inFlight, delivered int64
+		lastProgress        time.Duration
+		generation          int
+	}
 }
 
 func (w *sendWindow) getTarget(timing protocol.Timing) time.Duration {
@@ -44,7 +46,7 @@ func (w *sendWindow) getTarget(timing protocol.Timing) time.Duration {
 func (w *sendWindow) hasRoom(initialLimit, maxLimit int64, now time.Duration, timing protocol.Timing) bool {
 	// An idle path may have become slower. The calls on a silent one may be lost, and fail only much later.
 	if age := now - w.lastProgress; w.inFlight == 0 && age > w.getTarget(timing) || age > timing.Deadline {
-		*w = sendWindow{isSilent: w.isSilent || w.inFlight > 0, lastProgress: now, lastAcknowledgement: w.lastAcknowledgement, generation: w.generation + 1}
+		*w = sendWindow{delivered: w.delivered, isSilent: w.isSilent || w.inFlight > 0, lastProgress: now, lastAcknowledgement: w.lastAcknowledgement, generation: w.generation + 1}
 	}
 	limit := initialLimit
 	if w.earnedLimit != 0 {
@@ -57,22 +59,23 @@ func (w *sendWindow) addCharge(size int64, now time.Duration) windowCharge {
 	if w.inFlight == 0 {
 		w.lastProgress = now
 	}
+	c := windowCharge{window: w, size: size, start: now}
+	c.previous.inFlight, c.previous.delivered, c.previous.lastProgress, c.previous.generation = w.inFlight, w.delivered, w.lastProgress, w.generation
 	w.inFlight += size
-	return windowCharge{w, size, w.inFlight - w.delivered, now, w.lastProgress, w.generation, false}
+	return c
 }
 
 // recordAcknowledgement adjusts the limit, and reports whether the acknowledgement has missed the target.
 func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.Timing) (isLate bool) {
 	w, latency := c.window, max(now-c.start, time.Microsecond)
-	if w.lastProgress, w.lastAcknowledgement = now, now; c.inFlight == c.size || latency < w.baseLatency {
+	if w.lastProgress, w.lastAcknowledgement = now, now; c.previous.inFlight == 0 || latency < w.baseLatency {
 		w.baseLatency = latency
 	}
-	if c.isDelivered = true; c.generation == w.generation {
-		w.delivered += c.size
-	}
+	w.delivered += c.size
 	target := w.getTarget(timing)
-	// The path has delivered c.inFlight bytes since c.lastProgress.
-	limit := max(int64(float64(c.inFlight)*min(float64(target)/float64(latency+c.start-c.lastProgress), 2)), 1)
+	// The limit is what the path delivers in the target time, and at most twice what it was seen to carry.
+	interval := latency + c.start - c.previous.lastProgress
+	limit := max(int64(float64(w.delivered-c.previous.delivered)*min(float64(target)/float64(interval), 2)), 1)
 	if isLate = latency > target; w.earnedLimit == 0 || isLate == (limit < w.earnedLimit) {
 		w.earnedLimit = limit
 	}
@@ -82,10 +85,8 @@ func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.
 
 // releaseCharge may be called more than once.
 func (c *windowCharge) releaseCharge() {
-	if c.window != nil && c.generation == c.window.generation {
-		if c.window.inFlight -= c.size; c.isDelivered {
-			c.window.delivered -= c.size
-		}
+	if c.window != nil && c.previous.generation == c.window.generation {
+		c.window.inFlight -= c.size
 	}
 	*c = windowCharge{}
 }
