@@ -16,6 +16,9 @@ type committer struct {
 	deltaSlots SlotSet
 	// lacksFragments withholds the success of a Write that has lost fragments since startCommit.
 	lacksFragments bool
+	// needsFence is set for the own version of a conditional change. fencedHolders have a version that state fences.
+	needsFence    bool
+	fencedHolders SlotSet
 }
 
 // Result returns the state that a successful change committed.
@@ -67,6 +70,9 @@ func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usab
 	c.commitPending.Remove(slot)
 	if usable && replicaState != ReplicaJoining && reply.State.ID.Covers(&c.state.ID) {
 		c.holders.Add(slot)
+		if c.state.ID.getFence().refusesVersion(reply.State.ID.Version) {
+			c.fencedHolders.Add(slot)
+		}
 		if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 			c.complete.Add(slot)
 		}
@@ -80,6 +86,7 @@ func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usab
 func (c *committer) redirectCommits(changed SlotSet) {
 	if changed != 0 {
 		c.holders &^= changed
+		c.fencedHolders &^= changed
 		c.complete &^= changed
 		c.commitPending &^= changed
 		c.sendCommits(changed)
@@ -105,11 +112,11 @@ func (c *committer) handleCommitTimer(timer Timer) {
 }
 
 func (c *committer) advanceCommit() {
-	if !c.lacksFragments && (c.holders.Count() >= CommitQuorum || mutation.IsDisabled("commit needs 10 slots") && c.holders.Count() == CommitQuorum-1) {
+	if !c.lacksFragments && c.isFenceComplete(c.holders) && (c.holders.Count() >= CommitQuorum || mutation.IsDisabled("commit needs 10 slots") && c.holders.Count() == CommitQuorum-1) {
 		c.finish(nil)
 	}
 	if !c.done {
-		if (c.holders | c.commitPending).Count() < CommitQuorum {
+		if possible := c.holders | c.commitPending; possible.Count() < CommitQuorum || !c.isFenceComplete(possible) {
 			c.end(ErrUncommitted)
 		}
 		return

@@ -11,6 +11,8 @@ type evidence struct {
 	latestHeld Placements
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
+	// fences holds those of all reported markers and confirmed states.
+	fences []fence
 
 	// reports and inventory come from the latest reply of each source that has an inventory.
 	reports   [MaxSourceCount]fragmentReport
@@ -37,6 +39,8 @@ func (e *evidence) recordReply(slot Slot, replicaState ReplicaState, reply *Repl
 	e.recordVote(slot, replicaState, reply)
 	e.latest[slot], e.latestHeld[slot] = reply.State.ID, reply.Held
 	e.confirmed.Merge(&reply.Confirmed)
+	e.recordFence(&reply.State.ID)
+	e.recordFence(&reply.Confirmed)
 }
 
 func (e *evidence) recordReport(slot Slot, reply *Reply) {

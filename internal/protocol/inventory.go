@@ -94,6 +94,10 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.isOvertaken(state.ID.Version, floor) {
 			continue
 		}
+		// MayForget takes a version that is passed over for uncommitted.
+		if f.isFenced(state) && !f.isCommitted(&StateID{Version: state.ID.Version}) && !mutation.IsDisabled("repair spreads no fenced version") {
+			continue
+		}
 		stored := f.findReachable(state.ID.Version.ID, (*ScanEntry).findStored)
 		if mutation.IsDisabled("repair commits an unfinished version from damaged fragments") {
 			stored = f.findReachable(state.ID.Version.ID, (*ScanEntry).findListed)

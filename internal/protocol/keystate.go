@@ -176,6 +176,8 @@ type Mutation struct {
 	// KeepsFragments (Forget) and JoinEpoch (Commit) need format 2.
 	KeepsFragments bool
 	JoinEpoch      Epoch
+	// ChecksFence (Commit) leaves a marker that fences State unchanged. It needs format 3.
+	ChecksFence bool
 	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
 	// completion lands an abandoned version again.
 	KeepsLaterLanding bool
@@ -195,7 +197,7 @@ func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 		landed := Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index, HasCopy: r.Fragment.HasCopy, Landed: now}
 		return Mutation{Kind: MutationLand, Fragment: landed, IsLink: len(r.Fragment.Sources) > 0}
 	case RequestCommit:
-		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed, JoinEpoch: p.GetJoinEpoch()}
+		return Mutation{Kind: MutationCommit, State: r.State, Confirmed: r.Confirmed, JoinEpoch: p.GetJoinEpoch(), ChecksFence: true}
 	case RequestConfirm:
 		// In a newer epoch, p.Slot need not be the slot whose home fragment the sender has seen.
 		isSameEpoch := r.Epoch == p.Assignment.Epoch || mutation.IsDisabled("a confirm of a newer epoch completes nothing")
@@ -217,7 +219,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		retired, changed = k.applyLand(m, retired), true
 	case MutationCommit:
 		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
-		if changed = isApplicable && k.State.Merge(&m.State); changed {
+		if changed = isApplicable && !k.refusesCommit(m) && k.State.Merge(&m.State); changed {
 			k.State.inheritHeaderTime(&replaced)
 			k.Complete, k.JoinEpoch = false, m.JoinEpoch
 		}

@@ -12,30 +12,32 @@ func (id *StateID) overtakes(version Version) bool {
 }
 
 // isOvertaken reports whether the votes prove that version was not committed, and show a possibly committed state that
-// overtakes it. floor is a result of findFloor.
-func (v *votes) isOvertaken(version Version, floor *State) bool {
-	if floor == nil || version.Compare(floor.ID.Version) <= 0 {
+// overtakes it. floor is a result of findFloor. If that is fenced, only a newer version can take its place.
+func (e *evidence) isOvertaken(version Version, floor *State) bool {
+	if floor == nil || version.Compare(floor.ID.Version) <= 0 || e.isFenced(floor) && !mutation.IsDisabled("an overtaken version is preferred to a fenced one") {
 		return false
 	}
-	for slot := range v.replied.All() {
-		if id := &v.first[slot].ID; id.Version.Compare(floor.ID.Version) <= 0 && id.overtakes(version) {
+	for slot := range e.replied.All() {
+		if id := &e.first[slot].ID; id.Version.Compare(floor.ID.Version) <= 0 && id.overtakes(version) {
 			return true
 		}
 	}
 	return false
 }
 
-// findUnfinished returns the newest unconditional version above base that a voter has reported, unless that is overtaken.
+// findUnfinished returns the newest unconditional version above base that a slot has reported, unless that is overtaken.
+// Only a voter is believed about a version that a reclaimed tombstone may have deleted.
 func (r *ballotRound) findUnfinished(base *StateID) (_ Version, exists bool) {
 	newest := base.Version
-	for _, id := range &r.voterStates {
-		if id.Version.Rank == 0 && id.Version.Compare(newest) > 0 {
+	for slot, id := range &r.states {
+		isBelieved := r.voters.Contains(Slot(slot)) || id.Version.Timestamp.Compare(r.reclaimed) > 0
+		if isBelieved && id.Version.Rank == 0 && id.Version.Compare(newest) > 0 {
 			newest = id.Version
 		}
 	}
 	exists = newest != base.Version && !base.overtakes(newest)
-	for slot := range r.voterStates {
-		exists = exists && !r.voterStates[slot].overtakes(newest)
+	for slot := range r.states {
+		exists = exists && !r.states[slot].overtakes(newest)
 	}
 	return newest, exists
 }

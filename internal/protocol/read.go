@@ -93,10 +93,10 @@ type Read struct {
 
 // Init prepares r, which may have been used before, for Start.
 func (r *Read) Init(route Route, options ReadOptions) {
-	inventory, candidates, targets := r.inventory[:0], r.candidates[:0], r.targets[:0]
+	inventory, fences, candidates, targets := r.inventory[:0], r.fences[:0], r.candidates[:0], r.targets[:0]
 	*r = Read{} // With a field set, the compiler builds the value on the stack, which doubles that stack.
 	r.Route, r.options, r.confirmed = route, options, options.Known.ID
-	r.inventory, r.candidates, r.targets = inventory, candidates, targets
+	r.inventory, r.fences, r.candidates, r.targets = inventory, fences, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
 	if r.sources.maxRequestCount = MaxReadRequests; options.precedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
 		r.sources.maxRequestCount = maxChangeReadRequests

@@ -33,6 +33,9 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 			continue
 		}
 		t := target{candidate: c, state: r.assembleState(version, &floors, &c.described)}
+		if r.isFenced(&t.state) && !mutation.IsDisabled("a read returns no fenced version") {
+			continue
+		}
 		id := t.state.ID
 		if r.options.versionOnly {
 			id = StateID{Version: version}

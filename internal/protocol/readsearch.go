@@ -13,8 +13,9 @@ func (r *Read) planSearch(t *target, sources SlotSet, mayCommit bool) (_ plan, i
 	s, need := &r.sources, demand{indexes: AllSlots}
 	open := (s.getIdle() | s.getOutstanding()) &^ (t.queried &^ t.requested)
 	if !t.isCommitted {
-		holders := r.findHolders(&t.state.ID) | sources&r.replied&^s.readOnly
-		need.holderCount, need.writable = CommitQuorum-holders.Count(), AllSlots&^holders&^s.readOnly
+		readOnly := r.findReadOnly(t)
+		holders := r.findHolders(&t.state.ID) | sources&r.replied&^readOnly
+		need.holderCount, need.writable = CommitQuorum-holders.Count(), AllSlots&^holders&^readOnly
 	}
 	obtainable, unverified := t.received, SlotSet(0)
 	for source := range (open | sources).All() {

@@ -76,6 +76,9 @@ func (r *Read) mayCommit(t *target, sources SlotSet) bool {
 	return t.isCommitted || r.mayWriteBack(&t.state, r.findIntact(t, sources|r.sources.getOutstanding()&r.sources.reported))
 }
 
+// findReadOnly returns the slots that would refuse a write-back of t.
+func (r *Read) findReadOnly(t *target) SlotSet { return r.sources.readOnly | r.findFencing(&t.state) }
+
 // planCompletion returns the fewest fetches and write-backs to sources that make t the result, given
 // that the indexes in promised arrive anyway.
 func (r *Read) planCompletion(t *target, sources, promised SlotSet, trustsSlotList bool) (_ plan, isSufficient bool) {
@@ -83,7 +86,7 @@ func (r *Read) planCompletion(t *target, sources, promised SlotSet, trustsSlotLi
 	p, need, inFlight := plan{requestBatch: r.buildBatch(t, 0)}, demand{indexes: AllSlots}, t.requested&sources
 	if !t.isCommitted {
 		holders := r.findHolders(&t.state.ID) | inFlight&s.writing
-		need.holderCount, need.writable = CommitQuorum-holders.Count(), sources&r.replied&^holders&^s.readOnly
+		need.holderCount, need.writable = CommitQuorum-holders.Count(), sources&r.replied&^holders&^r.findReadOnly(t)
 		p.writing, p.spares = need.writable, need.writable
 	}
 	if t.lacksBytes {

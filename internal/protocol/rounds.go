@@ -80,8 +80,8 @@ type ballotRound struct {
 	isContended                bool
 	// highest is the highest round or floor that a ballot has to exceed.
 	highest DataTimestamp
-	// voterStates holds the state of each voter that has replied, whether or not it has granted the ballot.
-	voterStates [SlotCount]StateID
+	// states holds the state of each slot that has replied, whether or not it has granted the ballot.
+	states [SlotCount]StateID
 
 	// The remaining fields summarize the granted replies. accepted has their highest proposal, and newest covers
 	// their states, their confirmed states and the bases of their proposals.
@@ -106,8 +106,8 @@ func (r *ballotRound) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := r.receiveReply(slot, reply); usable && replicaState != ReplicaJoining && reply.Consensus != nil {
 		ballot, floor := r.consensus.Promise, reply.CreateFloor.Max(reply.Reclaimed)
 		r.highest = r.highest.Max(floor).Max(reply.Consensus.Promise.Round)
-		if replicaState == ReplicaVoter {
-			r.voterStates[slot] = reply.State.ID
+		if replicaState == ReplicaVoter || !mutation.IsDisabled("a proposer sees the markers of restarted servers") {
+			r.states[slot] = reply.State.ID
 		}
 		switch {
 		case reply.Consensus.Promise != ballot && !mutation.IsDisabled("outbid proposal is not chosen"),

@@ -184,8 +184,10 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	switch m.Kind {
 	case protocol.MutationCommit:
-		if buffer = diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID); m.JoinEpoch != 0 {
-			return codec.AppendUvarint(buffer, uint64(m.JoinEpoch))
+		if buffer = diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID); m.JoinEpoch != 0 || m.ChecksFence {
+			if buffer = codec.AppendUvarint(buffer, uint64(m.JoinEpoch)); m.ChecksFence {
+				return codec.AppendBool(buffer, true)
+			}
 		}
 	case protocol.MutationConfirm:
 		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
@@ -217,6 +219,7 @@ func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
 		m.State = reader.ReadState()
 		if m.Confirmed = reader.ReadConfirmed(&m.State.ID); reader.Len() != 0 {
 			m.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
+			m.ChecksFence = reader.Len() != 0 && reader.ReadBool()
 		}
 	case protocol.MutationConfirm:
 		m.Confirmed, m.Complete, m.Home = reader.ReadStateID(), reader.ReadBool(), reader.ReadSlot()

@@ -76,6 +76,8 @@ func (s *Store) submit(key string, partition protocol.PartitionID, mutation *pro
 	// Format 1 cannot record it, and at cluster version 1 no abandoned version lands again.
 	o.mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
 	o.mutation.KeepsCommitted = mutation.KeepsCommitted && o.mutation.KeepsLaterLanding
+	// A replay must refuse the same commits, and only format 3 can record that.
+	o.mutation.ChecksFence = mutation.ChecksFence && s.GetFormat() >= format.Version3
 	if isAnswered {
 		// The answer does not depend on the record, so a full queue may drop it.
 		o.isLazy = true

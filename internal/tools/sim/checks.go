@@ -53,7 +53,7 @@ func (v *Violation) Error() string {
 // recordCommitted notes that a coordinator acts on version as committed. Other checks rely on that, so
 // it requires that 10 servers have held the version or a newer one.
 func (c *cluster) recordCommitted(k *key, version protocol.Version) {
-	if version.Compare(k.committed) <= 0 {
+	if c.checkFence(k, version); version.Compare(k.committed) <= 0 {
 		return
 	}
 	if count := c.countPastHolders(k, version); count < commitQuorum {

@@ -251,7 +251,8 @@ func TestFailedPutIsWrittenBackDuringCreate(t *testing.T) {
 		})
 		s.requireState(s.begin(0, requestGet), failed, failed)
 		accepts.release()
-		s.requireOutcome(create, outcomeSuccess)
+		s.requireOutcome(create, outcomeRefused)
+		require.ErrorIs(s.t, create.err, protocol.ErrUndecided)
 		s.requireState(s.begin(0, requestGet), failed, failed)
 	})
 }

@@ -45,20 +45,22 @@ func (c *cluster) checkFinalState() {
 }
 
 // overwriteUnreadableKeys requires that a new write repairs a key that has lost too many fragments,
-// or whose reclaimed tombstone can no longer be proved.
+// whose reclaimed tombstone can no longer be proved, or whose fenced version may be committed.
 func (c *cluster) overwriteUnreadableKeys() {
-	if c.hasReachedStaleLimit || slices.ContainsFunc(c.keys, func(k *key) bool { return k.mayBeUnreadable }) {
+	if c.hasReachedStaleLimit || slices.ContainsFunc(c.keys, func(k *key) bool { return k.mayBeUnreadable || c.hasUndecidableFence(k) }) {
 		c.runUntil(6*timing.Deadline, nil)
 	}
 	for _, k := range c.keys {
-		if !k.mayBeUnreadable && (!c.hasReachedStaleLimit || !c.hasDeletedMarker(k)) {
+		isFenced := c.hasUndecidableFence(k)
+		if !k.mayBeUnreadable && !isFenced && (!c.hasReachedStaleLimit || !c.hasDeletedMarker(k)) {
 			continue
 		}
 		if get := c.runRequest(c.proxies[0], c.newRequest(requestGet, k)); !k.mayBeUnreadable && get.outcome != outcomeRefused {
 			continue
 		}
 		c.counters.addIf(k.mayBeUnreadable, "end: overwrote a key that faults may have destroyed")
-		c.counters.addIf(!k.mayBeUnreadable, "end: overwrote a deleted key that old disks left undecidable")
+		c.counters.addIf(isFenced, "end: overwrote a key with a fenced version that restarts left undecidable")
+		c.counters.addIf(!k.mayBeUnreadable && !isFenced, "end: overwrote a deleted key that old disks left undecidable")
 		// The write must be newer than every unfinished one, which it need not see.
 		c.proxies[0].wallSkew = 2 * time.Hour
 		for end := c.now + convergenceTimeout; c.runRequest(c.proxies[0], c.newRequest(requestPut, k)).outcome != outcomeSuccess; {

@@ -29,7 +29,7 @@ func (c *cluster) findOvertaker(k *key, version protocol.Version, at time.Durati
 	}
 	for _, later := range slices.Backward(k.history) {
 		if later.condition != nil && later.outcome == outcomeSuccess && later.ended < at &&
-			later.version.Compare(version) < 0 && c.getRequest(version.ID).hasEndedLongBefore(later) {
+			later.version.Compare(version) < 0 && c.getRequest(version.ID).hasEndedBefore(later, failedChangeWindow) {
 			return later
 		}
 	}
@@ -66,7 +66,7 @@ func isOvertaken(views []slotView, version protocol.Version) bool {
 	})
 }
 
-// hasSeenOvertaken is isOvertaken for the slots that have answered r, including those that were late or have failed since.
+// hasSeenOvertaken is isOvertaken or isFenced for the slots that have answered r, including those that were late or have failed since.
 func (r *clientRequest) hasSeenOvertaken(version protocol.Version) bool {
 	var answered protocol.SlotSet
 	for _, call := range r.driver.calls {
@@ -75,6 +75,7 @@ func (r *clientRequest) hasSeenOvertaken(version protocol.Version) bool {
 		}
 	}
 	return slices.ContainsFunc(r.cluster.findChangeTimes(r), func(at time.Duration) bool {
-		return isOvertaken(r.cluster.buildViews(r, answered, at), version)
+		views := r.cluster.buildViews(r, answered, at)
+		return isOvertaken(views, version) || isFenced(views, version)
 	})
 }

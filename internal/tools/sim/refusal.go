@@ -162,6 +162,8 @@ func (c *cluster) findReason(r *clientRequest, views []slotView, sources []*prot
 		return ""
 	case !hasVotes(views, func(*slotView) bool { return true }):
 		return reasonNoQuorum
+	case !r.kind.isRead() && r.isCommitFenced(views):
+		return reasonFenced
 	case r.kind == requestPut || r.kind == requestDelete:
 		return ""
 	}
@@ -192,7 +194,7 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
-	if isOvertaken(views, version) || r.hasSeenOvertaken(version) {
+	if isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(version) {
 		return false
 	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {
@@ -221,7 +223,7 @@ func (c *cluster) canReadConfirmed(r *clientRequest, views []slotView, sources [
 	}
 	for _, candidate := range views {
 		state := &candidate.State
-		if confirmed.Covers(&state.ID) && hasVotes(views, func(v *slotView) bool { return state.ID.Covers(&v.State.ID) }) &&
+		if confirmed.Covers(&state.ID) && !isFenced(views, state.ID.Version) && hasVotes(views, func(v *slotView) bool { return state.ID.Covers(&v.State.ID) }) &&
 			(!state.IsLive() || !r.needsFragments(state.ID.Version.ID) || c.canRebuild(sources, state.ID.Version.ID)) {
 			return true
 		}

@@ -67,6 +67,8 @@ type clientRequest struct {
 	cachedData int
 	// unchangedData is the version for which a conditional GET needs no body.
 	unchangedData int
+	// isTakenAsCommitted says that a coordinator has acted on the version of a PUT or DELETE as committed.
+	isTakenAsCommitted bool
 	// isPart makes a PUT wait for all slots, as a multipart part does.
 	isPart bool
 	// verifiesBytes makes a GET fetch whole fragments even of a large object.

@@ -41,16 +41,16 @@ func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
 		return
 	}
 	for _, earlier := range r.key.history {
-		if earlier.hasEndedLongBefore(r) && earlier.outranks(r) {
+		if earlier.hasEndedBefore(r, failedChangeWindow) && earlier.outranks(r) {
 			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, failedChangeWindow)
 		}
 	}
 }
 
-// hasEndedLongBefore reports whether the client of r stopped waiting over failedChangeWindow before later began.
-func (r *clientRequest) hasEndedLongBefore(later *clientRequest) bool {
-	return r.outcome != outcomePending && r.ended+failedChangeWindow < later.started ||
-		r.disconnectsAt != 0 && r.disconnectsAt+failedChangeWindow < later.started
+// hasEndedBefore reports whether the client of r stopped waiting over window before later began.
+func (r *clientRequest) hasEndedBefore(later *clientRequest, window time.Duration) bool {
+	return r.outcome != outcomePending && r.ended+window < later.started ||
+		r.disconnectsAt != 0 && r.disconnectsAt+window < later.started
 }
 
 func (r *clientRequest) outranks(later *clientRequest) bool {

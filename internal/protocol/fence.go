@@ -1,0 +1,89 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// The marker of a conditional version fences the unconditional versions that sort above it but are much older: its
+// server refuses their commits. VoteQuorum such servers keep a failed change from ever being committed. A fence changes no
+// order, so it can cause a refusal but no stale read. See docs/design/conditional-writes.md.
+
+// fenceMargin is how much older than the write of a conditional version a fenced one is. A concurrent PUT is fenced only
+// if its commit follows its timestamp by more than that. A failed change is fenced by each that begins
+// FailedChangeWindow plus this long after the failure.
+const fenceMargin = 2 * time.Second
+
+// fence is what a conditional state refuses: the unconditional versions above version that were written before cutoff.
+// The zero fence refuses nothing.
+type fence struct {
+	version Version
+	cutoff  DataTimestamp
+}
+
+func (id *StateID) getFence() fence {
+	if id.Version.Rank == 0 {
+		return fence{}
+	}
+	nanos := id.GetLatestTime().dataNanos
+	return fence{id.Version, DataTimestamp{nanos - min(nanos, uint64(fenceMargin))}}
+}
+
+func (f fence) refusesVersion(version Version) bool {
+	return version.Rank == 0 && version.Timestamp.Compare(f.cutoff) < 0 && version.Compare(f.version) > 0
+}
+
+// refusesState exempts a state with a metadata update, which only a committed version gets, and an object with a later
+// header timestamp, such as that of a retried completion. A tombstone has only inherited its header timestamp.
+func (f fence) refusesState(state *State) bool {
+	id := &state.ID
+	return f.refusesVersion(id.Version) && id.Metadata[RegisterTags] == MetadataTimestamp{} && !id.hasAnnex() && !id.hasDate() &&
+		(!state.IsLive() || id.GetLatestTime().Compare(f.cutoff) < 0)
+}
+
+// refusesCommit reports whether the marker of k fences the state of m, and nothing shows that to be committed.
+func (k *KeyState) refusesCommit(m *Mutation) bool {
+	version := m.State.ID.Version
+	return m.ChecksFence && k.State.ID.getFence().refusesState(&m.State) && m.Confirmed.Version.Compare(version) < 0 &&
+		k.Confirmed.Version.Compare(version) < 0 && !mutation.IsDisabled("a server refuses a fenced commit")
+}
+
+// recordFence keeps the fence of a reported state.
+func (e *evidence) recordFence(id *StateID) {
+	if f := id.getFence(); !f.cutoff.IsZero() && !slices.Contains(e.fences, f) {
+		e.fences = append(e.fences, f)
+	}
+}
+
+// isFenced reports whether a reply has shown a fence against state, and fewer than CommitQuorum slots hold its version
+// or would store it. A slot with a newer version does not count, because that may have replaced a fence.
+func (e *evidence) isFenced(state *State) bool {
+	version := state.ID.Version
+	if e.confirmed.Version == version || !slices.ContainsFunc(e.fences, func(f fence) bool { return f.refusesState(state) }) {
+		return false
+	}
+	openCount := 0
+	for slot := range (e.replied &^ e.findFencing(state)).All() {
+		if e.latest[slot].Version.Compare(version) <= 0 {
+			openCount++
+		}
+	}
+	return openCount < CommitQuorum
+}
+
+// findFencing returns the slots whose latest marker fences state.
+func (e *evidence) findFencing(state *State) (slots SlotSet) {
+	for slot := range e.replied.All() {
+		if e.latest[slot].getFence().refusesState(state) {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+// isFenceComplete reports whether holders, which hold the state of c or a newer one, keep every version that it fences from being committed.
+func (c *committer) isFenceComplete(holders SlotSet) bool {
+	return !c.needsFence || (holders&^c.fencedHolders).Count() >= VoteQuorum || mutation.IsDisabled("a conditional change needs 5 servers with its fence")
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// The numbers of the promise about failed changes and conditional ones. They repeat those of package protocol on purpose.
+const (
+	fenceMargin = 2 * time.Second
+	fenceWindow = failedChangeWindow + fenceMargin
+)
+
+const reasonFenced = "refusal: a conditional change has fenced a version that had reached too few servers, or too many"
+
+// checkFence requires that no version is first taken as committed above an acknowledged conditional change that began
+// fenceWindow after it had failed.
+func (c *cluster) checkFence(k *key, version protocol.Version) {
+	if version.IsZero() || version.Rank != 0 || !c.clients.usesServerClocks {
+		return
+	}
+	failed := c.getRequest(version.ID)
+	if failed.isTakenAsCommitted {
+		return
+	}
+	failed.isTakenAsCommitted = true
+	for _, later := range k.history {
+		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later, fenceWindow) {
+			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began more than %v after its end", failed, later, fenceWindow)
+		}
+	}
+}
+
+// isFencedBy reports whether id is a conditional state that was written over fenceMargin after the unconditional version, and sorts below it.
+func isFencedBy(version protocol.Version, id *protocol.StateID) bool {
+	return version.Rank == 0 && id.Version.Rank != 0 && id.Version.Compare(version) < 0 &&
+		version.Timestamp.Nanos()+uint64(fenceMargin) < id.GetLatestTime().Nanos()
+}
+
+// isFenced reports whether views show a fence against version, and neither its confirm nor commitQuorum slots that hold or would store it.
+func isFenced(views []slotView, version protocol.Version) bool {
+	var confirmed protocol.StateID
+	hasFence, openCount := false, 0
+	for _, v := range views {
+		confirmed.Merge(&v.Confirmed)
+		hasFence = hasFence || isFencedBy(version, &v.State.ID) || isFencedBy(version, &v.Confirmed)
+		if v.State.ID.Version.Compare(version) <= 0 && !isFencedBy(version, &v.State.ID) {
+			openCount++
+		}
+	}
+	return hasFence && confirmed.Version != version && openCount < commitQuorum
+}
+
+// isCommitFenced reports whether views refuse the version of the PUT or DELETE r, or cannot complete its fence.
+func (r *clientRequest) isCommitFenced(views []slotView) bool {
+	if r.sentID.Version.Rank != 0 {
+		return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
+	}
+	return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(r.sentID.Version, &v.State.ID) })) < commitQuorum
+}
+
+// hasUndecidableFence reports whether all slots together can neither commit a fenced version of k nor prove it uncommitted.
+func (c *cluster) hasUndecidableFence(k *key) bool {
+	var views []slotView
+	for slot := range protocol.AllSlots.All() {
+		s := c.getHolder(slot)
+		if partition, state := s.disk.partition, &s.records[k.index].KeyState; partition != nil {
+			views = append(views, slotView{state, max(partition.ReplicaState, state.Abstention), slot})
+		}
+	}
+	return slices.ContainsFunc(views, func(holder slotView) bool {
+		version := holder.State.ID.Version
+		return isFenced(views, version) && !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) < 0 })
+	})
+}

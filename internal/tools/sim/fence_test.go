@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// runFenceScript calls body with the servers' clocks, once for a failed PUT and once for a failed DELETE.
+func runFenceScript(t *testing.T, body func(s *script, kind requestKind)) {
+	for _, kind := range []requestKind{requestPut, requestDelete} {
+		runScript(t, func(s *script) {
+			s.clients.usesServerClocks = true
+			body(s, kind)
+		})
+	}
+}
+
+// swapAfterHiddenChange replaces base while the only slots with the marker of a failed change are unreachable.
+func (s *script) swapAfterHiddenChange(kind requestKind, slots protocol.SlotSet, base *clientRequest) *clientRequest {
+	s.t.Helper()
+	s.interrupt(kind, allSlots, slots)
+	s.stop(slots)
+	s.wait(fenceWindow)
+	swap := s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
+	s.restart(slots)
+	s.waitForVoters(slots)
+	return swap
+}
+
+// failWithCommitsInFlight returns the commits of a change that has failed fenceWindow ago. Its deadline has not passed.
+func (s *script) failWithCommitsInFlight(kind requestKind) *rule {
+	commits := s.hold(s.via(0, commitsTo(allSlots)))
+	s.begin(0, kind)
+	s.proxies[0].crash()
+	s.proxies[0].restart()
+	s.wait(fenceWindow)
+	return commits
+}
+
+//mutation:requires a server refuses a fenced commit
+func TestLateCommitOfFailedChangeIsRefused(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		commits := s.failWithCommitsInFlight(kind)
+		swap := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		commits.release()
+		require.Equal(s.t, allSlots, s.findMarkers(swap))
+		s.requireConvergence()
+		s.requireData(swap)
+	})
+}
+
+//mutation:requires a conditional change needs 5 servers with its fence
+func TestConditionalPutFailsIfLateCommitPrecedesItsOwn(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		lateCommits := s.failWithCommitsInFlight(kind)
+		ownCommits := s.hold(s.via(1, commitsTo(span(0, 9))))
+		swap := s.beginIf(1, requestPut, s.v1)
+		lateCommits.release()
+		ownCommits.release()
+		s.requireOutcome(swap, outcomeRefused)
+		require.ErrorIs(s.t, swap.err, protocol.ErrUndecided)
+		s.requireConvergence()
+	})
+}
+
+func TestConcurrentPutWithinMarginIsNotFenced(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		change := s.begin(0, kind)
+		s.wait(fenceMargin - 200*time.Millisecond)
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		commits.release()
+		s.requireOutcome(change, outcomeSuccess)
+	})
+}
+
+// The later PUT leaves 4 votes for the conditional version, and makes 10 slots hold the failed one or a newer one.
+//
+//mutation:requires a read returns no fenced version
+func TestReadDuringLaterPutSkipsFencedVersion(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		put := s.interrupt(requestPut, allSlots, span(4, 9))
+		s.requireData(put)
+	})
+}
+
+// Only 6 slots have the marker of the last conditional PUT, and 2 of them reply late, or not at all.
+//
+//mutation:requires repair spreads no fenced version
+func TestTwoFailedChangesReplaceNoConditionalPut(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		swap := s.swapAfterHiddenChange(kind, span(4, 7), s.swapAfterHiddenChange(kind, span(0, 3), s.v1))
+		s.setLag(span(8, 9), 50*time.Millisecond)
+		s.requireData(swap)
+		s.setLag(span(8, 9), 0)
+		replies := s.hold(repliesFrom(span(8, 9)), func(m *message) bool { return m.to == &s.getHolder(8).process || m.to == &s.getHolder(9).process })
+		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		require.NotEqual(s.t, s.getHolder(4).records[0].State.ID, s.getHolder(0).records[0].State.ID, "repair has spread the second failed change")
+		replies.discard()
+		s.requireConvergence()
+		s.requireData(swap)
+	})
+}
+
+// The second failed change, which follows the acknowledged PUT, makes 10 slots hold the first or a newer version.
+//
+//mutation:requires an overtaken version is preferred to a fenced one
+func TestSecondFailedChangeDoesNotCommitFencedOne(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		swap := s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		s.change(0, requestUpdateTags) // The proxy samples the clock of each server, which would otherwise refuse its commit.
+		lateCommits, ownCommits := s.hold(s.via(0, commitsTo(span(4, 9)))), s.hold(s.via(1, commitsTo(span(4, 9))))
+		lost := s.hold(s.via(0, commitsTo(allSlots)))
+		second := s.begin(0, requestPut)
+		s.proxies[0].crash()
+		s.proxies[0].restart()
+		lost.discard()
+		s.wait(fenceWindow)
+		refused := s.beginIf(1, requestPut, swap)
+		lateCommits.release()
+		ownCommits.release()
+		s.requireOutcome(refused, outcomeRefused)
+		s.requireConvergence()
+		s.requireData(second)
+	})
+}
+
+// 10 restarted servers cannot prove that a version on 4 of them was never acknowledged.
+func TestCatchUpWaitsForProofAgainstFencedVersion(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		swap := s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		s.stop(allSlots)
+		s.restart(span(0, 9))
+		s.enableRepair()
+		s.wait(4 * timing.Deadline)
+		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.restart(span(10, 13))
+		s.requireConvergence()
+		s.requireData(swap)
+	})
+}
+
+//mutation:requires a proposer sees the markers of restarted servers
+func TestConditionalPutCommitsFailedChangeOnRestartedServers(t *testing.T) {
+	runAfterFailedChange(t, span(0, 8), func(s *script, failed *clientRequest) {
+		s.restart(span(0, 8))
+		expected := map[requestKind]outcome{requestPut: outcomeMismatch, requestDelete: outcomeNotFound}
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), expected[failed.kind])
+	})
+}
+
+// The faults of a seeded run rarely hide a marker for fenceWindow. These steps do little else.
+func TestRandomFailedChangesBesideConditionalOnes(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		if s.drawChance(0.5) {
+			s.enableRepair()
+		}
+		for range 1 + s.random.IntN(3) {
+			s.runRandomFailedChange(kind)
+			for range s.random.IntN(6) {
+				s.runRandomStep()
+			}
+		}
+		s.setLag(allSlots, 0)
+		s.enableRepair()
+		s.wait(timing.Deadline) // checkFinalState expects that all requests have ended.
+		s.checkFinalState()
+	})
+}
+
+// runRandomFailedChange follows a failed change by a conditional one. Some commits of the first are late, and some holders down.
+func (s *script) runRandomFailedChange(kind requestKind) {
+	reached := s.drawSlots(drawOne(s.random, 0, 1, 4, 4, 4, 5, 9))
+	late := s.drawSlots(drawOne(s.random, 0, 0, 4, 9, 14)) &^ reached
+	lost := s.hold(s.via(0, commitsTo(allSlots&^reached&^late)), s.via(0, confirmsTo(allSlots)))
+	lateCommits := s.hold(s.via(0, commitsTo(late)))
+	s.begin(0, kind)
+	s.proxies[0].crash()
+	s.proxies[0].restart()
+	lost.discard()
+	down := drawOne(s.random, reached, reached, s.drawSlots(4), 0)
+	s.stop(down)
+	s.wait(fenceWindow)
+	if down.Count() > 4 {
+		s.restart(down)
+	}
+	var base *clientRequest
+	if latest := s.key.committed; s.getRequest(latest.ID).kind == requestPut {
+		base = s.getRequest(latest.ID)
+	}
+	ownCommits := s.hold(s.via(1, commitsTo(s.drawSlots(drawOne(s.random, 0, 0, 4, 5, 9, 10)))))
+	if base != nil && s.drawChance(0.2) {
+		s.beginIf(1, requestDelete, base)
+	} else {
+		s.beginIf(1, requestPut, base)
+	}
+	lateCommits.release()
+	ownCommits.release()
+	s.forEachHolder(allSlots, (*server).restart)
+	s.wait(drawOne(s.random, 0, 2*timing.Deadline, 2*timing.Deadline))
+}
+
+func (s *script) runRandomStep() {
+	switch s.random.IntN(7) {
+	case 0:
+		s.restart(s.drawSlots(drawOne(s.random, 1, 4, 9, 14)))
+	case 1:
+		down := s.drawSlots(4)
+		s.stop(down)
+		s.begin(0, requestGet)
+		s.wait(drawOne(s.random, 0, 3*timing.Deadline))
+		s.restart(down)
+	case 2:
+		s.setLag(s.drawSlots(4), drawOne(s.random, 0, 50*time.Millisecond))
+	case 3:
+		s.interrupt(drawOne(s.random, requestPut, requestDelete), allSlots, s.drawSlots(s.random.IntN(12)))
+	case 4:
+		s.wait(2 * timing.Deadline)
+	}
+	s.begin(s.random.IntN(2), drawOne(s.random, requestGet, requestHead, requestUpdateTags))
+	s.wait(drawOne(s.random, 0, timing.Deadline))
+}

@@ -1,0 +1,41 @@
+# A failed PUT or DELETE replaced a later conditional write
+
+**Found by** reading the design, and shown by a tester (a model) on real processes. Another tester broke the [first rules](overtaken-versions.md) in three ways:
+
+| Trigger | Effect |
+|---|---|
+| A read during a later plain PUT, whose markers made 10 slots hold the failed version "or a newer one" | 404 for about 20 of 100 keys |
+| Two failed DELETEs on 4 slots each, and two replies 50 ms late | 20 of 20 keys lost |
+| The failed DELETE on 9 restarted servers, which the proposer ignored | 20 of 20 keys lost |
+
+**Cause.** A conditional version C sorts directly after its base, so below the failed version F. The first rules withheld F only with a proof that it was uncommitted. Without one, F won.
+
+**Fix.** The default is reversed ([rules](../docs/design/conditional-writes.md#failed-changes)). C's marker is a fence: its server refuses F, and C is acknowledged only with 5 fences, so F never reaches 10 servers.
+A read that sees a fence waits for the proof or answers 503. The proposer also commits an F that restarted servers show.
+
+**Cost.** No round and no fsync. The commit records of format 3 have 2 more bytes, because the store logs a commit before it applies it, and a replay must refuse the same ones.
+In 40,000 seeds, 20 requests were refused by a fence, and 3 keys needed an overwrite. A third of the seeds use the proxies' skewed clocks, which no cluster with conditional writes does.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| C sorts at a later time, and the promise refuses the markers in between | Linearizability would depend on the refusal. Five rolled-back disks forget their promises, F is committed and read, and C's marker then surfaces above it. A read with 4 servers down would also have to resolve a dead proposer's ballot. |
+| A fence without the margin of 2 s | It refuses ordinary concurrent PUTs |
+| Acknowledge only with 10 fences | Conditional writes fail with 4 servers down while F is on 4 others |
+| Commit F if all 14 slots cannot decide | That is the loss again, without an error |
+
+## What the simulator showed
+
+Ordinary seeds rarely hide a marker for 3 s, so `TestRandomFailedChangesBesideConditionalOnes` does little else. In 3 of its first 6,000 schedules a second failed change made 10 slots hold
+F or a newer version. Repair passed over the second as overtaken, and committed F. It now prefers the second. No F was committed in 24,000 schedules after that.
+
+## What remains
+
+- Between 1 and 3 s after the failure, only the first rules apply.
+- With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
+  A flag that it stored the fence as a voter might make that a proof. Nobody has modelled it.
+- By reading: a retried conditional completion that finds its version current succeeds without counting fences.
+
+**Tests:** `internal/tools/sim/fence_test.go`, `TestFencedCommitIsRefusedFromFormat3AlsoInAReplay`, and `checkFence` in every seed. `TestFailedPutIsWrittenBackDuringCreate` expected
+a create to be acknowledged below a PUT that had failed three hours before. It now expects 503.
