@@ -60,6 +60,8 @@ func runWithNetwork(t *testing.T, nodeCount int, test func(*testing.T, *modelNet
 		}
 		test(t, m)
 		time.Sleep(100 * time.Hour)
+		m.cluster.pieces.mutex.Lock()
+		defer m.cluster.pieces.mutex.Unlock()
 		for _, node := range m.nodes {
 			require.Zero(t, node.window.inFlight)
 		}

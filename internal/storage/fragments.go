@@ -55,7 +55,7 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 		if err != nil {
 			return nil, err
 		}
-		return nil, s.streams.addFragment(e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
+		return nil, s.streams.addFragment(getStreamTenant(e.call.Lane(), key), e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
 	}
 	data = buffer.Get(int(fragment.Size) + len(key) + engine.ReadOverheadBytes)[:0]
 	e.buffers = append(e.buffers, data)

@@ -22,7 +22,7 @@ func TestStreamsAreBoundedAndExpire(t *testing.T) {
 	openStream := func(table *streamTable, id protocol.StreamID) error {
 		reader, err := disk.OpenFragment("key", &state.Fragments[0])
 		require.NoError(t, err)
-		return table.addFragment(id, fragmentID{}, &openFragment{FragmentReader: reader})
+		return table.addFragment(0, id, fragmentID{}, &openFragment{FragmentReader: reader})
 	}
 
 	bounded := newStreamTable(1, time.Hour)

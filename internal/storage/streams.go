@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/admission"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 )
 
 const (
@@ -18,6 +21,14 @@ const (
 
 var errTooManyStreams = errors.New("too many open streams")
 
+// getStreamTenant returns the bucket of key, except that all repair is one tenant.
+func getStreamTenant(lane rpc.Lane, key string) admission.Tenant {
+	if lane == rpc.LaneRepair {
+		return 0
+	}
+	return object.GetTenant(key)
+}
+
 type fragmentID struct {
 	version protocol.VersionID
 	index   protocol.Slot
@@ -27,13 +38,16 @@ type fragmentID struct {
 type stream struct {
 	readers map[fragmentID]*openFragment
 	expiry  *time.Timer
+	// share is the stream's part of streamTable.capacity.
+	share admission.Request
 	// referenceCount counts the table and each window in progress. The last one closes the readers.
 	referenceCount int
 }
 
 // streamTable holds the open streams.
 type streamTable struct {
-	maxStreams  int
+	// capacity keeps the slow downloads of one bucket from taking the streams of the others, and of repair.
+	capacity    *admission.Semaphore
 	idleTimeout time.Duration
 
 	mutex   sync.Mutex
@@ -45,31 +59,31 @@ type streamTable struct {
 }
 
 func newStreamTable(maxStreams int, idleTimeout time.Duration) *streamTable {
-	table := &streamTable{maxStreams: maxStreams, idleTimeout: idleTimeout, streams: map[protocol.StreamID]*stream{}}
+	table := &streamTable{capacity: admission.NewSemaphore(admission.Config{Capacity: int64(maxStreams)}), idleTimeout: idleTimeout, streams: map[protocol.StreamID]*stream{}}
 	table.earlyCloses[0] = map[protocol.StreamID]bool{}
 	return table
 }
 
-// addFragment takes ownership of reader, even if it fails.
-func (t *streamTable) addFragment(id protocol.StreamID, fragment fragmentID, reader *openFragment) error {
-	isRetained, err := t.retainReader(id, fragment, reader)
+// addFragment takes ownership of reader, even if it fails. A new stream is charged to tenant.
+func (t *streamTable) addFragment(tenant admission.Tenant, id protocol.StreamID, fragment fragmentID, reader *openFragment) error {
+	isRetained, err := t.retainReader(admission.Request{Tenant: tenant}, id, fragment, reader)
 	if !isRetained {
 		reader.Close()
 	}
 	return err
 }
 
-func (t *streamTable) retainReader(id protocol.StreamID, fragment fragmentID, reader *openFragment) (isRetained bool, err error) {
+func (t *streamTable) retainReader(share admission.Request, id protocol.StreamID, fragment fragmentID, reader *openFragment) (isRetained bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open := t.streams[id]
 	switch {
 	case t.earlyCloses[0][id] || t.earlyCloses[1][id] || open != nil && open.readers[fragment] != nil:
 		return false, nil
-	case open == nil && len(t.streams) == t.maxStreams, open != nil && len(open.readers) == maxStreamFragments:
+	case open == nil && !t.capacity.TryAcquire(share), open != nil && len(open.readers) == maxStreamFragments:
 		return false, errTooManyStreams
 	case open == nil:
-		open = &stream{readers: map[fragmentID]*openFragment{}, referenceCount: 1}
+		open = &stream{readers: map[fragmentID]*openFragment{}, share: share, referenceCount: 1}
 		open.expiry = time.AfterFunc(t.idleTimeout, func() { t.removeStream(id) })
 		t.streams[id] = open
 	}
@@ -97,6 +111,7 @@ func (t *streamTable) releaseStream(open *stream) {
 	isUnused := open.referenceCount == 0
 	t.mutex.Unlock()
 	if isUnused {
+		t.capacity.Release(open.share)
 		for _, reader := range open.readers {
 			reader.Close()
 		}

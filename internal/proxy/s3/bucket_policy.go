@@ -3,6 +3,8 @@ package s3
 import (
 	"context"
 	"net/http"
+	"runtime"
+	"weak"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
@@ -14,7 +16,8 @@ import (
 
 // bucketRules is the parsed form of a bucket's documents.
 type bucketRules struct {
-	source    *catalog.Bucket
+	// source is weak, so that the rules end with the catalog's record, whichever proxy deletes the bucket.
+	source    weak.Pointer[catalog.Bucket]
 	policy    *policy.Policy
 	cors      *cors.Configuration
 	lifecycle *lifecycle.Configuration
@@ -23,10 +26,10 @@ type bucketRules struct {
 // getRules parses the documents once per change of bucket. A document that does not parse, which
 // only another release can have stored, allows nothing.
 func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
-	if cached, found := s.rules.Load(bucket.Name); found && cached.(*bucketRules).source == bucket {
+	if cached, found := s.rules.Load(bucket.Name); found && cached.(*bucketRules).source.Value() == bucket {
 		return cached.(*bucketRules)
 	}
-	rules := &bucketRules{source: bucket, policy: &policy.Policy{}, cors: &cors.Configuration{}, lifecycle: &lifecycle.Configuration{}}
+	rules := &bucketRules{source: weak.Make(bucket), policy: &policy.Policy{}, cors: &cors.Configuration{}, lifecycle: &lifecycle.Configuration{}}
 	if parsed, err := policy.Parse(bucket.Name, bucket.Policy); err == nil {
 		rules.policy = parsed
 	} else if bucket.Policy != "" {
@@ -43,7 +46,14 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 		s.config.Logger.Error("stored lifecycle configuration is invalid", "bucket", bucket.Name, "error", err)
 	}
 	s.rules.Store(bucket.Name, rules)
+	runtime.AddCleanup(bucket, s.dropUnusedRules, bucket.Name)
 	return rules
+}
+
+func (s *Server) dropUnusedRules(bucketName string) {
+	if cached, found := s.rules.Load(bucketName); found && cached.(*bucketRules).source.Value() == nil {
+		s.rules.CompareAndDelete(bucketName, cached)
+	}
 }
 
 // updateBucket applies update and answers with status. A change of who has access first waits for the other proxies.

@@ -214,6 +214,11 @@ func (s *Service) findPeer(id protocol.NodeID) (*coordinator.Node, error) {
 
 // callPeer sends one message on the repair lane, and waits for the reply, which is from package buffer.
 func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time.Duration) ([]byte, error) {
+	return s.exchangeMessage(id, message, timeout, false)
+}
+
+// exchangeMessage is callPeer. With isTransfer, timeout bounds only the time in which the connection delivers nothing.
+func (s *Service) exchangeMessage(id protocol.NodeID, message rpc.Encoder, timeout time.Duration, isTransfer bool) ([]byte, error) {
 	node, err := s.findPeer(id)
 	if err != nil {
 		return nil, err
@@ -227,15 +232,20 @@ func (s *Service) callPeer(id protocol.NodeID, message rpc.Encoder, timeout time
 	if err := node.Peer.Call(rpc.LaneRepair, message, receiver, 0); err != nil {
 		return nil, err
 	}
-	select {
-	case err := <-outcome:
-		return reply, err
-	case <-time.After(timeout):
-		node.MarkDown()
-		return nil, context.DeadlineExceeded
-	case <-s.ctx.Done():
-		return nil, s.ctx.Err()
+	for remaining := timeout; remaining > 0; remaining = timeout - node.Peer.GetOldestCallAge(rpc.LaneRepair, time.Now()) {
+		select {
+		case err := <-outcome:
+			return reply, err
+		case <-time.After(remaining):
+		case <-s.ctx.Done():
+			return nil, s.ctx.Err()
+		}
+		if !isTransfer {
+			break
+		}
 	}
+	node.MarkDown()
+	return nil, context.DeadlineExceeded
 }
 
 // RunOperations implements recovery.Host. They are routed by the newest known assignment.

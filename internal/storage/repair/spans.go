@@ -78,7 +78,7 @@ func (e *spanExchange) fetchSpans(ctx context.Context, calls []spanCall, timeout
 
 // requestSpans returns nil if node gives no valid reply.
 func (e *spanExchange) requestSpans(node protocol.NodeID, spans []wire.Span, timeout time.Duration) [][]byte {
-	payload, err := e.service.callPeer(node, spanEncoder(spans), timeout)
+	payload, err := e.service.exchangeMessage(node, spanEncoder(spans), timeout, true)
 	if err != nil {
 		return nil
 	}

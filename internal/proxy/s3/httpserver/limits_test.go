@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -197,4 +198,17 @@ func TestTimeInTheListenQueueCountsTowardTheRefusal(t *testing.T) {
 	defer server.table.mutex.Unlock()
 	require.Equal(t, server.table.fullSince, server.table.lastFailure, "the connection waited again after it was accepted")
 	require.NotZero(t, server.table.lastOverdue)
+}
+
+func TestWriteAfterAStallFailsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clientSocket, serverSocket := net.Pipe()
+		defer clientSocket.Close()
+		s, start := &socket{transport: &pipeTransport{Conn: serverSocket}, stallTimeout: stallTimeout}, time.Now()
+		for range 2 {
+			_, err := s.Write([]byte("data"))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			require.Equal(t, stallTimeout, time.Since(start))
+		}
+	})
 }

@@ -53,6 +53,9 @@ type socket struct {
 	// acknowledgedBytes is the part of writtenBytes that the client had received when a write last blocked.
 	writtenBytes, acknowledgedBytes int64
 
+	// writeError is the first failure of a write, which the later ones repeat.
+	writeError error
+
 	// batch, if not nil, receives the data of Write.
 	batch []byte
 }
@@ -140,7 +143,14 @@ func (s *socket) Write(data []byte) (int, error) {
 // writePair writes both buffers with one system call, if the socket has room, and copies neither.
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
-	s.endHandshakeTurn()
+	// After a stall, the alert that closes a TLS connection would wait for another timeout.
+	if s.endHandshakeTurn(); s.writeError == nil {
+		s.writeError = s.writeUntilStall(first, second)
+	}
+	return s.writeError
+}
+
+func (s *socket) writeUntilStall(first, second []byte) error {
 	interval := s.stallTimeout / checksPerTimeout
 	for stall := time.Duration(0); len(first)+len(second) > 0; {
 		count, err := s.transport.WritePair(first, second, interval)
