@@ -53,15 +53,8 @@ func openCopyLocations(ctx context.Context, job *bucketcopy.Job, source, destina
 		job.Source, err = bucketcopy.OpenContainer(ctx, container)
 		return err
 	}
-	bucket, err := openBucket(source, "SOURCE_")
-	if err != nil {
-		return err
-	}
-	if bucket.Overlaps(job.Destination) {
-		return fmt.Errorf("%q and %q overlap", source, destination)
-	}
-	job.Source = bucket
-	return nil
+	job.Source, err = openBucket(source, "SOURCE_")
+	return err
 }
 
 func openBucket(location, variablePrefix string) (*bucketcopy.Bucket, error) {

@@ -37,6 +37,11 @@ func startRelay(t *testing.T, b bucket, editResponse func(response *http.Respons
 	return server.URL + "/" + b.name
 }
 
+func removeTagHeaders(response *http.Response) {
+	response.Header.Del("X-Amz-Tagging")
+	response.Header.Del("X-Ecstore-Tagging")
+}
+
 // testCopyFromFaultySource requires that a run which exits with status 0 has copied every key, and that no run
 // deletes a key that the source still has.
 func testCopyFromFaultySource(t *testing.T, cluster *devclustertest.Cluster) {
@@ -55,7 +60,7 @@ func testCopyFromFaultySource(t *testing.T, cluster *devclustertest.Cluster) {
 			return body
 		}},
 		"no-tag-set": {"", func(response *http.Response, body string) string {
-			if response.Header.Del("X-Amz-Tagging"); response.Request.URL.Query().Has("tagging") {
+			if removeTagHeaders(response); response.Request.URL.Query().Has("tagging") {
 				response.StatusCode = http.StatusNotFound
 				return "<Error><Code>NoSuchTagSet</Code></Error>"
 			}

@@ -24,7 +24,8 @@ func TestGuides(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *devclustertest.Cluster){
 		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
-		"marker": testCopyOfDirectoryMarker,
+		"marker": testCopyOfDirectoryMarker, "overlap": testCopyBetweenEndpointsOfOneStore, "limits": testCopyOfObjectsAtTheLimits,
+		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,7 +99,7 @@ func (b bucket) readObjects() map[string]storedObject {
 		headers := aws.ToStringSlice([]*string{o.ContentType, o.ContentEncoding, o.CacheControl, o.ContentDisposition, o.ContentLanguage, o.ExpiresString})
 		object := storedObject{string(content), fmt.Sprintf("%q", headers), map[string]string{}, map[string]string{}}
 		for name, value := range o.Metadata {
-			if name != "ecstore-source-etag" {
+			if name != "ecstore-source-etag" && name != "ecstore-copy-etag" {
 				object.metadata[name] = value
 			}
 		}

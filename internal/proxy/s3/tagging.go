@@ -61,9 +61,9 @@ func (r *request) addTagHeaders(tags metadata.Tags) {
 	}
 	if tags.Count > 0 {
 		r.AddIntegerHeader("x-amz-tagging-count", int64(tags.Count))
-		if strings.EqualFold(r.Headers.Get("x-amz-tagging-directive"), "ACCESS") {
-			r.AddHeader("X-Amz-Tagging", tags.Query)
-		}
+	}
+	if strings.EqualFold(r.Headers.Get("x-amz-tagging-directive"), "ACCESS") {
+		r.AddHeader("X-Amz-Tagging", tags.Query)
 	}
 	if tags.Count > 0 && r.GetHeadLength()+len(r.RawPath)+len(r.RawQuery)+len(tags.Query) > maxTaggedHeadLength {
 		r.AddHeaderLines("X-Ecstore-Tagging-Omitted: true\r\n")

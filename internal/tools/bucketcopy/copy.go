@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// An attempt has requestTimeout, plus the time to transfer its object at minBytesPerSecond.
+	// An attempt ends after requestTimeout without progress. A completion also gets the time to copy its object at minBytesPerSecond.
 	requestTimeout    = time.Minute
 	minBytesPerSecond = 100_000
 	maxAttempts       = 6
@@ -29,6 +28,7 @@ var (
 	// errNotFound is the status 404 for a key.
 	errNotFound    = errors.New("no such key")
 	errUnservedKey = errors.New("the source lists the key, but answers 404 for it")
+	errChanged     = errors.New("the object was changed during its copy")
 )
 
 // Source is a bucket or container. Its keys are relative to its prefix.
@@ -66,10 +66,12 @@ func (j *Job) GetSummary() Summary {
 	return j.summary
 }
 
-func (j *Job) addCount(counter *int64, amount int64) {
+func (j *Job) addSummary(other Summary) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	*counter += amount
+	s := &j.summary
+	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
+	s.Deleted, s.CopiedBytes = s.Deleted+other.Deleted, s.CopiedBytes+other.CopiedBytes
 }
 
 // Run continues after a key fails, and then returns an error at the end.
@@ -80,13 +82,18 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.Destination.checkAccess(ctx); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
+	if source, isBucket := j.Source.(*Bucket); isBucket {
+		if err := checkOverlap(ctx, source, j.Destination); err != nil {
+			return err
+		}
+	}
 	sourceKeyCount, err := j.processKeys(ctx, j.Source, j.copyKey)
 	if err != nil {
 		return fmt.Errorf("list the source: %w", err)
 	}
 	if j.DeleteExtraKeys {
 		if sourceKeyCount == 0 {
-			return errors.New("the source has no keys, so nothing was deleted: check its bucket and prefix")
+			return errors.New("the source has no keys other than directory markers, so nothing was deleted: check its bucket and prefix")
 		}
 		if _, err := j.processKeys(ctx, j.Destination, j.deleteExtraKey); err != nil {
 			return fmt.Errorf("list the destination: %w", err)
@@ -109,8 +116,9 @@ func checkPrefixes(source, destination string) error {
 }
 
 // keyOperation is one attempt. It resets timer, which cancels ctx, if it needs more than requestTimeout.
-type keyOperation func(ctx context.Context, key string, timer *time.Timer) error
+type keyOperation func(ctx context.Context, key string, timer *time.Timer) (Summary, error)
 
+// processKeys counts the keys that are no directory markers.
 func (j *Job) processKeys(ctx context.Context, store Source, operation keyOperation) (keyCount int64, _ error) {
 	var workers errgroup.Group
 	workers.SetLimit(j.Concurrency)
@@ -119,9 +127,17 @@ func (j *Job) processKeys(ctx context.Context, store Source, operation keyOperat
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return keyCount, err
 		}
-		keyCount++
+		if key != "" && !strings.HasSuffix(key, "/") {
+			keyCount++
+		}
 		workers.Go(func() error {
-			if err := retryAttempts(ctx, func(ctx context.Context, timer *time.Timer) error { return operation(ctx, key, timer) }); err != nil {
+			var result Summary
+			if err := retryAttempts(ctx, func(ctx context.Context, timer *time.Timer) (err error) {
+				result, err = operation(ctx, key, timer)
+				return err
+			}); err == nil {
+				j.addSummary(result)
+			} else {
 				j.mutex.Lock()
 				defer j.mutex.Unlock()
 				j.summary.Failed++
@@ -146,86 +162,4 @@ func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Time
 		return struct{}{}, err
 	}, backoff.WithMaxTries(maxAttempts), backoff.WithMaxElapsedTime(0))
 	return err
-}
-
-func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) error {
-	if j.Destination.getPrefix()+key == "" {
-		// The root of a bucket has no key, and needs no directory marker.
-		if marker, err := j.Source.describeObject(ctx, key); err != nil || marker.size == 0 {
-			return err
-		}
-	}
-	err := j.updateKey(ctx, key, timer)
-	if errors.Is(err, errNotFound) {
-		return j.requireUnlisted(ctx, key)
-	}
-	return err
-}
-
-// requireUnlisted confirms a 404 of the source. Swift also answers 404 while an object's replicas are unreachable, and S3
-// for a deleted bucket. A listing alone proves nothing either, because that of Swift can omit an object that exists.
-func (j *Job) requireUnlisted(ctx context.Context, key string) error {
-	for firstKey, err := range j.Source.listKeys(ctx, key, 1) {
-		if err == nil && firstKey == key {
-			return errUnservedKey
-		}
-		return err
-	}
-	return nil
-}
-
-func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer) error {
-	present, err := j.Destination.describeObject(ctx, key)
-	if errors.Is(err, errNotFound) {
-		return j.transferObject(ctx, key, timer)
-	} else if err != nil {
-		return fmt.Errorf("destination: %w", err)
-	}
-	original, err := j.Source.describeObject(ctx, key)
-	switch {
-	case err != nil:
-		return fmt.Errorf("source: %w", err)
-	case !present.isCopyOf(original):
-		return j.transferObject(ctx, key, timer)
-	case maps.Equal(present.tags, original.tags):
-		j.addCount(&j.summary.Unchanged, 1)
-	default:
-		if err := j.Destination.putTags(ctx, key, original.tags); err != nil {
-			return fmt.Errorf("destination: %w", err)
-		}
-		j.addCount(&j.summary.Retagged, 1)
-	}
-	return nil
-}
-
-func (j *Job) transferObject(ctx context.Context, key string, timer *time.Timer) error {
-	original, body, err := j.Source.openObject(ctx, key)
-	if err != nil {
-		return fmt.Errorf("source: %w", err)
-	}
-	defer body.Close()
-	timer.Reset(requestTimeout + time.Duration(original.size/minBytesPerSecond)*time.Second)
-	if err := j.Destination.putObject(ctx, key, original, body); err != nil {
-		return fmt.Errorf("upload: %w", err)
-	}
-	j.addCount(&j.summary.Copied, 1)
-	j.addCount(&j.summary.CopiedBytes, original.size)
-	return nil
-}
-
-func (j *Job) deleteExtraKey(ctx context.Context, key string, _ *time.Timer) error {
-	if j.Source.getPrefix()+key == "" {
-		return nil // The directory marker of the destination's prefix corresponds to the source's root.
-	}
-	if _, err := j.Source.describeObject(ctx, key); !errors.Is(err, errNotFound) {
-		return err
-	}
-	if err := j.requireUnlisted(ctx, key); err != nil {
-		return err
-	}
-	if err := j.Destination.deleteObject(ctx, key); err != nil {
-		return fmt.Errorf("destination: %w", err)
-	}
-	j.addCount(&j.summary.Deleted, 1)
-	return nil
 }

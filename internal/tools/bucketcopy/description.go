@@ -13,6 +13,8 @@ const (
 	metadataPrefix = "X-Amz-Meta-"
 	// sourceETagHeader holds the original's ETag in a copy whose own ETag differs from it.
 	sourceETagHeader = metadataPrefix + "Ecstore-Source-Etag"
+	// copyETagHeader holds the copy's own ETag, because a client may write other bytes with the metadata that it has read.
+	copyETagHeader = metadataPrefix + "Ecstore-Copy-Etag"
 )
 
 var standardHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
@@ -47,13 +49,17 @@ func parseDescription(header http.Header, responseMetadataPrefix string) (descri
 			d.headers[metadataPrefix+suffix] = strings.Join(values, ",")
 		}
 	}
-	d.sourceETag = d.headers[sourceETagHeader]
+	if d.headers[copyETagHeader] == d.etag {
+		d.sourceETag = d.headers[sourceETagHeader]
+	}
 	delete(d.headers, sourceETagHeader)
+	delete(d.headers, copyETagHeader)
 	return d, nil
 }
 
 // isCopyOf compares the bytes and the headers, but not the tags.
 func (d description) isCopyOf(original description) bool {
-	hasSameBytes := original.etag != "" && (d.etag == original.etag || d.sourceETag == original.etag)
+	hasSameBytes := original.etag != "" && (d.etag == original.etag || d.sourceETag == original.etag) ||
+		original.sourceETag != "" && d.etag == original.sourceETag
 	return hasSameBytes && d.size == original.size && maps.Equal(d.headers, original.headers)
 }

@@ -2,19 +2,18 @@ package bucketcopy
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -60,10 +59,11 @@ func OpenBucket(location, region string, credentials aws.Credentials) (*Bucket, 
 	return &Bucket{client: client, name: name, prefix: prefix, PartSize: defaultPartSize}, nil
 }
 
-// Overlaps reports whether a key can belong to both, as far as their locations show.
-func (b *Bucket) Overlaps(other *Bucket) bool {
-	return *b.client.Options().BaseEndpoint == *other.client.Options().BaseEndpoint && b.name == other.name &&
-		(strings.HasPrefix(b.prefix, other.prefix) || strings.HasPrefix(other.prefix, b.prefix))
+func getErrorCode(err error) string {
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
+		return refusal.ErrorCode()
+	}
+	return ""
 }
 
 func getStatusCode(err error) int {
@@ -75,6 +75,10 @@ func getStatusCode(err error) int {
 
 // isPermanent reports whether a server has refused the request for what it is, not for its timing.
 func isPermanent(err error) bool {
+	switch getErrorCode(err) {
+	case "RequestTimeout", "IncompleteBody", "BadDigest":
+		return false
+	}
 	status := getStatusCode(err)
 	return status == http.StatusNotImplemented ||
 		(status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests)
@@ -87,11 +91,19 @@ func translateNotFound(err error) error {
 	return err
 }
 
+// translateConflict makes the failed condition of a write retryable.
+func translateConflict(err error) error {
+	if status := getStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusConflict || getErrorCode(err) == "NoSuchKey" {
+		return errChanged
+	}
+	return err
+}
+
 func (b *Bucket) formatKey(key string) *string { return aws.String(b.prefix + key) }
 
 func (b *Bucket) checkAccess(ctx context.Context) error {
 	return retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) error {
-		_, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1)})
+		_, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1), EncodingType: types.EncodingTypeUrl})
 		return err
 	})
 }
@@ -151,8 +163,12 @@ func (b *Bucket) openObject(ctx context.Context, key string) (description, io.Re
 	return d, output.Body, err
 }
 
+func getResponseHeader(result middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(result).(*smithyhttp.Response).Header
+}
+
 func (b *Bucket) readDescription(ctx context.Context, key string, result middleware.Metadata) (description, error) {
-	header := awsmiddleware.GetRawResponse(result).(*smithyhttp.Response).Header
+	header := getResponseHeader(result)
 	d, err := parseDescription(header, metadataPrefix)
 	if err != nil {
 		return d, err
@@ -161,7 +177,7 @@ func (b *Bucket) readDescription(ctx context.Context, key string, result middlew
 		d.md5 = nil
 	}
 	d.tags = map[string]string{}
-	if encoded, hasTags := header["X-Amz-Tagging"]; hasTags {
+	if encoded := slices.Concat(header["X-Amz-Tagging"], header["X-Ecstore-Tagging"]); len(encoded) > 0 {
 		tags, err := url.ParseQuery(encoded[0])
 		for name := range tags {
 			d.tags[name] = tags.Get(name)
@@ -170,82 +186,29 @@ func (b *Bucket) readDescription(ctx context.Context, key string, result middlew
 	}
 	// A missing x-amz-tagging-count can mean that the access key may not read tags, so it proves nothing.
 	output, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &b.name, Key: b.formatKey(key)})
-	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "NoSuchTagSet" {
-		return d, nil // Several servers answer this for an object without tags.
-	} else if err != nil {
+	if err == nil {
+		for _, tag := range output.TagSet {
+			d.tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
+		}
+	} else if getErrorCode(err) != "NoSuchTagSet" { // Several servers answer this for an object without tags.
 		return d, translateNotFound(err)
 	}
-	for _, tag := range output.TagSet {
-		d.tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
+	if len(d.tags) == 0 && header.Get("X-Amz-Tagging-Count") == "" {
+		return d, nil
 	}
-	return d, nil
+	return d, b.requireSameVersion(ctx, key, header)
 }
 
-func (b *Bucket) putTags(ctx context.Context, key string, tags map[string]string) error {
-	tagging := &types.Tagging{TagSet: []types.Tag{}}
-	for name, value := range tags {
-		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
+// requireSameVersion fails unless key still has the version of an earlier response.
+func (b *Bucket) requireSameVersion(ctx context.Context, key string, earlier http.Header) error {
+	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)})
+	if err != nil {
+		return translateNotFound(err)
 	}
-	_, err := b.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &b.name, Key: b.formatKey(key), Tagging: tagging})
-	return err
-}
-
-func (b *Bucket) deleteObject(ctx context.Context, key string) error {
-	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.formatKey(key)})
-	return err
-}
-
-// streamBody lets the SDK send a body that it cannot read twice.
-var streamBody = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-
-func (b *Bucket) putObject(ctx context.Context, key string, original description, body io.Reader) error {
-	tags := url.Values{}
-	for name, value := range original.tags {
-		tags.Set(name, value)
-	}
-	headers := []func(*middleware.Stack) error{smithyhttp.SetHeaderValue("X-Amz-Tagging", tags.Encode())}
-	for name, value := range original.headers {
-		headers = append(headers, smithyhttp.SetHeaderValue(name, value))
-	}
-	if original.md5 == nil || original.size > b.PartSize {
-		headers = append(headers, smithyhttp.SetHeaderValue(sourceETagHeader, original.etag))
-	}
-	// The SDK removes the Content-Type header of an empty body unless the input has set it.
-	contentType := aws.String(original.headers["Content-Type"])
-	if original.size > b.PartSize {
-		upload, err := b.client.CreateMultipartUpload(ctx,
-			&s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), ContentType: contentType}, s3.WithAPIOptions(headers...))
-		if err != nil {
-			return err
+	for _, name := range []string{"Etag", "Last-Modified", "X-Amz-Version-Id"} {
+		if getResponseHeader(output.ResultMetadata).Get(name) != earlier.Get(name) {
+			return errChanged
 		}
-		if err = b.uploadParts(ctx, key, upload.UploadId, original.size, body); err != nil {
-			// If this fails too, the destination aborts the upload when it expires.
-			b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId})
-		}
-		return err
 	}
-	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.formatKey(key), Body: body, ContentLength: &original.size, ContentType: contentType}
-	if original.md5 != nil {
-		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(original.md5))
-	}
-	_, err := b.client.PutObject(ctx, input, streamBody, s3.WithAPIOptions(headers...))
-	return err
-}
-
-func (b *Bucket) uploadParts(ctx context.Context, key string, uploadID *string, size int64, body io.Reader) error {
-	var completed types.CompletedMultipartUpload
-	for offset := int64(0); offset < size; offset += b.PartSize {
-		partNumber, length := int32(len(completed.Parts)+1), min(b.PartSize, size-offset)
-		part, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: &b.name, Key: b.formatKey(key), UploadId: uploadID, PartNumber: &partNumber,
-			Body: io.LimitReader(body, length), ContentLength: &length,
-		}, streamBody)
-		if err != nil {
-			return err
-		}
-		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: &partNumber, ETag: part.ETag})
-	}
-	_, err := b.client.CompleteMultipartUpload(ctx,
-		&s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: uploadID, MultipartUpload: &completed})
-	return err
+	return nil
 }

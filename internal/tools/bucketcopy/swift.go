@@ -2,11 +2,15 @@ package bucketcopy
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
+	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +21,9 @@ import (
 type container struct {
 	connection   *swift.Connection
 	name, prefix string
+	// maxCreationTime is the X-Timestamp of the replica with the most objects. A database that a PUT of the container
+	// has created later, on an empty disk, is incomplete, and keeps its own time until the replicator reaches it.
+	maxCreationTime string
 }
 
 // OpenContainer takes CONTAINER[/PREFIX], and authenticates with the OS_* or ST_* variables of the environment.
@@ -31,13 +38,31 @@ func OpenContainer(ctx context.Context, location string) (Source, error) {
 	if c.connection.AuthUrl == "" && !c.connection.Authenticated() {
 		return nil, errors.New("set OS_AUTH_URL and its credentials, ST_AUTH, ST_USER and ST_KEY, or OS_STORAGE_URL and OS_AUTH_TOKEN")
 	}
-	if _, _, err := c.connection.Container(ctx, c.name); err != nil {
-		return nil, fmt.Errorf("container %q: %w", c.name, err)
+	// An openrc may name the version of Keystone only in this variable, which the library does not read.
+	if os.Getenv("OS_IDENTITY_API_VERSION") == "3" && c.connection.AuthUrl != "" && !strings.Contains(c.connection.AuthUrl, "/v3") {
+		c.connection.AuthUrl = strings.TrimSuffix(c.connection.AuthUrl, "/") + "/v3"
+	}
+	maxObjectCount := int64(-1)
+	for range replicaSampleCount {
+		replica, headers, err := c.connection.Container(ctx, c.name)
+		if err != nil {
+			return nil, fmt.Errorf("container %q: %w", c.name, err)
+		}
+		// Timestamps have a fixed width.
+		if creationTime := headers["X-Timestamp"]; replica.Count > maxObjectCount || replica.Count == maxObjectCount && creationTime > c.maxCreationTime {
+			maxObjectCount, c.maxCreationTime = replica.Count, creationTime
+		}
 	}
 	return c, nil
 }
 
-// newestReplica keeps Swift from answering from any replica, which may be stale.
+// replicaSampleCount requests, each to a random one of three replicas, miss one with a probability below 1e-5.
+const replicaSampleCount = 32
+
+var errIncompleteReplica = errors.New("only an incomplete replica of the container answers: wait for a pass of the container replicator")
+
+// newestReplica keeps Swift from answering from any replica, which may be stale. For a listing it would select
+// the database that was created last, which is the least complete.
 var newestReplica = swift.Headers{"X-Newest": "true"}
 
 func (c *container) getPrefix() string { return c.prefix }
@@ -45,10 +70,14 @@ func (c *container) getPrefix() string { return c.prefix }
 // listKeys ends at an empty page only: a server may return fewer names than the limit before the end.
 func (c *container) listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for options := (swift.ObjectsOpts{Prefix: c.prefix + keyPrefix, Limit: pageSize, Headers: newestReplica}); ; {
+		for query := (url.Values{"format": {"json"}, "prefix": {c.prefix + keyPrefix}, "limit": {strconv.Itoa(pageSize)}}); ; {
 			var page []swift.Object
 			if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
-				page, err = c.connection.Objects(ctx, c.name, &options)
+				for range replicaSampleCount {
+					if page, err = c.listPage(ctx, query); err != errIncompleteReplica {
+						break
+					}
+				}
 				return err
 			}); err != nil {
 				yield("", err)
@@ -61,10 +90,29 @@ func (c *container) listKeys(ctx context.Context, keyPrefix string, pageSize int
 				if !yield(strings.TrimPrefix(entry.Name, c.prefix), nil) {
 					return
 				}
-				options.Marker = entry.Name
+				query.Set("marker", entry.Name)
 			}
 		}
 	}
+}
+
+// listPage does not use Connection.Objects, which returns no headers.
+func (c *container) listPage(ctx context.Context, query url.Values) (page []swift.Object, _ error) {
+	storageURL, err := c.connection.GetStorageUrl(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, headers, err := c.connection.Call(ctx, storageURL, swift.RequestOpts{Operation: http.MethodGet, Container: c.name, Parameters: query})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if headers["X-Timestamp"] > c.maxCreationTime {
+		return nil, errIncompleteReplica
+	} else if response.StatusCode != http.StatusNoContent {
+		err = json.NewDecoder(response.Body).Decode(&page)
+	}
+	return page, err
 }
 
 func (c *container) describeObject(ctx context.Context, key string) (description, error) {

@@ -20,6 +20,10 @@ const (
 	maxUserLength = 2 << 10
 	// maxLinesLength bounds Headers.Lines.
 	maxLinesLength = 8 << 10
+	// The first maxExemptLength bytes of the lines that start with exemptPrefix count toward neither limit, so that
+	// `ecstore copy` can annotate every valid object.
+	exemptPrefix    = userPrefix + "ecstore-"
+	maxExemptLength = 256
 )
 
 // standardHeaders lists the stored headers other than user metadata, by request and response name.
@@ -107,7 +111,7 @@ func DecodeHeaders(encoded string) (Headers, error) {
 // ExtractHeaders selects and validates the request headers that are stored with an object.
 func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) {
 	lines := make([]byte, 0, 512)
-	userLength, hasContentType := 0, false
+	userLength, exemptLength, hasContentType := 0, 0, false
 	for index, header := range headers {
 		name := GetResponseName(header.Name)
 		isUser := strings.HasPrefix(header.Name, userPrefix)
@@ -117,7 +121,11 @@ func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) 
 		value := joinValues(header, headers[index+1:])
 		if isUser {
 			name = header.Name
-			userLength += len(name) - len(userPrefix) + len(value)
+			if length := len(name) + len(value) + len(": \r\n"); strings.HasPrefix(name, exemptPrefix) && exemptLength+length <= maxExemptLength {
+				exemptLength += length
+			} else {
+				userLength += len(name) - len(userPrefix) + len(value)
+			}
 		} else if name == "Content-Encoding" {
 			value = removeChunkedEncoding(value)
 		}
@@ -132,7 +140,7 @@ func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) 
 	if !hasContentType {
 		lines = append(lines, "Content-Type: binary/octet-stream\r\n"...)
 	}
-	if userLength > maxUserLength || len(lines) > maxLinesLength {
+	if userLength > maxUserLength || len(lines)-exemptLength > maxLinesLength {
 		return Headers{}, s3err.MetadataTooLarge.Errorf("user metadata has %d bytes (limit %d), and all stored headers %d (limit %d)",
 			userLength, maxUserLength, len(lines), maxLinesLength)
 	}

@@ -84,13 +84,20 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 	signer := w.getSigner(secret, signature.scope)
 	w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
 	isCanonicalPath := string(w.buffer[len(request.Method)+1:]) == request.RawPath
-	if w.matchRequest(signer, request, signature) {
+	if w.matchRequest(signer, request, signature, " \t") {
 		return nil
+	}
+	// The Go SDK signs a tab in a header's value as it is.
+	if slices.ContainsFunc(request.Headers, func(header httpserver.Header) bool { return strings.Contains(header.Value, "\t") }) {
+		w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
+		if w.matchRequest(signer, request, signature, " ") {
+			return nil
+		}
 	}
 	// Some clients sign the path in their own encoding. Both forms name the same key.
 	if !isCanonicalPath {
 		w.buffer = append(append(append(w.buffer[:0], request.Method...), '\n'), request.RawPath...)
-		if w.matchRequest(signer, request, signature) {
+		if w.matchRequest(signer, request, signature, " \t") {
 			return nil
 		}
 	}
@@ -123,7 +130,7 @@ func containsName(signedHeaders, name string) bool {
 
 // matchRequest completes the canonical request, whose method and path are in w.buffer, and
 // compares its signature with the client's.
-func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature) bool {
+func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature, whitespace string) bool {
 	buffer := append(w.appendQuery(append(w.buffer, '\n'), request.Query, signature.isPresigned), '\n')
 	previousName := ""
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
@@ -131,7 +138,7 @@ func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *
 		if name <= previousName {
 			return false
 		}
-		buffer, previousName = appendHeader(buffer, request, name), name
+		buffer, previousName = appendHeader(buffer, request, name, whitespace), name
 	}
 	buffer = append(append(append(buffer, '\n'), signature.signedHeaders...), '\n')
 	buffer = append(buffer, signature.payloadHash...)
@@ -188,27 +195,27 @@ func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool
 // appendHeader appends the canonical line of one header: values joined by commas, and each run of
 // whitespace reduced to one space. A header that the request lacks takes its value from the query, where
 // the JavaScript SDK 2 moves the x-amz-* headers that it presigns.
-func appendHeader(buffer []byte, request *Request, name string) []byte {
+func appendHeader(buffer []byte, request *Request, name, whitespace string) []byte {
 	buffer = append(append(buffer, name...), ':')
 	separator := ""
 	for _, header := range request.Headers {
 		if header.Name == name {
-			buffer, separator = appendValue(append(buffer, separator...), header.Value), ","
+			buffer, separator = appendValue(append(buffer, separator...), header.Value, whitespace), ","
 		}
 	}
 	if separator == "" && strings.HasPrefix(name, "x-amz-") {
 		for _, parameter := range request.Query {
 			if strings.EqualFold(parameter.Name, name) {
-				buffer, separator = appendValue(append(buffer, separator...), strings.TrimSpace(parameter.Value)), ","
+				buffer, separator = appendValue(append(buffer, separator...), strings.TrimSpace(parameter.Value), whitespace), ","
 			}
 		}
 	}
 	return append(buffer, '\n')
 }
 
-func appendValue(buffer []byte, value string) []byte {
+func appendValue(buffer []byte, value, whitespace string) []byte {
 	if strings.Contains(value, "  ") || strings.IndexByte(value, '\t') >= 0 {
-		value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return c == ' ' || c == '\t' }), " ")
+		value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return strings.ContainsRune(whitespace, c) }), " ")
 	}
 	return append(buffer, value...)
 }

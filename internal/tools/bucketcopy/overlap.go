@@ -1,0 +1,48 @@
+package bucketcopy
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// checkOverlap refuses locations to both of which a key can belong. One store has many endpoints, so for nested
+// prefixes of one bucket name it writes an empty object to the destination, and looks for it in the source.
+func checkOverlap(ctx context.Context, source, destination *Bucket) error {
+	innerPrefix := max(source.prefix, destination.prefix)
+	if source.name != destination.name || !strings.HasPrefix(innerPrefix, min(source.prefix, destination.prefix)) {
+		return nil
+	}
+	overlaps := *source.client.Options().BaseEndpoint == *destination.client.Options().BaseEndpoint
+	// The copy of a key to itself changes nothing.
+	if !overlaps && source.prefix != destination.prefix {
+		key := innerPrefix + "ecstore-copy-probe-" + rand.Text()
+		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
+			overlaps, err = probeOverlap(ctx, source, destination, key)
+			return err
+		}); err != nil {
+			return fmt.Errorf("check with key %q that the source and the destination are different stores: %w", key, err)
+		}
+	}
+	if overlaps {
+		return fmt.Errorf("the prefixes %q and %q of bucket %q overlap", source.prefix, destination.prefix, source.name)
+	}
+	return nil
+}
+
+func probeOverlap(ctx context.Context, source, destination *Bucket, key string) (overlaps bool, _ error) {
+	if _, err := destination.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &destination.name, Key: &key}); err != nil {
+		return false, err
+	}
+	_, readError := source.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &source.name, Key: &key})
+	if overlaps = readError == nil; translateNotFound(readError) == errNotFound {
+		readError = nil
+	}
+	_, err := destination.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &destination.name, Key: &key})
+	return overlaps, errors.Join(readError, err)
+}

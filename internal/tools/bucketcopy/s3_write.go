@@ -1,0 +1,138 @@
+package bucketcopy
+
+import (
+	"context"
+	"encoding/base64"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// maxTaggingHeaderLength leaves room in a request head of 16 KiB for the longest key, the stored headers and the signature.
+const maxTaggingHeaderLength = 3 << 10
+
+func (b *Bucket) putTags(ctx context.Context, key string, tags map[string]string) error {
+	tagging := &types.Tagging{TagSet: []types.Tag{}}
+	for name, value := range tags {
+		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
+	}
+	_, err := b.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &b.name, Key: b.formatKey(key), Tagging: tagging})
+	return err
+}
+
+func (b *Bucket) deleteObject(ctx context.Context, key, presentETag string) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requireETag(presentETag))
+	return err
+}
+
+// streamBody lets the SDK send a body that it cannot read twice.
+var streamBody = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+
+func setHeaders(headers map[string]string) func(*s3.Options) {
+	return func(options *s3.Options) {
+		for name, value := range headers {
+			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(name, value))
+		}
+	}
+}
+
+// requireETag makes a write conditional. An empty etag requires that the key does not exist.
+func requireETag(etag string) func(*s3.Options) {
+	if etag == "" {
+		return setHeaders(map[string]string{"If-None-Match": "*"})
+	}
+	return setHeaders(map[string]string{"If-Match": `"` + etag + `"`})
+}
+
+// putObject replaces the version with presentETag. Long tags follow in a request of their own.
+func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) (hasSentTags bool, err error) {
+	tags := url.Values{}
+	for name, value := range original.tags {
+		tags.Set(name, value)
+	}
+	if hasSentTags = len(tags.Encode()) > maxTaggingHeaderLength; hasSentTags {
+		clear(tags)
+	}
+	upload := b.uploadWhole
+	if original.size > b.PartSize {
+		upload = b.uploadInParts
+	}
+	etag, err := upload(ctx, key, original, body, setHeaders(map[string]string{"X-Amz-Tagging": tags.Encode()}), requireETag(presentETag))
+	if err == nil {
+		err = b.recordSourceETag(ctx, key, strings.Trim(etag, `"`), original)
+	}
+	if err == nil && hasSentTags {
+		err = b.putTags(ctx, key, original.tags)
+	}
+	return hasSentTags, err
+}
+
+// getContentType is for the input of a request, without which the SDK removes that header for an empty body.
+func (d description) getContentType() *string { return aws.String(d.headers["Content-Type"]) }
+
+func (b *Bucket) uploadWhole(ctx context.Context, key string, original description, body io.Reader, tags, condition func(*s3.Options)) (etag string, _ error) {
+	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.formatKey(key), Body: body, ContentLength: &original.size, ContentType: original.getContentType()}
+	if original.md5 != nil {
+		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(original.md5))
+	}
+	output, err := b.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, condition)
+	if err != nil {
+		return "", err
+	}
+	return aws.ToString(output.ETag), nil
+}
+
+func (b *Bucket) uploadInParts(ctx context.Context, key string, original description, body io.Reader, tags, condition func(*s3.Options)) (etag string, err error) {
+	upload, err := b.client.CreateMultipartUpload(ctx,
+		&s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), ContentType: original.getContentType()}, setHeaders(original.headers), tags)
+	if err != nil {
+		return "", err
+	}
+	defer func() {
+		if err != nil {
+			// If this fails too, the destination aborts the upload when it expires.
+			b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId})
+		}
+	}()
+	var completed types.CompletedMultipartUpload
+	for offset := int64(0); offset < original.size; offset += b.PartSize {
+		partNumber, length := int32(len(completed.Parts)+1), min(b.PartSize, original.size-offset)
+		part, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId, PartNumber: &partNumber,
+			Body: io.LimitReader(body, length), ContentLength: &length,
+		}, streamBody)
+		if err != nil {
+			return "", err
+		}
+		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: &partNumber, ETag: part.ETag})
+	}
+	output, err := b.client.CompleteMultipartUpload(ctx,
+		&s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId, MultipartUpload: &completed}, condition)
+	if err != nil {
+		return "", err
+	}
+	return aws.ToString(output.ETag), nil
+}
+
+// recordSourceETag adds the ETags to the metadata of the copy with etag, by a self-copy, since the upload could not know etag.
+func (b *Bucket) recordSourceETag(ctx context.Context, key, etag string, original description) error {
+	sourceETag := original.etag
+	if sourceETag == etag {
+		sourceETag = original.sourceETag
+	}
+	if sourceETag == "" {
+		return nil
+	}
+	_, err := b.client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &b.name, Key: b.formatKey(key), CopySource: aws.String(httpbinding.EscapePath(b.name+"/"+*b.formatKey(key), false)),
+		CopySourceIfMatch: aws.String(`"` + etag + `"`), MetadataDirective: types.MetadataDirectiveReplace, ContentType: original.getContentType(),
+	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}))
+	return err
+}

@@ -1,0 +1,14 @@
+# `copy` failed on valid objects
+
+**Found by** a tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A first key with a control character stopped every later run | The access check listed without URL encoding | It uses the encoding |
+| A multipart object with 2 KiB of metadata got `MetadataTooLarge` | The recorded ETag counted toward the limit | 256 bytes of `x-amz-meta-ecstore-*` do not count |
+| Long tags got 431 | They were sent as a header | Above 3 KiB they follow in a second request, so the object has no tags for a moment |
+| A tab in metadata got 403 | The Go SDK signs it unchanged, and botocore as a space | The proxy accepts both forms |
+| A source that stalled for 30 s failed the key at once | `RequestTimeout` has status 400, which counted as permanent | It is retried, and an attempt ends after a minute without progress |
+| The documented restore got 403 | Its key was the read-only one | The guide creates another |
+
+**Tests.** `TestGuides/limits` and `TestGuides/retry`.

@@ -1,0 +1,221 @@
+package guides
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+func formatCopyCredentials(source, destination bucket) []string {
+	return slices.Concat(source.formatCredentials("SOURCE_"), destination.formatCredentials(""))
+}
+
+// startInterceptor returns the location of b behind a relay. That calls intercept once, before it forwards the first
+// request that matches, and does not forward the request if intercept has answered it.
+func startInterceptor(t *testing.T, b bucket, matches func(*http.Request) bool, intercept func(http.ResponseWriter) (hasAnswered bool)) string {
+	target, err := url.Parse(*b.client.Options().BaseEndpoint)
+	require.NoError(t, err)
+	relay := httputil.NewSingleHostReverseProxy(target)
+	var hasMatched atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !matches(r) || hasMatched.Swap(true) || !intercept(w) {
+			relay.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(func() {
+		server.Close()
+		require.True(t, hasMatched.Load(), "no request was intercepted")
+	})
+	return server.URL + "/" + b.name
+}
+
+func matchMethod(method string) func(*http.Request) bool {
+	return func(r *http.Request) bool { return r.Method == method }
+}
+
+func testCopyBetweenEndpointsOfOneStore(t *testing.T, cluster *devclustertest.Cluster) {
+	b := createBucket(t, cluster.NewS3Client(0), "overlap")
+	other := bucket{t, cluster.NewS3Client(1), b.name}
+	b.putObject("monday/tile", []byte("tile"), s3.PutObjectInput{})
+	b.putObject("tuesday/", nil, s3.PutObjectInput{})
+	expected := b.readObjects()
+	for _, locations := range [][2]string{{"/monday/", ""}, {"", "/monday/"}} {
+		output, err := runCopy(t, formatCopyCredentials(b, other), "--delete", b.formatLocation()+locations[0], other.formatLocation()+locations[1])
+		require.Error(t, err, output)
+		require.Contains(t, output, "of bucket \"overlap\" overlap")
+		require.Equal(t, expected, b.readObjects())
+	}
+	output, err := runCopy(t, formatCopyCredentials(b, b), "--delete", b.formatLocation()+"/tuesday/", b.formatLocation()+"/monday/")
+	require.Error(t, err, output)
+	require.Contains(t, b.readObjects(), "monday/tile", "the source has only a directory marker")
+}
+
+func testCopyOfObjectsAtTheLimits(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "limits"), createBucket(t, cluster.NewS3Client(0), "limits-copy")
+	source.putObject("\x01first", []byte("tile"), s3.PutObjectInput{})
+	source.putObject("tab", []byte("tile"), s3.PutObjectInput{Metadata: map[string]string{"bounds": "8.5\t47.4"}})
+	source.putObject("tags", []byte("tile"), s3.PutObjectInput{})
+	tagging := new(types.Tagging)
+	for index := range 10 {
+		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: new(fmt.Sprint("name", index)), Value: new(strings.Repeat("東", 256))})
+	}
+	_, err := source.client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{Bucket: &source.name, Key: new("tags"), Tagging: tagging})
+	require.NoError(t, err)
+	const layerKey = "layer +1 100%.tif"
+	source.putMultipartObject(layerKey, []byte("layer"))
+	_, err = source.client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: &source.name, Key: new(layerKey), CopySource: new("limits/" + url.QueryEscape(layerKey)),
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"m": strings.Repeat("x", 2047)}})
+	require.NoError(t, err)
+	requireCopy(t, source, destination, `^4 copied`)
+	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 4 unchanged`)
+}
+
+func testCopyBindsTheSourceETag(t *testing.T, cluster *devclustertest.Cluster) {
+	client := cluster.NewS3Client(0)
+	source, backup, second := createBucket(t, client, "etags"), createBucket(t, client, "etags-backup"), createBucket(t, client, "etags-second")
+	source.putMultipartObject("layer", []byte("original"))
+	requireCopy(t, source, backup, `^1 copied`)
+	requireCopy(t, backup, source, `^0 copied .* 1 unchanged`)
+	requireCopy(t, backup, second, `^1 copied`)
+	requireCopy(t, source, second, `^0 copied .* 1 unchanged`)
+
+	head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &backup.name, Key: new("layer")})
+	require.NoError(t, err)
+	backup.putObject("layer", []byte("modified"), s3.PutObjectInput{ContentType: head.ContentType, Metadata: head.Metadata})
+	requireCopy(t, source, backup, `^1 copied`)
+	require.Equal(t, source.readObjects(), backup.readObjects())
+}
+
+// testCopyBesideChanges requires that the destination ends with one version that is at least as new as at the start of the later run.
+func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
+	putRender := func(b bucket, content, tags string) {
+		b.putObject("tile", []byte(content), s3.PutObjectInput{Tagging: &tags})
+	}
+	// overtake lets another run copy render 3 while the first request with method is delayed.
+	overtake := func(t *testing.T, source, destination bucket, method string) [2]string {
+		return [2]string{source.formatLocation(), startInterceptor(t, destination, matchMethod(method), func(http.ResponseWriter) bool {
+			putRender(source, "render 3", "render=3")
+			requireCopy(t, source, destination, `0 failed`)
+			return false
+		})}
+	}
+	// overwriteAfterGet replaces an untagged version once the source has answered its GET.
+	overwriteAfterGet := func(t *testing.T, source, destination bucket, hasTagHeaders bool) [2]string {
+		putRender(source, "render 2", "")
+		var hasOverwritten atomic.Bool
+		return [2]string{startRelay(t, source, func(response *http.Response, body string) string {
+			if body == "render 2" && !hasOverwritten.Swap(true) {
+				putRender(source, "render 3", "render=3")
+			}
+			if !hasTagHeaders {
+				removeTagHeaders(response)
+			}
+			return body
+		}), destination.formatLocation()}
+	}
+	for name, prepare := range map[string]func(t *testing.T, source, destination bucket) [2]string{
+		"delayed-put": func(t *testing.T, source, destination bucket) [2]string {
+			putRender(source, "render 2", "render=2")
+			return overtake(t, source, destination, http.MethodPut)
+		},
+		"delayed-tags": func(t *testing.T, source, destination bucket) [2]string {
+			putRender(source, "render 1", "render=2")
+			return overtake(t, source, destination, http.MethodPut)
+		},
+		"delayed-delete": func(t *testing.T, source, destination bucket) [2]string {
+			return overtake(t, source, destination, http.MethodDelete)
+		},
+		"separate-tags": func(t *testing.T, source, destination bucket) [2]string {
+			return overwriteAfterGet(t, source, destination, false)
+		},
+		"untagged": func(t *testing.T, source, destination bucket) [2]string {
+			return overwriteAfterGet(t, source, destination, true)
+		},
+		"missed-by-listing": func(t *testing.T, source, destination bucket) [2]string {
+			return [2]string{startInterceptor(t, source, func(r *http.Request) bool {
+				return r.Method == http.MethodHead || strings.HasSuffix(r.URL.Path, "/other")
+			},
+				func(http.ResponseWriter) bool {
+					putRender(source, "render 3", "render=3")
+					return false
+				}), destination.formatLocation()}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, destination := createBucket(t, cluster.NewS3Client(0), name), createBucket(t, cluster.NewS3Client(0), name+"-copy")
+			source.putObject("other", nil, s3.PutObjectInput{})
+			requireCopy(t, source, destination, `^1 copied`)
+			putRender(destination, "render 1", "render=1")
+			locations, arguments := prepare(t, source, destination), []string{}
+			// The second pass would hide a wrong result of the first.
+			if name == "delayed-delete" || name == "missed-by-listing" {
+				arguments = append(arguments, "--delete")
+			}
+			output, err := runCopy(t, formatCopyCredentials(source, destination), append(arguments, locations[:]...)...)
+			require.NoError(t, err, output)
+			actual, expected := destination.readObjects()["tile"], source.readObjects()["tile"]
+			if name == "untagged" {
+				expected.content, expected.tags = "render 2", map[string]string{}
+			}
+			require.Equal(t, expected, actual, output)
+		})
+	}
+}
+
+func testCopyRetriesAStalledUpload(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "stalled"), createBucket(t, cluster.NewS3Client(0), "stalled-copy")
+	source.putObject("tile", []byte("tile"), s3.PutObjectInput{})
+	location := startInterceptor(t, destination, matchMethod(http.MethodPut), func(w http.ResponseWriter) bool {
+		w.WriteHeader(http.StatusBadRequest)
+		io.WriteString(w, "<Error><Code>RequestTimeout</Code></Error>")
+		return true
+	})
+	output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), location)
+	require.NoError(t, err, output)
+	require.Equal(t, source.readObjects(), destination.readObjects())
+}
+
+// The mock has two complete databases, whose servers' clocks differed, and an empty one that was created later.
+func testCopyFromDivergentSwiftReplicas(t *testing.T, cluster *devclustertest.Cluster) {
+	creationTimes := []string{"2000.00000", "1000.00001", "1000.00002"}
+	for firstReplica := range creationTimes {
+		destination := createBucket(t, cluster.NewS3Client(0), fmt.Sprint("swift-replicas-", firstReplica))
+		var requestCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/tile") {
+				io.WriteString(w, "tile")
+				return
+			}
+			replica := (firstReplica + int(requestCount.Add(1))) % len(creationTimes)
+			if r.Header.Get("X-Newest") != "" {
+				replica = 0
+			}
+			w.Header().Set("X-Timestamp", creationTimes[replica])
+			w.Header().Set("X-Container-Object-Count", fmt.Sprint(min(replica, 1)))
+			w.Header().Set("X-Container-Bytes-Used", "0")
+			if replica == 0 || r.URL.Query().Has("marker") {
+				io.WriteString(w, "[]")
+			} else {
+				io.WriteString(w, `[{"name": "tile", "last_modified": "2020-01-01T00:00:00"}]`)
+			}
+		}))
+		defer server.Close()
+		output, err := runCopy(t, append(destination.formatCredentials(""), "OS_STORAGE_URL="+server.URL+"/v1/account", "OS_AUTH_TOKEN=token"), "swift:tiles", destination.formatLocation())
+		require.NoError(t, err, output)
+		require.Contains(t, destination.readObjects(), "tile")
+	}
+}
