@@ -21,6 +21,8 @@ const (
 	smallSampleSize = 8
 	// minServersForSample is the cluster size from which a sample costs less than it saves.
 	minServersForSample = 3 * protocol.SlotCount
+	// maxExampleBytes bounds the prefixes in all requests of a round, each of which has its own copy.
+	maxExampleBytes = 8 << 20
 )
 
 // example is a key that was live on a sampled server, with its common prefix. Nearly every server has a key in a large
@@ -65,6 +67,17 @@ func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, lim
 	for _, name := range slices.Sorted(maps.Keys(sampled))[:min(len(sampled), limit, wire.MaxListEntries)] {
 		if key := strings.Clone(sampled[name]); key != "" {
 			examples = append(examples, example{key[:len(name)], key})
+		}
+	}
+	return limitExamples(examples, len(r.holdings))
+}
+
+// limitExamples returns the first of examples that can be sent to serverCount servers within maxExampleBytes.
+func limitExamples(examples []example, serverCount int) []example {
+	size := 0
+	for index, next := range examples {
+		if size += serverCount * len(next.prefix); size > maxExampleBytes {
+			return examples[:index]
 		}
 	}
 	return examples
