@@ -19,6 +19,7 @@ type Delete struct {
 func (d *Delete) Init(route Route, version VersionID, origin Origin) {
 	*d = Delete{version: version}
 	d.Route, d.origin = route, origin
+	d.recordOutage(&route)
 }
 
 // Start implements Operation.
@@ -62,7 +63,7 @@ func (d *Delete) HandleTimer(timer Timer) {
 }
 
 func (d *Delete) advanceQuery() {
-	if !d.hasQuorum(d.queryPending == 0 || d.timedOut) || !d.hasTime() {
+	if !d.hasQuorum(d.queryPending == 0 || d.timedOut) || !d.hasTime() || !d.isQueryOnly && !d.mayStartCommit() {
 		if d.queryPending == 0 {
 			d.end(ErrNoQuorum)
 		}

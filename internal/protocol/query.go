@@ -1,9 +1,23 @@
 package protocol
 
+import "ecstore/internal/base/mutation"
+
 // querier is the first step of a change without fragments: it asks slots for their state and their clock.
 type querier struct {
 	committer
 	queryPending SlotSet
+	// hasOutage says that the Route knew too many slots to be down for a commit. answered holds those that have replied since.
+	hasOutage bool
+	answered  SlotSet
+}
+
+func (q *querier) recordOutage(route *Route) {
+	q.hasOutage = route.Slow.Count() > MaxUnavailableSlots && !mutation.IsDisabled("a change in a known outage waits for 10 replies")
+}
+
+// mayStartCommit withholds a commit that is known to fail. It would take the votes from the present state, and so block reads.
+func (q *querier) mayStartCommit() bool {
+	return !q.hasOutage || q.answered.Count() >= CommitQuorum
 }
 
 // tagQuery differs from the tags of a Read, whose replies may still arrive.
@@ -21,6 +35,7 @@ func (q *querier) sendQueries(slots SlotSet) {
 // finishQuery follows screenReply, and returns the slots that have changed their server.
 func (q *querier) finishQuery(slot Slot, reply *Reply) (changed SlotSet) {
 	q.recordClock(slot, reply)
+	q.answered.Add(slot)
 	changed = q.reroute()
 	q.queryPending &^= changed | 1<<slot
 	q.sendQueries(changed)

@@ -49,6 +49,7 @@ func (u *Update) Err() error {
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.origin = options.Origin
+	u.recordOutage(&route)
 	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, precedesChange: true, needsWallClock: u.origin.UsesServerClocks})
 }
 
@@ -101,7 +102,7 @@ func (u *Update) HandleTimer(timer Timer) {
 }
 
 // advanceResolve continues once the read has found a committed version, which the write-back rule
-// always allows to be sent again. If the clocks in its replies disagree, it asks the other slots.
+// always allows to be sent again. If the clocks in its replies disagree, or in an outage, it asks the other slots.
 func (u *Update) advanceResolve() {
 	switch {
 	case !u.read.done:
@@ -110,15 +111,17 @@ func (u *Update) advanceResolve() {
 	case !u.read.result.IsLive():
 		u.end(ErrNotFound)
 	default:
-		if u.Route, u.replaced = u.read.Route, u.read.replaced; !u.hasTime() {
-			u.sendQueries(AllSlots &^ u.sampled)
+		if u.Route, u.replaced, u.answered = u.read.Route, u.read.replaced, u.read.replied; !u.hasTime() {
+			u.sendQueries(AllSlots &^ (u.sampled & u.answered))
+		} else if !u.mayStartCommit() {
+			u.sendQueries(AllSlots &^ u.answered)
 		}
 		u.advanceQuery()
 	}
 }
 
 func (u *Update) advanceQuery() {
-	if !u.hasTime() {
+	if !u.hasTime() || !u.mayStartCommit() {
 		if u.queryPending == 0 {
 			u.end(ErrNoQuorum)
 		}
