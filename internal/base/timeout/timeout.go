@@ -32,7 +32,7 @@ const (
 	StreamKeepAlive = 15 * time.Second
 	// StreamIdle is how long a server keeps a stream that is not used.
 	StreamIdle = time.Minute
-	// TransferResume is how long a transfer that has made progress waits for memory.
+	// TransferResume is how long a transfer that has made progress waits for memory while no other releases any.
 	TransferResume = 20 * time.Second
 	// ClientStall ends a transfer whose client moves no byte.
 	ClientStall = 30 * time.Second

@@ -4,6 +4,7 @@ package transfer
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/base/admission"
@@ -13,10 +14,12 @@ import (
 
 const (
 	// A transfer waits at most startTimeout for its first memory, and resumeTimeout once it has made progress.
+	// That wait is repeated, up to maxResumeWait, while other transfers release memory.
 	// A read that needs lagging servers waits at most laggingTimeout for a chunkSpool.
 	startTimeout   = 10 * time.Second
 	laggingTimeout = 2 * time.Second
 	resumeTimeout  = timeout.TransferResume
+	maxResumeWait  = 6 * resumeTimeout
 	// relayLength is the memory that a transfer holds while it waits for its client without a pin.
 	relayLength = 16 << 10
 	// maxRelayCount bounds the running downloads and the spools of one Budget. One bucket gets 4,096 long ones.
@@ -39,6 +42,8 @@ type Budget struct {
 	PieceKeepAlive       time.Duration
 	spoolDirectory       string
 	memory, pins, relays *admission.Semaphore
+	// releaseCount counts the releases of memory for which a transfer was waiting.
+	releaseCount atomic.Int64
 }
 
 // NewBudget returns a Budget of limit bytes. Transfers that cannot pin memory use temporary files in
@@ -77,11 +82,18 @@ func (a Account) buildRequest(size int) admission.Request {
 
 // reserve takes the memory without which a transfer cannot continue.
 func (a Account) reserve(size int, hasProgress bool) error {
-	request, timeout := a.buildRequest(size), startTimeout
-	if hasProgress {
-		request.HasStarted, timeout = true, resumeTimeout
+	request := a.buildRequest(size)
+	if !hasProgress {
+		return waitForMemory(a.budget.memory, request, startTimeout)
 	}
-	return waitForMemory(a.budget.memory, request, timeout)
+	request.HasStarted = true
+	for start := time.Now(); ; {
+		releaseCount := a.budget.releaseCount.Load()
+		err := waitForMemory(a.budget.memory, request, resumeTimeout)
+		if err == nil || a.budget.releaseCount.Load() == releaseCount || time.Since(start) >= maxResumeWait {
+			return err
+		}
+	}
 }
 
 func waitForMemory(memory *admission.Semaphore, request admission.Request, timeout time.Duration) error {
@@ -100,7 +112,12 @@ func (a Account) reserveSpare(size int) bool {
 	return !a.budget.IsScarce() && a.budget.memory.TryAcquire(a.buildRequest(size))
 }
 
-func (a Account) release(size int) { a.budget.memory.Release(a.buildRequest(size)) }
+func (a Account) release(size int) {
+	if a.budget.memory.GetWaiterCount() > 0 {
+		a.budget.releaseCount.Add(1)
+	}
+	a.budget.memory.Release(a.buildRequest(size))
+}
 
 // buildHoldRequest describes what a transfer of length bytes holds while it waits for its client.
 func (a Account) buildHoldRequest(length, cost int64) admission.Request {

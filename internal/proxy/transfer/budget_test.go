@@ -81,3 +81,24 @@ func TestShortDocumentTakesNoPin(t *testing.T) {
 	}
 	require.Zero(t, budget.pins.GetUsed())
 }
+
+func TestStartedTransfersWaitWhileTheQueueForMemoryAdvances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		account := NewBudget(stripeMemory, "").GetAccount("b/layer", admission.PriorityInteractive)
+		var transfers sync.WaitGroup
+		for range 20 {
+			transfers.Go(func() {
+				if assert.NoError(t, account.reserve(stripeMemory, true)) {
+					time.Sleep(resumeTimeout / 7)
+					account.release(stripeMemory)
+				}
+			})
+		}
+		transfers.Wait()
+
+		require.NoError(t, account.reserve(stripeMemory, true))
+		start := time.Now()
+		require.ErrorIs(t, account.reserve(stripeMemory, true), object.ErrOverloaded)
+		require.Less(t, time.Since(start), resumeTimeout+time.Second)
+	})
+}
