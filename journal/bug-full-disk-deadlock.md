@@ -22,6 +22,7 @@ nothing was reserved for those states. A rebuild kept the old state log beside t
 rebuild without space loses the salvaged markers, which catch-up then fetches. No format changes.
 
 **Failed attempt.** A hard floor for deletes: below it, with no garbage to compact, nothing could ever free space. Deletes therefore go on in small steps.
+Punching only the segments did not free the stores that PUTs had filled: their only garbage was the failed append at the end of a state file.
 
 **Tests:** `TestTagUpdatesLeaveSpaceForDeletes`, `TestLandsLeaveSpaceForThePostponedCheckpoint`, `TestStoreWithoutSpaceForItsCheckpointRecoversAtOpen`,
 `TestIndexOfAFullDiskIsRebuilt`, `TestRefusedUploadDoesNotKeepTheStoreFull`.

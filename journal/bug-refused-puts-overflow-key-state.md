@@ -13,6 +13,7 @@
 - For discards that are lost, a key with 1,024 old non-durable fragments admits only 16 young ones at a time.
 
 **Cost.** One more one-way message per fragment of a failed write. A key whose discards are all lost can still grow by 16 fragments per 6 s.
+A rebuild that an earlier release has requested still replays such a key in quadratic time, once: 6 minutes for 187,000 fragments.
 
 **Rejected.** A fixed limit keeps the key unwritable while any slot is down. Dropping the oldest fragments can lose an acknowledged version whose commit the server has missed.
 
