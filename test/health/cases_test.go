@@ -189,8 +189,11 @@ func TestObjectsWithAWholeCopyAreNotListedAsUnreadable(t *testing.T) {
 	h.Kill(formatNames(0, 5)...)
 	listed := h.listUnreadableKeys()
 	require.Less(t, len(listed), objectCount)
-	// The list comes first, because a retired handoff fragment keeps an object readable for some seconds.
-	require.Subset(t, h.listRefusedKeys(), listed)
+	// A retired handoff fragment keeps an object readable for some seconds, and a whole copy for good.
+	h.waitUntil(fmt.Sprint("the refusal of the listed keys ", listed), func() bool {
+		refused := h.listRefusedKeys()
+		return !slices.ContainsFunc(listed, func(key string) bool { return !slices.Contains(refused, key) })
+	})
 }
 
 func TestListUnreadableWorksBesideAReplacedServerWhoseDiskFails(t *testing.T) {
