@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/catalogtest"
 	"ecstore/internal/proxy/s3"
 )
 
@@ -42,11 +43,11 @@ func TestBucketChangeChecksItsClientInTheCatalog(t *testing.T) {
 		{"UpdateBucket", "DELETE", "/tiles", ""},
 		{"DeleteBucket", "DELETE", "/tiles", ""},
 	} {
-		var f *fixture
-		f = newFixture(t, func(config *s3.Config) {
+		f := newFixture(t, func(config *s3.Config) {
+			keys := config.Catalog.(*catalogtest.Catalog)
 			config.Catalog = hookedCatalog{config.Catalog, func(method string) {
 				if method == test.catalogMethod {
-					f.catalog.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Expires: time.Now().Add(-time.Hour)})
+					keys.PutAccessKey(catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Expires: time.Now().Add(-time.Hour)})
 				}
 			}}
 		})
