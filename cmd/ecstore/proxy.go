@@ -77,7 +77,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 		Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
 	})
 	heap.WatchHeadroom(ctx, store.AdjustCache)
-	config.Store, config.ShedEarly, config.PaceRefusal = store, store.ShedEarly, store.PaceRefusal
+	config.Store, config.ShedEarly, config.PaceRefusal, config.PaceListing = store, store.ShedEarly, store.PaceRefusal, store.PaceListing
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
 	p.control.ReportReachability(p.name, cluster.FindUnreachable)

@@ -12,6 +12,8 @@ import (
 const (
 	writeCost, listingCost       = 2, 32
 	bytesPerCost, entriesPerCost = 32 << 10, 4
+	// minPageCost is the part of a listing's cost that is charged before its page is read.
+	minPageCost = 4
 	// streamedBytesPerCost applies to uploads above one stripe, and follows their CPU time. Smaller ones are charged
 	// less, so the overwrites of large tiles stay within the guaranteed share of their own bucket.
 	streamedBytesPerCost = 16 << 10

@@ -5,13 +5,20 @@ import (
 	"ecstore/internal/object"
 )
 
-// List implements object.Store.
+// PaceListing returns when the limit of the named bucket's listings allows another. A caller must hold no shared resource:
+// the requests that queued for it would be missing from the flow's queue, which determines the guaranteed rate.
+func (p *Proxy) PaceListing(bucketName string) {
+	p.operations.paceFlow(bucketName, admission.PriorityListing, minPageCost)
+}
+
+// List implements object.Store. It charges the page to the flow of PaceListing, and does not wait for that flow.
 func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
 	if err := p.operations.waitForTurn(request.Prefix, admission.PriorityListing, listingCost); err != nil {
 		return object.ListPage{}, err
 	}
 	page, err := p.lister.List(request)
 	// A page asks every server, and its cost is known only now.
-	p.operations.paceFlow(request.Prefix, admission.PriorityListing, int64(len(page.Entries)+len(p.cluster.GetMap().Nodes))/entriesPerCost)
+	pageCost := int64(len(page.Entries)+len(p.cluster.GetMap().Nodes)) / entriesPerCost
+	p.operations.flows.AddCost(admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing, Cost: pageCost - minPageCost})
 	return page, classifyError(err)
 }

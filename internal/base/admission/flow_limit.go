@@ -17,11 +17,11 @@ const (
 	// A flow keeps minFlowRate, minFlowShare of the rate of the flows that it yields to, and burstFactor times its usual rate.
 	// burstFactor exceeds the 3 attempts of a client that retries, so a limit cannot sustain the backlog of a usual load.
 	minFlowRate, minFlowShare, burstFactor = 512, 0.25, 4
-	// Once the queue of an interactive flow would take maxQueueingDelay to serve, the flow keeps drainFactor times that rate until the
-	// queue is empty. Clients that do not wait for each other thus raise it above their arrival rate, and are not refused.
-	maxQueueingDelay, drainFactor = 2 * time.Second, 2
-	// Any other flow keeps the rate that serves its queue in maxBulkDelay, up to maxBulkDrainRate.
-	maxBulkDelay, maxBulkDrainRate = 4 * time.Second, 4096
+	// Until its queue is empty, an interactive flow keeps a rate that rises, with the time constant drainDelay, toward the one that serves the
+	// queue in drainDelay. That lag makes it overshoot the arrival rate of clients that do not wait for each other, so their queue ends.
+	drainDelay = time.Second
+	// Any other flow keeps the rate that serves its queue in maxBulkDelay.
+	maxBulkDelay = 4 * time.Second
 	// While the flows above it have no viewers, a flow has no limit. Its rate is then not usual from overloadPendingCost on.
 	overloadPendingCost = 128
 	// An interactive flow is slowed down only if its waiting and running requests cost at least minPendingCost, and
@@ -31,12 +31,9 @@ const (
 	// rises e-fold per increaseWindow, up to maxLimitFactor times the rate of its flow.
 	decreaseWindow, increaseWindow, maxLimitFactor = 50 * time.Millisecond, time.Second, 4
 	// The burst credit of a new flow is initialBurstCredit. maxBurstCredit covers a burst of 3 s and the recovery from it.
-	initialBurstCredit, maxBurstCredit = 500 * time.Millisecond, 8 * time.Second
+	initialBurstCredit, maxBurstCredit = 400 * time.Millisecond, 8 * time.Second
 	// From backlogPendingCost on, a flow has a backlog even if it yields to no other.
 	backlogPendingCost = 512
-	// Beside viewers, a flood gets at most the rate of saturatingCost per latency, or recoveryFactor times its earlier usual rate.
-	// It may be the backlog of the main tenant, which a lower limit would sustain.
-	saturatingCost, recoveryFactor = 128, 1.5
 )
 
 // isolatedFlow is one flow of an Isolator.
@@ -48,13 +45,10 @@ type isolatedFlow struct {
 	limit float64
 	// usualRate is the mean costRate of an interactive flow while it is far below its limit. It is 0 for any other flow.
 	usualRate float64
-	// drainRate is the rate that the queue of an interactive flow guarantees it.
+	// drainRate is the admittedRate that the queue of the flow guarantees it.
 	drainRate float64
 	// burstCredit falls while the flow has a backlog, and rises while its load is usual.
-	// An interactive flow that has none left is a flood.
 	burstCredit time.Duration
-	// rateBeforeFlood is the last usualRate at which burstCredit was positive.
-	rateBeforeFlood float64
 }
 
 // protectedLoad is the sum over the flows to which one flow yields.
@@ -88,14 +82,14 @@ func (f *isolatedFlow) hasExcessDemand() bool {
 	return f.hasWaiters() || f.limit < 2*f.costRate
 }
 
-func (f *isolatedFlow) adjustDrainRate() {
+func (f *isolatedFlow) adjustDrainRate(duration time.Duration) {
 	switch {
 	case !f.hasWaiters():
 		f.drainRate = 0
 	case !f.isInteractive:
-		f.drainRate = min(f.pendingCost/maxBulkDelay.Seconds(), maxBulkDrainRate)
-	case f.pendingCost > f.drainRate*maxQueueingDelay.Seconds():
-		f.drainRate = drainFactor * f.pendingCost / maxQueueingDelay.Seconds()
+		f.drainRate = f.pendingCost / maxBulkDelay.Seconds()
+	default:
+		f.drainRate += max(f.pendingCost/drainDelay.Seconds()-f.drainRate, 0) * computeWeight(duration, drainDelay)
 	}
 }
 
@@ -110,9 +104,6 @@ func (f *isolatedFlow) adjustBurstCredit(protected *protectedLoad, duration time
 	} else if isUsual {
 		f.burstCredit = min(f.burstCredit+duration, maxBurstCredit)
 	}
-	if f.burstCredit > 0 {
-		f.rateBeforeFlood = f.usualRate
-	}
 }
 
 // mayBurst is false for a new flow that starts with backlogPendingCost, which a load that fits does not reach.
@@ -125,15 +116,9 @@ func computeRateForConcurrency(runningCost float64, latency time.Duration) float
 	return runningCost / max(latency, targetMargin).Seconds()
 }
 
-// computePacingRate returns the admitted cost per second, or 0 for no limit. totalViewerRate is the sum over all flows.
-func (f *isolatedFlow) computePacingRate(totalViewerRate float64, latency time.Duration) int64 {
-	rate := f.limit / f.getCostFactor()
-	if f.isInteractive && f.burstCredit == 0 && totalViewerRate-f.viewerRate >= minViewerRate {
-		// Without the bound by admittedRate, one sample of low latency would release the whole queue.
-		saturatingRate := min(computeRateForConcurrency(saturatingCost, latency), 2*max(f.admittedRate, minFlowRate))
-		rate = min(cmp.Or(rate, math.Inf(1)), max(saturatingRate, recoveryFactor*f.rateBeforeFlood/f.getCostFactor()))
-	}
-	return int64(math.Ceil(rate))
+// computePacingRate returns the admitted cost per second, or 0 for no limit.
+func (f *isolatedFlow) computePacingRate() int64 {
+	return int64(math.Ceil(f.limit / f.getCostFactor()))
 }
 
 // adjustLimit returns the lower bound that it has applied to f.limit.
@@ -142,7 +127,7 @@ func (f *isolatedFlow) adjustLimit(protected *protectedLoad, duration, latency, 
 		f.limit = 0
 		return 0
 	}
-	guaranteedRate = max(guaranteedRate, f.drainRate)
+	guaranteedRate = max(guaranteedRate, f.drainRate*f.getCostFactor())
 	target := float64(baseLatency)*(targetFactor+f.costRate/protected.costRate/targetRateRatio) + float64(targetMargin)
 	maxLimit := maxLimitFactor * max(f.costRate, guaranteedRate)
 	limit := cmp.Or(f.limit, maxLimit)

@@ -22,7 +22,7 @@ const (
 // proportion, but not below a guaranteed rate. The excess waits in a queue of its flow.
 //
 // The flow with the highest usual rate yields to none, because after a burst or a restart its backlog looks like a flood.
-// Beside other viewers, a lasting backlog only limits it to a rate that about saturates the resources. The zero Isolator is ready for use.
+// The zero Isolator is ready for use.
 type Isolator struct {
 	// flows maps the sum of a Tenant and a Priority to an *isolatedFlow.
 	flows sync.Map
@@ -43,6 +43,22 @@ type Ticket struct {
 // Admit waits until the limit of its flow allows request, or returns ErrExpired. It cannot fail if request.HasStarted is set.
 // Unless it fails, the caller must call Ticket.Finish.
 func (i *Isolator) Admit(request Request) (Ticket, error) {
+	f := i.getOrCreateFlow(request)
+	ticket := Ticket{f.chooseStripe(), request.getCost()}
+	ticket.stripe.pendingCost.Add(ticket.cost)
+	err := f.waitForTurn(request)
+	if err != nil {
+		ticket.Cancel()
+	}
+	return ticket, err
+}
+
+// AddCost is Ticket.AddCost for a caller without the Ticket: it charges request.Cost to the flow of request, and does not wait.
+func (i *Isolator) AddCost(request Request) {
+	Ticket{stripe: i.getOrCreateFlow(request).chooseStripe()}.AddCost(request.Cost)
+}
+
+func (i *Isolator) getOrCreateFlow(request Request) *isolatedFlow {
 	key := request.Tenant + Tenant(request.Priority)
 	value, found := i.flows.Load(key)
 	if !found {
@@ -51,14 +67,7 @@ func (i *Isolator) Admit(request Request) (Ticket, error) {
 			pacer: newPacer(limit), limit: float64(limit), isInteractive: request.Priority == PriorityInteractive, burstCredit: initialBurstCredit,
 		})
 	}
-	f := value.(*isolatedFlow)
-	ticket := Ticket{f.chooseStripe(), request.getCost()}
-	ticket.stripe.pendingCost.Add(ticket.cost)
-	err := f.waitForTurn(request)
-	if err != nil {
-		ticket.Cancel()
-	}
-	return ticket, err
+	return value.(*isolatedFlow)
 }
 
 // Cancel replaces Finish for a request that did not run.
@@ -87,14 +96,10 @@ func (i *Isolator) AdjustLimits(duration, latency time.Duration) (finishedCount 
 	finishedCount = i.sampleFlows(duration)
 	var protected protectedLoad
 	hasExcessLoad, hasViewers := false, slices.ContainsFunc(i.sampledFlows, (*isolatedFlow).hasViewers)
-	var totalViewerRate float64
 	for _, f := range i.sampledFlows {
-		totalViewerRate += f.viewerRate
-	}
-	for _, f := range i.sampledFlows {
-		f.adjustDrainRate()
+		f.adjustDrainRate(duration)
 		guaranteedRate := f.adjustLimit(&protected, duration, latency, i.baseLatency)
-		f.rate.Store(f.computePacingRate(totalViewerRate, latency))
+		f.rate.Store(f.computePacingRate())
 		// Until a flow is established, a backlog may be that of the main tenant, but only if it includes viewers.
 		isExcess := (protected.isEstablished() || hasViewers && !f.hasViewers()) && f.hasExcessDemand()
 		f.adjustBurstCredit(&protected, duration, !isExcess)

@@ -9,16 +9,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-const idleLatency = time.Millisecond
+const idleLatency, maxQueueingDelay = time.Millisecond, 2 * time.Second
 
 var viewerRequest, otherRequest = Request{Tenant: 100}, Request{Tenant: 200}
 
-// isolationModel adds latencyPerCost to idleLatency for each unit of cost in progress.
+// isolationModel adds constantDelay to idleLatency, and latencyPerCost for each unit of cost in progress.
 type isolationModel struct {
 	Isolator
 	latencyPerCost time.Duration
+	constantDelay  time.Duration
 	runningCost    atomic.Int64
 	goroutines     sync.WaitGroup
 }
@@ -33,19 +35,20 @@ type modelLoad struct {
 }
 
 func runIsolationModel(t *testing.T, latencyPerCost time.Duration, action func(*testing.T, *isolationModel)) {
-	synctest.Test(t, func(t *testing.T) {
-		m := &isolationModel{latencyPerCost: latencyPerCost}
-		t.Cleanup(m.goroutines.Wait)
-		m.repeatAction(t.Context(), func() {
-			time.Sleep(AdjustmentInterval)
-			m.AdjustLimits(AdjustmentInterval, m.getLatency())
-		})
-		action(t, m)
+	synctest.Test(t, func(t *testing.T) { action(t, startIsolationModel(t, &isolationModel{latencyPerCost: latencyPerCost})) })
+}
+
+func startIsolationModel(t *testing.T, m *isolationModel) *isolationModel {
+	t.Cleanup(m.goroutines.Wait)
+	m.repeatAction(t.Context(), func() {
+		time.Sleep(AdjustmentInterval)
+		m.AdjustLimits(AdjustmentInterval, m.getLatency())
 	})
+	return m
 }
 
 func (m *isolationModel) getLatency() time.Duration {
-	return idleLatency + time.Duration(m.runningCost.Load())*m.latencyPerCost
+	return idleLatency + m.constantDelay + time.Duration(m.runningCost.Load())*m.latencyPerCost
 }
 
 func (m *isolationModel) repeatAction(ctx context.Context, action func()) {
@@ -83,7 +86,10 @@ func (m *isolationModel) startClosedLoop(ctx context.Context, load *modelLoad, c
 }
 
 func (m *isolationModel) startOpenLoop(ctx context.Context, request Request, rate time.Duration) *modelLoad {
-	load := &modelLoad{request: request}
+	return m.startArrivals(ctx, &modelLoad{request: request}, rate)
+}
+
+func (m *isolationModel) startArrivals(ctx context.Context, load *modelLoad, rate time.Duration) *modelLoad {
 	m.repeatAction(ctx, func() {
 		m.goroutines.Go(func() { m.executeRequest(load) })
 		time.Sleep(time.Second / rate)
@@ -248,5 +254,48 @@ func TestUploadsYieldAlthoughTheyRaiseTheLatencyOnlySlightly(t *testing.T) {
 		uploads := m.startClosedLoop(t.Context(), &modelLoad{request: Request{Tenant: otherRequest.Tenant, Cost: 5}, transferTime: 120 * time.Millisecond}, 64)
 		time.Sleep(6 * time.Second)
 		assert.Less(t, uploads.measureCostRate(), 1000.0)
+	})
+}
+
+// The latency does not depend on the load, and rate times latency exceeds backlogPendingCost.
+func TestBusiestTenantOfANewIsolatorIsNotLimitedByAConstantLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startIsolationModel(t, &isolationModel{constantDelay: 300 * time.Millisecond})
+		load := m.startOpenLoop(t.Context(), viewerRequest, 2000)
+		m.startOpenLoop(t.Context(), otherRequest, 200)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			require.Zero(t, load.lastDelay.Load())
+		}
+		assert.Zero(t, load.refusalCount.Load())
+	})
+}
+
+// Each load has a cost of 6,400 a second, which is a third of the capacity and raises the latency above its target.
+func TestOpenLoopThatFitsHasABoundedDelayForEveryKindOfCost(t *testing.T) {
+	for name, load := range map[string]*modelLoad{
+		"downloads": {request: otherRequest, addedCost: 63},
+		"uploads":   {request: Request{Tenant: otherRequest.Tenant, Priority: PriorityBulk, Cost: 64, HasStarted: true}},
+		"listings":  {request: Request{Tenant: otherRequest.Tenant, Priority: PriorityListing, Cost: 4, HasStarted: true}, addedCost: 60},
+	} {
+		runIsolationModel(t, 50*time.Microsecond, func(t *testing.T, m *isolationModel) {
+			m.startOpenLoop(t.Context(), viewerRequest, 500)
+			time.Sleep(6 * time.Second)
+			m.startArrivals(t.Context(), load, 100)
+			time.Sleep(25 * time.Second)
+			assert.GreaterOrEqual(t, load.measureCostRate(), 0.95*6400, name)
+			assert.Less(t, time.Duration(load.lastDelay.Load()), pacingTimeout, name)
+			assert.Zero(t, load.refusalCount.Load(), name)
+		})
+	}
+}
+
+func TestClosedLoopOfLargeDownloadsIsNotRefused(t *testing.T) {
+	runIsolationModel(t, 50*time.Microsecond, func(t *testing.T, m *isolationModel) {
+		m.startOpenLoop(t.Context(), viewerRequest, 500)
+		time.Sleep(6 * time.Second)
+		load := m.startClosedLoop(t.Context(), &modelLoad{request: otherRequest, addedCost: 127}, 100)
+		time.Sleep(20 * time.Second)
+		assert.Zero(t, load.refusalCount.Load())
 	})
 }

@@ -38,7 +38,15 @@ func (r *request) parseListing(markerName, limitName string) (l listing, err err
 		return l, err
 	}
 	l.limit = min(l.limit, maxPageSize)
-	return l, r.reserveMemory(l.limit * listEntrySize)
+	return l, r.admitListing(l.limit)
+}
+
+// admitListing waits for the rate limit first, so that a waiting listing holds no memory.
+func (r *request) admitListing(entryCount int) error {
+	if r.config.PaceListing != nil {
+		r.config.PaceListing(r.bucketName)
+	}
+	return r.reserveMemory(entryCount * listEntrySize)
 }
 
 // parseCount returns the value of a non-negative integer parameter.

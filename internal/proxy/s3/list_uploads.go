@@ -96,7 +96,7 @@ func (s *Server) listParts(r *request) error {
 	}
 	var parts []multipart.Part
 	if document.MaxParts = min(document.MaxParts, maxPageSize); document.MaxParts > 0 {
-		if err := r.reserveMemory(document.MaxParts * listEntrySize); err != nil {
+		if err := r.admitListing(document.MaxParts); err != nil {
 			return err
 		}
 		if parts, document.IsTruncated, err = upload.ListParts(s.config.Store, document.PartNumberMarker, document.MaxParts); err != nil {
