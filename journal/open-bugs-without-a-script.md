@@ -4,7 +4,7 @@
 
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
-| A failed change replaces a conditional write that began within 3 s, or that lost its fences | [The fence's design](bug-failed-change-above-conditional-write.md); the second case is in no seed | A tester's four scripts, which wait 3 s, no longer show it. None has a shorter wait yet |
+| A failed change replaces a conditional write that has lost its fences | [The fence's design](bug-failed-change-above-conditional-write.md); in no seed | None |
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
 | An interrupted Complete followed by an overwrite loses its parts | The servers' state is the same whether or not it was published, and publishing could undo the overwrite | Killing a proxy during 48 Completes without an overwrite loses nothing |
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
@@ -18,4 +18,4 @@
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A server cache of 14 GiB leaves no overhead | [Reasoning](review.md) | None |
 | `unfound_objects` omits a partition without a running server | Reading the code | None |
-| A write-back races with a drop of its fragments; a short suspension of a proxy goes unnoticed | Reasoning in [catch-up](catch-up.md) and [the reviews](review.md); in no seed | None. The README omits them because neither is known to occur |
+| A write-back races with a drop of its fragments; a short suspension of a proxy goes unnoticed | Reasoning in [catch-up](catch-up.md) and [the reviews](review.md); in no seed | None |

@@ -99,7 +99,6 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-//mutation:requires change of a disconnected client is not committed
 func TestChangeOfDisconnectedClientIsNotExecuted(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
@@ -234,4 +233,46 @@ func TestPartThatIsUploadedAgainDuringCompletion(t *testing.T) {
 	requireCode(t, "InvalidPart", completeDuring("other"))
 	require.NoError(t, completeDuring("data"))
 	f.requireContent("a", []byte("data"))
+}
+
+// departureStore delays each change that has passed the front end until its client has left.
+type departureStore struct {
+	object.Store
+	arrivals chan struct{}
+	results  chan error
+}
+
+func (s departureStore) runChange(client object.Client, change func() error) error {
+	s.arrivals <- struct{}{}
+	for !client.IsDisconnected() {
+		time.Sleep(time.Millisecond)
+	}
+	err := change()
+	s.results <- err
+	return err
+}
+
+func (s departureStore) Delete(key string, client object.Client) error {
+	return s.runChange(client, func() error { return s.Store.Delete(key, client) })
+}
+
+func (s departureStore) UpdateTags(key, tags string, client object.Client) error {
+	return s.runChange(client, func() error { return s.Store.UpdateTags(key, tags, client) })
+}
+
+//mutation:requires change of a disconnected client is not committed
+func TestChangeOfAClientThatLeavesAfterItsProbeIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	store := departureStore{newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now), make(chan struct{}), make(chan error)}
+	f := newFixture(t, func(config *s3.Config) { config.Store = store })
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "live", "x-amz-tagging: render=1"))
+	for _, target := range []string{"/tiles/a?tagging", "/tiles/a"} {
+		connection, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		require.NoError(t, signRequest(t, f.newRequest("DELETE", target, ""), time.Now()).Write(connection))
+		<-store.arrivals
+		require.NoError(t, connection.Close())
+		require.ErrorIs(t, <-store.results, object.ErrAbandoned)
+		require.Equal(t, "render=1", f.requireStatus(200, f.sendSigned("GET", "/tiles/a", "")).Header.Get("X-Ecstore-Tagging"))
+	}
 }
