@@ -109,7 +109,9 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 			reply.Consensus = &Consensus{Promise: c.Promise}
 		}
 	case RequestCommit:
-		if !c.Guarded.IsZero() {
+		if !c.IsOpen() {
+			reply.Consensus = c
+		} else if !c.Guarded.IsZero() {
 			reply.Consensus = &Consensus{Guarded: c.Guarded}
 		}
 	}

@@ -199,7 +199,7 @@ type Reply struct {
 	Digest Digest
 
 	// Consensus is that of the key in the reply to a ballot. The reply to a land may have its Promise, and that
-	// to a commit its Guarded.
+	// to a commit its Guarded, and its ballots if they are not open.
 	Consensus *Consensus
 	// CreateFloor (Ballot) is Floors.Create.
 	CreateFloor DataTimestamp

@@ -178,10 +178,11 @@ func (o *Origin) limitDate(timestampNanos, wallNanos uint64) uint64 {
 }
 
 // observeCommitReply notes a reply, among those that decide u, that shows another write or a guard.
-func (u *Update) observeCommitReply(tag Tag, reply *Reply) {
+func (u *Update) observeCommitReply(slot Slot, tag Tag, reply *Reply) {
 	if !u.done && tag == tagCommit && reply.Status == StatusOK {
 		u.isOverlapped = u.isOverlapped || len(reply.Inventory) > 0 || reply.State.ID.Version != u.state.ID.Version
 		u.isGuarded = u.isGuarded || reply.Consensus != nil && reply.Consensus.Guarded.Compare(u.state.ID.Version) >= 0
+		u.recordClosedBallot(slot, reply)
 	}
 }
 

@@ -35,11 +35,37 @@ type Update struct {
 	isOverlapped bool
 	// isGuarded is set if one showed that a conditional change may depend on the metadata of the version.
 	isGuarded bool
+	// closed holds the slots that have had the version, and closedBallot without a proposal or a later promise, at the commit.
+	closed       SlotSet
+	closedBallot Ballot
+}
+
+func (u *Update) recordClosedBallot(slot Slot, reply *Reply) {
+	u.closed.Remove(slot)
+	c := reply.Consensus
+	if c == nil || c.IsOpen() || c.Accepted == (Ballot{}) || reply.State.ID.Version != u.state.ID.Version {
+		return
+	}
+	if c.Accepted.Compare(u.closedBallot) > 0 {
+		u.closed, u.closedBallot = 0, c.Accepted
+	}
+	if c.Accepted == u.closedBallot {
+		u.closed.Add(slot)
+	}
+}
+
+// isGuardResolved reports whether the replies show what ResolveGuard would establish: the empty proposal is chosen above
+// every earlier ballot, and every later prepare meets the update.
+func (u *Update) isGuardResolved() bool {
+	if mutation.IsDisabled("10 servers must show the end of a guarding ballot") {
+		return u.closed != 0
+	}
+	return (u.closed&u.holders).Count() >= CommitQuorum && !mutation.IsDisabled("a finished ballot ends a guard")
 }
 
 // Err implements Operation. ErrGuarded must be passed to ResolveGuard.
 func (u *Update) Err() error {
-	if u.err == nil && u.isGuarded && !mutation.IsDisabled("an update resolves a guard before it succeeds") {
+	if u.err == nil && u.isGuarded && !u.isGuardResolved() && !mutation.IsDisabled("an update resolves a guard before it succeeds") {
 		return ErrGuarded
 	}
 	return u.err
@@ -48,6 +74,7 @@ func (u *Update) Err() error {
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
+	u.closed, u.closedBallot = 0, Ballot{}
 	u.origin = options.Origin
 	u.recordOutage(&route)
 	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, precedesChange: true, needsWallClock: u.origin.UsesServerClocks})
@@ -63,7 +90,7 @@ func (u *Update) Start() {
 func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	switch {
 	case u.committing:
-		u.observeCommitReply(tag, reply)
+		u.observeCommitReply(slot, tag, reply)
 		u.handleCommitReply(slot, tag, reply)
 	case tag == tagQuery:
 		u.screenReply(slot, reply)
