@@ -306,9 +306,17 @@ func TestNewHolderIsNoWitnessAtOnce(t *testing.T) {
 	})
 }
 
+// With 4 old disks, too few witnesses have reclaimed the tombstone to contradict the marker by themselves.
+//
 //mutation:requires only witnesses outvote a reclaimed tombstone
 //mutation:requires a witness has no leftover markers
 func TestReturningHoldersDoNotReviveDeletedObject(t *testing.T) {
+	for _, restored := range []protocol.SlotSet{span(4, 5), span(4, 7)} {
+		runReturningHoldersScript(t, restored)
+	}
+}
+
+func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet) {
 	runMembershipScript(t, func(s *script) {
 		withV1 := s.now
 		former := s.moveSlots(span(0, 3))
@@ -320,8 +328,8 @@ func TestReturningHoldersDoNotReviveDeletedObject(t *testing.T) {
 			require.True(s.t, s.tryChangeHolder(protocol.Slot(slot), holder))
 		}
 		restart()
-		s.restoreDisks(span(4, 5), withV1)
-		s.restart(span(6, 13))
+		s.restoreDisks(restored, withV1)
+		s.restart(span(6, 13) &^ restored)
 		for range 20 {
 			require.NotEqual(s.t, outcomeSuccess, s.runRequest(s.proxies[0], s.newRequest(requestHead, s.key)).outcome)
 			s.wait(time.Second)
