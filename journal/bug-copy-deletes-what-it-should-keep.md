@@ -7,4 +7,5 @@
 | With two proxies of one cluster as endpoints and nested prefixes, the run deleted its source | Overlap was decided by comparing the endpoints | It writes a probe to the destination and looks for it in the source | `TestGuides/overlap` |
 | A source with only a directory marker emptied the destination | The marker counted as a key | Markers do not count | The same |
 
+A first version skipped the probe for equal prefixes, and a second tester showed that such a run reverts tag updates.
 Cost: three requests, and an empty object that stays if the command is killed between them. A response header with the cluster's ID was rejected, because other stores and older releases have none.

@@ -9,6 +9,7 @@
 | Long tags got 431 | They were sent as a header | Above 3 KiB they follow in a second request, so the object has no tags for a moment |
 | A tab in metadata got 403 | The Go SDK signs it unchanged, and botocore as a space | The proxy accepts both forms |
 | A source that stalled for 30 s failed the key at once | `RequestTimeout` has status 400, which counted as permanent | It is retried, and an attempt ends after a minute without progress |
+| A second tester: the new self-copy got 431 for a long key with large headers | Its head has the key twice | The copy stays without the record, and is transferred in every run |
 | The documented restore got 403 | Its key was the read-only one | The guide creates another |
 
 **Tests.** `TestGuides/limits` and `TestGuides/retry`.

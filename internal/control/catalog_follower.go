@@ -42,12 +42,12 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 			c.waitForFirstLease()
 		}
 		reportStart()
-		for flushedSequence := int64(-1); sleep(c.lifetime, logPollInterval); {
-			sequence := c.state.Load().catalog.LogSequence
-			if !c.hasLeaseFor(pollingLeaseRemainder) {
+		schedule := flushSchedule{sequence: c.state.Load().catalog.LogSequence}
+		for sleep(c.lifetime, logPollInterval) {
+			if isDue := schedule.isDue(c.state.Load().catalog.LogSequence); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
-			} else if sequence != flushedSequence && c.GetClusterVersion() >= format.Version2 && c.flushLog(c.lifetime) == nil {
-				flushedSequence = sequence
+			} else if isDue && c.GetClusterVersion() >= format.Version2 {
+				schedule.recordFlush(c.flushLog(c.lifetime))
 			}
 		}
 	})

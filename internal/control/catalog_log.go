@@ -163,6 +163,11 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 		if err != nil {
 			return err
 		}
+		if outbox.Count > 0 && clusterVersion >= format.Version3 && log.MayHaveTrimmed(lastSequence-outbox.Count+1) {
+			if _, err := d.checkLogEnd(ctx, log); err != nil {
+				return err
+			}
+		}
 		// Entries leave the outbox in order, so it holds the last changes.
 		for index, entry := range outbox.Kvs {
 			if err := d.flushEntry(ctx, log, lastSequence-outbox.Count+1+int64(index), entry); err != nil {

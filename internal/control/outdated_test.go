@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
+	"ecstore/internal/object/objecttest"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
@@ -338,4 +340,27 @@ func TestProxyThatKnowsOfTheLogRefusesAtVersion1(t *testing.T) {
 	proxy.GetMap().ClusterVersion = format.Version1
 	_, err := proxy.GetBucket(t.Context(), "tiles")
 	require.ErrorIs(t, err, errCatalogBehind)
+}
+
+func TestRolledBackControlPlaneReusesNoTrimmedEntry(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	rollBack := c.copyMemberDirectory()
+	for index := range mirror.RetainedEntryCount + 10 {
+		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
+	}
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	rollBack()
+	require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: "other"}))
+	require.ErrorIs(t, c.flushOutbox(ctx, c.log, format.Latest), errReplayPending)
+}
+
+func TestUndecidedWriteOfAnEntryIsRepeated(t *testing.T) {
+	store, putCount := objecttest.NewStore(), 0
+	store.InjectError = func(method, _ string) error {
+		if putCount++; method == "Put" && putCount == 1 {
+			return object.ErrUndecided
+		}
+		return nil
+	}
+	require.NoError(t, mirror.NewLog(store, security.GenerateCredentials()).StoreChange(1, catalog.Change{}))
 }

@@ -22,11 +22,13 @@ const (
 	maxSkippedPieces = 64
 	// A waiting piece checks its servers checksPerDeadline times per deadline.
 	checksPerDeadline = 40
+	// After 1/starvationDivisor of a deadline, a waiting piece keeps first pieces that pass it from overfilling its servers.
+	starvationDivisor = 5
 )
 
 // pieceQueue holds the pieces that wait for a PiecePermit.
 type pieceQueue struct {
-	// mutex also guards Node.window and every PiecePermit.
+	// mutex also guards Node.window, Node.awaitedUntil and every PiecePermit.
 	mutex  sync.Mutex
 	shared sendWindow
 	// waiting is sorted by finishTag. virtualTime is what each would have sent if they all sent at once.
@@ -43,9 +45,10 @@ type PiecePermit struct {
 	size       int64
 	// finishTag orders the queue fairly by bytes, so a short upload passes long pieces.
 	finishTag int64
+	start     time.Duration
 	admitted  chan struct{}
 
-	// skipped holds the slots that get no fragment, because of their backlog.
+	// skipped holds the slots that get no fragment, because of their backlog, or because a starved piece waits for their room.
 	skipped protocol.SlotSet
 	// reserved holds the charges that no call has taken over.
 	reserved                        [protocol.SlotCount]windowCharge
@@ -60,10 +63,10 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 	q, p := &c.pieces, &PiecePermit{cluster: c, nodes: [protocol.SlotCount]*Node(nodes), placements: placements, size: int64(size), admitted: make(chan struct{})}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	p.finishTag = q.virtualTime + p.size
+	p.finishTag, p.start = q.virtualTime+p.size, getUptime()
 	index, _ := slices.BinarySearchFunc(q.waiting, p.finishTag+1, func(other *PiecePermit, tag int64) int { return cmp.Compare(other.finishTag, tag) })
 	q.waiting = slices.Insert(q.waiting, index, p)
-	start, deadline := getUptime(), c.config.Timing.Deadline
+	start, deadline := p.start, c.config.Timing.Deadline
 	for c.admitPieces(start, p); !p.isAdmitted; c.admitPieces(getUptime(), p) {
 		if now := getUptime(); now-start > deadline && !p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || !n.window.isSilent }) {
 			q.waiting = slices.DeleteFunc(q.waiting, func(other *PiecePermit) bool { return other == p })
@@ -95,6 +98,8 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 			q.virtualTime += 1 + p.size/int64(len(q.waiting))
 			q.waiting = slices.Delete(q.waiting, index, index+1)
 			p.reserveWindows(now)
+		} else {
+			p.markAwaitedNodes(now)
 		}
 		if index >= maxSkippedPieces {
 			return
@@ -145,11 +150,21 @@ func (p *PiecePermit) hasEnoughSlots(isReady func(*Node) bool) bool {
 	return remaining.SurvivesTwoLosses()
 }
 
+// markAwaitedNodes sets marks that outlast the piece, so that the next piece of its upload need not starve first.
+func (p *PiecePermit) markAwaitedNodes(now time.Duration) {
+	deadline := p.cluster.config.Timing.Deadline
+	for _, node := range p.nodes {
+		if node != nil && (now-p.start > deadline/starvationDivisor || now < node.awaitedUntil) && !node.hasWindowRoom(now) {
+			node.awaitedUntil = now + deadline/2
+		}
+	}
+}
+
 func (p *PiecePermit) reserveWindows(now time.Duration) {
 	for slot, node := range p.nodes {
 		switch {
 		case node == nil || p.placements != nil && p.placements[slot] == 0:
-		case p.placements == nil && node.hasBacklog(now):
+		case p.placements == nil && (node.hasBacklog(now) || now < node.awaitedUntil && !node.hasWindowRoom(now)):
 			p.skipped.Add(protocol.Slot(slot))
 		default:
 			p.reserved[slot] = node.window.addCharge(p.size, now)

@@ -226,3 +226,26 @@ func TestServerWithABacklogIsSkipped(t *testing.T) {
 		permit.Finish()
 	}
 }
+
+func TestFirstPiecesDoNotStarveALaterOne(t *testing.T) {
+	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
+		m.lag = 10 * time.Millisecond
+		m.setRates(0, protocol.ToleratedLossCount+1, 100*megabit)
+		var isDone atomic.Bool
+		go func() {
+			m.runUploads(t, 2, 1000)
+			isDone.Store(true)
+		}()
+		time.Sleep(time.Second)
+		var placements protocol.Placements
+		for slot := range protocol.AllSlots.All() {
+			placements[slot].Add(slot)
+		}
+		start := time.Now()
+		permit, err := m.cluster.AcquirePiecePermit(m.nodes, &placements, pieceSize)
+		require.NoError(t, err)
+		permit.Finish()
+		require.Less(t, time.Since(start), 2*protocol.DefaultTiming.Deadline)
+		require.False(t, isDone.Load())
+	})
+}

@@ -82,10 +82,14 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	origin.putObject("public/layer.tif", []byte("abcdefghij"), s3.PutObjectInput{})
 	for _, header := range []http.Header{
 		{"Range": {"bytes=0-9"}}, {"If-Modified-Since": {"Sat, 01 Jan 2000 00:00:00 GMT"}}, {"If-Unmodified-Since": {"Fri, 01 Jan 2100 00:00:00 GMT"}},
-		{"X-Amz-Checksum-Mode": {"ENABLED"}},
+		{"X-Amz-Checksum-Mode": {"ENABLED"}}, {"If-Match": {"*"}}, {"X-Amz-Object-Attributes": {"ETag"}},
 	} {
 		_, body = sendRequest(http.MethodGet, "public/layer.tif", header)
 		require.Equal(t, "abcdefghij", body, header)
+	}
+	for range 2 {
+		response, _ = sendRequest(http.MethodGet, "public/layer.tif?X-Amz-SignedHeaders=host%3Bif-none-match", nil)
+		require.Empty(t, response.Header.Get("X-Cache-Status"), "the cache would remove a signed condition")
 	}
 	response, _ = sendRequest(http.MethodGet, "public/layer.tif", nil)
 	response, _ = sendRequest(http.MethodGet, "public/layer.tif", http.Header{"If-None-Match": response.Header["Etag"], "If-Modified-Since": response.Header["Last-Modified"]})

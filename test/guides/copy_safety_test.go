@@ -14,6 +14,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -52,7 +53,7 @@ func testCopyBetweenEndpointsOfOneStore(t *testing.T, cluster *devclustertest.Cl
 	b.putObject("monday/tile", []byte("tile"), s3.PutObjectInput{})
 	b.putObject("tuesday/", nil, s3.PutObjectInput{})
 	expected := b.readObjects()
-	for _, locations := range [][2]string{{"/monday/", ""}, {"", "/monday/"}} {
+	for _, locations := range [][2]string{{"/monday/", ""}, {"", "/monday/"}, {"", ""}} {
 		output, err := runCopy(t, formatCopyCredentials(b, other), "--delete", b.formatLocation()+locations[0], other.formatLocation()+locations[1])
 		require.Error(t, err, output)
 		require.Contains(t, output, "of bucket \"overlap\" overlap")
@@ -81,6 +82,21 @@ func testCopyOfObjectsAtTheLimits(t *testing.T, cluster *devclustertest.Cluster)
 	require.NoError(t, err)
 	requireCopy(t, source, destination, `^4 copied`)
 	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 4 unchanged`)
+
+	// The head of a self-copy has the key twice.
+	longKey, metadata := strings.Repeat("東", 340), map[string]string{}
+	for index := range 100 {
+		metadata[fmt.Sprintf("name-%014d", index)] = ""
+	}
+	upload, err := source.client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
+		Bucket: &source.name, Key: &longKey, Metadata: metadata, ContentDisposition: new(strings.Repeat("d", 4000))})
+	require.NoError(t, err)
+	part, err := source.client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: &source.name, Key: &longKey, UploadId: upload.UploadId, PartNumber: new(int32(1))})
+	require.NoError(t, err)
+	_, err = source.client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: &source.name, Key: &longKey, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}}})
+	require.NoError(t, err)
+	requireCopy(t, source, destination, `^1 copied .* 0 failed`)
 }
 
 func testCopyBindsTheSourceETag(t *testing.T, cluster *devclustertest.Cluster) {
@@ -120,6 +136,11 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 			if body == "render 2" && !hasOverwritten.Swap(true) {
 				putRender(source, "render 3", "render=3")
 			}
+			// The second comparison would repair a mix, but a reader of the backup could have seen it.
+			if response.Request.Method == http.MethodHead && hasOverwritten.Load() {
+				copied := destination.readObjects()["tile"]
+				assert.False(t, copied.content == "render 2" && len(copied.tags) > 0, "%+v", copied)
+			}
 			if !hasTagHeaders {
 				removeTagHeaders(response)
 			}
@@ -133,6 +154,11 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 		},
 		"delayed-tags": func(t *testing.T, source, destination bucket) [2]string {
 			putRender(source, "render 1", "render=2")
+			return overtake(t, source, destination, http.MethodPut)
+		},
+		"delayed-equal-bytes": func(t *testing.T, source, destination bucket) [2]string {
+			putRender(destination, "render 3", "render=1")
+			putRender(source, "render 2", "render=2")
 			return overtake(t, source, destination, http.MethodPut)
 		},
 		"delayed-delete": func(t *testing.T, source, destination bucket) [2]string {
@@ -168,9 +194,6 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 			output, err := runCopy(t, formatCopyCredentials(source, destination), append(arguments, locations[:]...)...)
 			require.NoError(t, err, output)
 			actual, expected := destination.readObjects()["tile"], source.readObjects()["tile"]
-			if name == "untagged" {
-				expected.content, expected.tags = "render 2", map[string]string{}
-			}
 			require.Equal(t, expected, actual, output)
 		})
 	}

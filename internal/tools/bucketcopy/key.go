@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// Each operation reads the destination before the source, and writes on the condition that the destination is unchanged.
-// A delayed write of one run therefore never replaces what an overlapping run has read later.
+// Each operation reads the destination before the source, and writes on the condition that its ETag is unchanged. That does
+// not cover tags, headers or equal bytes, so a key is compared once more after a write, which may have undone an overlapping run.
 
 func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) (Summary, error) {
 	if j.Destination.getPrefix()+key == "" {
@@ -33,20 +33,19 @@ func (j *Job) deleteExtraKey(ctx context.Context, key string, timer *time.Timer)
 }
 
 func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (Summary, error) {
-	result, hasSentTags, err := j.applyDifference(ctx, key, timer, mayDelete)
-	if err == nil && hasSentTags {
-		// A tag update has no condition, so it may have reached a newer version or replaced newer tags.
+	result, err := j.applyDifference(ctx, key, timer, mayDelete)
+	if err == nil && result.Copied+result.Retagged+result.Deleted > 0 {
 		timer.Reset(requestTimeout)
-		_, _, err = j.applyDifference(ctx, key, timer, mayDelete)
+		_, err = j.applyDifference(ctx, key, timer, mayDelete)
 	}
 	return result, err
 }
 
-func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (result Summary, hasSentTags bool, _ error) {
+func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (result Summary, _ error) {
 	present, err := j.Destination.describeObject(ctx, key)
 	exists := err == nil
 	if !exists && !errors.Is(err, errNotFound) {
-		return result, false, fmt.Errorf("destination: %w", err)
+		return result, fmt.Errorf("destination: %w", err)
 	}
 	var original description
 	if err = nil; exists {
@@ -59,25 +58,25 @@ func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer
 	switch {
 	case errors.Is(err, errNotFound):
 		if err = j.requireUnlisted(ctx, key); err != nil || !exists || !mayDelete {
-			return result, false, err
+			return result, err
 		}
 		result.Deleted, err = 1, j.Destination.deleteObject(ctx, key, present.etag)
 	case err != nil:
-		return result, false, fmt.Errorf("source: %w", err)
+		return result, fmt.Errorf("source: %w", err)
 	case body != nil:
 		defer body.Close()
 		timer.Reset(requestTimeout)
 		result.Copied, result.CopiedBytes = 1, original.size
-		hasSentTags, err = j.Destination.putObject(ctx, key, present.etag, original, &timedReader{Reader: body, timer: timer, size: original.size})
+		err = j.Destination.putObject(ctx, key, present.etag, original, &timedReader{Reader: body, timer: timer, size: original.size})
 	case maps.Equal(present.tags, original.tags):
 		result.Unchanged = 1
 	default:
-		result.Retagged, hasSentTags, err = 1, true, j.Destination.putTags(ctx, key, original.tags)
+		result.Retagged, err = 1, j.Destination.putTags(ctx, key, original.tags)
 	}
 	if err != nil {
 		err = fmt.Errorf("destination: %w", translateConflict(err))
 	}
-	return result, hasSentTags, err
+	return result, err
 }
 
 // requireUnlisted confirms a 404 of the source. Swift also answers 404 while an object's replicas are unreachable, and S3

@@ -11,7 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// checkOverlap refuses locations to both of which a key can belong. One store has many endpoints, so for nested
+// checkOverlap refuses locations to both of which a key can belong. One store has many endpoints, so for equal or nested
 // prefixes of one bucket name it writes an empty object to the destination, and looks for it in the source.
 func checkOverlap(ctx context.Context, source, destination *Bucket) error {
 	innerPrefix := max(source.prefix, destination.prefix)
@@ -19,8 +19,7 @@ func checkOverlap(ctx context.Context, source, destination *Bucket) error {
 		return nil
 	}
 	overlaps := *source.client.Options().BaseEndpoint == *destination.client.Options().BaseEndpoint
-	// The copy of a key to itself changes nothing.
-	if !overlaps && source.prefix != destination.prefix {
+	if !overlaps {
 		key := innerPrefix + "ecstore-copy-probe-" + rand.Text()
 		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 			overlaps, err = probeOverlap(ctx, source, destination, key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -52,12 +53,13 @@ func requireETag(etag string) func(*s3.Options) {
 }
 
 // putObject replaces the version with presentETag. Long tags follow in a request of their own.
-func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) (hasSentTags bool, err error) {
+func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) error {
 	tags := url.Values{}
 	for name, value := range original.tags {
 		tags.Set(name, value)
 	}
-	if hasSentTags = len(tags.Encode()) > maxTaggingHeaderLength; hasSentTags {
+	hasLongTags := len(tags.Encode()) > maxTaggingHeaderLength
+	if hasLongTags {
 		clear(tags)
 	}
 	upload := b.uploadWhole
@@ -68,10 +70,10 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 	if err == nil {
 		err = b.recordSourceETag(ctx, key, strings.Trim(etag, `"`), original)
 	}
-	if err == nil && hasSentTags {
+	if err == nil && hasLongTags {
 		err = b.putTags(ctx, key, original.tags)
 	}
-	return hasSentTags, err
+	return err
 }
 
 // getContentType is for the input of a request, without which the SDK removes that header for an empty body.
@@ -134,5 +136,8 @@ func (b *Bucket) recordSourceETag(ctx context.Context, key, etag string, origina
 		Bucket: &b.name, Key: b.formatKey(key), CopySource: aws.String(httpbinding.EscapePath(b.name+"/"+*b.formatKey(key), false)),
 		CopySourceIfMatch: aws.String(`"` + etag + `"`), MetadataDirective: types.MetadataDirectiveReplace, ContentType: original.getContentType(),
 	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}))
+	if getStatusCode(err) == http.StatusRequestHeaderFieldsTooLarge || getErrorCode(err) == "MetadataTooLarge" {
+		return nil // The copy is complete without the record, which only saves the next run a transfer.
+	}
 	return err
 }

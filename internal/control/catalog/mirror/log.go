@@ -54,10 +54,16 @@ func (e *ConflictError) Error() string {
 	return fmt.Sprintf("entry %d of the catalog's log is another change", e.Sequence)
 }
 
+const maxWriteAttempts = 3
+
 // StoreChange stores the entry with number sequence, and never replaces one: it returns a *ConflictError if
 // the entry exists and differs. A checkpoint may have a later LogSequence.
 func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
-	err := l.writeChange(sequence, change, new(object.Condition))
+	// Another writer of the entry can leave the outcome unknown. The next attempt then finds or completes its write.
+	err := object.ErrUndecided
+	for attempt := 0; attempt < maxWriteAttempts && errors.Is(err, object.ErrUndecided); attempt++ {
+		err = l.writeChange(sequence, change, new(object.Condition))
+	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		var stored *catalog.Change
 		if stored, err = l.readChange(sequence); err == nil && stored == nil {

@@ -76,6 +76,12 @@ func (l *Log) readSnapshotSequence() (int64, error) {
 	return strconv.ParseInt(snapshot.Attributes, 10, 64)
 }
 
+// MayHaveTrimmed reports whether the snapshot is known to include the entry with sequence, whose absence then proves nothing.
+func (l *Log) MayHaveTrimmed(sequence int64) bool {
+	snapshotSequence, err := l.readSnapshotSequence()
+	return err == nil && snapshotSequence >= sequence
+}
+
 // readSnapshotAfter returns nil unless the snapshot has a change after sequence.
 func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
 	if snapshotSequence, err := l.readSnapshotSequence(); err != nil || snapshotSequence <= sequence {

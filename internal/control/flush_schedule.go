@@ -1,0 +1,26 @@
+package control
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// flushSchedule decides when a proxy flushes the outbox for a process that may have failed. Concurrent writers of
+// one entry outbid each other, so the process that has made a change gets logTimeout first, and the others a random time.
+type flushSchedule struct {
+	sequence  int64
+	isFlushed bool
+	dueTime   time.Time
+}
+
+// isDue takes the catalog's present LogSequence.
+func (s *flushSchedule) isDue(sequence int64) bool {
+	if sequence != s.sequence {
+		*s = flushSchedule{sequence: sequence, dueTime: time.Now().Add(logTimeout + rand.N(logTimeout))}
+	}
+	return !s.isFlushed && !time.Now().Before(s.dueTime)
+}
+
+func (s *flushSchedule) recordFlush(err error) {
+	s.isFlushed, s.dueTime = err == nil, time.Now().Add(rand.N(logTimeout))
+}
