@@ -13,3 +13,6 @@ While another write of the key is unfinished, Last-Modified keeps the old date, 
 **Cost.** None in requests or formats.
 
 **Tests.** `TestLateRetryOfACompletionHasItsOwnTime`, with its mutant, and `TestLateRetryOfACompletionUndoesNoHeaderUpdate` in the simulator.
+
+**Still open.** A second tester found that Last-Modified goes back if the key gets a conditional PUT or a self-copy between the crash and the retry: 63 of 96 objects in
+`issue_retried_complete_dated_in_the_past.py`. By reading, `buildClaimedState` keeps the first attempt's date whenever a server has a later timestamp, which it takes for an overlapping write.

@@ -12,7 +12,8 @@
 | Two control planes assign one epoch; a forced resume abandons changes | [Reasoning](bug-outdated-control-plane-is-trusted.md) | The testers' scripts, in which the two meet a common process, no longer show it |
 | A proxy that stays cut off honors a revoked key for a second | [It reads the log once a second](bug-proxy-serves-old-catalog.md) | None |
 | Two delayed writes of `copy` revert a later run | [Reasoning](bug-copy-keeps-old-versions.md) | One delayed write does not |
-| Large uploads fail below 6 Mbit/s | A piece and its commit must fit into 5 s | 20 Mbit/s at the proxy and 2 Mbit/s at the servers pass |
+| A change that only stopped proxies have is lost in a restore | [Reasoning](bug-restore-discards-newer-catalog.md) | None |
+| Four members split 2 to 2; tombstones wait for all 14 servers | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
 | A catalog change takes effect and fails | [The log is written after the commit](catalog-log.md) | None |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |

@@ -58,9 +58,10 @@ func (c *Client) execute(request *Request, call func(context.Context) error) {
 	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && failure.HTTPStatusCode() >= 300 {
 		request.Status = failure.HTTPStatusCode()
 		request.parseReadHeaders(failure.Response.Header)
-	}
-	if failure, found := errors.AsType[smithy.APIError](err); found && request.Status == http.StatusInternalServerError {
-		request.Status = cmp.Or(lateErrorStatuses[failure.ErrorCode()], request.Status)
+		// Only a response with heartbeats has no length.
+		if refusal, found := errors.AsType[smithy.APIError](err); found && request.Status == http.StatusInternalServerError && failure.Response.ContentLength < 0 {
+			request.Status = cmp.Or(lateErrorStatuses[refusal.ErrorCode()], request.Status)
+		}
 	}
 }
 

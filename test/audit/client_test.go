@@ -14,6 +14,7 @@ import (
 func TestErrorAfterAHeartbeatIsRecordedWithItsOwnStatus(t *testing.T) {
 	for code, expected := range map[string]int{"NoSuchUpload": 404, "ServiceUnavailable": 503, "InternalError": 500} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.(http.Flusher).Flush()
 			fmt.Fprintf(w, " <Error><Code>%s</Code></Error>", code)
 		}))
 		defer server.Close()

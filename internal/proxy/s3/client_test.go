@@ -68,7 +68,7 @@ func (c lineChannel) Write(line []byte) (int, error) {
 
 // The server cannot tell such a request from one that the kernel of a departed client has retransmitted.
 func TestChangeOfAClientThatAcknowledgesNothingIsNotMade(t *testing.T) {
-	for _, change := range append([]objectChange{{"DELETE", "/tiles/a", ""}}, changesWithBody...) {
+	for _, change := range append([]objectChange{{"DELETE", "/tiles/a", ""}, {"PUT", "/tiles/a?x-amz-copy-source=tiles/a&x-amz-metadata-directive=REPLACE", "ignored"}}, changesWithBody...) {
 		t.Run(change.method+change.target, func(t *testing.T) {
 			t.Parallel()
 			lines := make(lineChannel, 10)

@@ -170,7 +170,7 @@ func (s *Server) dispatch(r *request) error {
 			return err
 		}
 		// A handler that reads a body confirms the client after it.
-		if r.ContentLength == 0 || r.Method == "DELETE" {
+		if r.ContentLength == 0 || r.Method == "DELETE" || r.hasCopySource() {
 			if err := r.confirmClient(); err != nil {
 				return err
 			}
