@@ -38,6 +38,8 @@ type Update struct {
 	// closed holds the slots that have had the version, and closedBallot without a proposal or a later promise, at the commit.
 	closed       SlotSet
 	closedBallot Ballot
+	// closedHolders is closed&holders when the Update ended. Later replies change holders while the caller reads Err.
+	closedHolders SlotSet
 }
 
 func (u *Update) recordClosedBallot(slot Slot, reply *Reply) {
@@ -60,7 +62,7 @@ func (u *Update) isGuardResolved() bool {
 	if mutation.IsDisabled("10 servers must show the end of a guarding ballot") {
 		return u.closed != 0
 	}
-	return (u.closed&u.holders).Count() >= CommitQuorum && !mutation.IsDisabled("a finished ballot ends a guard")
+	return u.closedHolders.Count() >= CommitQuorum && !mutation.IsDisabled("a finished ballot ends a guard")
 }
 
 // Err implements Operation. ErrGuarded must be passed to ResolveGuard.
@@ -74,7 +76,7 @@ func (u *Update) Err() error {
 // Init prepares u, which may have been used before, for Start.
 func (u *Update) Init(route Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
-	u.closed, u.closedBallot = 0, Ballot{}
+	u.closed, u.closedHolders, u.closedBallot = 0, 0, Ballot{}
 	u.origin = options.Origin
 	u.recordOutage(&route)
 	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, precedesChange: true, needsWallClock: u.origin.UsesServerClocks})
@@ -90,8 +92,11 @@ func (u *Update) Start() {
 func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	switch {
 	case u.committing:
+		wasDone := u.done
 		u.observeCommitReply(slot, tag, reply)
-		u.handleCommitReply(slot, tag, reply)
+		if u.handleCommitReply(slot, tag, reply); !wasDone {
+			u.closedHolders = u.closed & u.holders
+		}
 	case tag == tagQuery:
 		u.screenReply(slot, reply)
 		u.finishQuery(slot, reply)
