@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -66,6 +67,15 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 	return queries
 }
 
+// readLogSequence returns the number of entries in the catalog's log, which is 2 if a proxy has started it before the first bucket.
+func readLogSequence(t *testing.T, cluster *devclustertest.Cluster) []byte {
+	path := filepath.Join(t.TempDir(), "backup")
+	cluster.RunCommand("control", "backup", path)
+	match := regexp.MustCompile(`"log_sequence": *([12])\b`).FindSubmatch(readFile(t, path))
+	require.NotNil(t, match)
+	return match[1]
+}
+
 func TestDashboardAndAlerts(t *testing.T) {
 	program := findProgram(t, "prometheus")
 	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "64"}})
@@ -83,7 +93,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 		prometheus.waitForResult("(" + query + ") >= 0")
 	}
 	prometheus.waitForResult(`ecstore_control_partitions{available_slots="14"} == 64`)
-	prometheus.waitForResult(`sum(ecstore_storage_keys) == 14 * 9`) // One is the catalog log entry of the bucket.
+	prometheus.waitForResult(fmt.Sprintf(`sum(ecstore_storage_keys) == 14 * (8 + %s)`, readLogSequence(t, cluster)))
 	prometheus.waitForSilence()
 
 	t.Log("slow servers, then a failing disk")

@@ -12,7 +12,7 @@
 | A silent proxy held requests for 60 s | The default read timeout | 12 s |
 | A long key with much metadata got 502 | The default buffer of 4 KiB | 32 KiB |
 | A second tester: GetObjectAttributes got another request's answer, and a signed ETag condition 403 | Their headers were not in the key, or were removed | They pass the cache by |
-| The same: readers of an uncacheable tile stalled for seconds | They took the cache's lock one by one | It times out after 200 ms. Only the tester's script checks that |
+| The same: readers of an uncacheable tile stalled for seconds | They took the cache's lock one by one | It times out after 500 ms; 200 ms sent every viewer to a store that lagged by 300. Only the tester's script checks that |
 
 Cost: an expired entry is fetched whole instead of getting a 304, and ranges always reach a proxy. `proxy_cache_bypass` for ranges failed: the tester still saw the wrong checksum and date.
 Hiding `Last-Modified` was rejected, because clients lose the date.

@@ -6,8 +6,10 @@
 
 **Cause.** Its next piece needed room at one of the three. First pieces need only 10 servers, so they passed it, and were still sent to the three, whose windows never had room.
 
-**Fix.** Once a piece has waited a second, first pieces that pass it hand off the fragments of its servers that have no room. That lasts while pieces keep waiting: without it each piece starved anew, and 48 MiB took 27 to 37 s.
-It now takes 7 s at a lag of 900 ms, but still 25 s at 1.5 s, against 8 s without send windows.
-Cost: those handoffs.
+**Fix.** Each server counts the bytes that passing pieces have sent beyond its window, and a piece that has waited 125 ms may send as many. The long PUT takes 6 s at a lag of 900 ms, and 8 s at 1.5 s.
+Cost: a slow server's queue can be up to twice as long.
+
+**Failed attempt.** First pieces handed off the fragments of the awaited servers instead. That took 25 s at a lag of 1.5 s, and another tester showed that on saturated links it skipped healthy servers, so
+that one full disk failed 60% of the PUTs.
 
 **Test.** `TestFirstPiecesDoNotStarveALaterOne`.

@@ -54,8 +54,8 @@ type Node struct {
 	latencies         [trafficClassCount]serverLatency
 	// window is guarded by the mutex of Cluster.pieces.
 	window sendWindow
-	// awaitedUntil is the uptime until which a starved piece has the first claim to room in window.
-	awaitedUntil time.Duration
+	// overdraft counts the bytes that passing pieces have sent beyond window. Waiting ones may send as many.
+	overdraft int64
 }
 
 // clockSample is an immutable PeerClock, with its last reading.

@@ -22,13 +22,11 @@ const (
 	maxSkippedPieces = 64
 	// A waiting piece checks its servers checksPerDeadline times per deadline.
 	checksPerDeadline = 40
-	// After 1/starvationDivisor of a deadline, a waiting piece keeps first pieces that pass it from overfilling its servers.
-	starvationDivisor = 5
 )
 
 // pieceQueue holds the pieces that wait for a PiecePermit.
 type pieceQueue struct {
-	// mutex also guards Node.window, Node.awaitedUntil and every PiecePermit.
+	// mutex also guards Node.window, Node.overdraft and every PiecePermit.
 	mutex  sync.Mutex
 	shared sendWindow
 	// waiting is sorted by finishTag. virtualTime is what each would have sent if they all sent at once.
@@ -48,7 +46,7 @@ type PiecePermit struct {
 	start     time.Duration
 	admitted  chan struct{}
 
-	// skipped holds the slots that get no fragment, because of their backlog, or because a starved piece waits for their room.
+	// skipped holds the slots that get no fragment, because of their backlog.
 	skipped protocol.SlotSet
 	// reserved holds the charges that no call has taken over.
 	reserved                        [protocol.SlotCount]windowCharge
@@ -94,12 +92,13 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 		}
 		p := q.waiting[index]
 		hasRoom := p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) })
-		if hasRoom {
+		// Pieces that can do without a server fill it beyond its window, which would starve one that needs it.
+		usesOverdraft := !hasRoom && now-p.start > c.config.Timing.Deadline/checksPerDeadline &&
+			p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || n.overdraft >= p.size && !n.hasBacklog(now) })
+		if hasRoom = hasRoom || usesOverdraft; hasRoom {
 			q.virtualTime += 1 + p.size/int64(len(q.waiting))
 			q.waiting = slices.Delete(q.waiting, index, index+1)
-			p.reserveWindows(now)
-		} else {
-			p.markAwaitedNodes(now)
+			p.reserveWindows(now, usesOverdraft)
 		}
 		if index >= maxSkippedPieces {
 			return
@@ -150,23 +149,20 @@ func (p *PiecePermit) hasEnoughSlots(isReady func(*Node) bool) bool {
 	return remaining.SurvivesTwoLosses()
 }
 
-// markAwaitedNodes sets marks that outlast the piece, so that the next piece of its upload need not starve first.
-func (p *PiecePermit) markAwaitedNodes(now time.Duration) {
-	deadline := p.cluster.config.Timing.Deadline
-	for _, node := range p.nodes {
-		if node != nil && (now-p.start > deadline/starvationDivisor || now < node.awaitedUntil) && !node.hasWindowRoom(now) {
-			node.awaitedUntil = now + deadline/2
-		}
-	}
-}
-
-func (p *PiecePermit) reserveWindows(now time.Duration) {
+func (p *PiecePermit) reserveWindows(now time.Duration, usesOverdraft bool) {
 	for slot, node := range p.nodes {
 		switch {
 		case node == nil || p.placements != nil && p.placements[slot] == 0:
-		case p.placements == nil && (node.hasBacklog(now) || now < node.awaitedUntil && !node.hasWindowRoom(now)):
+		case p.placements == nil && node.hasBacklog(now):
 			p.skipped.Add(protocol.Slot(slot))
 		default:
+			if node.hasWindowRoom(now) {
+				node.overdraft = 0
+			} else if usesOverdraft {
+				node.overdraft = max(node.overdraft-p.size, 0)
+			} else {
+				node.overdraft = min(node.overdraft+p.size, maxServerWindow)
+			}
 			p.reserved[slot] = node.window.addCharge(p.size, now)
 		}
 	}

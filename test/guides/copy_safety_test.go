@@ -242,3 +242,15 @@ func testCopyFromDivergentSwiftReplicas(t *testing.T, cluster *devclustertest.Cl
 		require.Contains(t, destination.readObjects(), "tile")
 	}
 }
+
+func testCopyToAFullDestination(t *testing.T, cluster *devclustertest.Cluster) {
+	b := createBucket(t, cluster.NewS3Client(0), "full")
+	b.putObject("tile", []byte("tile"), s3.PutObjectInput{})
+	location := startInterceptor(t, b, matchMethod(http.MethodPut), func(w http.ResponseWriter) bool {
+		w.WriteHeader(http.StatusInsufficientStorage)
+		return true
+	})
+	output, err := runCopy(t, formatCopyCredentials(b, b), b.formatLocation(), location)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "1 unchanged")
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -23,6 +24,10 @@ func checkOverlap(ctx context.Context, source, destination *Bucket) error {
 		key := innerPrefix + "ecstore-copy-probe-" + rand.Text()
 		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 			overlaps, err = probeOverlap(ctx, source, destination, key)
+			// A full destination takes no probe, and only a run can free its space. With equal prefixes that deletes no source key.
+			if getStatusCode(err) == http.StatusInsufficientStorage && source.prefix == destination.prefix {
+				return nil
+			}
 			return err
 		}); err != nil {
 			return fmt.Errorf("check with key %q that the source and the destination are different stores: %w", key, err)
