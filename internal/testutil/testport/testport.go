@@ -45,6 +45,11 @@ func LockSharedFile(name string, flags int) (*os.File, error) {
 func Reserve(t testing.TB, count int) int {
 	neededBlocks := (count + portBlockSize - 1) / portBlockSize
 	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
+		// Concurrent searches would take blocks from each other's ranges, and could all fail in every attempt.
+		search, err := LockSharedFile("port-search", 0)
+		if err != nil {
+			t.Fatal(err)
+		}
 		var locks []*os.File
 		releaseLocks := func() {
 			for _, lock := range locks {
@@ -60,10 +65,12 @@ func Reserve(t testing.TB, count int) int {
 			}
 			if locks = append(locks, lock); len(locks) == neededBlocks {
 				t.Cleanup(releaseLocks)
+				search.Close()
 				return firstPort + (block+1-neededBlocks)*portBlockSize
 			}
 		}
 		releaseLocks()
+		search.Close()
 	}
 	t.Fatalf("found no %d consecutive free ports from port %d", count, firstPort)
 	return 0
