@@ -10,6 +10,7 @@
 | A tab in metadata got 403 | The Go SDK signs it unchanged, and botocore as a space | The proxy accepts both forms |
 | A source that stalled for 30 s failed the key at once | `RequestTimeout` has status 400, which counted as permanent | It is retried, and an attempt ends after a minute without progress |
 | A second tester: the new self-copy got 431 for a long key with large headers | Its head has the key twice | The copy stays without the record, and is transferred in every run |
+| A third tester: that object was transferred twice in each run | The comparison after a write also needed the record | It uses the ETags that the run remembers |
 | The documented restore got 403 | Its key was the read-only one | The guide creates another |
 
 **Tests.** `TestGuides/limits` and `TestGuides/retry`.

@@ -11,7 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -96,7 +98,44 @@ func testCopyOfObjectsAtTheLimits(t *testing.T, cluster *devclustertest.Cluster)
 	_, err = source.client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: &source.name, Key: &longKey, UploadId: upload.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}}})
 	require.NoError(t, err)
-	requireCopy(t, source, destination, `^1 copied .* 0 failed`)
+	var transferCount atomic.Int32
+	location := startRelay(t, source, func(response *http.Response, body string) string {
+		if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, longKey) {
+			transferCount.Add(1)
+		}
+		return body
+	})
+	output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
+	require.NoError(t, err, output)
+	require.Regexp(t, `^1 copied .* 0 failed`, output)
+	require.EqualValues(t, 1, transferCount.Load())
+}
+
+// The requests of this test avoid the SDK, which trims a value when it signs or parses a header.
+func testCopyKeepsUnicodeSpaces(t *testing.T, cluster *devclustertest.Cluster) {
+	const name, expected = "X-Amz-Meta-Name", "\u00a0東京\u3000"
+	source, destination := createBucket(t, cluster.NewS3Client(0), "spaces"), createBucket(t, cluster.NewS3Client(0), "spaces-copy")
+	sendRequest := func(request *v4.PresignedHTTPRequest, err error) http.Header {
+		require.NoError(t, err)
+		httpRequest, err := http.NewRequestWithContext(t.Context(), request.Method, request.URL, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(httpRequest)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Header
+	}
+	options := source.client.Options()
+	credentials, err := options.Credentials.Retrieve(t.Context())
+	require.NoError(t, err)
+	query := url.Values{name: {expected}, "X-Amz-Expires": {"900"}}
+	putURL, _, err := v4.NewSigner().PresignHTTP(t.Context(), credentials, httptest.NewRequest(http.MethodPut, source.formatLocation()+"/tile?"+query.Encode(), nil),
+		"UNSIGNED-PAYLOAD", "s3", options.Region, time.Now())
+	sendRequest(&v4.PresignedHTTPRequest{Method: http.MethodPut, URL: putURL}, err)
+	requireCopy(t, source, destination, `^1 copied`)
+	requireCopy(t, source, destination, `^0 copied .* 1 unchanged`)
+	header := sendRequest(s3.NewPresignClient(destination.client).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &destination.name, Key: new("tile")}))
+	require.Equal(t, expected, header.Get(name))
 }
 
 func testCopyBindsTheSourceETag(t *testing.T, cluster *devclustertest.Cluster) {

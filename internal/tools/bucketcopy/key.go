@@ -33,19 +33,24 @@ func (j *Job) deleteExtraKey(ctx context.Context, key string, timer *time.Timer)
 }
 
 func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (Summary, error) {
-	result, err := j.applyDifference(ctx, key, timer, mayDelete)
+	var uploaded description
+	result, err := j.applyDifference(ctx, key, timer, mayDelete, &uploaded)
 	if err == nil && result.Copied+result.Retagged+result.Deleted > 0 {
 		timer.Reset(requestTimeout)
-		_, err = j.applyDifference(ctx, key, timer, mayDelete)
+		_, err = j.applyDifference(ctx, key, timer, mayDelete, &uploaded)
 	}
 	return result, err
 }
 
-func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (result Summary, _ error) {
+// applyDifference keeps the ETags of its upload in uploaded for the next call, because the copy may have no room to record them.
+func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer, mayDelete bool, uploaded *description) (result Summary, _ error) {
 	present, err := j.Destination.describeObject(ctx, key)
 	exists := err == nil
 	if !exists && !errors.Is(err, errNotFound) {
 		return result, fmt.Errorf("destination: %w", err)
+	}
+	if present.etag == uploaded.etag && present.sourceETag == "" {
+		present.sourceETag = uploaded.sourceETag
 	}
 	var original description
 	if err = nil; exists {
@@ -67,7 +72,8 @@ func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer
 		defer body.Close()
 		timer.Reset(requestTimeout)
 		result.Copied, result.CopiedBytes = 1, original.size
-		err = j.Destination.putObject(ctx, key, present.etag, original, &timedReader{Reader: body, timer: timer, size: original.size})
+		uploaded.sourceETag = original.etag
+		uploaded.etag, err = j.Destination.putObject(ctx, key, present.etag, original, &timedReader{Reader: body, timer: timer, size: original.size})
 	case maps.Equal(present.tags, original.tags):
 		result.Unchanged = 1
 	default:

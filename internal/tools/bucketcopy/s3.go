@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -54,7 +53,8 @@ func OpenBucket(location, region string, credentials aws.Credentials) (*Bucket, 
 		// net/http would follow a 301 or 302 of a PUT with a GET, whose success the SDK would report.
 		HTTPClient: &http.Client{Transport: newTransport(), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		// A streamed body cannot be sent again, so Job retries the whole key.
-		Retryer: aws.NopRetryer{},
+		Retryer:    aws.NopRetryer{},
+		APIOptions: []func(*middleware.Stack) error{saveResponseHeader},
 	})
 	return &Bucket{client: client, name: name, prefix: prefix, PartSize: defaultPartSize}, nil
 }
@@ -163,8 +163,22 @@ func (b *Bucket) openObject(ctx context.Context, key string) (description, io.Re
 	return d, output.Body, err
 }
 
+type responseHeaderKey struct{}
+
+// saveResponseHeader copies the header of a response before the SDK trims Unicode spaces from its metadata in place.
+func saveResponseHeader(stack *middleware.Stack) error {
+	return stack.Deserialize.Add(middleware.DeserializeMiddlewareFunc("SaveResponseHeader",
+		func(ctx context.Context, input middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
+			output, result, err := next.HandleDeserialize(ctx, input)
+			if err == nil {
+				result.Set(responseHeaderKey{}, output.RawResponse.(*smithyhttp.Response).Header.Clone())
+			}
+			return output, result, err
+		}), middleware.After)
+}
+
 func getResponseHeader(result middleware.Metadata) http.Header {
-	return awsmiddleware.GetRawResponse(result).(*smithyhttp.Response).Header
+	return result.Get(responseHeaderKey{}).(http.Header)
 }
 
 func (b *Bucket) readDescription(ctx context.Context, key string, result middleware.Metadata) (description, error) {

@@ -53,7 +53,7 @@ func requireETag(etag string) func(*s3.Options) {
 }
 
 // putObject replaces the version with presentETag. Long tags follow in a request of their own.
-func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) error {
+func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) (etag string, _ error) {
 	tags := url.Values{}
 	for name, value := range original.tags {
 		tags.Set(name, value)
@@ -67,13 +67,13 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 		upload = b.uploadInParts
 	}
 	etag, err := upload(ctx, key, original, body, setHeaders(map[string]string{"X-Amz-Tagging": tags.Encode()}), requireETag(presentETag))
-	if err == nil {
-		err = b.recordSourceETag(ctx, key, strings.Trim(etag, `"`), original)
+	if etag = strings.Trim(etag, `"`); err == nil {
+		err = b.recordSourceETag(ctx, key, etag, original)
 	}
 	if err == nil && hasLongTags {
 		err = b.putTags(ctx, key, original.tags)
 	}
-	return err
+	return etag, err
 }
 
 // getContentType is for the input of a request, without which the SDK removes that header for an empty body.

@@ -84,20 +84,22 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 	signer := w.getSigner(secret, signature.scope)
 	w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
 	isCanonicalPath := string(w.buffer[len(request.Method)+1:]) == request.RawPath
-	if w.matchRequest(signer, request, signature, " \t") {
+	if w.matchRequest(signer, request, signature, false) {
 		return nil
 	}
-	// The Go SDK signs a tab in a header's value as it is.
-	if slices.ContainsFunc(request.Headers, func(header httpserver.Header) bool { return strings.Contains(header.Value, "\t") }) {
+	// The Go SDK signs a tab in a header's value as it is, and omits Unicode spaces at the ends of the value.
+	if slices.ContainsFunc(request.Headers, func(header httpserver.Header) bool {
+		return strings.Contains(header.Value, "\t") || strings.TrimSpace(header.Value) != header.Value
+	}) {
 		w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
-		if w.matchRequest(signer, request, signature, " ") {
+		if w.matchRequest(signer, request, signature, true) {
 			return nil
 		}
 	}
 	// Some clients sign the path in their own encoding. Both forms name the same key.
 	if !isCanonicalPath {
 		w.buffer = append(append(append(w.buffer[:0], request.Method...), '\n'), request.RawPath...)
-		if w.matchRequest(signer, request, signature, " \t") {
+		if w.matchRequest(signer, request, signature, false) {
 			return nil
 		}
 	}
@@ -130,7 +132,7 @@ func containsName(signedHeaders, name string) bool {
 
 // matchRequest completes the canonical request, whose method and path are in w.buffer, and
 // compares its signature with the client's.
-func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature, whitespace string) bool {
+func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature, isGoSDKForm bool) bool {
 	buffer := append(w.appendQuery(append(w.buffer, '\n'), request.Query, signature.isPresigned), '\n')
 	previousName := ""
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
@@ -138,7 +140,7 @@ func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *
 		if name <= previousName {
 			return false
 		}
-		buffer, previousName = appendHeader(buffer, request, name, whitespace), name
+		buffer, previousName = appendHeader(buffer, request, name, isGoSDKForm), name
 	}
 	buffer = append(append(append(buffer, '\n'), signature.signedHeaders...), '\n')
 	buffer = append(buffer, signature.payloadHash...)
@@ -195,11 +197,18 @@ func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool
 // appendHeader appends the canonical line of one header: values joined by commas, and each run of
 // whitespace reduced to one space. A header that the request lacks takes its value from the query, where
 // the JavaScript SDK 2 moves the x-amz-* headers that it presigns.
-func appendHeader(buffer []byte, request *Request, name, whitespace string) []byte {
+func appendHeader(buffer []byte, request *Request, name string, isGoSDKForm bool) []byte {
 	buffer = append(append(buffer, name...), ':')
-	separator := ""
+	separator, whitespace := "", " \t"
+	if isGoSDKForm {
+		whitespace = " "
+	}
 	for _, header := range request.Headers {
 		if header.Name == name {
+			// In any other header, an unsigned Unicode space could change the effect of the request.
+			if isGoSDKForm && strings.HasPrefix(name, "x-amz-meta-") {
+				header.Value = strings.TrimSpace(header.Value)
+			}
 			buffer, separator = appendValue(append(buffer, separator...), header.Value, whitespace), ","
 		}
 	}
