@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/proxy/s3"
+
+	"ecstore/internal/object"
 )
 
 // presignTarget returns target with a signature that covers signedHeaders.
@@ -143,4 +145,15 @@ func TestListingWithMetadataHasWhatTheCallerMayRead(t *testing.T) {
 	require.Contains(t, listing, "&lt;public&gt;")
 	require.NotContains(t, listing, "&lt;private&gt;")
 	require.NotContains(t, listing, "UserTags")
+}
+
+func TestListingWithMetadataOmitsAKeyThatIsDeletedMeanwhile(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"a", "b"} {
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/"+key, "tile", "x-amz-tagging: a=1"))
+	}
+	f.injectError("Get", object.ErrNotFound)
+	listing := f.requireStatus(200, f.sendSigned("GET", "/tiles?metadata=true&max-keys=1", "")).body
+	require.NotContains(t, listing, "<Key>")
+	require.Contains(t, listing, "<NextMarker>a</NextMarker>")
 }

@@ -26,9 +26,10 @@ type metadataElement struct {
 // elementNamePattern matches the header names that are XML names too.
 var elementNamePattern = regexp.MustCompile(`^[\w.-]+$`)
 
-// readTags replaces the Info of each listed object, which lacks tags, by the current one. An object that was
-// deleted meanwhile keeps its own.
-func (s *Server) readTags(entries []object.ListEntry) error {
+// readTags replaces the Info of each listed object, which lacks tags, by the current one. It reports by index
+// which objects were deleted meanwhile.
+func (s *Server) readTags(entries []object.ListEntry) ([]bool, error) {
+	isDeleted := make([]bool, len(entries))
 	var group errgroup.Group
 	group.SetLimit(maxMetadataConcurrency)
 	for index, entry := range entries {
@@ -39,13 +40,13 @@ func (s *Server) readTags(entries []object.ListEntry) error {
 			result, err := s.config.Store.Get(object.GetRequest{Key: entry.Key, MetadataOnly: true})
 			if err == nil {
 				entries[index].Info = result.Info
-			} else if !errors.Is(err, object.ErrNotFound) {
+			} else if isDeleted[index] = errors.Is(err, object.ErrNotFound); !isDeleted[index] {
 				return err
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	return isDeleted, group.Wait()
 }
 
 // addListedMetadata adds the headers and tags of v, as far as the caller may read them.

@@ -128,13 +128,14 @@ type objectPage struct {
 // listPage fills the fields of each object that template leaves open.
 func (s *Server) listPage(r *request, l *listing, template objectElement) (page objectPage, err error) {
 	var stored object.ListPage
+	var isDeleted []bool
 	hasMetadata := strings.EqualFold(r.query.Get("metadata"), "true")
 	if hasMetadata {
 		l.limit = min(l.limit, maxMetadataPageSize)
 	}
 	if l.limit > 0 {
 		if stored, err = s.config.Store.List(l.getStoreRequest()); err == nil && hasMetadata {
-			err = s.readTags(stored.Entries)
+			isDeleted, err = s.readTags(stored.Entries)
 		}
 		if err != nil {
 			return page, err
@@ -142,13 +143,16 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 	}
 	page.elements = l.newPageElements(stored.Truncated)
 	page.objects = make([]objectElement, 0, len(stored.Entries))
-	for _, entry := range stored.Entries {
+	for index, entry := range stored.Entries {
 		key := entry.Key[len(l.bucketPrefix):]
 		if stored.Truncated {
 			page.nextMarker = key
 		}
 		if entry.IsPrefix {
 			page.elements.CommonPrefixes = append(page.elements.CommonPrefixes, prefixElement{l.encodeKey(key)})
+			continue
+		}
+		if hasMetadata && isDeleted[index] {
 			continue
 		}
 		listed, err := decodeVersion(&entry.Info)
