@@ -21,6 +21,6 @@ against 5 of 5 without the header. Cost: those 100 ms.
 | An unsolicited `100 Continue` | Not every client or load balancer expects one |
 | Acknowledging at once and waiting for a FIN | The absence of a FIN proves nothing if the network fails again |
 
-**What remains.** Behind a load balancer, a FIN that takes over 100 ms, or a body that is delayed after its head. And a client may leave unseen after the probe, while its change waits for the servers.
+**What remains.** Behind a load balancer, a FIN that takes over 100 ms. And a client may leave unseen after the probe, while its change waits for the servers.
 
 **Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`, `TestChangeOfAnUnconfirmedClientWaitsForItsFIN`, `TestHAProxyMarksChangesOnIdleConnections`.

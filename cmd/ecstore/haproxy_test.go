@@ -68,6 +68,14 @@ func TestHAProxyMarksChangesOnIdleConnections(t *testing.T) {
 	}
 }
 
+func TestHAProxyMarksTheBodyOfEveryChange(t *testing.T) {
+	const name = "X-Ecstore-Unconfirmed-Body"
+	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, r *http.Request) { w.Header()[name] = r.Header[name] })
+	for range 3 {
+		require.NotEmpty(t, exchangeHead(t, connection, http.MethodPut, "Content-Length: 0\r\n").Header.Get(name))
+	}
+}
+
 func TestHAProxyClosesAfterARefusalBeforeTheBody(t *testing.T) {
 	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) })
 	response := exchangeHead(t, connection, http.MethodPut, "Expect: 100-continue\r\nContent-Length: 100\r\n")

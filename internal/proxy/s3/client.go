@@ -12,6 +12,10 @@ import (
 const (
 	// unconfirmedClientHeader is set by a load balancer, which cannot probe its client as the proxy does.
 	unconfirmedClientHeader = "x-ecstore-unconfirmed-client"
+	// unconfirmedBodyHeader is set for every change, because the balancer forwards the head before it knows when the body arrives.
+	unconfirmedBodyHeader = "x-ecstore-unconfirmed-body"
+	// maxBodyDelay is the time after the head within which a body is as recent as the head.
+	maxBodyDelay = 250 * time.Millisecond
 	// lateFINDelay covers the balancer's delayed acknowledgement, and a round trip of 50 ms for the FIN that follows it.
 	lateFINDelay = 100 * time.Millisecond
 )
@@ -57,8 +61,10 @@ func (r *request) explainAbandonment(err error) error {
 
 // confirmClient follows the last input of a change, which the network may have delayed beyond the client's timeout.
 func (r *request) confirmClient() error {
-	if r.Headers.Get(unconfirmedClientHeader) != "" {
+	hasLateBody := r.Headers.Get(unconfirmedBodyHeader) != "" && r.config.Now().Sub(r.now) > maxBodyDelay
+	if !r.hasWaitedForFIN && (hasLateBody || r.Headers.Get(unconfirmedClientHeader) != "") {
 		time.Sleep(lateFINDelay)
+		r.hasWaitedForFIN = r.ContentLength == 0
 	}
 	if h := r.heartbeat; h != nil {
 		h.mutex.Lock()

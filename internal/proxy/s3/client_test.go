@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,5 +96,19 @@ func TestChangeOfAnUnconfirmedClientWaitsForItsFIN(t *testing.T) {
 		start := time.Now()
 		require.Less(t, f.sendSigned(change.method, change.target, change.body, "X-Ecstore-Unconfirmed-Client: 1").StatusCode, 300)
 		require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond, change.target)
+	}
+}
+
+func TestChangeWithALateBodyWaitsForTheFIN(t *testing.T) {
+	f := newFixture(t)
+	for _, change := range changesWithBody {
+		var bodyTime atomic.Pointer[time.Time]
+		request := f.newRequest(change.method, change.target, change.body, "Expect: 100-continue", "X-Ecstore-Unconfirmed-Body: 1")
+		request.Body = io.NopCloser(&hookedReader{strings.NewReader(change.body), func() {
+			time.Sleep(300 * time.Millisecond)
+			bodyTime.Store(new(time.Now()))
+		}})
+		require.Less(t, f.sendRequest(signRequest(t, request, time.Now())).StatusCode, 300)
+		require.GreaterOrEqual(t, time.Since(*bodyTime.Load()), 100*time.Millisecond, change.target)
 	}
 }

@@ -43,6 +43,8 @@ type request struct {
 	bucket *catalog.Bucket
 	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.
 	canReadTags bool
+	// hasWaitedForFIN says that confirmClient has waited after the last input of the request.
+	hasWaitedForFIN bool
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
