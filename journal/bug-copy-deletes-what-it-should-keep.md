@@ -8,5 +8,6 @@
 | A source with only a directory marker emptied the destination | The marker counted as a key | Markers do not count | The same |
 
 A first version skipped the probe for equal prefixes, and a second tester showed that such a run reverts tag updates.
-Probing them then stopped every backup to a full cluster, so a 507 skips that probe.
+Probing them then stopped every backup to a full cluster, so a 507 skips that probe. A third tester met the same with nested prefixes, where a key
+that only the destination has now replaces the probe (`TestGuides/full`).
 Cost: three requests, and an empty object that stays if the command is killed between them. A response header with the cluster's ID was rejected, because other stores and older releases have none.

@@ -82,8 +82,19 @@ func testCopyOfObjectsAtTheLimits(t *testing.T, cluster *devclustertest.Cluster)
 	_, err = source.client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: &source.name, Key: new(layerKey), CopySource: new("limits/" + url.QueryEscape(layerKey)),
 		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"m": strings.Repeat("x", 2047)}})
 	require.NoError(t, err)
-	requireCopy(t, source, destination, `^4 copied`)
-	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 4 unchanged`)
+	// These tags are below 3 KiB, and do not fit beside the other headers.
+	input := s3.PutObjectInput{ContentDisposition: new(strings.Repeat("d", 3000)), Metadata: map[string]string{}}
+	for index := range 200 {
+		input.Metadata[fmt.Sprint("name", index)] = "v"
+	}
+	for index := range tagging.TagSet {
+		tagging.TagSet[index].Value = new(strings.Repeat("v", 256))
+	}
+	source.putObject(strings.Repeat("西", 338), []byte("tile"), input)
+	_, err = source.client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{Bucket: &source.name, Key: new(strings.Repeat("西", 338)), Tagging: tagging})
+	require.NoError(t, err)
+	requireCopy(t, source, destination, `^5 copied`)
+	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 5 unchanged`)
 
 	// The head of a self-copy has the key twice.
 	longKey, metadata := strings.Repeat("東", 340), map[string]string{}
@@ -285,11 +296,41 @@ func testCopyFromDivergentSwiftReplicas(t *testing.T, cluster *devclustertest.Cl
 func testCopyToAFullDestination(t *testing.T, cluster *devclustertest.Cluster) {
 	b := createBucket(t, cluster.NewS3Client(0), "full")
 	b.putObject("tile", []byte("tile"), s3.PutObjectInput{})
-	location := startInterceptor(t, b, matchMethod(http.MethodPut), func(w http.ResponseWriter) bool {
-		w.WriteHeader(http.StatusInsufficientStorage)
-		return true
-	})
+	location := startInterceptor(t, b, matchMethod(http.MethodPut), answerStatus(http.StatusInsufficientStorage))
 	output, err := runCopy(t, formatCopyCredentials(b, b), b.formatLocation(), location)
 	require.NoError(t, err, output)
 	require.Contains(t, output, "1 unchanged")
+
+	// With nested prefixes, only a key that the source lacks shows that the stores differ.
+	b.putObject("monday/old", []byte("old"), s3.PutObjectInput{})
+	b.putObject("monday/tile", []byte("tile"), s3.PutObjectInput{})
+	for _, isSameStore := range []bool{true, false} {
+		source := startInterceptor(t, b, func(r *http.Request) bool {
+			return r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, "/old")
+		}, func(w http.ResponseWriter) bool {
+			return !isSameStore && answerStatus(http.StatusNotFound)(w)
+		})
+		location = startInterceptor(t, b, matchMethod(http.MethodPut), answerStatus(http.StatusInsufficientStorage))
+		output, err = runCopy(t, formatCopyCredentials(b, b), source+"/monday/", location)
+		require.Equal(t, isSameStore, err != nil, output)
+	}
+}
+
+func answerStatus(status int) func(http.ResponseWriter) bool {
+	return func(w http.ResponseWriter) bool {
+		w.WriteHeader(status)
+		return true
+	}
+}
+
+func testCopyReplacesAnUnreadableObject(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "unreadable"), createBucket(t, cluster.NewS3Client(0), "unreadable-copy")
+	source.putObject("tile", []byte("tile"), s3.PutObjectInput{})
+	requireCopy(t, source, destination, `^1 copied`)
+	location := startInterceptor(t, destination, func(r *http.Request) bool {
+		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/tile")
+	}, answerStatus(http.StatusServiceUnavailable))
+	output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), location)
+	require.NoError(t, err, output)
+	require.Regexp(t, `^1 copied`, output)
 }

@@ -25,8 +25,8 @@ func TestGuides(t *testing.T) {
 		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
 		"marker": testCopyOfDirectoryMarker, "overlap": testCopyBetweenEndpointsOfOneStore, "limits": testCopyOfObjectsAtTheLimits,
-		"spaces": testCopyKeepsUnicodeSpaces,
-		"etags":  testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
+		"spaces": testCopyKeepsUnicodeSpaces, "unreadable": testCopyReplacesAnUnreadableObject,
+		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -56,8 +56,14 @@ func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer
 	if err = nil; exists {
 		original, err = j.Source.describeObject(ctx, key)
 	}
+	isCopy := err == nil && exists && present.isCopyOf(original)
+	if isCopy && present.size > 0 && uploaded.etag == "" && !mayDelete {
+		if isCopy, err = j.Destination.isReadable(ctx, key); err != nil {
+			return result, fmt.Errorf("destination: %w", err)
+		}
+	}
 	var body io.ReadCloser
-	if err == nil && !(exists && present.isCopyOf(original)) {
+	if err == nil && !isCopy {
 		original, body, err = j.Source.openObject(ctx, key)
 	}
 	switch {

@@ -25,7 +25,7 @@ func checkOverlap(ctx context.Context, source, destination *Bucket) error {
 		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 			overlaps, err = probeOverlap(ctx, source, destination, key)
 			// A full destination takes no probe, and only a run can free its space. With equal prefixes that deletes no source key.
-			if getStatusCode(err) == http.StatusInsufficientStorage && source.prefix == destination.prefix {
+			if getStatusCode(err) == http.StatusInsufficientStorage && (source.prefix == destination.prefix || hasExclusiveKey(ctx, source, destination, innerPrefix)) {
 				return nil
 			}
 			return err
@@ -49,4 +49,21 @@ func probeOverlap(ctx context.Context, source, destination *Bucket, key string) 
 	}
 	_, err := destination.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &destination.name, Key: &key})
 	return overlaps, errors.Join(readError, err)
+}
+
+// hasExclusiveKey reports whether one version of the destination's first key under prefix existed before and after the source's 404 for it.
+func hasExclusiveKey(ctx context.Context, source, destination *Bucket, prefix string) bool {
+	for key, err := range destination.listKeys(ctx, strings.TrimPrefix(prefix, destination.prefix), 1) {
+		if err != nil {
+			return false
+		}
+		input := &s3.HeadObjectInput{Bucket: &destination.name, Key: destination.formatKey(key)}
+		present, err := destination.client.HeadObject(ctx, input)
+		if err != nil {
+			return false
+		}
+		_, err = source.client.HeadObject(ctx, input)
+		return translateNotFound(err) == errNotFound && destination.requireSameVersion(ctx, key, getResponseHeader(present.ResultMetadata)) == nil
+	}
+	return false
 }

@@ -16,7 +16,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-// maxTaggingHeaderLength leaves room in a request head of 16 KiB for the longest key, the stored headers and the signature.
+// maxTaggingHeaderLength bounds the tags together with the stored headers. That leaves room in any store's request head for the longest key and the signature.
 const maxTaggingHeaderLength = 3 << 10
 
 func (b *Bucket) putTags(ctx context.Context, key string, tags map[string]string) error {
@@ -58,7 +58,11 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 	for name, value := range original.tags {
 		tags.Set(name, value)
 	}
-	hasLongTags := len(tags.Encode()) > maxTaggingHeaderLength
+	headerLength := len(tags.Encode())
+	for name, value := range original.headers {
+		headerLength += 2*len(name) + len(value) // The signature repeats each name.
+	}
+	hasLongTags := len(tags) > 0 && headerLength > maxTaggingHeaderLength
 	if hasLongTags {
 		clear(tags)
 	}
