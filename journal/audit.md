@@ -37,7 +37,7 @@ No run showed a stale or mixed object. One lost an object.
 | A rolling restart aborted a 48 MiB download with all 14 servers up, after 18 of its 28 requests. A restart loses the stream, and a source's second request was never used. | The download reopens the stream. The same test now takes 22 to 26 requests. |
 | The guarantees promised 28 requests for every read, and did not mention windows. That download takes 780 to 832. | Documented |
 | `X-Ecstore-Backend-Requests` said 10 or 14 where the servers counted 14 to 26, because a download opens streams after its headers. | Documented |
-| A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented. Avoiding it means buffering the whole body. |
+| A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented, and [fixed later](bug-third-failure-refuses-long-put.md). |
 | "Others get 503" with 5 servers down was not exact. A GET succeeded with 9 servers shortly after the PUT; once handoff fragments and their retention were waited out, it was refused in 3 of 3 runs. | Documented, and the test waits |
 | The test launcher restarted a killed proxy while its port was still bound. | `Kill` waits for the ports |
 

@@ -56,24 +56,28 @@ type PiecePermit struct {
 }
 
 // AcquirePiecePermit waits until size bytes of each fragment may go to nodes. placements is nil for a first piece. It
-// fails only if servers that the piece needs have acknowledged nothing for a whole deadline.
-func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placements, size int) (*PiecePermit, error) {
+// fails only if servers that the piece needs have acknowledged nothing for a whole deadline, or if client, which may be nil, has left.
+func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placements, size int, client protocol.Client) (*PiecePermit, error) {
 	q, p := &c.pieces, &PiecePermit{cluster: c, nodes: [protocol.SlotCount]*Node(nodes), placements: placements, size: int64(size), admitted: make(chan struct{})}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	p.finishTag, p.start = q.virtualTime+p.size, getUptime()
 	index, _ := slices.BinarySearchFunc(q.waiting, p.finishTag+1, func(other *PiecePermit, tag int64) int { return cmp.Compare(other.finishTag, tag) })
 	q.waiting = slices.Insert(q.waiting, index, p)
-	start, deadline := p.start, c.config.Timing.Deadline
+	start, deadline, isAbandoned := p.start, c.config.Timing.Deadline, false
 	for c.admitPieces(start, p); !p.isAdmitted; c.admitPieces(getUptime(), p) {
-		if now := getUptime(); now-start > deadline && !p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || !n.window.isSilent }) {
+		if now := getUptime(); isAbandoned || now-start > deadline && !p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || !n.window.isSilent }) {
 			q.waiting = slices.DeleteFunc(q.waiting, func(other *PiecePermit) bool { return other == p })
+			if isAbandoned {
+				return nil, protocol.ErrAbandoned
+			}
 			return nil, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, deadline)
 		}
 		q.mutex.Unlock()
 		select {
 		case <-p.admitted:
 		case <-time.After(deadline / checksPerDeadline):
+			isAbandoned = client != nil && client.IsDisconnected()
 		}
 		q.mutex.Lock()
 	}

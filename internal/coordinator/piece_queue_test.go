@@ -72,7 +72,7 @@ func runWithNetwork(t *testing.T, nodeCount int, test func(*testing.T, *modelNet
 
 // sendPiece lands a first piece on the 14 servers from firstNode on.
 func (m *modelNetwork) sendPiece(firstNode, size int) error {
-	permit, err := m.cluster.AcquirePiecePermit(m.nodes[firstNode:], nil, size)
+	permit, err := m.cluster.AcquirePiecePermit(m.nodes[firstNode:], nil, size, nil)
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func TestServerWithABacklogIsSkipped(t *testing.T) {
 	nodes[3].window.addCharge(pieceSize, getUptime())
 	for _, expected := range []protocol.SlotSet{0, 1 << 3} {
 		require.NoError(t, nodes[3].Peer.Notify(rpc.LaneBulk, make(rpc.Bytes, 1<<20)))
-		permit, err := cluster.AcquirePiecePermit(nodes, nil, pieceSize)
+		permit, err := cluster.AcquirePiecePermit(nodes, nil, pieceSize, nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, permit.skipped)
 		permit.Finish()
@@ -242,7 +242,7 @@ func TestFirstPiecesDoNotStarveALaterOne(t *testing.T) {
 			placements[slot].Add(slot)
 		}
 		start := time.Now()
-		permit, err := m.cluster.AcquirePiecePermit(m.nodes, &placements, pieceSize)
+		permit, err := m.cluster.AcquirePiecePermit(m.nodes, &placements, pieceSize, nil)
 		require.NoError(t, err)
 		permit.Finish()
 		require.Less(t, time.Since(start), 2*protocol.DefaultTiming.Deadline)

@@ -31,6 +31,26 @@ func (p *Placements) SurvivesTwoLosses() bool {
 	return true
 }
 
+// IsRebuildable reports whether the fragments suffice to decode their version.
+func (p *Placements) IsRebuildable() bool { return p.findUnion(AllSlots).Count() >= DataFragmentCount }
+
+// GetInsufficientLanding returns the acknowledged fragments of a failed Write if they were too few to commit, and
+// otherwise none. Such a Write has sent no marker.
+func (w *Write) GetInsufficientLanding() Placements {
+	if w.committing || w.hasLanded() {
+		return Placements{}
+	}
+	return w.landed
+}
+
+// GetInsufficientLanding is Write.GetInsufficientLanding for a change that has no undecided proposal.
+func (c *ConditionalChange) GetInsufficientLanding() Placements {
+	if c.own != nil {
+		return Placements{}
+	}
+	return c.write.GetInsufficientLanding()
+}
+
 // matchHandoffs relies on each slot for its home fragment and at most one other. It returns the
 // indexes that this leaves missing, and the slots that could take one of them.
 func (p *Placements) matchHandoffs() (missing, free SlotSet) {

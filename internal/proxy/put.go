@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -14,13 +15,20 @@ import (
 	"ecstore/internal/rpc"
 )
 
+// maxRewindCount lets one upload outlast a restart of each of its servers in turn.
+const maxRewindCount = 5
+
 // writeCall is the pooled state of one write.
 type writeCall struct {
 	run     coordinator.Run
 	write   protocol.Write
 	encoder transfer.Encoder
+	// findLanded is set by a failure that may be for lack of servers. It returns the fragments for Encoder.Rewind.
+	findLanded func() protocol.Placements
 	// isExecuted says that run has to be released.
 	isExecuted bool
+	// isAccepted says that PutRequest.Finish has accepted the body.
+	isAccepted bool
 }
 
 var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
@@ -69,8 +77,9 @@ func (p *Proxy) writeVersion(
 		return object.Info{}, errUnresponsive
 	}
 	call := writeCalls.Get().(*writeCall)
-	call.isExecuted = false
+	call.isExecuted, call.isAccepted = false, false
 	defer func() {
+		call.findLanded = nil
 		if call.encoder.Close(); call.isExecuted {
 			call.run.Release()
 		} else {
@@ -80,7 +89,23 @@ func (p *Proxy) writeVersion(
 	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
 	options.DateHeaders, options.AwaitsAllSlots = request.DateHeaders, request.Part.Number > 0
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	pieceNodes, err := p.receiveBody(&call.encoder, request, &options)
+	for rewindCount := 0; ; rewindCount++ {
+		info, err := p.attemptWrite(call, request, options, completeOptions)
+		// Several writes share the version of a completion, so its fragments must not be truncated.
+		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || completeOptions != nil ||
+			rewindCount == maxRewindCount || !call.encoder.Rewind(call.findLanded(), options.DiscardsOnFailure) {
+			return info, classifyError(err)
+		}
+		options.Version, call.findLanded = generateVersionID(), nil
+	}
+}
+
+// attemptWrite lands the body from its start as options.Version, and commits it.
+func (p *Proxy) attemptWrite(
+	call *writeCall, request *object.PutRequest, options protocol.WriteOptions, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error),
+) (object.Info, error) {
+	marker := options.Marker
+	pieceNodes, err := p.receiveBody(call, request, &options)
 	// An upload takes its share of the operations only now, because its client may have been slow.
 	if err == nil && transfer.IsInline(marker) {
 		permit := p.buildWriteRequest(request.Key)
@@ -110,7 +135,7 @@ func (p *Proxy) writeVersion(
 		err = execute()
 	}
 	if err != nil {
-		return object.Info{}, classifyError(err)
+		return object.Info{}, err
 	}
 	return info, nil
 }
@@ -119,50 +144,70 @@ func (p *Proxy) writeVersion(
 type slotNodes = [protocol.SlotCount]*coordinator.Node
 
 // receiveBody reads the whole body, lands all its pieces but the last on pieceNodes, and completes options.
-// No server acknowledges a fragment before Finish accepts the body.
-func (p *Proxy) receiveBody(encoder *transfer.Encoder, request *object.PutRequest, options *protocol.WriteOptions) (pieceNodes *slotNodes, err error) {
+// No server acknowledges a fragment that can be committed before Finish accepts the body.
+func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options *protocol.WriteOptions) (pieceNodes *slotNodes, err error) {
+	encoder := &call.encoder
 	if err = encoder.EncodePiece(); err == nil && encoder.HasMore() {
 		options.Placements = new(protocol.Placements)
-		pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version)
+		if pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version, request.Client); err != nil {
+			call.findLanded = encoder.TruncateFragments
+		}
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || call.isAccepted {
+		return pieceNodes, err
 	}
 	options.Marker.Checksum = encoder.Checksum
 	options.Marker.Attributes, err = request.Finish(encoder.Checksum)
+	call.isAccepted = err == nil
 	return pieceNodes, err
 }
 
 // executeWrite lands the last piece and commits.
 func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
 	lane := p.lanes.chooseLane(options.Marker.Size)
-	call.run.Attacher, call.run.Recycler = &call.encoder, call
-	route := call.run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
+	run, plainWrite := &call.run, &call.write
+	if call.isExecuted {
+		// Calls of the previous attempt may be outstanding.
+		run, plainWrite = new(coordinator.Run), new(protocol.Write)
+	} else {
+		run.Recycler = call
+	}
+	run.Attacher = &call.encoder
+	route := run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
 	// The backlog of a server that lags says nothing about the network.
-	if node := call.run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
+	if node := run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
 		p.lanes.observeUpload(options.Marker.Size, lane, node.Peer)
 	}
-	for slot, node := range call.run.Nodes[:protocol.SlotCount] {
+	for slot, node := range run.Nodes[:protocol.SlotCount] {
 		if pieceNodes != nil && pieceNodes[slot] != node {
 			options.Placements[slot] = 0 // The slot moved during the upload.
 		}
 	}
 	var permit *coordinator.PiecePermit
 	if lane == rpc.LaneBulk {
+		waitingClient := client
+		if options.Position != nil {
+			waitingClient = nil // The Write decides whether a completion that holds a claim may give up.
+		}
 		var err error
-		if permit, err = p.cluster.AcquirePiecePermit(call.run.Nodes[:], options.Placements, call.encoder.GetPieceLength()); err != nil {
+		if permit, err = p.cluster.AcquirePiecePermit(run.Nodes[:], options.Placements, call.encoder.GetPieceLength(), waitingClient); err != nil {
+			call.findLanded = call.encoder.TruncateFragments
 			return object.Info{}, err
 		}
 	}
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
 	options.StoresCopy = p.usesFormat2() && options.Marker.AllowsCopy()
-	var write protocol.Change = &call.write
+	var write interface {
+		protocol.Change
+		GetInsufficientLanding() protocol.Placements
+	} = plainWrite
 	if options.Condition != nil {
 		write = protocol.NewConditionalChange(route, options)
 	} else {
-		call.write.Init(route, options)
+		plainWrite.Init(route, options)
 	}
-	if err := call.run.ExecuteWithPermit(write, permit); err != nil {
+	if err := run.ExecuteWithPermit(write, permit); err != nil {
+		call.findLanded = write.GetInsufficientLanding
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.

@@ -25,9 +25,15 @@ type Encoder struct {
 	more bool
 
 	// Checksum is the CRC64NVME of the bytes read so far.
-	Checksum uint64
-	spool    *spool
-	memory   []byte
+	Checksum      uint64
+	encodedLength int64
+	// pipeline is nil unless it has sent every piece before the current one.
+	pipeline *pipeline
+	// rewoundBodies holds the readers that Rewind has prepended to body.
+	rewoundBodies []*io.PipeReader
+
+	spool  *spool
+	memory []byte
 	// data holds one stripe of the body, and fragments the current piece, from offset.
 	data      []byte
 	fragments erasure.Chunks
@@ -44,6 +50,9 @@ func (e *Encoder) Close() {
 	e.releaseMemory()
 	if e.spool != nil {
 		e.spool.Close()
+	}
+	for _, reader := range e.rewoundBodies {
+		reader.Close()
 	}
 	*e = Encoder{}
 }
@@ -125,6 +134,7 @@ func (e *Encoder) encodeFrom(source io.Reader) error {
 			return err
 		}
 		e.Checksum = crc64nvme.Update(e.Checksum, e.data)
+		e.encodedLength += int64(len(e.data))
 		e.next.Encode(&e.fragments, e.data)
 		e.next, e.more = e.layout.GetNextStripe(e.next)
 	}

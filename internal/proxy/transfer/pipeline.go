@@ -22,6 +22,9 @@ const (
 // pipeline sends the pieces between the first and the last. Its acknowledgements are flow control
 // only: a server acknowledges the last piece only if it has stored all the others.
 type pipeline struct {
+	cluster           *coordinator.Cluster
+	client            protocol.Client
+	route             protocol.Route
 	nodes             [protocol.SlotCount]*coordinator.Node
 	request           protocol.Request
 	started           time.Time
@@ -37,14 +40,14 @@ type pipeline struct {
 
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
 // last as the current piece. It returns the servers that it used and their fragments.
-func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, version protocol.VersionID) (
+func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, version protocol.VersionID, client protocol.Client) (
 	*[protocol.SlotCount]*coordinator.Node, protocol.Placements, error,
 ) {
 	// Handoffs are decided with the first piece, because later its bytes are gone.
 	run, first := &coordinator.Run{Attacher: e}, &protocol.Write{}
 	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
 	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
-	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength())
+	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength(), client)
 	if err == nil {
 		err = run.ExecuteWithPermit(first, permit)
 	}
@@ -53,21 +56,22 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	}
 	p := &pipeline{
 		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
-		keepAliveInterval: e.account.budget.PieceKeepAlive,
+		cluster: cluster, client: client, route: route, keepAliveInterval: e.account.budget.PieceKeepAlive,
 		request: protocol.Request{
 			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: key,
 			Fragment: protocol.Upload{Version: version},
 		},
 	}
-	for {
+	for e.pipeline = p; ; {
 		if err := p.encodeNextPiece(e); err != nil {
+			e.pipeline = nil
 			return nil, protocol.Placements{}, err
 		}
 		placements, err := p.awaitCapacity(cluster.GetTiming().Deadline)
 		if err != nil || !e.more {
 			return &p.nodes, placements, err
 		}
-		if permit, err = cluster.AcquirePiecePermit(p.nodes[:], &placements, e.GetPieceLength()); err != nil {
+		if permit, err = cluster.AcquirePiecePermit(p.nodes[:], &placements, e.GetPieceLength(), client); err != nil {
 			return nil, protocol.Placements{}, err
 		}
 		p.sendPiece(e, &placements, permit)
@@ -156,28 +160,33 @@ func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, er
 			return all, p.getFailure()
 		case all == ready:
 			return all, nil
-		case time.Since(start) > timeout && !p.isProgressing(all, &ready):
+		case time.Since(start) > timeout && !new(p.findProgressing(all, &ready)).SurvivesTwoLosses():
 			return all, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, timeout)
 		}
 		waitStart := time.Now()
-		select {
-		case <-p.wake:
-		case <-time.After(minDropDelay / 4):
-		}
+		p.awaitReply()
 		if ready.SurvivesTwoLosses() {
 			p.addSlotDelays(&all, &ready, time.Since(waitStart))
 		}
 	}
 }
 
-// isProgressing reports whether the slots of placements that are ready or work off a queue suffice.
-func (p *pipeline) isProgressing(placements protocol.Placements, ready *protocol.Placements) bool {
+// awaitReply may return without one.
+func (p *pipeline) awaitReply() {
+	select {
+	case <-p.wake:
+	case <-time.After(minDropDelay / 4):
+	}
+}
+
+// findProgressing returns the slots of placements that are ready or work off a queue.
+func (p *pipeline) findProgressing(placements protocol.Placements, ready *protocol.Placements) protocol.Placements {
 	for slot := range placements {
 		if placements[slot] != ready[slot] && !p.nodes[slot].HasRecentAcknowledgement() {
 			placements[slot] = 0
 		}
 	}
-	return placements.SurvivesTwoLosses()
+	return placements
 }
 
 func (p *pipeline) getFailure() error {
