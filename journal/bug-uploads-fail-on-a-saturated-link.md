@@ -9,3 +9,20 @@
 Three attempts failed. A shared limit that refused the pieces of healthy servers still lost half of the uploads at 1 Gbit/s. Counting a server's backlog by its window missed the bytes that the window had given up. A shared window of 64 MiB lost 27 of 40 uploads when the link fell suddenly to 100 Mbit/s.
 
 **Test:** `TestUploadsThatTogetherOutlastTheDeadlineSucceed`, `TestUploadDoesNotWaitBehindTheRepliesOfDownloads`, `TestStalledPeersShareOneQueueBudget`, and internal/coordinator/piece_queue_test.go in virtual time.
+
+## At 10 Mbit/s
+
+**Found:** by a tester (a model). 2 of 4 concurrent PUTs of 8 MiB got 503, and so did most PUTs of 8 KiB from 256 clients.
+
+**Causes:** A piece takes 2.9 s there, so its Write suspects every server and hands off four fragments at the tenth acknowledgement. No shared window counted them. The next piece queued behind them at
+four servers, handed off up to ten fragments, and missed its deadline. Uploads of up to 8 KiB bypassed the windows, and did not report a backlog either.
+
+**Fix:** On a slow link a piece keeps the shared window while its calls are being acknowledged. Freeing it at the tenth acknowledgement, as the tester suggested, would not help: a trace showed the first
+fourteen within 1 ms. That window starts at 1 MiB instead of 3.5, which admitted two pieces of 2 MiB. Uploads of every size report a backlog, and then wait for the windows, which also count keys and metadata.
+A piece stops waiting once its client has left.
+
+**Cost:** Up to two more round trips of slow start, one more system call per small upload, and up to half of a piece's latency if that exceeds 0.5 s and a server is silent.
+
+**Remains:** A piece and its handoffs must fit in 5 s. At 7 Mbit/s, 2 of the 4 PUTs still fail.
+
+**Tests:** `TestNextPieceWaitsForTheHandoffsOnASlowLink`, `TestSmallUploadsWaitOnASaturatedLink`, `TestPieceStopsWaitingOnceItsClientHasLeft`.

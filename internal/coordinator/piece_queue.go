@@ -11,11 +11,11 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// A piece of an upload on the bulk lane waits until it has room in the sendWindow of the servers that it needs, and in
+// A piece of an upload waits until it has room in the sendWindow of the servers that it needs, and in
 // one that all servers share, which stands for this process's link. Only then does the deadline of its Write start.
 const (
-	// initialWindow is one piece of one fragment.
-	initialWindow = 256 << 10
+	// initialWindow is one piece of one fragment. A link of 10 Mbit/s carries initialSharedWindow and a whole piece in a deadline.
+	initialWindow, initialSharedWindow = 256 << 10, 1 << 20
 	// What is in flight still meets its deadline if a server's link suddenly falls to 20 Mbit/s, or this process's to 100.
 	maxServerWindow, maxSharedWindow = 4 << 20, 32 << 20
 	// maxSkippedPieces bounds the work per acknowledgement. The pieces behind that many blocked ones rely on their timers.
@@ -53,6 +53,11 @@ type PiecePermit struct {
 	shared                          windowCharge
 	callCount, acknowledgementCount int
 	isAdmitted, isFinished          bool
+	// isLate says that the piece has missed the target of the shared window, so its commit goes before the next piece.
+	isLate bool
+	// On a slow link the calls after a vote quorum, handoffs included, would delay the next piece beyond its deadline.
+	// They keep the shared charge until drainEnd, which is drainTimeout after the latest acknowledgement.
+	drainTimeout, drainEnd time.Duration
 }
 
 // AcquirePiecePermit waits until size bytes of each fragment may go to nodes. placements is nil for a first piece. It
@@ -87,7 +92,7 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 // admitPieces admits the first waiting pieces that have room. It always considers own, which may be nil.
 func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 	q := &c.pieces
-	for index := 0; index < len(q.waiting) && q.shared.hasRoom(protocol.SlotCount*initialWindow, maxSharedWindow, now, c.config.Timing); {
+	for index := 0; index < len(q.waiting) && q.shared.hasRoom(initialSharedWindow, maxSharedWindow, now, c.config.Timing); {
 		if index == maxSkippedPieces {
 			if index = slices.Index(q.waiting, own); index < maxSkippedPieces {
 				return
@@ -211,10 +216,14 @@ func (c *PieceCall) endCall(isAcknowledged bool) {
 	c.charge.window.isSilent = false
 	if p.callCount--; isAcknowledged {
 		c.charge.recordAcknowledgement(now, timing)
-		// The quickest servers show the state of the shared link. On a very slow one, the commit goes before the next piece.
-		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum && !p.shared.recordAcknowledgement(now, timing) {
-			p.shared.releaseCharge()
+		// The quickest servers show the state of the shared link.
+		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum {
+			if p.isLate = p.shared.recordAcknowledgement(now, timing); now-p.shared.start > timing.Deadline/10 {
+				p.drainTimeout = (now - p.shared.start) / 2
+				time.AfterFunc(p.drainTimeout, p.checkDrain)
+			}
 		}
+		p.drainEnd = now + p.drainTimeout
 	}
 	c.charge.releaseCharge()
 	p.admitOthers(now)
@@ -234,8 +243,19 @@ func (p *PiecePermit) Finish() {
 	p.admitOthers(getUptime())
 }
 
+func (p *PiecePermit) checkDrain() {
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	if now := getUptime(); now < p.drainEnd {
+		time.AfterFunc(p.drainEnd-now, p.checkDrain)
+	} else {
+		p.admitOthers(now)
+	}
+}
+
 func (p *PiecePermit) admitOthers(now time.Duration) {
-	if p.isFinished && (p.callCount == 0 || p.acknowledgementCount >= protocol.VoteQuorum) {
+	isDelivered := p.acknowledgementCount >= protocol.VoteQuorum && (p.callCount == 0 || now >= p.drainEnd)
+	if isDelivered && (p.isFinished || !p.isLate) || p.isFinished && p.callCount == 0 {
 		p.shared.releaseCharge()
 	}
 	p.cluster.admitPieces(now, nil)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -247,5 +248,41 @@ func TestFirstPiecesDoNotStarveALaterOne(t *testing.T) {
 		permit.Finish()
 		require.Less(t, time.Since(start), 2*protocol.DefaultTiming.Deadline)
 		require.False(t, isDone.Load())
+	})
+}
+
+// sendWithLatencies sends one call of a new piece for each of latencies, and acknowledges it after that time.
+func (m *modelNetwork) sendWithLatencies(t *testing.T, latencies ...time.Duration) {
+	permit, err := m.cluster.AcquirePiecePermit(m.nodes, nil, pieceSize, nil)
+	require.NoError(t, err)
+	defer permit.Finish()
+	for index, latency := range latencies {
+		slot := protocol.Slot(index % protocol.SlotCount)
+		call := permit.TrackCall(slot, m.nodes[slot], rpc.ReceiverFunc(func(uint32, []byte, error) {}))
+		time.AfterFunc(latency, func() { call.Receive(0, nil, nil) })
+	}
+}
+
+func TestNextPieceWaitsForTheHandoffsOnASlowLink(t *testing.T) {
+	const homeLatency = 3 * time.Second
+	for handoffLatency, expected := range map[time.Duration]time.Duration{4 * time.Second: 4 * time.Second, time.Hour: 3 * homeLatency / 2} {
+		runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
+			start := time.Now()
+			m.sendWithLatencies(t, append(slices.Repeat([]time.Duration{homeLatency}, protocol.SlotCount), handoffLatency)...)
+			m.sendWithLatencies(t)
+			require.Equal(t, expected, time.Since(start))
+		})
+	}
+}
+
+type disconnectedClient struct{}
+
+func (disconnectedClient) IsDisconnected() bool { return true }
+
+func TestPieceStopsWaitingOnceItsClientHasLeft(t *testing.T) {
+	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
+		m.sendWithLatencies(t, slices.Repeat([]time.Duration{3 * time.Second}, protocol.SlotCount)...)
+		_, err := m.cluster.AcquirePiecePermit(m.nodes, nil, pieceSize, disconnectedClient{})
+		require.ErrorIs(t, err, protocol.ErrAbandoned)
 	})
 }

@@ -18,12 +18,12 @@ func TestUploadsLeaveTheLaneOfReadsWhileItHasABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 100_000
 		var p lanePolicy
-		p.observeUpload(size, rpc.LaneInteractive, fixedBacklog(maxUnsentBytes))
-		p.observeUpload(1<<20, rpc.LaneBulk, fixedBacklog(1<<20))
+		p.observeUpload(rpc.LaneInteractive, fixedBacklog(maxUnsentBytes))
+		p.observeUpload(rpc.LaneBulk, fixedBacklog(1<<20))
 		require.Equal(t, rpc.LaneInteractive, p.chooseLane(size))
 		require.Equal(t, rpc.LaneBulk, p.chooseLane(maxInteractiveUpload+1))
 
-		p.observeUpload(size, rpc.LaneInteractive, fixedBacklog(maxUnsentBytes+1))
+		p.observeUpload(rpc.LaneInteractive, fixedBacklog(maxUnsentBytes+1))
 		require.Equal(t, rpc.LaneBulk, p.chooseLane(size))
 		require.Equal(t, rpc.LaneInteractive, p.chooseLane(maxSaturatedUpload))
 		time.Sleep(saturationDuration)

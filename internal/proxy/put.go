@@ -162,6 +162,12 @@ func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options
 	return pieceNodes, err
 }
 
+// estimateWriteOverhead returns the bytes that the land, commit and confirm of a write send to one server beside its fragment.
+func estimateWriteOverhead(key string, options *protocol.WriteOptions) int {
+	const messageCount, headerSize = 3, 128
+	return messageCount*(headerSize+len(key)) + len(options.Values[protocol.RegisterHeaders]) + len(options.Values[protocol.RegisterTags])
+}
+
 // executeWrite lands the last piece and commits.
 func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
 	lane := p.lanes.chooseLane(options.Marker.Size)
@@ -176,7 +182,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 	route := run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
 	// The backlog of a server that lags says nothing about the network.
 	if node := run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
-		p.lanes.observeUpload(options.Marker.Size, lane, node.Peer)
+		p.lanes.observeUpload(lane, node.Peer)
 	}
 	for slot, node := range run.Nodes[:protocol.SlotCount] {
 		if pieceNodes != nil && pieceNodes[slot] != node {
@@ -184,13 +190,13 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		}
 	}
 	var permit *coordinator.PiecePermit
-	if lane == rpc.LaneBulk {
+	if lane == rpc.LaneBulk || p.lanes.isSaturated() {
 		waitingClient := client
 		if options.Position != nil {
 			waitingClient = nil // The Write decides whether a completion that holds a claim may give up.
 		}
 		var err error
-		if permit, err = p.cluster.AcquirePiecePermit(run.Nodes[:], options.Placements, call.encoder.GetPieceLength(), waitingClient); err != nil {
+		if permit, err = p.cluster.AcquirePiecePermit(run.Nodes[:], options.Placements, call.encoder.GetPieceLength()+estimateWriteOverhead(key, &options), waitingClient); err != nil {
 			call.findLanded = call.encoder.TruncateFragments
 			return object.Info{}, err
 		}

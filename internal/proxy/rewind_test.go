@@ -40,7 +40,9 @@ func newFaultingReader(cluster *storagetest.Cluster, key string, body []byte, fa
 func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 	const key, lastPiece = "b/layer", 11 * pieceLength
 	body, stopNode := generateBody(lastPiece+100_000), (*storagetest.Node).Stop
-	stallNode := func(node *storagetest.Node) { node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}}) }
+	stallNode := func(node *storagetest.Node) {
+		node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}})
+	}
 	restartNode := func(node *storagetest.Node) {
 		node.Stop()
 		node.Start(protocol.ReplicaVoter)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,4 +84,18 @@ func TestSlowClientKeepsItsPiecesAlive(t *testing.T) {
 	reader := io.MultiReader(bytes.NewReader(body[:pieceLength+5]), waitForKeepAlives, bytes.NewReader(body[pieceLength+5:len(body)-5]), waitForKeepAlives, bytes.NewReader(body[len(body)-5:]))
 	require.NoError(t, putBody(p, "b/layer", reader, len(body)))
 	checkContent(t, p, "b/layer", body, func(int) {})
+}
+
+func TestSmallUploadsWaitOnASaturatedLink(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	p, body := newCachingProxy(cluster, 0), generateBody(maxSaturatedUpload)
+	p.lanes.saturationEnd.Store(new(time.Now().Add(time.Hour)))
+	limitLinks(cluster, 1)
+	var uploads sync.WaitGroup
+	// Each of the three requests of a write has the key, so the links need 9 s.
+	for index := range 300 {
+		key := "b/" + strings.Repeat("k", 1000) + strconv.Itoa(index)
+		uploads.Go(func() { assert.NoError(t, putBody(p, key, bytes.NewReader(body), len(body))) })
+	}
+	uploads.Wait()
 }
