@@ -334,3 +334,24 @@ func testCopyReplacesAnUnreadableObject(t *testing.T, cluster *devclustertest.Cl
 	require.NoError(t, err, output)
 	require.Regexp(t, `^1 copied`, output)
 }
+
+func testCopyOfAKeyThatTheListingMisses(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "unlisted"), createBucket(t, cluster.NewS3Client(0), "unlisted-copy")
+	source.putObject("b", nil, s3.PutObjectInput{})
+	for _, key := range []string{"a", "c", "deleted"} {
+		destination.putObject(key, []byte("render 1"), s3.PutObjectInput{})
+	}
+	location := startRelay(t, source, func(_ *http.Response, body string) string {
+		if strings.Contains(body, "<Key>b</Key>") {
+			source.putObject("a", []byte("render 3"), s3.PutObjectInput{})
+			source.putObject("c", []byte("render 3"), s3.PutObjectInput{})
+		}
+		return body
+	})
+	output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
+	require.NoError(t, err, output)
+	actual := destination.readObjects()
+	require.Contains(t, actual, "deleted")
+	delete(actual, "deleted")
+	require.Equal(t, source.readObjects(), actual)
+}

@@ -22,6 +22,8 @@ const (
 	minBytesPerSecond = 100_000
 	maxAttempts       = 6
 	listingPageSize   = 1000
+	// abortTimeout bounds the abort of an upload, which also follows a canceled attempt.
+	abortTimeout = 5 * time.Second
 )
 
 var (
@@ -87,15 +89,21 @@ func (j *Job) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	sourceKeyCount, err := j.processKeys(ctx, j.Source, j.copyKey)
-	if err != nil {
-		return fmt.Errorf("list the source: %w", err)
-	}
-	if j.DeleteExtraKeys {
+	sourceKeys, destinationKeys := j.Source.listKeys(ctx, "", listingPageSize), j.Destination.listKeys(ctx, "", listingPageSize)
+	// The source's listing misses a key that is deleted and written again, so the destination's keys are always examined too.
+	if !j.DeleteExtraKeys {
+		if _, err := j.processKeys(ctx, j.mergeKeys(sourceKeys, destinationKeys), j.copyKey); err != nil {
+			return err
+		}
+	} else {
+		sourceKeyCount, err := j.processKeys(ctx, sourceKeys, j.copyKey)
+		if err != nil {
+			return fmt.Errorf("list the source: %w", err)
+		}
 		if sourceKeyCount == 0 {
 			return errors.New("the source has no keys other than directory markers, so nothing was deleted: check its bucket and prefix")
 		}
-		if _, err := j.processKeys(ctx, j.Destination, j.deleteExtraKey); err != nil {
+		if _, err := j.processKeys(ctx, destinationKeys, j.deleteExtraKey); err != nil {
 			return fmt.Errorf("list the destination: %w", err)
 		}
 	}
@@ -115,15 +123,50 @@ func checkPrefixes(source, destination string) error {
 	return nil
 }
 
+// mergeKeys yields the union of two ordered listings, and ends at the first error.
+func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		readSourceKey, stopSource := iter.Pull2(sourceKeys)
+		defer stopSource()
+		readDestinationKey, stopDestination := iter.Pull2(destinationKeys)
+		defer stopDestination()
+		sourceKey, sourceError, hasSourceKey := readSourceKey()
+		destinationKey, destinationError, hasDestinationKey := readDestinationKey()
+		for hasSourceKey || hasDestinationKey {
+			if sourceError != nil {
+				yield("", fmt.Errorf("list the source: %w", sourceError))
+				return
+			} else if destinationError != nil {
+				yield("", fmt.Errorf("list the destination: %w", destinationError))
+				return
+			}
+			key := sourceKey
+			if !hasSourceKey || hasDestinationKey && destinationKey < sourceKey {
+				key = destinationKey
+			}
+			// The directory marker of the destination's prefix corresponds to the source's root.
+			if j.Source.getPrefix()+key != "" && !yield(key, nil) {
+				return
+			}
+			if hasSourceKey && sourceKey == key {
+				sourceKey, sourceError, hasSourceKey = readSourceKey()
+			}
+			if hasDestinationKey && destinationKey == key {
+				destinationKey, destinationError, hasDestinationKey = readDestinationKey()
+			}
+		}
+	}
+}
+
 // keyOperation is one attempt. It resets timer, which cancels ctx, if it needs more than requestTimeout.
 type keyOperation func(ctx context.Context, key string, timer *time.Timer) (Summary, error)
 
 // processKeys counts the keys that are no directory markers.
-func (j *Job) processKeys(ctx context.Context, store Source, operation keyOperation) (keyCount int64, _ error) {
+func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], operation keyOperation) (keyCount int64, _ error) {
 	var workers errgroup.Group
 	workers.SetLimit(j.Concurrency)
 	defer workers.Wait()
-	for key, err := range store.listKeys(ctx, "", listingPageSize) {
+	for key, err := range keys {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return keyCount, err
 		}

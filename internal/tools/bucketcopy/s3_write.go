@@ -103,6 +103,8 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 	}
 	defer func() {
 		if err != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+			defer cancel()
 			// If this fails too, the destination aborts the upload when it expires.
 			b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId})
 		}
