@@ -30,9 +30,20 @@ In 40,000 seeds, 20 requests were refused by a fence, and 3 keys needed an overw
 Ordinary seeds rarely hide a marker for 3 s, so `TestRandomFailedChangesBesideConditionalOnes` does little else. In 3 of its first 6,000 schedules a second failed change made 10 slots hold
 F or a newer version. Repair passed over the second as overtaken, and committed F. It now prefers the second. No F was committed in 24,000 schedules after that.
 
+## The first 3 s
+
+The margin left a gap: a tester lost 20 of 20 conditional PUTs that began 1.3 s after the failure. [Reservations](bug-failed-change-with-wrong-clocks.md) close it. C's first read
+shows F's timestamp, C waits until F is committed or 2 s old, and takes a header timestamp that fences F. That costs C up to 2 s after a failed change, and the rest of a concurrent one.
+
+| Option that was not built | Why not |
+|---|---|
+| C fences F at once | A concurrent PUT gets 503 |
+| The reservation holds F's whole state, and C commits it | A reservation on fewer than 10 slots is hidden from a later PUT, and C would then commit F above that PUT |
+| C sorts above the reservation | A slow read can still write F back: B, F, C |
+
 ## What remains
 
-- Between 1 and 3 s after the failure, only the first rules apply.
+- Lost disks can leave fewer than 5 fences before the failed marker is removed.
 - With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
   A flag that it stored the fence as a voter might make that a proof. Nobody has modelled it.
 - By reading: a retried conditional completion that finds its version current succeeds without counting fences.

@@ -39,7 +39,7 @@ func (p *Proposal) isResolvedBy(id *StateID) bool {
 }
 
 // Consensus is what a server stores for the conditional changes of one key. It is immutable, and nil for a
-// key that has had none.
+// key that has had none and has no reservation.
 type Consensus struct {
 	// Promise is the highest ballot that the server has seen, and Accepted the highest whose accept it has stored.
 	Promise, Accepted Ballot
@@ -47,6 +47,8 @@ type Consensus struct {
 	Proposal *Proposal
 	// Guarded is the newest version whose metadata a condition has depended on.
 	Guarded Version
+	// Reserved belongs to no ballot. It is a field of Consensus because it too is only on a quorum, and recovery must merge it.
+	Reserved Reservation
 }
 
 // IsOpen reports whether a ballot is unfinished. c may be nil.
@@ -67,7 +69,7 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 	if other.Guarded.Compare(c.Guarded) > 0 {
 		merged.Guarded = other.Guarded
 	}
-	if merged == *c {
+	if merged.Reserved.merge(&other.Reserved); merged == *c {
 		return c
 	}
 	return &merged
@@ -79,15 +81,15 @@ func (k *KeyState) applyConsensus(m *Mutation) (changed bool) {
 	switch {
 	case m.Kind == MutationMergeConsensus, m.Kind == MutationBallot && (before == nil || m.Consensus.Promise.Compare(before.Promise) >= 0):
 		k.Consensus = before.Merge(m.Consensus)
-	case m.Kind == MutationDropConsensus && before != nil && before.Promise == m.Consensus.Promise && before.Accepted == m.Consensus.Accepted:
+	case m.Kind == MutationDropConsensus && before != nil && before.Promise == m.Consensus.Promise && before.Accepted == m.Consensus.Accepted && before.Reserved == m.Consensus.Reserved:
 		k.Consensus = nil
 	}
 	if c := k.Consensus; c != nil && c.Proposal != nil && (c.Proposal.isResolvedBy(&k.Confirmed) ||
 		mutation.IsDisabled("a proposal stays under an unconfirmed marker") && c.Proposal.isResolvedBy(&k.State.ID)) {
-		k.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded}
-		return before == nil || *before != *k.Consensus
+		k.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded, Reserved: c.Reserved}
 	}
-	return k.Consensus != before
+	k.releaseReservation()
+	return k.Consensus != before && (before == nil || k.Consensus == nil || *before != *k.Consensus)
 }
 
 // reportConsensus gives reply as much of k.Consensus, which is not nil, as the sender of request needs.

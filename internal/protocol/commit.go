@@ -9,6 +9,10 @@ type committer struct {
 	changeClock
 	state      State
 	committing bool
+	// reservation is not nil while the round before the commit stores it.
+	reservation *Consensus
+	// onMarker, if not nil, is called before the first marker is sent.
+	onMarker func()
 	// complete is the subset of holders that have the version itself and their home fragment.
 	commitPending, holders, complete SlotSet
 	confirmSent, finished            bool
@@ -39,12 +43,33 @@ func (c *committer) startCommit(state State) {
 		c.end(ErrAbandoned)
 		return
 	}
-	c.state, c.committing, c.reconnected, c.expiries = state, true, 0, [SlotCount]uint8{}
+	c.state, c.committing = state, true
+	c.startRound()
+}
+
+// getRoundTag returns the tag of the requests that commitPending counts.
+func (c *committer) getRoundTag() Tag {
+	if c.reservation != nil {
+		return tagReserve
+	}
+	return tagCommit
+}
+
+// startRound sends the reservation, or else the commit, to all slots.
+func (c *committer) startRound() {
+	c.commitPending, c.holders, c.reconnected, c.expiries = 0, 0, 0, [SlotCount]uint8{}
+	if c.reservation == nil && c.onMarker != nil {
+		c.onMarker()
+	}
 	c.sendCommits(AllSlots)
 	c.advanceCommit()
 }
 
 func (c *committer) sendCommits(slots SlotSet) {
+	if c.reservation != nil {
+		c.sendReservations(slots)
+		return
+	}
 	request := c.prepareRequest(RequestCommit)
 	for slot := range slots.All() {
 		if request.State = c.state; c.deltaSlots.Contains(slot) {
@@ -59,7 +84,7 @@ func (c *committer) sendCommits(slots SlotSet) {
 // handleCommitReply takes every reply after startCommit, including late ones of the first step.
 func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 	replicaState, usable := c.screenReply(slot, reply)
-	if tag == tagCommit {
+	if tag == c.getRoundTag() {
 		c.recordCommitReply(slot, replicaState, usable, reply)
 	}
 	c.redirectCommits(c.reroute())
@@ -68,7 +93,9 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 
 func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usable bool, reply *Reply) {
 	c.commitPending.Remove(slot)
-	if usable && replicaState != ReplicaJoining && reply.State.ID.Covers(&c.state.ID) {
+	if isStored := usable && replicaState != ReplicaJoining; c.reservation != nil {
+		c.recordReservationReply(slot, isStored, reply)
+	} else if isStored && reply.State.ID.Covers(&c.state.ID) {
 		c.holders.Add(slot)
 		if c.state.ID.getFence().refusesVersion(reply.State.ID.Version) {
 			c.fencedHolders.Add(slot)
@@ -94,7 +121,7 @@ func (c *committer) redirectCommits(changed SlotSet) {
 }
 
 func (c *committer) handleCommitError(slot Slot, tag Tag) {
-	if tag == tagCommit {
+	if tag == c.getRoundTag() {
 		if c.commitPending.Remove(slot); !c.done && c.claimReconnect(slot) {
 			c.sendCommits(1 << slot)
 		}
@@ -112,6 +139,10 @@ func (c *committer) handleCommitTimer(timer Timer) {
 }
 
 func (c *committer) advanceCommit() {
+	if c.reservation != nil {
+		c.advanceReservation()
+		return
+	}
 	if !c.lacksFragments && c.isFenceComplete(c.holders) && (c.holders.Count() >= CommitQuorum || mutation.IsDisabled("commit needs 10 slots") && c.holders.Count() == CommitQuorum-1) {
 		c.finish(nil)
 	}

@@ -42,7 +42,8 @@ type ConditionalChange struct {
 	own       *Proposal
 	ownBallot Ballot
 	// unrebuildable is the latest proposal of another writer whose survey has failed.
-	unrebuildable Version
+	unrebuildable   Version
+	reservationWait reservationWait
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -116,6 +117,9 @@ func (c *ConditionalChange) readBase(next func()) {
 		}
 		c.base, c.baseReclaimed = read.result, read.GetAbsentReclaimed()
 		c.highest = c.highest.Max(read.highest).Max(c.base.ID.GetLatestTime())
+		if w := &c.reservationWait; !w.hasRead {
+			w.reserved, w.hasRead = read.clock.reserved.Write, true
+		}
 		if read.clock.hasTime() {
 			c.wallNanos = read.clock.getTime()
 		} else if c.wallNanos == 0 {
@@ -142,7 +146,7 @@ func (c *ConditionalChange) queryTime(next func()) {
 }
 
 func (c *ConditionalChange) evaluateBase() {
-	if c.checkBase() {
+	if c.checkBase() && !c.awaitReservedVersion() {
 		c.prepare()
 	}
 }
@@ -426,7 +430,7 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 	// The data timestamp is that of the base, so the headers carry the time of the change.
 	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
 	proposal.State = State{ID: StateID{Version: version}, Marker: &marker, Values: w.options.Values}
-	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).dataNanos
+	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(c.reservationWait.getFenceTime(&base.ID)).dataNanos
 	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(version, latest))
 	}

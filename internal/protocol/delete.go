@@ -69,9 +69,9 @@ func (d *Delete) advanceQuery() {
 		}
 		return
 	}
-	if d.position = d.choosePosition(d.getTime()); d.isQueryOnly {
+	if d.position = d.choosePosition(d.highest); d.isQueryOnly {
 		d.end(nil)
 	} else {
-		d.startCommit(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
+		d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
 	}
 }

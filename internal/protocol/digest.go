@@ -52,10 +52,10 @@ func (d *Digest) matches(key string, id *StateID) bool {
 	return !id.Version.IsZero() && d.Key.ComputeDigest(key, id) == d.Sum
 }
 
-// MayUseDigest reports whether Digest.Report can succeed for r.
+// MayUseDigest reports whether Digest.Report can succeed for r. The first step of a change needs the Reservation in the record.
 func (r *Request) MayUseDigest() bool {
 	fetchesKnown := r.Fetch.Mode == FetchTarget || r.Fetch.Mode == FetchDurable && r.Fetch.Version != r.Known.Version.ID
-	return r.Kind == RequestRead && !fetchesKnown && (r.AllowsDigest || !r.Known.Version.IsZero())
+	return r.Kind == RequestRead && !r.NeedsWallClock && !fetchesKnown && (r.AllowsDigest || !r.Known.Version.IsZero())
 }
 
 // Report is KeyState.Report and SelectUnverified for a request with MayUseDigest, and a record that IsSettled, has

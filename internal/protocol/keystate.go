@@ -126,10 +126,10 @@ func (k *KeyState) FindExpiredFragments(now Instant, timing Timing) (expired []F
 	return expired
 }
 
-// GetReclaimTimestamp returns the least Partition.Reclaimed that can stand in for the record's tombstone and promise.
+// GetReclaimTimestamp returns the least Partition.Reclaimed that can stand in for the record's tombstone, promise and reservation.
 func (k *KeyState) GetReclaimTimestamp() DataTimestamp {
 	if k.Consensus != nil {
-		return k.State.ID.GetLatestTime().Max(k.Consensus.Promise.Round)
+		return k.State.ID.GetLatestTime().Max(k.Consensus.Promise.Round).Max(k.Consensus.Reserved.Write.GetLatestTime())
 	}
 	return k.State.ID.GetLatestTime()
 }
@@ -155,9 +155,9 @@ const (
 	MutationMarkDamaged
 	// MutationBallot merges Consensus, a prepare or an accept, unless the record has a higher promise.
 	MutationBallot
-	// MutationMergeConsensus merges Consensus, which another server has stored.
+	// MutationMergeConsensus merges Consensus, which another server has stored, or which is a reservation.
 	MutationMergeConsensus
-	// MutationDropConsensus removes the record's Consensus, if it still has the ballots of Consensus.
+	// MutationDropConsensus removes the record's Consensus, if it still has the ballots and the reservation of Consensus.
 	MutationDropConsensus
 	// MutationReopen clears Complete if the record lacks the fragment of Home. Unlike a confirm, it is synced. It needs format 2.
 	MutationReopen
@@ -187,6 +187,8 @@ type Mutation struct {
 	// landing of a stored one, damaged or not, which another attempt may have copied from verified bytes.
 	IsLink    bool
 	Consensus *Consensus
+	// IsDeletion is that of a RequestReserve. It is not logged.
+	IsDeletion bool
 }
 
 // GetMutation returns the change that an admitted request asks of a server with the view p. For a
@@ -204,6 +206,8 @@ func (r *Request) GetMutation(p *Partition, now Instant) Mutation {
 		return Mutation{Kind: MutationConfirm, Confirmed: r.Confirmed, Complete: r.Complete && isSameEpoch, Home: p.Slot}
 	case RequestBallot:
 		return Mutation{Kind: MutationBallot, Consensus: r.Consensus}
+	case RequestReserve:
+		return Mutation{Kind: MutationMergeConsensus, Consensus: r.Consensus, IsDeletion: r.IsDeletion}
 	case RequestDiscard:
 		return Mutation{Kind: MutationDropFragment, Fragment: Fragment{Version: r.Fragment.Version, Index: r.Fragment.Index}}
 	}

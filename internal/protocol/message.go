@@ -18,6 +18,8 @@ const (
 	RequestBallot
 	// RequestDiscard is one-way, and removes a fragment whose writer knows that its version is never committed.
 	RequestDiscard
+	// RequestReserve merges the Reservation of an unconditional change. It needs format 3.
+	RequestReserve
 )
 
 // IsOneWay reports whether a request of this kind gets no reply.
@@ -40,7 +42,7 @@ type Request struct {
 	Known    StateID
 	// Verify (Read with Describe) asks for Reply.IsVerified.
 	Verify bool
-	// NeedsWallClock (Read, Land) asks for Reply.WallNanos.
+	// NeedsWallClock (Read, Land) asks for Reply.WallNanos, and for the Reservation in Reply.Consensus.
 	NeedsWallClock bool
 	// IsDiskProbe (Read) says that the request only measures the latency of the disk, and belongs to no Operation.
 	IsDiskProbe bool
@@ -62,13 +64,15 @@ type Request struct {
 	// Complete (Confirm) adds that all slots hold Confirmed, each with its home fragment.
 	Complete bool
 
-	// Consensus (Ballot) is a prepare, or an accept if Accepted equals Promise.
+	// Consensus (Ballot) is a prepare, or an accept if Accepted equals Promise. That of a Reserve has only Reserved.
 	Consensus *Consensus
+	// IsDeletion (Reserve) says that the reserved version is a tombstone, which a full disk still accepts.
+	IsDeletion bool
 }
 
 // NeedsDeadline reports whether servers refuse the request once its operation has ended.
 func (r *Request) NeedsDeadline() bool {
-	return r.Kind == RequestCommit || r.Kind == RequestConfirm || r.Kind == RequestBallot
+	return r.Kind == RequestCommit || r.Kind == RequestConfirm || r.Kind == RequestBallot || r.Kind == RequestReserve
 }
 
 // FetchMode is the skip filter of a request. It names the one version to send, because a list of

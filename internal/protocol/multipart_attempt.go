@@ -132,8 +132,8 @@ func (w *Write) commitPosition(isExhausted bool) {
 	}
 	switch {
 	case w.excludesLaterTombstone(version, w.unreclaimed):
-		w.startCommit(w.buildClaimedState(version))
-		w.options.attempt.mayTakeEffect = w.committing
+		w.onMarker = func() { w.options.attempt.mayTakeEffect = true }
+		w.publishVersion(w.buildClaimedState(version))
 	case !isExhausted:
 	case w.unreclaimed&w.voters != 0, w.includesIntactDisk(w.unreclaimed) && !mutation.IsDisabled("servers that do not vote yet show the write floor"):
 		w.end(ErrSuperseded)

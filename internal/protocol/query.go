@@ -20,8 +20,8 @@ func (q *querier) mayStartCommit() bool {
 	return !q.hasOutage || q.answered.Count() >= CommitQuorum
 }
 
-// tagQuery differs from the tags of a Read, whose replies may still arrive.
-const tagQuery = tagLand - 1
+// tagQuery and tagReserve differ from the tags of a Read, whose replies may still arrive.
+const tagQuery, tagReserve = tagLand - 1, tagLand - 2
 
 func (q *querier) sendQueries(slots SlotSet) {
 	q.prepareRequest(RequestRead).NeedsWallClock = q.origin.UsesServerClocks
@@ -53,10 +53,6 @@ type VersionPosition struct {
 	Timestamp DataTimestamp
 	// WallNanos is the time at which it was chosen. Timestamp is later if an older version requires that.
 	WallNanos uint64
-}
-
-func (v *votes) choosePosition(wallNanos uint64) VersionPosition {
-	return VersionPosition{v.highest.advance(wallNanos), wallNanos}
 }
 
 // Executor runs the Operations of a procedure that takes several, each with a deadline of its own.

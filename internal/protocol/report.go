@@ -15,7 +15,9 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.ReplicaState = max(reply.ReplicaState, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
 	if k.Consensus != nil {
-		k.reportConsensus(request, reply)
+		if k.reportConsensus(request, reply); request.NeedsWallClock && request.Kind <= RequestLand {
+			k.reportReservation(reply)
+		}
 	}
 	if request.Kind == RequestRead {
 		// A read verifies each chunk, and concludes from Held only where to fetch.

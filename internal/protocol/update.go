@@ -168,7 +168,7 @@ func (u *Update) advanceQuery() {
 		// The version is committed, so a healthy slot rarely lacks it and needs a second commit.
 		u.deltaSlots = AllSlots &^ u.Slow &^ u.NonVoters
 	}
-	u.startCommit(state)
+	u.startReservation(state, Reservation{Update: state.ID})
 }
 
 func (u *Update) buildState() (state State, err error) {
@@ -178,7 +178,7 @@ func (u *Update) buildState() (state State, err error) {
 		state.Merge(&u.read.first[slot])
 	}
 	options, timestamps := &u.options, &state.ID.Metadata
-	value, timestamp := options.Value, timestamps[options.Register].advance(u.getTime(), options.Writer)
+	value, timestamp := options.Value, u.chooseMetadataTimestamp(&state.ID, options.Register, options.Writer)
 	if options.ComputeValue != nil {
 		value, err = options.ComputeValue(new(state))
 	}
@@ -188,10 +188,10 @@ func (u *Update) buildState() (state State, err error) {
 	values := state.SplitValues()
 	values[options.Register], timestamps[options.Register] = value, timestamp
 	if options.tags != nil {
-		values[RegisterTags], timestamps[RegisterTags] = *options.tags, timestamps[RegisterTags].advance(u.getTime(), options.Writer)
+		values[RegisterTags], timestamps[RegisterTags] = *options.tags, u.chooseMetadataTimestamp(&state.ID, RegisterTags, options.Writer)
 	}
 	if options.annex != "" && (options.createsAnnex || state.ID.hasAnnex()) {
-		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, timestamps[RegisterAnnex].advance(u.getTime(), options.Writer)
+		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, u.chooseMetadataTimestamp(&state.ID, RegisterAnnex, options.Writer)
 	}
 	state.joinValues(&values)
 	return state, err

@@ -8,7 +8,7 @@ import (
 	"ecstore/internal/base/mutation"
 )
 
-// A failed change can stay hidden on 4 servers, so only the clock orders it before a later change. The
+// A failed change can stay hidden on 4 servers, so without a Reservation only the clock orders it before a later change. The
 // time of a change is therefore the median of the servers' wall clocks, which neither the coordinator's
 // clock nor those of 4 servers, as on one host, can falsify. See journal/failed-changes.md.
 
@@ -40,6 +40,8 @@ type Origin struct {
 	// the coordinator's wall clock, then gives the time of the change. Otherwise it only checks theirs, unless it is 0.
 	UsesServerClocks bool
 	WallNanos        uint64
+	// UsesReservations makes an unconditional change store a Reservation before its commit. It needs cluster version 3.
+	UsesReservations bool
 	// Client may be nil.
 	Client Client
 }
@@ -55,9 +57,14 @@ type changeClock struct {
 	readings [SlotCount]uint64
 	// sampled holds the slots that have an entry among the first ones of readings, which are sorted.
 	sampled SlotSet
+	// reserved merges the reservations in the replies.
+	reserved Reservation
 }
 
 func (c *changeClock) recordClock(slot Slot, reply *Reply) {
+	if reply.Consensus != nil {
+		c.reserved.merge(&reply.Consensus.Reserved)
+	}
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
 		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
 		slices.Sort(readings)

@@ -130,11 +130,13 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		return
 	}
 	replicaState, usable := w.screenReply(slot, reply)
-	if tag != tagCommit {
+	if tag >= tagLand {
 		w.recordLandReply(slot, Slot(tag-tagLand), replicaState, usable, reply)
-	} else if w.recordCommitReply(slot, replicaState, usable, reply); usable {
-		w.Slow.Remove(slot)
-		w.resendLostFragments(slot, reply)
+	} else if tag == w.getRoundTag() {
+		if w.recordCommitReply(slot, replicaState, usable, reply); usable {
+			w.Slow.Remove(slot)
+			w.resendLostFragments(slot, reply)
+		}
 	}
 	w.followReroute()
 }
@@ -213,7 +215,7 @@ func (w *Write) resendAfterRestart(slot Slot, reply *Reply) {
 
 // HandleError implements Operation.
 func (w *Write) HandleError(slot Slot, tag Tag) {
-	if w.done || tag == tagCommit {
+	if w.done || tag < tagLand {
 		w.handleCommitError(slot, tag)
 	} else {
 		w.recordLandError(slot, Slot(tag-tagLand))
@@ -298,7 +300,7 @@ func (w *Write) advanceLanding() {
 // discardIfFailed removes the fragments of a Write that has ended without sending a marker. Repair collects them only
 // while all slots vote, so every retry during an outage would enlarge the state of the key.
 func (w *Write) discardIfFailed() {
-	if w.err != nil && w.options.DiscardsOnFailure && !w.defersCommit && (!w.committing || mutation.IsDisabled("a write that has sent a marker discards nothing")) {
+	if w.err != nil && w.options.DiscardsOnFailure && !w.defersCommit && (!w.hasSentMarker() || mutation.IsDisabled("a write that has sent a marker discards nothing")) {
 		w.discardFragments()
 	}
 }
@@ -361,7 +363,7 @@ func (w *Write) commitVersion(isExhausted bool) {
 	if w.options.Position != nil {
 		w.commitPosition(isExhausted)
 	} else {
-		w.startCommit(w.buildState(w.choosePosition(w.getTime())))
+		w.publishVersion(w.buildState(w.choosePosition(w.highest)))
 	}
 }
 

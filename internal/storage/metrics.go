@@ -14,7 +14,7 @@ import (
 type requestClass uint8
 
 const (
-	classWindow = requestClass(protocol.RequestDiscard) + 1 + iota
+	classWindow = requestClass(protocol.RequestReserve) + 1 + iota
 	classList
 	classDiskProbe
 	classCount
@@ -23,7 +23,7 @@ const (
 var (
 	classNames = [classCount]string{
 		protocol.RequestRead: "read", protocol.RequestLand: "land", protocol.RequestCommit: "commit",
-		protocol.RequestConfirm: "confirm", protocol.RequestBallot: "ballot", protocol.RequestDiscard: "discard",
+		protocol.RequestConfirm: "confirm", protocol.RequestBallot: "ballot", protocol.RequestDiscard: "discard", protocol.RequestReserve: "reserve",
 		classWindow: "window", classList: "list", classDiskProbe: "disk_probe",
 	}
 	requestsDescription = prometheus.NewDesc("ecstore_storage_requests_total", "Requests answered, by lane, kind and status.", []string{"lane", "kind", "status"}, nil)

@@ -18,7 +18,7 @@ const (
 	replyTimeout       = 2 * time.Second
 	// abortTimeout is how long an abort waits for a completion that has preceded it.
 	abortTimeout = 5 * time.Second
-	// failedChangeWindow after its end, a refused change is ordered before every change that starts.
+	// failedChangeWindow after its end, a change without a response is ordered before every change that starts. After a 503 it is at once.
 	failedChangeWindow = time.Second
 	// maxAncestorCount is the number of earlier versions that the result of a conditional change records.
 	maxAncestorCount = 8

@@ -17,10 +17,12 @@ import (
 	"ecstore/internal/tools/inspect"
 )
 
-// sendToTiles sends one request for each of 20 keys at once.
+const tileCount = 20
+
+// sendToTiles sends one request for each of tileCount keys at once.
 func (c *cluster) sendToTiles(expectedStatus int, send func(index int, key string) *Request) {
 	var requests sync.WaitGroup
-	for index := range 20 {
+	for index := range tileCount {
 		requests.Go(func() {
 			r := send(index, fmt.Sprint("tile/", index))
 			assert.Equal(c.t, expectedStatus, r.Status, r)
@@ -62,7 +64,6 @@ func TestFailedDeleteOfAFastProxyRemovesNoLaterWrite(t *testing.T) {
 
 func TestFailedDeleteRemovesNoLaterConditionalWrite(t *testing.T) {
 	runAfterFailedDeletes(t, func(c *cluster) {
-		time.Sleep(failedChangeWindow)
 		c.sendToTiles(http.StatusOK, func(_ int, key string) *Request {
 			return c.clients[0].PutObjectIf(key, 1000, c.clients[0].HeadObject(key).getCondition())
 		})
@@ -78,8 +79,23 @@ func runAfterFailedDeletes(t *testing.T, overwrite func(*cluster)) {
 		reached, failing := c.servers[:2], c.servers[2:]
 		c.setFaults(fault.Settings{ClockSkewMilliseconds: 60_000}, formatProxyName(fastProxy))
 		c.exceedTolerance(func() {
+			// The DELETEs have 9 reservations until the paused server resumes, and send no tombstone before that.
+			c.setFaults(fault.Settings{SyncError: true}, failing[:4]...)
+			reservationCounts := map[string]int{}
+			for _, name := range failing[4:] {
+				reservationCounts[name] = c.scrapeRequestCounts(name)["reserve"]
+			}
+			c.sendSignal(syscall.SIGSTOP, reached[1])
+			var deletes sync.WaitGroup
+			deletes.Go(func() {
+				c.sendToTiles(http.StatusServiceUnavailable, func(_ int, key string) *Request { return c.clients[fastProxy].DeleteObject(key) })
+			})
+			for name, previousCount := range reservationCounts {
+				c.waitUntil("the server has the reservations", func() bool { return c.scrapeRequestCounts(name)["reserve"] >= previousCount+tileCount })
+			}
 			c.setFaults(fault.Settings{SyncError: true}, failing...)
-			c.sendToTiles(http.StatusServiceUnavailable, func(_ int, key string) *Request { return c.clients[fastProxy].DeleteObject(key) })
+			c.sendSignal(syscall.SIGCONT, reached[1])
+			deletes.Wait()
 			c.waitUntil("a server has a tombstone", func() bool {
 				return slices.ContainsFunc(c.inspectKeys([]string{"tile/0"})[0].Slots, func(s inspect.SlotReport) bool { return s.Marker != nil && s.Marker.Deleted })
 			})

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"hash/maphash"
+	"net/http"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -52,6 +53,9 @@ type keyState struct {
 
 func (s keyState) applyStep(next step) (keyState, bool) {
 	start, expiry := next.request.Start, next.request.End+failedChangeWindow
+	if next.request.Status == http.StatusServiceUnavailable {
+		expiry = next.request.End
+	}
 	switch next.action {
 	case actionWrite, actionDelete:
 		if expiry < s.versionStart {

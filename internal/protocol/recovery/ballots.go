@@ -45,6 +45,6 @@ func appendConsensusRemoval(changes []Change, record *protocol.Record) []Change 
 	if record.Consensus == nil {
 		return changes
 	}
-	ballots := &protocol.Consensus{Promise: record.Consensus.Promise, Accepted: record.Consensus.Accepted}
+	ballots := &protocol.Consensus{Promise: record.Consensus.Promise, Accepted: record.Consensus.Accepted, Reserved: record.Consensus.Reserved}
 	return append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: ballots}})
 }

@@ -12,12 +12,13 @@ const (
 	consensusHasProposal
 	consensusIsCreate
 	consensusHasGuarded
-	consensusAllFlags = consensusHasGuarded<<1 - 1
+	consensusHasReserved
+	consensusAllFlags = consensusHasReserved<<1 - 1
 )
 
 func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	var zero protocol.Ballot
-	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero()))
 	for _, ballot := range [...]protocol.Ballot{c.Promise, c.Accepted} {
 		if ballot != zero {
 			buffer = codec.AppendUint64(AppendDataTimestamp(buffer, ballot.Round), ballot.Nonce)
@@ -29,7 +30,22 @@ func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	if !c.Guarded.IsZero() {
 		buffer = AppendStateID(buffer, &protocol.StateID{Version: c.Guarded})
 	}
+	if !c.Reserved.IsZero() {
+		buffer = appendReservation(buffer, &c.Reserved)
+	}
 	return buffer
+}
+
+func appendReservation(buffer []byte, reserved *protocol.Reservation) []byte {
+	return AppendStateID(AppendStateID(buffer, &reserved.Write), &reserved.Update)
+}
+
+func (r *Reader) readReservation() protocol.Reservation {
+	reserved := protocol.Reservation{Write: r.ReadStateID(), Update: r.ReadStateID()}
+	if reserved.IsZero() {
+		r.Fail("reservation has no data timestamp")
+	}
+	return reserved
 }
 
 func (r *Reader) readConsensus() *protocol.Consensus {
@@ -50,6 +66,9 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 		if c.Guarded = r.ReadStateID().Version; c.Guarded.IsZero() {
 			r.Fail("guarded version has no data timestamp")
 		}
+	}
+	if flags&consensusHasReserved != 0 {
+		c.Reserved = r.readReservation()
 	}
 	return c
 }

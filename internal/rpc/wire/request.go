@@ -46,6 +46,8 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 		buffer = codec.AppendBool(buffer, request.Complete)
 	case protocol.RequestBallot:
 		buffer = appendConsensus(AppendVersionID(AppendInstant(buffer, request.Deadline), request.Fragment.Version), request.Consensus)
+	case protocol.RequestReserve:
+		buffer = codec.AppendBool(appendReservation(AppendInstant(buffer, request.Deadline), &request.Consensus.Reserved), request.IsDeletion)
 	case protocol.RequestDiscard:
 		buffer = append(AppendVersionID(buffer, request.Fragment.Version), byte(request.Fragment.Index))
 	}
@@ -109,6 +111,8 @@ func DecodeAliasedRequest(payload []byte, request *protocol.Request) error {
 		request.Complete = r.ReadBool()
 	case protocol.RequestBallot:
 		request.Deadline, request.Fragment.Version, request.Consensus = r.ReadInstant(), r.ReadVersionID(), r.readConsensus()
+	case protocol.RequestReserve:
+		request.Deadline, request.Consensus, request.IsDeletion = r.ReadInstant(), &protocol.Consensus{Reserved: r.readReservation()}, r.ReadBool()
 	case protocol.RequestDiscard:
 		request.Fragment.Version, request.Fragment.Index = r.ReadVersionID(), r.ReadSlot()
 	default:

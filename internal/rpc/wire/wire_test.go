@@ -59,6 +59,7 @@ var (
 	// A message with optional fields is still valid without them.
 	optionalFieldRequests = []protocol.Request{
 		{Kind: protocol.RequestBallot, Deadline: sampleClock, Fragment: protocol.Upload{Version: protocol.VersionID{3}}, Consensus: sampleConsensus},
+		{Kind: protocol.RequestReserve, Deadline: sampleClock, Consensus: &protocol.Consensus{Reserved: protocol.Reservation{Write: olderID, Update: sampleID}}, IsDeletion: true},
 		{Kind: protocol.RequestDiscard, Fragment: protocol.Upload{Version: protocol.VersionID{3}, Index: 13}},
 		{Kind: protocol.RequestRead, Describe: true, NeedsWallClock: true, AllowsDigest: true},
 		{Kind: protocol.RequestRead, Fetch: protocol.Fetch{Mode: protocol.FetchDurable, AcceptsCopy: true}},

@@ -65,7 +65,8 @@ func (o *operation) getSpaceClass() spaceClass {
 			return classRelease
 		}
 	case protocol.MutationBallot, protocol.MutationMergeConsensus:
-		if proposal := m.Consensus.Proposal; o.entry.summary.exists() && (proposal == nil || !proposal.State.IsLive()) {
+		mayDelete := m.IsDeletion || m.Consensus.Promise != protocol.Ballot{}
+		if proposal := m.Consensus.Proposal; mayDelete && o.entry.summary.exists() && (proposal == nil || !proposal.State.IsLive()) {
 			return classRelease
 		}
 	case protocol.MutationAbstain:

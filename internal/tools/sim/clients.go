@@ -18,6 +18,10 @@ type clientConfig struct {
 	timeoutRate float64
 	// usesServerClocks is false at cluster version 1.
 	usesServerClocks bool
+	// usesReservations is true from cluster version 3. clockStepRate is then the share of requests before which all
+	// servers' wall clocks are set to another time.
+	usesReservations bool
+	clockStepRate    float64
 }
 
 // drawClientConfig also gives config the keys and the requests that the result needs.
@@ -44,6 +48,9 @@ func (c *cluster) configureClients(clients clientConfig) {
 
 // drawRequest returns the next request of a client.
 func (c *cluster) drawRequest() (r *clientRequest) {
+	if c.clients.clockStepRate > 0 && c.drawChance(c.clients.clockStepRate) {
+		c.stepServerClocks(c.drawDuration(-time.Minute, time.Minute))
+	}
 	if c.drawChance(c.clients.uploadRate) {
 		r = c.upload.drawRequest()
 	}

@@ -16,7 +16,7 @@ const (
 const reasonFenced = "refusal: a conditional change has fenced a version that had reached too few servers, or too many"
 
 // checkFence requires that no version is first taken as committed above an acknowledged conditional change that began
-// fenceWindow after it had failed.
+// after it had failed, by more than getOrderWindow.
 func (c *cluster) checkFence(k *key, version protocol.Version) {
 	if version.IsZero() || version.Rank != 0 || !c.clients.usesServerClocks {
 		return
@@ -26,9 +26,10 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 		return
 	}
 	failed.isTakenAsCommitted = true
+	window := c.getOrderWindow(fenceWindow)
 	for _, later := range k.history {
-		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later, fenceWindow) {
-			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began more than %v after its end", failed, later, fenceWindow)
+		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later, window) {
+			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began more than %v after its end", failed, later, window)
 		}
 	}
 }

@@ -158,7 +158,7 @@ func TestConditionalPutCommitsFailedChangeOnRestartedServers(t *testing.T) {
 
 // The faults of a seeded run rarely hide a marker for fenceWindow. These steps do little else.
 func TestRandomFailedChangesBesideConditionalOnes(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runSteps := func(s *script, kind requestKind) {
 		if s.drawChance(0.5) {
 			s.enableRepair()
 		}
@@ -172,7 +172,9 @@ func TestRandomFailedChangesBesideConditionalOnes(t *testing.T) {
 		s.enableRepair()
 		s.wait(timing.Deadline) // checkFinalState expects that all requests have ended.
 		s.checkFinalState()
-	})
+	}
+	runFenceScript(t, runSteps)
+	runReservationScript(t, runSteps)
 }
 
 // runRandomFailedChange follows a failed change by a conditional one. Some commits of the first are late, and some holders down.
@@ -187,7 +189,7 @@ func (s *script) runRandomFailedChange(kind requestKind) {
 	lost.discard()
 	down := drawOne(s.random, reached, reached, s.drawSlots(4), 0)
 	s.stop(down)
-	s.wait(fenceWindow)
+	s.wait(s.getOrderWindow(fenceWindow))
 	if down.Count() > 4 {
 		s.restart(down)
 	}
@@ -200,6 +202,9 @@ func (s *script) runRandomFailedChange(kind requestKind) {
 		s.beginIf(1, requestDelete, base)
 	} else {
 		s.beginIf(1, requestPut, base)
+	}
+	if s.clients.usesReservations {
+		s.wait(drawOne(s.random, 0, fenceMargin, fenceMargin))
 	}
 	lateCommits.release()
 	ownCommits.release()

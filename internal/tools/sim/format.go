@@ -74,6 +74,9 @@ func formatConsensus(c *protocol.Consensus) string {
 	if !c.Guarded.IsZero() {
 		text += fmt.Sprint(" guarded=v", getRequestID(c.Guarded.ID))
 	}
+	if !c.Reserved.IsZero() {
+		text += " reserved=" + formatStateID(&c.Reserved.Write) + "," + formatStateID(&c.Reserved.Update)
+	}
 	return text
 }
 
@@ -120,6 +123,8 @@ func (call *call) String() string {
 		text += fmt.Sprintf("confirm %s complete=%t", formatStateID(&request.Confirmed), request.Complete)
 	case protocol.RequestBallot:
 		text += "ballot" + formatConsensus(request.Consensus)
+	case protocol.RequestReserve:
+		text += "reserve" + formatConsensus(request.Consensus)
 	case protocol.RequestDiscard:
 		text += fmt.Sprintf("discard v%d/%d", getRequestID(request.Fragment.Version), request.Fragment.Index)
 	}

@@ -216,15 +216,17 @@ func (r *clientRequest) observeSend(m *message) bool {
 	if r.condition != nil {
 		return r.observeConditionalSend(m)
 	}
+	if !r.hasEndedLanding && (request.Kind == protocol.RequestReserve || request.Kind == protocol.RequestCommit) {
+		if r.hasEndedLanding = true; r.isPart {
+			r.checkPartLanding()
+		}
+	}
 	if request.Kind != protocol.RequestCommit {
 		return true
 	}
 	if r.callSequence != 0 && !r.kind.isRead() && r.sentID.Version.IsZero() {
 		// The result of an update is still empty while it writes another's state back.
 		r.checkFailedChanges(&r.driver.operation.(result).Result().ID)
-	}
-	if !r.isCommitSent && r.isPart {
-		r.checkPartLanding()
 	}
 	if !r.isCommitSent && r.interruption != nil {
 		r.interruption.begin(r)

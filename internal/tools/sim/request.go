@@ -71,6 +71,8 @@ type clientRequest struct {
 	isTakenAsCommitted bool
 	// isPart makes a PUT wait for all slots, as a multipart part does.
 	isPart bool
+	// hasEndedLanding says that the request has sent a reservation or a commit.
+	hasEndedLanding bool
 	// verifiesBytes makes a GET fetch whole fragments even of a large object.
 	verifiesBytes bool
 	// procedure, if set, runs instead of one Operation.

@@ -29,6 +29,9 @@ func newSeededCluster(seed uint64, trace io.Writer) *cluster {
 func newRandomCluster(seed uint64, random *rand.Rand, trace io.Writer) *cluster {
 	config := drawConfig(random)
 	clients := drawClientConfig(random, &config)
+	if clients.usesReservations = clients.usesServerClocks && seed%5 != 0; clients.usesReservations && seed%5 == 1 {
+		clients.clockStepRate = 0.2
+	}
 	c := newCluster(random, config, trace)
 	c.configureClients(clients)
 	c.config.lacksHedgeBudget = seed%4 == 3

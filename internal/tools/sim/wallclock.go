@@ -25,8 +25,23 @@ func (c *cluster) drawServerClocks() {
 	}
 }
 
+func (c *cluster) stepServerClocks(step time.Duration) {
+	c.log("the wall clocks of all servers step by %v", step)
+	for _, s := range c.servers {
+		s.wallSkew += step
+	}
+}
+
+// getOrderWindow returns how long after a failure a change must begin to prevail. That is version2Window without reservations.
+func (c *cluster) getOrderWindow(version2Window time.Duration) time.Duration {
+	if c.clients.usesReservations {
+		return 0
+	}
+	return version2Window
+}
+
 func (r *clientRequest) getOrigin() protocol.Origin {
-	return protocol.Origin{UsesServerClocks: r.cluster.clients.usesServerClocks, WallNanos: r.proxy.getWallNanos(), Client: r}
+	return protocol.Origin{UsesServerClocks: r.cluster.clients.usesServerClocks, UsesReservations: r.cluster.clients.usesReservations, WallNanos: r.proxy.getWallNanos(), Client: r}
 }
 
 // IsDisconnected implements protocol.Client.
@@ -35,14 +50,15 @@ func (r *clientRequest) IsDisconnected() bool {
 }
 
 // checkFailedChanges requires that the first commit of r, of the state id, sorts after every change of its
-// key that its client has stopped waiting for at least failedChangeWindow before r began.
+// key that its client has stopped waiting for before r began, by more than getOrderWindow.
 func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
 	if r.sentID = *id; !r.cluster.clients.usesServerClocks || id.Version.IsZero() {
 		return
 	}
+	window := r.cluster.getOrderWindow(failedChangeWindow)
 	for _, earlier := range r.key.history {
-		if earlier.hasEndedBefore(r, failedChangeWindow) && earlier.outranks(r) {
-			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, failedChangeWindow)
+		if earlier.hasEndedBefore(r, window) && earlier.outranks(r) {
+			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, window)
 		}
 	}
 }

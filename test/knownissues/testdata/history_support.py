@@ -2,7 +2,7 @@
 import contextlib
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from client import BUCKET, Client, Headers, Response
@@ -21,26 +21,6 @@ def inject_faults(processes: Sequence[Process], **settings: object) -> Iterator[
     finally:
         for process in processes:
             process.set_faults()
-
-
-@contextlib.contextmanager
-def hide_failed_change(cluster: Cluster, send_change: Callable[[], Response]) -> Iterator[None]:
-    """Lets a change fail after 4 servers have stored it, and pauses those 4 for the duration of the block.
-
-    The other 10 servers refuse disk writes during the change only. The block begins 3 s after its 503.
-    """
-    with inject_faults(cluster.servers[4:], disk_full=True):
-        response = send_change()
-        assert response.status == 503, f"the change with 10 full disks has status {response.status}, expected 503"
-        time.sleep(0.3)
-        for server in cluster.servers[:4]:
-            server.send_signal(signal.SIGSTOP)
-    time.sleep(3)
-    try:
-        yield
-    finally:
-        for server in cluster.servers[:4]:
-            server.send_signal(signal.SIGCONT)
 
 
 def send_self_copy(client: Client, key: str, headers: Headers) -> Response:

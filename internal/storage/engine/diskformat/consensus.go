@@ -11,11 +11,12 @@ const (
 	consensusHasProposal
 	consensusIsCreate
 	consensusHasGuarded
+	consensusHasReserved
 )
 
 // AppendConsensus appends c, in 17 bytes if it is finished and guards no version.
 func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
-	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero()))
 	if buffer = appendPair(buffer, c.Promise.Round.Nanos(), c.Promise.Nonce); c.Accepted != c.Promise {
 		buffer = appendPair(buffer, c.Accepted.Round.Nanos(), c.Accepted.Nonce)
 	}
@@ -25,12 +26,15 @@ func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	if !c.Guarded.IsZero() {
 		buffer = AppendStateID(buffer, &protocol.StateID{Version: c.Guarded})
 	}
+	if !c.Reserved.IsZero() {
+		buffer = AppendStateID(AppendStateID(buffer, &c.Reserved.Write), &c.Reserved.Update)
+	}
 	return buffer
 }
 
 // ReadConsensus reverses AppendConsensus. The result shares no memory with the buffer.
 func (r *Reader) ReadConsensus() *protocol.Consensus {
-	flags := r.ReadEnum("consensus_flags", consensusHasGuarded<<1-1)
+	flags := r.ReadEnum("consensus_flags", consensusHasReserved<<1-1)
 	c := &protocol.Consensus{Promise: r.readBallot()}
 	if c.Accepted = c.Promise; flags&consensusHasOtherAccepted != 0 {
 		c.Accepted = r.readBallot()
@@ -40,6 +44,9 @@ func (r *Reader) ReadConsensus() *protocol.Consensus {
 	}
 	if flags&consensusHasGuarded != 0 {
 		c.Guarded = r.ReadStateID().Version
+	}
+	if flags&consensusHasReserved != 0 {
+		c.Reserved = protocol.Reservation{Write: r.ReadStateID(), Update: r.ReadStateID()}
 	}
 	return c
 }

@@ -1,0 +1,181 @@
+package protocol
+
+import (
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// The markers of a failed change can stay hidden on MaxUnavailableSlots servers. An unconditional change therefore stores
+// its timestamps on CommitQuorum servers before it sends a marker, so that the quorum of every later change shows them.
+// A reservation is never committed by anyone else, and blocks no read. See docs/design/protocol.md.
+
+// maxReservationPollInterval bounds the interval at which a conditional change reads a key with a reservation.
+const maxReservationPollInterval = 256 * time.Millisecond
+
+// Reservation bounds the states that unconditional changes of one key may have sent in a commit. It needs format 3.
+type Reservation struct {
+	// Write has the newest version of a PUT or DELETE, and the latest header timestamp of any.
+	Write StateID
+	// Update covers the states of the metadata updates.
+	Update StateID
+}
+
+// IsZero reports whether r reserves nothing.
+func (r *Reservation) IsZero() bool { return r.Write.Version.IsZero() && r.Update.Version.IsZero() }
+
+func (r *Reservation) merge(other *Reservation) {
+	if other.Write.Version.Compare(r.Write.Version) > 0 {
+		r.Write.Version = other.Write.Version
+	}
+	if headers := other.Write.Metadata[RegisterHeaders]; headers.Compare(r.Write.Metadata[RegisterHeaders]) > 0 {
+		r.Write.Metadata[RegisterHeaders] = headers
+	}
+	r.Update.Merge(&other.Update)
+}
+
+// releaseReservation removes the parts of the reservation of k that its confirmed marker covers, and a Consensus that is then empty.
+func (k *KeyState) releaseReservation() {
+	if k.Consensus == nil || k.Consensus.Reserved.IsZero() {
+		return
+	}
+	remaining := *k.Consensus
+	if write := (StateID{Version: remaining.Reserved.Write.Version}); k.coversReserved(&write) {
+		remaining.Reserved.Write = StateID{}
+	}
+	if k.coversReserved(&remaining.Reserved.Update) {
+		remaining.Reserved.Update = StateID{}
+	}
+	if remaining == (Consensus{}) {
+		k.Consensus = nil
+	} else if remaining != *k.Consensus {
+		k.Consensus = new(remaining)
+	}
+}
+
+// coversReserved requires a confirm, because a conditional change takes an unconfirmed marker neither as its base nor as a reservation.
+func (k *KeyState) coversReserved(id *StateID) bool {
+	return k.State.ID.Covers(id) && (k.Confirmed.Covers(id) || mutation.IsDisabled("a reservation stays under an unconfirmed marker"))
+}
+
+// reportReservation adds the reservation of k, whose Consensus is not nil, to the reply to the first step of a change.
+func (k *KeyState) reportReservation(reply *Reply) {
+	if reserved := &k.Consensus.Reserved; !reserved.IsZero() {
+		if reply.Consensus == nil {
+			reply.Consensus = new(Consensus)
+		}
+		reply.Consensus.Reserved = *reserved
+	}
+}
+
+// choosePosition returns a position above highest and above every reserved version. It requires hasTime.
+func (c *changeClock) choosePosition(highest DataTimestamp) VersionPosition {
+	if !mutation.IsDisabled("a version exceeds the reserved ones") {
+		highest = highest.Max(c.reserved.Write.Version.Timestamp)
+	}
+	return VersionPosition{highest.advance(c.getTime()), c.getTime()}
+}
+
+// chooseMetadataTimestamp returns a timestamp above that of register in id, and above every reserved one. It requires hasTime.
+func (c *changeClock) chooseMetadataTimestamp(id *StateID, register Register, writer uint64) MetadataTimestamp {
+	if reserved := &c.reserved.Update; reserved.Version == id.Version && reserved.compareRegister(id, register) > 0 && !mutation.IsDisabled("an update exceeds the reserved ones") {
+		id = reserved
+	}
+	return id.Metadata[register].advance(c.getTime(), writer)
+}
+
+// publishVersion reserves the version of state, and then commits state.
+func (c *committer) publishVersion(state State) {
+	var reserved Reservation
+	reserved.Write.Version = state.ID.Version
+	reserved.Write.Metadata[RegisterHeaders].metadataNanos = state.ID.Metadata[RegisterHeaders].metadataNanos
+	c.startReservation(state, reserved)
+}
+
+// startReservation is startCommit with a preceding round that stores reserved. That round uses commitPending and holders as a commit does.
+func (c *committer) startReservation(state State, reserved Reservation) {
+	if c.origin.UsesReservations {
+		c.reservation = &Consensus{Reserved: reserved}
+	}
+	c.startCommit(state)
+}
+
+// hasSentMarker reports whether the change may take effect even if it fails.
+func (c *committer) hasSentMarker() bool { return c.committing && c.reservation == nil }
+
+func (c *committer) sendReservations(slots SlotSet) {
+	request := c.prepareRequest(RequestReserve)
+	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive()
+	for slot := range slots.All() {
+		if c.sendRequest(slot, tagReserve) {
+			c.commitPending.Add(slot)
+		}
+	}
+}
+
+func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Reply) {
+	if isStored {
+		c.holders.Add(slot)
+	} else if c.claimResend(slot, reply) {
+		c.sendReservations(1 << slot)
+	}
+}
+
+func (c *committer) advanceReservation() {
+	requiredCount := CommitQuorum
+	if mutation.IsDisabled("a reservation needs 10 slots") {
+		requiredCount--
+	}
+	switch {
+	case (c.holders | c.commitPending).Count() < requiredCount:
+		c.end(ErrUncommitted)
+	case c.holders.Count() < requiredCount || c.lacksFragments:
+	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
+		// A change that has followed the disconnection may have missed the reservation.
+		c.end(ErrAbandoned)
+	default:
+		c.reservation = nil
+		c.startRound()
+	}
+}
+
+// reservationWait is the state of a ConditionalChange that may have to fence a reserved version.
+type reservationWait struct {
+	// reserved is Reservation.Write of the first read. It covers every change that had failed before that began.
+	reserved StateID
+	hasRead  bool
+	// endNanos is the servers' time at which reserved is older than fenceMargin. It is 0 until awaitReservedVersion sets it.
+	endNanos     uint64
+	pollInterval time.Duration
+}
+
+// needsFence reports whether a successor of base must fence more than base does.
+func (w *reservationWait) needsFence(base *StateID) bool {
+	return w.reserved.Version.Compare(base.Version) > 0 && w.reserved.GetLatestTime().Compare(base.getFence().cutoff) >= 0
+}
+
+// getFenceTime returns the least header timestamp with which a successor of base fences the reserved versions, or zero.
+func (w *reservationWait) getFenceTime(base *StateID) DataTimestamp {
+	if !w.needsFence(base) || mutation.IsDisabled("a conditional version fences the reserved ones") {
+		return DataTimestamp{}
+	}
+	return DataTimestamp{w.reserved.GetLatestTime().dataNanos + uint64(fenceMargin) + 1}
+}
+
+// awaitReservedVersion gives the writer of a reserved version, which may still be running, fenceMargin to commit it. It
+// reports whether it has scheduled another evaluateBase.
+func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
+	w := &c.reservationWait
+	if w.endNanos == 0 {
+		w.endNanos = min(w.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
+	}
+	if !c.writesVersion() || !w.needsFence(&c.base.ID) || c.wallNanos >= w.endNanos || mutation.IsDisabled("a conditional change waits for a reserved version") {
+		return false
+	}
+	w.pollInterval = min(max(2*w.pollInterval, minPollInterval), maxReservationPollInterval)
+	c.sleep(min(w.pollInterval, time.Duration(w.endNanos-c.wallNanos)), func() {
+		c.wallNanos = 0 // readBase then queries the time if the clocks in its replies disagree.
+		c.readBase(c.evaluateBase)
+	})
+	return true
+}

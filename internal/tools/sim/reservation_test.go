@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+func reservationsTo(slots protocol.SlotSet) matcher {
+	return requestsTo(protocol.RequestReserve, slots)
+}
+
+func (s *script) enableReservations() {
+	s.clients.usesServerClocks, s.clients.usesReservations = true, true
+}
+
+// runReservationScript is runFenceScript with reservations.
+func runReservationScript(t *testing.T, body func(s *script, kind requestKind)) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		s.enableReservations()
+		body(s, kind)
+	})
+}
+
+// failWithClockSkew lets a change fail with its marker on slots, while the clocks of all servers are ahead by skew.
+func (s *script) failWithClockSkew(kind requestKind, slots protocol.SlotSet, skew time.Duration) *clientRequest {
+	s.stepServerClocks(skew)
+	defer s.stepServerClocks(-skew)
+	return s.interrupt(kind, allSlots, slots)
+}
+
+//mutation:requires a version exceeds the reserved ones
+func TestFailedChangeWithWrongClocksReplacesNoLaterPut(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		failed := s.failWithClockSkew(kind, span(0, 3), time.Minute)
+		require.Equal(s.t, span(0, 3), s.findMarkers(failed))
+		s.stop(span(0, 3))
+		later := s.change(1, requestPut)
+		s.restart(span(0, 3))
+		s.requireConvergence()
+		s.requireData(later)
+		require.Zero(s.t, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.Consensus != nil }))
+	})
+}
+
+//mutation:requires an update exceeds the reserved ones
+func TestFailedUpdateWithWrongClocksReplacesNoLaterUpdate(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		s.config.usesFormat2 = true
+		s.failWithClockSkew(requestUpdateTags, span(0, 3), time.Minute)
+		s.interrupt(requestPut, allSlots, 0) // Its reservation must not replace that of the update.
+		s.stop(span(0, 3))
+		later := s.change(1, requestUpdateTags)
+		s.restart(span(0, 3))
+		s.requireConvergence()
+		s.requireVersion(s.v1, later)
+	})
+}
+
+// Slots 9 to 13 lack the reservation, and would be a quorum for the later change.
+//
+//mutation:requires a reservation needs 10 slots
+func TestChangeWithNineReservationsSendsNoMarker(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		s.config.usesFormat2 = true
+		lost := s.hold(reservationsTo(span(9, 13)))
+		refused := s.requireOutcome(s.begin(0, kind), outcomeRefused)
+		lost.discard()
+		s.settle()
+		require.Zero(s.t, s.findMarkers(refused)|s.findFragments(refused))
+		s.requireData(s.v1)
+	})
+}
+
+// Slots 9 to 13 answer the later DELETE first. Only slot 9 has stored the reservation, and has since lost its disk.
+func TestCatchUpRestoresReservation(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		lost := s.hold(reservationsTo(span(10, 13)))
+		s.failWithClockSkew(requestPut, only(0), time.Hour)
+		lost.discard()
+		s.stop(only(0))
+		s.wipeDisks(only(9))
+		s.waitForVoters(only(9))
+		s.setLag(span(1, 8), 2*time.Millisecond)
+		s.change(1, requestDelete)
+		s.restart(only(0))
+		s.requireConvergence()
+		s.requireNotFound()
+	})
+}
+
+//mutation:requires the client is checked after the reservation
+func TestClientDisconnectsDuringReservation(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		reservations := s.hold(s.via(0, reservationsTo(allSlots)))
+		s.stepServerClocks(time.Minute)
+		abandoned := s.begin(0, kind)
+		s.stepServerClocks(-time.Minute)
+		abandoned.disconnectsAt = s.now
+		later := s.change(1, requestPut)
+		reservations.release()
+		s.requireOutcome(abandoned, outcomeRefused)
+		s.requireData(later)
+	})
+}
+
+//mutation:requires a conditional version fences the reserved ones
+func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Minute} {
+		runReservationScript(t, func(s *script, kind requestKind) {
+			commits := s.hold(s.via(0, commitsTo(allSlots)))
+			s.failWithClockSkew(kind, allSlots, skew)
+			s.wait(time.Millisecond)
+			first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+			commits.release()
+			s.requireData(first)
+			second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
+			require.Less(s.t, second.ended-second.started, maxPromptLatency, "a reservation that the base fences delays nothing")
+			s.requireConvergence()
+			s.requireData(second)
+		})
+	}
+}
+
+// Repair may remove such a marker, and a restored disk may then bring it back.
+//
+//mutation:requires a reservation stays under an unconfirmed marker
+func TestUnconfirmedMarkerKeepsReservation(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		failed := s.interrupt(kind, allSlots, span(0, 3))
+		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool {
+			return state.Consensus != nil && state.Consensus.Reserved.Write.Version == failed.version
+		}))
+	})
+}
+
+//mutation:requires a conditional change waits for a reserved version
+func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		change := s.begin(0, kind)
+		swap := s.beginIf(1, requestPut, s.v1)
+		s.wait(fenceMargin / 2)
+		commits.release()
+		s.requireOutcome(change, outcomeSuccess)
+		s.requireOutcome(swap, map[requestKind]outcome{requestPut: outcomeMismatch, requestDelete: outcomeNotFound}[kind])
+	})
+}
+
+func TestReservationOfAbsentKeyIsReclaimed(t *testing.T) {
+	runEmptyScript(t, func(s *script) {
+		s.enableReservations()
+		s.interrupt(requestDelete, allSlots, 0)
+		require.False(s.t, s.getHolder(0).records[0].IsEmpty())
+		s.enableRepair()
+		s.waitForReclaim(allSlots)
+	})
+}
