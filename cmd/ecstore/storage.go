@@ -18,6 +18,8 @@ import (
 // then also hold the program, and the tenth by which a burst of allocations can exceed the limit.
 const storageOverhead = 160 << 20
 
+const defaultStorageCache = 256 << 20
+
 // minTunedCache keeps the default collector and small pages in the many small processes of a large
 // dev cluster, whose resident memory matters more than their speed.
 const minTunedCache = 64 << 20
@@ -45,7 +47,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 func (f *storageFlags) addFlags(command *cobra.Command) {
-	f.cacheSize, f.segmentSize = 256<<20, 32<<20
+	f.cacheSize, f.segmentSize = defaultStorageCache, 32<<20
 	command.Flags().Var(&f.cacheSize, "cache-size", "memory for cached key records and index blocks")
 	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
@@ -53,14 +55,19 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
 }
 
+// getCacheMemory includes the runtime's reserve, which storageOverhead covers only for defaultStorageCache.
+func (f *storageFlags) getCacheMemory() int64 {
+	return int64(f.cacheSize) + heap.ComputeRuntimeReserve(max(int64(f.cacheSize)-defaultStorageCache, 0))
+}
+
 // getMaxKeyCount divides memoryBytes among the disks. The key tables get what the cache leaves, and at least a quarter.
 func (f *storageFlags) getMaxKeyCount(memoryBytes int64, diskCount int) int64 {
 	shareBytes := memoryBytes / int64(diskCount)
-	return cmp.Or(f.maxKeyCount, max(shareBytes-int64(f.cacheSize), shareBytes/4)/int64(engine.TableBytesPerKey))
+	return cmp.Or(f.maxKeyCount, max(shareBytes-f.getCacheMemory(), shareBytes/4)/int64(engine.TableBytesPerKey))
 }
 
 func (f *storageFlags) getHeapLimit(diskCount int) int64 {
-	return int64(diskCount) * (int64(f.cacheSize) + storageOverhead)
+	return int64(diskCount) * (f.getCacheMemory() + storageOverhead)
 }
 
 func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {

@@ -18,3 +18,10 @@ func TestMaxKeyCountFollowsTheMemory(t *testing.T) {
 	flags.maxKeyCount = 1000
 	require.EqualValues(t, 1000, flags.getMaxKeyCount(2<<30, 1))
 }
+
+func TestHeapLimitLeavesTheOverheadBesideAnyCache(t *testing.T) {
+	for _, cacheSize := range []byteSize{256 << 20, 14 << 30, 256 << 30} {
+		heapGoal := (&storageFlags{cacheSize: cacheSize}).getHeapLimit(1) * 97 / 100
+		require.InEpsilon(t, storageOverhead, heapGoal-int64(cacheSize), 0.1, "cache_size=%d", cacheSize)
+	}
+}

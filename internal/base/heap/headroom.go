@@ -10,6 +10,11 @@ import (
 // (memoryLimitHeapGoalHeadroomPercent in runtime/mgcpacer.go).
 const runtimeReservePercent = 3
 
+// ComputeRuntimeReserve returns the bytes by which a memory limit must exceed heapBytes, so that the heap goal reaches them.
+func ComputeRuntimeReserve(heapBytes int64) int64 {
+	return heapBytes * runtimeReservePercent / (100 - runtimeReservePercent)
+}
+
 // WatchHeadroom calls observe after each collection, until ctx ends, with the bytes that the process can
 // allocate within its memory limit. Near zero or below, the collector runs without pause.
 func WatchHeadroom(ctx context.Context, observe func(headroom int64)) {
