@@ -5,6 +5,6 @@
 **Cause:** each server's request had its own copy of the prefixes that it may skip, and nothing bounded their sum.
 
 **Fix:** a round sends at most 8 MiB of prefixes to all servers together. The prefixes beyond that are listed by ordinary rounds, which is slower. The same load now peaks at 493 MiB of
-resident memory, in one run. That is still above the soft limit of 448 MiB, and the replies remain bounded only by their number of entries.
+resident memory, in one run. That was still above the soft limit of 448 MiB, until [the replies were bounded too](bug-listing-replies-exceed-memory.md).
 
 **Test:** `TestExamplesOfARoundAreBoundedForAllServersTogether`.

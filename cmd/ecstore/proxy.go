@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// proxyOverhead is the Go heap that a proxy may use beyond its cache.
-	proxyOverhead = 448 << 20
+	// proxyOverhead is the Go heap that a proxy may use beyond its cache. The collector lets the heap grow to its limit,
+	// so this leaves 48 of the documented 448 MiB for the program.
+	proxyOverhead = 400 << 20
 	// A stalled server holds at most this much of a proxy's memory per lane.
 	proxyQueuedBytes      = 24 << 20
 	proxyOutstandingCalls = 16384

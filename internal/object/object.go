@@ -201,6 +201,8 @@ type ListRequest struct {
 	Delimiter string
 	// Limit bounds the number of entries, common prefixes included.
 	Limit int
+	// ReduceHeaders, if not nil, returns a copy of the part of Info.Headers that the caller needs. A Store may apply it to save memory.
+	ReduceHeaders func(headers string) string
 }
 
 // ListEntry is a key with its Info (without Tags), or a common prefix.

@@ -32,11 +32,15 @@ func (l *operationLimiter) enterInteractiveFlow(tenant admission.Tenant, cost in
 	return ticket, nil
 }
 
-// paceFlow charges cost to the flow that priority selects in the bucket of key, and waits for its limit.
-func (l *operationLimiter) paceFlow(key string, priority admission.Priority, cost int64) {
-	if ticket, err := l.flows.Admit(admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost, HasStarted: true}); err == nil {
-		ticket.Finish()
+// paceFlow charges cost to the flow that priority selects in the bucket of key, and waits for its limit. It fails only if
+// client, which may be nil, leaves meanwhile.
+func (l *operationLimiter) paceFlow(key string, priority admission.Priority, cost int64, client object.Client) error {
+	ticket, err := l.flows.AdmitWhileConnected(admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost, HasStarted: true}, client)
+	if err != nil {
+		return object.ErrAbandoned
 	}
+	ticket.Finish()
+	return nil
 }
 
 func chargeRead(ticket admission.Ticket, request *object.GetRequest, result *object.Object) {
@@ -61,6 +65,7 @@ type pacedBody struct {
 	io.Reader
 	limiter *operationLimiter
 	key     string
+	client  object.Client
 	// Of the unread bytes, permittedBytes have been waited for and pendingBytes have not.
 	permittedBytes, pendingBytes int64
 }
@@ -69,7 +74,9 @@ func (b *pacedBody) Read(data []byte) (int, error) {
 	if b.permittedBytes <= 0 && b.pendingBytes > 0 {
 		quantum := min(b.pendingBytes, transferQuantum)
 		b.permittedBytes, b.pendingBytes = b.permittedBytes+quantum, b.pendingBytes-quantum
-		b.limiter.paceFlow(b.key, admission.PriorityBulk, quantum/streamedBytesPerCost)
+		if err := b.limiter.paceFlow(b.key, admission.PriorityBulk, quantum/streamedBytesPerCost, b.client); err != nil {
+			return 0, err
+		}
 	}
 	count, err := b.Reader.Read(data)
 	b.permittedBytes -= int64(count)

@@ -7,8 +7,8 @@ import (
 
 // PaceListing returns when the limit of the named bucket's listings allows another. A caller must hold no shared resource:
 // the requests that queued for it would be missing from the flow's queue, which determines the guaranteed rate.
-func (p *Proxy) PaceListing(bucketName string) {
-	p.operations.paceFlow(bucketName, admission.PriorityListing, minPageCost)
+func (p *Proxy) PaceListing(bucketName string, client object.Client) error {
+	return p.operations.paceFlow(bucketName, admission.PriorityListing, minPageCost, client)
 }
 
 // List implements object.Store. It charges the page to the flow of PaceListing, and does not wait for that flow.

@@ -58,13 +58,15 @@ func (p *Proxy) writeVersion(
 	marker := options.Marker
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
-		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, key: request.Key, pendingBytes: marker.Size}
+		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, key: request.Key, client: request.Client, pendingBytes: marker.Size}
 		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}
 	} else if marker.Size > maxInteractiveUpload {
 		// A lane of its own does not help where all connections share one queue of the network.
-		p.operations.paceFlow(request.Key, admission.PriorityBulk, writeCost+marker.Size/bytesPerCost)
+		if err := p.operations.paceFlow(request.Key, admission.PriorityBulk, writeCost+marker.Size/bytesPerCost, request.Client); err != nil {
+			return object.Info{}, err
+		}
 	} else {
 		// An upload waits for its flow before it takes memory.
 		ticket, err := p.operations.enterInteractiveFlow(object.GetTenant(request.Key), writeCost+marker.Size/bytesPerCost)

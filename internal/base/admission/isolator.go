@@ -42,11 +42,17 @@ type Ticket struct {
 
 // Admit waits until the limit of its flow allows request, or returns ErrExpired. It cannot fail if request.HasStarted is set.
 // Unless it fails, the caller must call Ticket.Finish.
-func (i *Isolator) Admit(request Request) (Ticket, error) {
+func (i *Isolator) Admit(request Request) (Ticket, error) { return i.AdmitWhileConnected(request, nil) }
+
+// Client is the sender of a request.
+type Client interface{ IsDisconnected() bool }
+
+// AdmitWhileConnected is Admit, but returns ErrExpired for any waiting request once client, which may be nil, has left.
+func (i *Isolator) AdmitWhileConnected(request Request, client Client) (Ticket, error) {
 	f := i.getOrCreateFlow(request)
 	ticket := Ticket{f.chooseStripe(), request.getCost()}
 	ticket.stripe.pendingCost.Add(ticket.cost)
-	err := f.waitForTurn(request)
+	err := f.waitForTurn(request, client)
 	if err != nil {
 		ticket.Cancel()
 	}

@@ -31,8 +31,9 @@ func newPacer(rate int64) *pacer {
 
 func (p *pacer) hasWaiters() bool { return len(p.turn) > 0 }
 
-// waitForTurn cannot fail if request.HasStarted is set.
-func (p *pacer) waitForTurn(request Request) error {
+// waitForTurn cannot fail if request.HasStarted is set and client, which may be nil, stays. Only the oldest waiter checks its
+// client: one that has left is not charged, so those behind it follow at once.
+func (p *pacer) waitForTurn(request Request, client Client) error {
 	if !p.hasWaiters() && p.tryStart(request.getCost()) == 0 {
 		return nil
 	}
@@ -45,11 +46,15 @@ func (p *pacer) waitForTurn(request Request) error {
 	case <-timeout:
 		return ErrExpired
 	}
-	for delay := p.tryStart(request.getCost()); delay > 0; delay = p.tryStart(request.getCost()) {
+	defer func() { <-p.turn }()
+	for client == nil || !client.IsDisconnected() {
+		delay := p.tryStart(request.getCost())
+		if delay == 0 {
+			return nil
+		}
 		time.Sleep(delay)
 	}
-	<-p.turn
-	return nil
+	return ErrExpired
 }
 
 // tryStart charges cost and returns 0, or returns the time until a request may start.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
 )
 
 const (
@@ -38,6 +40,9 @@ type Lister struct {
 	running    *admission.Semaphore
 	// meanQuorumTime is the moving average of the time.Duration that a round takes to reach its quorums.
 	meanQuorumTime atomic.Int64
+	// spareBytes is the unused part of spareReplyBytes.
+	spareMutex sync.Mutex
+	spareBytes int
 }
 
 func (l *Lister) recordQuorumTime(duration time.Duration) {
@@ -47,7 +52,7 @@ func (l *Lister) recordQuorumTime(duration time.Duration) {
 // NewLister returns a Lister that resolves undecided keys with readObject, an object.Store's Get.
 func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
 	policy := admission.Policy{Target: cluster.GetTiming().Deadline, MaxLength: maxWaitingListings}
-	return &Lister{cluster: cluster, readObject: readObject, running: admission.NewSemaphore(admission.Config{Policy: policy, Capacity: maxRunningListings})}
+	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: admission.NewSemaphore(admission.Config{Policy: policy, Capacity: maxRunningListings})}
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
@@ -86,16 +91,20 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
 	var examples []example
 	hasSampled := false
-	for amplification := 1; hasKeys && len(entries) < count; amplification = min(amplification*amplificationStep, maxAmplification) {
+	options := roundOptions{amplification: 1, maxServerLimit: wire.MaxListEntries, reduceHeaders: request.ReduceHeaders}
+	if options.reduceHeaders == nil {
+		options.reduceHeaders = strings.Clone
+	}
+	for ; hasKeys && len(entries) < count; options.amplification = min(options.amplification*amplificationStep, maxAmplification) {
 		if ctx.Err() != nil {
 			return entries, protocol.ErrDeadline
 		}
 		if !hasSampled && l.expectsLargePrefixes(ctx, keys, entries) {
 			if examples, hasSampled = l.sampleExamples(ctx, keys, count-len(entries)), true; examples != nil {
-				amplification = 1
+				options.amplification = 1
 			}
 		}
-		present, end, err := l.runRound(ctx, keys, examples, count-len(entries), amplification)
+		present, end, err := l.runRound(ctx, keys, examples, count-len(entries), &options)
 		if errors.Is(err, errStaleAssignment) {
 			continue
 		} else if err != nil {
@@ -108,7 +117,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 }
 
 // resolveItems returns the entry of each item, or nil if the item is absent. The entries share no memory with items.
-func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([]*object.ListEntry, error) {
+func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
 	present := make([]*object.ListEntry, len(items))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentResolutions)
@@ -117,7 +126,7 @@ func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([
 		if entry := item.Entry; entry != nil {
 			present[i] = &object.ListEntry{Key: key, Info: object.Info{
 				Version: entry.ID.Version.ID, Size: entry.Size, Checksum: entry.Checksum,
-				Attributes: strings.Clone(entry.Attributes), Headers: strings.Clone(entry.Headers),
+				Attributes: strings.Clone(entry.Attributes), Headers: reduceHeaders(entry.Headers),
 			}}
 			continue
 		}
@@ -125,7 +134,9 @@ func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem) ([
 			if ctx.Err() != nil {
 				return protocol.ErrDeadline
 			}
-			present[i], err = l.readEntry(key)
+			if present[i], err = l.readEntry(key); present[i] != nil {
+				present[i].Info.Headers = reduceHeaders(present[i].Info.Headers)
+			}
 			return err
 		})
 	}

@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/listing"
 )
 
 // generateKey draws from a small alphabet, so that keys share prefixes and hit both ends of the byte range.
@@ -324,4 +325,30 @@ func TestLargePrefixesAreSkippedAndHideNothing(t *testing.T) {
 			f.requireModelPage(object.ListRequest{Prefix: "b/", Delimiter: "/", StartAfter: startAfter, Limit: limit})
 		}
 	}
+}
+
+func TestTruncatedRepliesHideNoEntry(t *testing.T) {
+	f, random := newFixture(t, 20, 16), rand.New(rand.NewPCG(1, 2))
+	for index := range 300 {
+		key, state := fmt.Sprintf("b/%03d/%d", index/2, index%2), f.newState(true)
+		state.Values[protocol.RegisterHeaders] += strings.Repeat("h", 8000)
+		if f.commitState(key, state, chooseSlots(random, 10+random.IntN(5)), protocol.AllSlots); index%7 == 0 {
+			f.commitState(key, f.newState(false), chooseSlots(random, 10), protocol.AllSlots)
+		}
+	}
+	f.flushStores()
+	lister := listing.NewLister(f.NewCoordinator(protocol.Timing{Deadline: time.Minute, ReclaimAge: time.Hour}), f.proxy.Get)
+	lister.SwapSpareBytes(0)
+	reduceHeaders := func(headers string) string { return strings.Clone(strings.TrimRight(headers, "h")) }
+	for _, delimiter := range []string{"", "/"} {
+		request := object.ListRequest{Prefix: "b/", Delimiter: delimiter, Limit: 1000, ReduceHeaders: reduceHeaders}
+		expected := f.listModel(request)
+		for index, entry := range expected.Entries {
+			expected.Entries[index].Info.Headers = reduceHeaders(entry.Info.Headers)
+		}
+		actual, err := lister.List(request)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	require.Zero(t, lister.SwapSpareBytes(0))
 }

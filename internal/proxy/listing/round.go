@@ -46,7 +46,8 @@ type round struct {
 	// servers holds the keys of holdings with the hosts in random order, the slow ones first, and spares those not yet asked.
 	servers, spares []protocol.NodeID
 	// expectedCount is the number of entries that the page needs from the round.
-	expectedCount, amplification int
+	expectedCount int
+	roundOptions
 	// results has room for every server, so a reply that nobody awaits does not block its connection.
 	results chan *result
 	// decoded holds the results that releaseResults recycles.
@@ -55,13 +56,24 @@ type round struct {
 	awaited             map[protocol.NodeID]bool
 	awaitedHealthyCount int
 	hasStaleAssignment  bool
+	// Lister.spareMutex guards these.
+	chargedBytes int
+	isReleased   bool
+}
+
+// roundOptions is what the rounds of a page pass on to each other.
+type roundOptions struct {
+	// amplification multiplies the servers' shares, and maxServerLimit bounds them.
+	amplification, maxServerLimit int
+	reduceHeaders                 func(string) string
 }
 
 func (l *Lister) newRound(keys protocol.KeyRange) *round {
 	clusterMap := l.cluster.GetMap()
 	r := &round{
 		lister: l, keys: keys, partitions: selectPartitions(clusterMap, keys.Prefix), assignments: make([]protocol.Assignment, len(clusterMap.Partitions)),
-		holdings: map[protocol.NodeID][]protocol.PartitionEpoch{}, awaited: map[protocol.NodeID]bool{},
+		roundOptions: roundOptions{maxServerLimit: wire.MaxListEntries},
+		holdings:     map[protocol.NodeID][]protocol.PartitionEpoch{}, awaited: map[protocol.NodeID]bool{},
 	}
 	for _, partition := range r.partitions {
 		r.assignments[partition] = *l.cluster.GetAssignment(partition)
@@ -88,10 +100,10 @@ func (l *Lister) newRound(keys protocol.KeyRange) *round {
 }
 
 // runRound returns up to limit entries, nil for an absent key, which account for the keys up to end, except in the prefixes of examples.
-func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples []example, limit, amplification int) (_ []*object.ListEntry, end protocol.Bound, _ error) {
+func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples []example, limit int, options *roundOptions) (_ []*object.ListEntry, end protocol.Bound, _ error) {
 	r := l.newRound(keys)
 	defer r.releaseResults()
-	r.expectedCount, r.amplification, r.exampleKeys = max(limit-len(examples), 1), amplification, map[protocol.NodeID][]string{}
+	r.expectedCount, r.roundOptions, r.exampleKeys = max(limit-len(examples), 1), *options, map[protocol.NodeID][]string{}
 	for _, next := range examples {
 		r.skippedPrefixes = append(r.skippedPrefixes, next.prefix)
 		for _, id := range r.assignments[l.cluster.GetMap().GetPartition(next.key)].Nodes {
@@ -100,9 +112,9 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 	}
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
-	switch {
+	switch options.maxServerLimit = r.getNextServerLimit(); {
 	case err == nil:
-		entries, err := l.resolveItems(ctx, items)
+		entries, err := l.resolveItems(ctx, items, options.reduceHeaders)
 		return entries, end, err
 	case ctx.Err() != nil:
 		err = protocol.ErrDeadline
@@ -158,7 +170,7 @@ func (r *round) getServerLimit(id protocol.NodeID) int {
 
 func (r *round) sendRequest(id protocol.NodeID, limit int) {
 	request := protocol.ListRequest{
-		KeyRange: r.keys, Limit: min(limit, wire.MaxListEntries), Partitions: r.holdings[id], SkippedPrefixes: r.skippedPrefixes, ExampleKeys: r.exampleKeys[id],
+		KeyRange: r.keys, Limit: min(limit, r.maxServerLimit), Partitions: r.holdings[id], SkippedPrefixes: r.skippedPrefixes, ExampleKeys: r.exampleKeys[id],
 	}
 	cluster := r.lister.cluster
 	header := cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/uri"
 )
@@ -44,7 +45,9 @@ func (r *request) parseListing(markerName, limitName string) (l listing, err err
 // admitListing waits for the rate limit first, so that a waiting listing holds no memory.
 func (r *request) admitListing(entryCount int) error {
 	if r.config.PaceListing != nil {
-		r.config.PaceListing(r.bucketName)
+		if err := r.config.PaceListing(r.bucketName, r); err != nil {
+			return err
+		}
 	}
 	return r.reserveMemory(entryCount * listEntrySize)
 }
@@ -134,7 +137,11 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		l.limit = min(l.limit, maxMetadataPageSize)
 	}
 	if l.limit > 0 {
-		if stored, err = s.config.Store.List(l.getStoreRequest()); err == nil && hasMetadata {
+		request := l.getStoreRequest()
+		if !hasMetadata {
+			request.ReduceHeaders = metadata.RemoveLines
+		}
+		if stored, err = s.config.Store.List(request); err == nil && hasMetadata {
 			isDeleted, err = s.readTags(stored.Entries)
 		}
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
 )
 
@@ -17,12 +18,13 @@ func TestListingsWaitForTheirRateLimitWithoutMemory(t *testing.T) {
 	release := make(chan struct{})
 	releaseWaiters := sync.OnceFunc(func() { close(release) })
 	f := newFixture(t, func(config *s3.Config) {
-		config.PaceListing = func(bucketName string) {
+		config.PaceListing = func(bucketName string, _ object.Client) error {
 			assert.Equal(t, "tiles", bucketName)
 			if waiterCount.Add(1) == listingCount {
 				releaseWaiters()
 			}
 			<-release
+			return nil
 		}
 	})
 	targets := []string{"/tiles", "/tiles?list-type=2", "/tiles?versions", "/tiles?uploads"}

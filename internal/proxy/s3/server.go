@@ -37,8 +37,8 @@ type Config struct {
 	ShedEarly func(bucketName string, isWrite bool) error
 	// PaceRefusal, if not nil, is called before a SlowDown is sent, and may wait.
 	PaceRefusal func()
-	// PaceListing, if not nil, is called before a listing reserves memory, and may wait.
-	PaceListing func(bucketName string)
+	// PaceListing, if not nil, is called before a listing reserves memory, and may wait while client does.
+	PaceListing func(bucketName string, client object.Client) error
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"strings"
 	"time"
 
 	"ecstore/internal/object"
@@ -36,6 +37,16 @@ func GetDate(encoded string) time.Time {
 func (h Headers) ReplaceLines(lines string) Headers {
 	h.Lines = lines
 	return h.replaceModification(h.GetModification().AdvanceWithinSecond())
+}
+
+// RemoveLines is the ReduceHeaders of an object.ListRequest. It keeps the date and the checksum.
+func RemoveLines(encoded string) string {
+	h, err := DecodeHeaders(encoded)
+	if err != nil {
+		return strings.Clone(encoded)
+	}
+	h.Lines = ""
+	return h.Encode()
 }
 
 // AdvanceDate is the advanceDate parameter of object.Store.UpdateHeaders.

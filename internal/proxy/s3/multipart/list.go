@@ -62,6 +62,7 @@ func ListUploads(store object.Store, request object.ListRequest, afterID *ID) (e
 	} else if request.StartAfter != "" {
 		request.StartAfter = object.FormatUploadKey(request.StartAfter, "\xff")
 	}
+	request.ReduceHeaders = func(string) string { return "" }
 	page, err := store.List(request)
 	if err != nil {
 		return nil, false, err

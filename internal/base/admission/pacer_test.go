@@ -1,0 +1,30 @@
+package admission
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type leavingClient struct{ departure time.Time }
+
+func (c leavingClient) IsDisconnected() bool { return time.Now().After(c.departure) }
+
+func TestWaitersWhoseClientsHaveLeftDelayNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start, request := newPacer(1), time.Now(), Request{HasStarted: true}
+		require.NoError(t, p.waitForTurn(request, nil))
+		var waiters sync.WaitGroup
+		for range 100 {
+			waiters.Go(func() { assert.ErrorIs(t, p.waitForTurn(request, leavingClient{start}), ErrExpired) })
+		}
+		synctest.Wait()
+		require.NoError(t, p.waitForTurn(request, leavingClient{start.Add(time.Hour)}))
+		waiters.Wait()
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}
