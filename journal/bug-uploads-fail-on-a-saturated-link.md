@@ -26,3 +26,16 @@ A piece stops waiting once its client has left.
 **Remains:** A piece and its handoffs must fit in 5 s. At 7 Mbit/s, 2 of the 4 PUTs still fail.
 
 **Tests:** `TestNextPieceWaitsForTheHandoffsOnASlowLink`, `TestSmallUploadsWaitOnASaturatedLink`, `TestPieceStopsWaitingOnceItsClientHasLeft`.
+
+## A sudden loss of bandwidth
+
+**Found:** by a tester (a model). When four servers' links fell to 20 Mbit/s under 60 uploaders, 34 of 520 PUTs got 503. When the proxies' links fell to 50 Mbit/s, 45 of 472 did.
+
+**Cause:** The windows had been earned on the quick link, and what was in flight took longer than the deadline.
+
+**Partial fix:** The first piece of a long upload sends no marker, so its deadline is extended while ten servers acknowledge pieces. A last piece that misses it is
+[landed again](bug-third-failure-refuses-long-put.md). The first case then had 2 failures in 2,162 PUTs; a run with the second rule alone had none in 936.
+
+**Remains:** Uploads of one piece, and commits, whose deadline recovery relies on. The second case still fails 60 of 561.
+
+**Test:** `TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge`.

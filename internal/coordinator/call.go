@@ -106,7 +106,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		return
 	}
 	switch {
-	case r.now >= r.schedule.deadline:
+	case r.checkDeadline():
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case err != nil:
 		r.recordError(r.Nodes[slot], err)

@@ -48,6 +48,8 @@ type PiecePermit struct {
 
 	// skipped holds the slots that get no fragment, because of their backlog.
 	skipped protocol.SlotSet
+	// acknowledged holds the slots that have answered a call.
+	acknowledged protocol.SlotSet
 	// reserved holds the charges that no call has taken over.
 	reserved                        [protocol.SlotCount]windowCharge
 	shared                          windowCharge
@@ -182,6 +184,7 @@ func (p *PiecePermit) reserveWindows(now time.Duration, usesOverdraft bool) {
 // PieceCall is a call that carries a piece of one fragment. It implements rpc.Receiver.
 type PieceCall struct {
 	permit   *PiecePermit
+	slot     protocol.Slot
 	charge   windowCharge
 	receiver rpc.Receiver
 }
@@ -190,7 +193,7 @@ type PieceCall struct {
 func (p *PiecePermit) TrackCall(slot protocol.Slot, node *Node, receiver rpc.Receiver) *PieceCall {
 	p.cluster.pieces.mutex.Lock()
 	defer p.cluster.pieces.mutex.Unlock()
-	call := &PieceCall{permit: p, receiver: receiver}
+	call := &PieceCall{permit: p, slot: slot, receiver: receiver}
 	if p.callCount++; p.reserved[slot].window == &node.window {
 		call.charge, p.reserved[slot] = p.reserved[slot], windowCharge{}
 	} else {
@@ -216,6 +219,7 @@ func (c *PieceCall) endCall(isAcknowledged bool) {
 	c.charge.window.isSilent = false
 	if p.callCount--; isAcknowledged {
 		c.charge.recordAcknowledgement(now, timing)
+		p.acknowledged.Add(c.slot)
 		// The quickest servers show the state of the shared link.
 		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum {
 			if p.isLate = p.shared.recordAcknowledgement(now, timing); now-p.shared.start > timing.Deadline/10 {
@@ -259,6 +263,19 @@ func (p *PiecePermit) admitOthers(now time.Duration) {
 		p.shared.releaseCharge()
 	}
 	p.cluster.admitPieces(now, nil)
+}
+
+// isProgressing reports whether a commit quorum of servers has acknowledged the piece or works off a queue.
+func (p *PiecePermit) isProgressing() bool {
+	p.cluster.pieces.mutex.Lock()
+	slots := p.acknowledged
+	p.cluster.pieces.mutex.Unlock()
+	for slot, node := range p.nodes {
+		if node != nil && node.HasRecentAcknowledgement() {
+			slots.Add(protocol.Slot(slot))
+		}
+	}
+	return (slots &^ p.skipped).Count() >= protocol.CommitQuorum
 }
 
 // HasRecentAcknowledgement reports whether the server has acknowledged a piece of any upload within the last deadline.

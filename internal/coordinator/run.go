@@ -67,6 +67,9 @@ type Run struct {
 	// Attacher and Recycler may be nil.
 	Attacher Attacher
 	Recycler Recycler
+	// ExtendsDeadline lets an Operation with a permit continue while its servers acknowledge pieces. It must send no
+	// marker, because recovery relies on the deadline of those.
+	ExtendsDeadline bool
 }
 
 // event is the working memory of one call into an Operation. It is pooled, because the one that a

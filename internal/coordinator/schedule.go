@@ -57,6 +57,14 @@ func (r *Run) postponeHedge(delay time.Duration) {
 	r.schedule.hedge, r.schedule.hedgeDelay = r.now+delay, delay
 }
 
+// checkDeadline reports whether the deadline has passed and cannot be extended. The transport ends every call, and so the extensions.
+func (r *Run) checkDeadline() (isExpired bool) {
+	if r.now >= r.schedule.deadline && r.ExtendsDeadline && r.permit.isProgressing() {
+		r.schedule.deadline = r.now + r.cluster.config.Timing.GetReplyTimeout()
+	}
+	return r.now >= r.schedule.deadline
+}
+
 // handleTimer goes by the schedule alone, so a call left over from an earlier use does no harm.
 func (r *Run) handleTimer() {
 	r.mutex.Lock()
@@ -69,6 +77,7 @@ func (r *Run) handleTimer() {
 	s := &r.schedule
 	r.beginEvent()
 	s.armed = 0
+	isExpired := r.checkDeadline()
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
 		r.hasSlowSlots = true
@@ -76,7 +85,7 @@ func (r *Run) handleTimer() {
 	}
 	switch {
 	case r.operation == nil:
-	case r.now >= s.deadline:
+	case isExpired:
 		r.operation.HandleTimer(protocol.TimerDeadline)
 	case r.now >= s.replyTimeout:
 		s.replyTimeout, s.hasTimedOut = r.cluster.config.Timing.RepeatReplyTimeout(r.now, s.deadline), true

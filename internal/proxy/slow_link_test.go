@@ -99,3 +99,24 @@ func TestSmallUploadsWaitOnASaturatedLink(t *testing.T) {
 	}
 	uploads.Wait()
 }
+
+func TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength+1000)
+	for _, node := range cluster.Nodes[:protocol.MaxUnavailableSlots] {
+		node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}})
+	}
+	setReplyDelay := func(milliseconds int64) {
+		for _, node := range cluster.Nodes[protocol.MaxUnavailableSlots:] {
+			node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: milliseconds})
+		}
+	}
+	// The handoffs follow the tenth acknowledgement, so the first piece needs 6 s.
+	setReplyDelay(3000)
+	endDelay := ioFunc(func([]byte) (int, error) {
+		setReplyDelay(0)
+		return 0, io.EOF
+	})
+	require.NoError(t, putBody(p, "b/layer", io.MultiReader(bytes.NewReader(body[:pieceLength]), endDelay, bytes.NewReader(body[pieceLength:])), len(body)))
+	checkContent(t, p, "b/layer", body, func(int) {})
+}

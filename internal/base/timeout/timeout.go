@@ -34,6 +34,8 @@ const (
 	StreamIdle = time.Minute
 	// TransferResume is how long a transfer that has made progress waits for memory while no other releases any.
 	TransferResume = 20 * time.Second
+	// MaxTransferResume bounds that wait while others do.
+	MaxTransferResume = 6 * TransferResume
 	// ClientStall ends a transfer whose client moves no byte.
 	ClientStall = 30 * time.Second
 	// PieceKeepAlive is the interval at which an upload sends an empty piece while it waits for its client.

@@ -29,7 +29,7 @@ func TestTimeoutsHaveTheirRequiredOrder(t *testing.T) {
 		{timeout.RPCIdle, timeout.RPCKeepAlive, "only a connection whose client has disappeared is probed"},
 		{timeout.SpareOpen + reply, timing.GetGracePeriod(), "a download pins its spare sources before an overwrite frees them"},
 		{timeout.StreamKeepAlive + timeout.RPCStall, timeout.StreamIdle, "a stream survives a stalled connection"},
-		{timeout.PieceKeepAlive + timeout.TransferResume + timeout.RPCCall, timeout.UnfinishedFragment, "a server keeps the pieces of an upload that is still running"},
+		{timeout.PieceKeepAlive + timeout.MaxTransferResume + timeout.RPCCall, timeout.UnfinishedFragment, "a server keeps the pieces of an upload that is still running"},
 		{2 * timeout.CatalogLeaseRenewal, timeout.CatalogLease, "a lease survives one lost renewal"},
 		{timeout.CatalogLease, timeout.CatalogReplica, "a proxy that a change does not wait for has lost its lease"},
 		{timeout.HealthSettle, timeout.HealthReport, "a report has time left to list the backlog"},

@@ -19,7 +19,7 @@ const (
 	startTimeout   = 10 * time.Second
 	laggingTimeout = 2 * time.Second
 	resumeTimeout  = timeout.TransferResume
-	maxResumeWait  = 6 * resumeTimeout
+	maxResumeWait  = timeout.MaxTransferResume
 	// relayLength is the memory that a transfer holds while it waits for its client without a pin.
 	relayLength = 16 << 10
 	// maxRelayCount bounds the running downloads and the spools of one Budget. One bucket gets 4,096 long ones.

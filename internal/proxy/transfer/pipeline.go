@@ -44,7 +44,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	*[protocol.SlotCount]*coordinator.Node, protocol.Placements, error,
 ) {
 	// Handoffs are decided with the first piece, because later its bytes are gone.
-	run, first := &coordinator.Run{Attacher: e}, &protocol.Write{}
+	run, first := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &protocol.Write{}
 	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
 	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
 	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength(), client)
