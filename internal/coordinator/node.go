@@ -61,7 +61,8 @@ type Node struct {
 // clockSample is an immutable PeerClock, with its last reading.
 type clockSample struct {
 	protocol.PeerClock
-	reading protocol.ClockReading
+	reading    protocol.ClockReading
+	suspension protocol.ShortSuspension
 }
 
 func newNode(cluster *Cluster, peer *rpc.Peer) *Node {
@@ -156,12 +157,14 @@ func (n *Node) observeClock(reading protocol.ClockReading, sentAt time.Duration,
 	if !wasRefused && last.reading.Remote.Boot == reading.Remote.Boot && reading.Latest-last.reading.Latest <= clockSampleInterval {
 		return
 	}
-	next := &clockSample{last.PeerClock, reading}
+	next := &clockSample{last.PeerClock, reading, last.suspension}
 	if isLocal, isRemote := last.reading.DetectSuspension(reading); isLocal {
 		n.cluster.expireDeadlines()
+		next.suspension = protocol.ShortSuspension{}
 	} else if isRemote {
 		next.PeerClock = protocol.PeerClock{}
 	}
+	next.suspension.RecordReading(reading, n.cluster.config.Timing)
 	next.Observe(reading.Remote, sentAt, reading.Latest)
 	n.clock.Store(next)
 }
@@ -169,6 +172,7 @@ func (n *Node) observeClock(reading protocol.ClockReading, sentAt time.Duration,
 // translateDeadline returns the local time deadline on the server's clock, unless a suspension has expired it.
 func (n *Node) translateDeadline(deadline time.Duration) (_ protocol.Instant, isValid bool) {
 	// The order of the loads is the reverse of the stores in observeClock.
-	translated := n.clock.Load().Translate(deadline)
+	sample := n.clock.Load()
+	translated := sample.Translate(deadline - sample.suspension.GetCorrection(deadline))
 	return translated, int64(deadline) > n.cluster.lastExpiredDeadline.Load()
 }

@@ -219,6 +219,27 @@ func TestOperationSendsNoChangeAfterASuspension(t *testing.T) {
 	<-f.executed
 }
 
+func TestShortSuspensionExtendsNoDeadline(t *testing.T) {
+	const started, landed, suspension = time.Second, time.Minute, 900 * time.Millisecond
+	node := newFixture(t, 0).run.Nodes[0]
+	timing := protocol.DefaultTiming
+	node.cluster.config.Timing = timing
+	observeReply := func(uptime, now time.Duration) {
+		node.observeClock(protocol.ClockReading{Remote: protocol.Instant{Boot: 1, Uptime: uptime}, Earliest: started, Latest: now}, now, true)
+	}
+	observeReply(landed, started)
+	// The first reply after the suspension is 600 ms late, and so shows only a part of it.
+	const elapsed = 700 * time.Millisecond
+	for _, replyDelay := range []time.Duration{600 * time.Millisecond, 0} {
+		observeReply(landed+suspension+elapsed-replyDelay, started+elapsed)
+		translated, isValid := node.translateDeadline(started + timing.Deadline)
+		require.True(t, isValid)
+		require.Less(t, translated.Uptime, landed+timing.GetDeadlineWait(), "the server accepts a commit after its fragment has expired")
+	}
+	translated, _ := node.translateDeadline(started + elapsed + time.Millisecond + timing.Deadline)
+	require.InDelta(t, landed+suspension+elapsed+timing.Deadline, translated.Uptime, float64(timing.Deadline/50), "a later operation has its whole deadline")
+}
+
 func TestDeadlinesFollowTheClockOfASuspendedServer(t *testing.T) {
 	node := newFixture(t, 0).run.Nodes[0]
 	for _, now := range []time.Duration{time.Second, time.Hour} {

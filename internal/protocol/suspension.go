@@ -24,3 +24,34 @@ func (r ClockReading) DetectSuspension(next ClockReading) (isLocal, isRemote boo
 	elapsed, shortest, longest := next.Remote.Uptime-r.Remote.Uptime, next.Earliest-r.Latest, next.Latest-r.Earliest
 	return elapsed > longest+longest.Abs()/driftDivisor+minSuspension, elapsed < shortest-shortest.Abs()/driftDivisor-minSuspension
 }
+
+// ShortSuspension corrects the deadlines for one server after local suspensions that DetectSuspension misses. The server's
+// later readings would otherwise extend the deadlines of the operations in progress by the length of the suspension.
+type ShortSuspension struct {
+	// bound is the reading that gives the lowest upper bound on the server's clock, plus the suspensions since.
+	bound ClockReading
+	// length applies to the local deadlines up to lastDeadline.
+	length, lastDeadline time.Duration
+}
+
+// RecordReading counts as a suspension what next exceeds the upper bound by. Without a suspension, no reading does.
+func (s *ShortSuspension) RecordReading(next ClockReading, timing Timing) {
+	getUpperBound := func(local time.Duration) time.Duration {
+		elapsed := local - s.bound.Earliest
+		return s.bound.Remote.Uptime + elapsed + elapsed.Abs()/driftDivisor
+	}
+	if next.Remote.Boot != s.bound.Remote.Boot || next.Remote.Uptime < getUpperBound(next.Earliest) {
+		s.bound = next
+	} else if excess := next.Remote.Uptime - getUpperBound(next.Latest); excess > 0 {
+		s.bound.Remote.Uptime += excess
+		s.length, s.lastDeadline = s.GetCorrection(next.Latest)+excess, next.Latest+timing.Deadline
+	}
+}
+
+// GetCorrection returns the duration to subtract from the local time deadline before it is translated.
+func (s *ShortSuspension) GetCorrection(deadline time.Duration) time.Duration {
+	if deadline > s.lastDeadline {
+		return 0
+	}
+	return s.length
+}

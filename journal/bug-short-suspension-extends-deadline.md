@@ -1,0 +1,15 @@
+# A short suspension of a proxy's machine extended a deadline
+
+**Found by** reading the code, in [a review](review.md). No machine was suspended.
+
+**Cause.** The monotonic clock stops during a suspension. A stop under 1 s, plus the age of the operation that took the previous clock sample, was not detected. The next sample
+then moved the translated deadline of a write in progress by that much, and a server accepted its commit after the fragment had expired and could be collected.
+
+**Fix.** The coordinator also keeps the lowest upper bound on each server's clock. What a later reading exceeds it by is subtracted from that server's deadlines for the operations in progress.
+The deadline is therefore at most 1.01 deadlines after any sample that the write took before the suspension, and a fragment expires after 1.02. It costs nothing without a suspension.
+A lower threshold for the existing detection was not built: one false detection fails every change in progress.
+
+**What remains.** A suspension shorter than the uncertainty of a server's last samples goes unnoticed: their round trip, and 1% of the time since. That concerns a commit to a server
+that has not replied to the operation before the suspension.
+
+**Test:** `TestShortSuspensionExtendsNoDeadline` feeds clock readings to a `Node`.
