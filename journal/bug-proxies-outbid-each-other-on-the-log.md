@@ -7,6 +7,6 @@
 **Cause.** Every proxy flushed the outbox within a second of a change, in case its author had failed, so they all proposed versions of one key.
 
 **Fix.** The other proxies wait a random 10 to 20 s, and a write whose outcome is unknown is tried three times. Cost: the change of a crashed proxy reaches the log that much later.
-Clients that change buckets through several proxies at once still compete.
+Changes through several proxies at once still competed, until [each entry got one writer](bug-catalog-change-precedes-its-entry.md).
 
 **Tests.** `TestProxyFlushesAChangeOnlyAfterItsAuthorHadTime`, `TestUndecidedWriteOfAnEntryIsRepeated`.

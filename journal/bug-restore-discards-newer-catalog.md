@@ -20,7 +20,7 @@ Letting a proxy without a lease write its changes to the log was rejected: its c
 
 **Cost.** `control restore` takes 10 s. Expiry stays off until the resume.
 
-**Limit.** A change that is in no log and only in stopped proxies is lost if the catalog changes before one of them returns. Uploading it then would undo acknowledged changes.
+A change that only stopped proxies had was still lost, until [the log came first](bug-catalog-change-precedes-its-entry.md).
 
 **Tests.** `TestRestoreWaitsForTheProxiesUploads`, `TestLateProxy*`, `TestRestoredRulesApplyOnlyAfterTheResume`, `TestCopyWithoutOldSecretsDeletesNoKey`,
 `TestForcedResumeKeepsANewerMap`, `TestEmptyControlPlaneRefusesAnOlderRestore`, `TestBackupOfAnotherClusterStopsNoProcess`.

@@ -30,6 +30,8 @@ change of that secret, only a newer backup has the older keys.
 
 ## Costs
 
+The first two ended with cluster version 3, which [stores the entry first](bug-catalog-change-precedes-its-entry.md).
+
 - Entries are stored in order. While the partition of the next entry refuses writes, every change of the catalog takes effect but
   is answered with an error.
 - A change that was never acknowledged, and never flushed, is lost with the control plane, even if a proxy has seen it. Its

@@ -63,7 +63,11 @@ func (o *Operator) changeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	if err := o.ReplayCatalogLog(ctx, log, false); err != nil {
 		return err
 	}
-	_, err := o.changeCatalog(ctx, accessKeyPrefix+id, func(contents catalog.Contents) error {
+	m, err := o.readMap(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = o.changeCatalog(ctx, log, m.ClusterVersion, catalogEdit{key: accessKeyPrefix + id, apply: func(contents catalog.Contents) error {
 		if exists := contents.AccessKeys[id] != nil; exists && key != nil {
 			return fmt.Errorf("access key %q already exists", id)
 		} else if !exists && key == nil {
@@ -71,7 +75,7 @@ func (o *Operator) changeAccessKey(ctx context.Context, log *mirror.Log, id stri
 		}
 		contents.AccessKeys[id] = key
 		return nil
-	})
+	}})
 	return err
 }
 

@@ -96,12 +96,12 @@ func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error 
 	if err := c.outlastDeletedBucket(ctx, bucket.Name); err != nil {
 		return err
 	}
-	err := c.InsertBucket(ctx, bucket)
+	err := c.editCatalog(ctx, newInsertion(bucket))
 	if err != nil && err != catalog.ErrBucketExists {
 		return err
 	}
 	// The creation of an existing bucket may have failed, or not yet finished, in these steps.
-	return cmp.Or(c.flushLog(ctx), c.WaitForReplicas(ctx), c.waitForCurrentCatalog(ctx), err)
+	return cmp.Or(c.WaitForReplicas(ctx), c.waitForCurrentCatalog(ctx), err)
 }
 
 // outlastDeletedBucket waits a second if name is free and a deleted bucket has had it. The objects of the two buckets
@@ -127,20 +127,24 @@ func (d database) outlastDeletedBucket(ctx context.Context, name string) error {
 
 // InsertBucket adds bucket to etcd, or returns catalog.ErrBucketExists. It waits for no proxy or storage server.
 func (d database) InsertBucket(ctx context.Context, bucket catalog.Bucket) error {
-	_, err := d.changeCatalog(ctx, bucketPrefix+bucket.Name, func(contents catalog.Contents) error {
+	_, err := d.changeCatalog(ctx, nil, format.Version2, newInsertion(bucket))
+	return err
+}
+
+func newInsertion(bucket catalog.Bucket) catalogEdit {
+	return catalogEdit{key: bucketPrefix + bucket.Name, apply: func(contents catalog.Contents) error {
 		if contents.Buckets[bucket.Name] != nil {
 			return catalog.ErrBucketExists
 		}
 		contents.Buckets[bucket.Name] = &bucket
 		return nil
-	})
-	return err
+	}}
 }
 
 // UpdateBucket implements catalog.Catalog. This client sees the change on return, and others when
 // their watch delivers it.
 func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
-	err := c.changeBucket(ctx, bucket, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+	err := c.changeBucket(ctx, bucket, "", func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		update(current)
 		return current, nil
 	})
@@ -152,16 +156,16 @@ func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, updat
 
 // DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
 func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
-	var recording []clientv3.Op
+	var deletedPrefix string
 	if c.GetClusterVersion() >= format.Version2 {
-		recording = append(recording, clientv3.OpPut(deletedBucketPrefix+marked.FormatKey(""), ""))
+		deletedPrefix = marked.FormatKey("")
 	}
-	return c.changeBucket(ctx, marked, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+	return c.changeBucket(ctx, marked, deletedPrefix, func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		if current.DeletionToken != marked.DeletionToken {
 			return nil, catalog.ErrDeletionCanceled
 		}
 		return nil, nil
-	}, recording...)
+	})
 }
 
 // IsPrefixDeleted implements catalog.Catalog.
@@ -182,19 +186,36 @@ func (d database) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, 
 }
 
 // changeBucket replaces the current state of bucket with the result of decide, or deletes it if that is nil.
-func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, decide func(current *catalog.Bucket) (*catalog.Bucket, error), extraOperations ...clientv3.Op) error {
-	revision, err := c.changeCatalog(ctx, bucketPrefix+bucket.Name, func(contents catalog.Contents) (err error) {
+func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, deletedPrefix string, decide func(current *catalog.Bucket) (*catalog.Bucket, error)) error {
+	return c.editCatalog(ctx, catalogEdit{key: bucketPrefix + bucket.Name, deletedPrefix: deletedPrefix, apply: func(contents catalog.Contents) (err error) {
 		if !bucket.HasSameIdentity(contents.Buckets[bucket.Name]) {
 			return catalog.ErrNoSuchBucket
 		}
 		contents.Buckets[bucket.Name], err = decide(contents.Buckets[bucket.Name])
 		return err
-	}, extraOperations...)
-	if err != nil {
+	}})
+}
+
+// editCatalog returns nil once the log and the client's copy have the change. It returns catalog.ErrBucketExists
+// only once the log has that bucket.
+func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
+	clusterVersion, revision := c.GetClusterVersion(), int64(0)
+	change := func() (err error) {
+		revision, err = c.changeCatalog(ctx, c.log, clusterVersion, edit)
+		return err
+	}
+	if clusterVersion >= format.Version3 {
+		if err := c.writeLogExclusively(ctx, change); err != nil {
+			return err
+		}
+		return c.waitForCatalogRevision(ctx, revision)
+	}
+	err := change()
+	if err != nil && err != catalog.ErrBucketExists {
 		return err
 	}
 	// After the wait, the cluster version is at least that at the time of the change.
-	return cmp.Or(c.waitForCatalogRevision(ctx, revision), c.flushLog(ctx))
+	return cmp.Or(c.waitForCatalogRevision(ctx, revision), c.flushLog(ctx), err)
 }
 
 func (c *Client) waitForCatalogRevision(ctx context.Context, revision int64) error {

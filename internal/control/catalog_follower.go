@@ -44,10 +44,11 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		reportStart()
 		schedule := flushSchedule{sequence: c.state.Load().catalog.LogSequence}
 		for sleep(c.lifetime, logPollInterval) {
-			if isDue := schedule.isDue(c.state.Load().catalog.LogSequence); !c.hasLeaseFor(pollingLeaseRemainder) {
+			current := c.state.Load()
+			if isDue := schedule.isDue(current.getLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
 			} else if isDue && c.GetClusterVersion() >= format.Version2 {
-				schedule.recordFlush(c.flushLog(c.lifetime))
+				schedule.recordFlush(c.completeChanges(current))
 			}
 		}
 	})
@@ -90,17 +91,31 @@ func (c *Client) waitForFirstLease() {
 	}
 }
 
-// flushLog admits one flush at a time, because concurrent ones would each store all entries. It waits for as long as
-// the earlier flushes make progress.
 func (c *Client) flushLog(ctx context.Context) error {
+	return c.writeLogExclusively(ctx, func() error { return c.flushOutbox(ctx, c.log, c.GetClusterVersion()) })
+}
+
+// completeChanges does what the author of the last change in current has left undone.
+func (c *Client) completeChanges(current *state) error {
+	if current.reservation != nil {
+		return c.takeOverReservation(c.lifetime, c.log, *current.reservation)
+	}
+	return c.flushLog(c.lifetime)
+}
+
+// writeLogExclusively admits one call of write at a time, because concurrent ones would compete for the same entries.
+// It waits for as long as the earlier ones make progress.
+func (c *Client) writeLogExclusively(ctx context.Context, write func() error) error {
 	waitCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go cancelWithoutProgress(waitCtx, cancel, logTimeout, func() int64 { return c.log.GetStoredCount() + c.flushCount.Load() })
+	go cancelWithoutProgress(waitCtx, cancel, logTimeout, func() int64 {
+		return c.log.GetStoredCount() + c.flushCount.Load() + c.state.Load().catalog.LogSequence
+	})
 	if err := c.flushSemaphore.Acquire(waitCtx, 1); err != nil {
 		return cmp.Or(ctx.Err(), fmt.Errorf("the catalog's log has stored no entry for %s", logTimeout))
 	}
 	defer c.flushSemaphore.Release(1)
-	err := c.flushOutbox(ctx, c.log, c.GetClusterVersion())
+	err := write()
 	if err == nil {
 		c.flushCount.Add(1)
 	}

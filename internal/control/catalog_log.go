@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,8 +17,8 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 )
 
-// A transaction that changes the catalog also adds the change to an outbox in etcd. Any process then
-// copies the outbox, in order, to the log on the storage servers.
+// At cluster version 2, a transaction that changes the catalog also adds the change to an outbox in etcd. Any process then
+// copies the outbox, in order, to the log on the storage servers. Later versions use it for checkpoints; see reservation.
 const (
 	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
 	// the last change, so concurrent changes do not conflict on it.
@@ -100,40 +101,91 @@ func (d database) readCatalog(ctx context.Context) (*state, error) {
 	return d.readState(ctx, clientv3.OpGet(catalogPrefix, clientv3.WithPrefix()))
 }
 
-// changeCatalog is the only way to change the entry under key. change edits a catalog that has only that
-// entry, if it exists, and runs again after a conflict. The commit includes extraOperations, and the result is its revision.
-func (d database) changeCatalog(ctx context.Context, key string, change func(catalog.Contents) error, extraOperations ...clientv3.Op) (int64, error) {
-	for range maxUpdateAttempts {
-		s, err := d.readState(ctx, clientv3.OpGet(key), clientv3.OpGet(restoredSequenceKey))
+// catalogEdit is a change of the entry under key.
+type catalogEdit struct {
+	key string
+	// apply edits a catalog that has only that entry, if it exists, and runs again after a conflict.
+	apply func(catalog.Contents) error
+	// deletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
+	deletedPrefix string
+}
+
+func putChange(contents catalog.Contents, deletedPrefix string) []clientv3.Op {
+	if deletedPrefix == "" {
+		return putEntries(contents)
+	}
+	return append(putEntries(contents), clientv3.OpPut(deletedBucketPrefix+deletedPrefix, ""))
+}
+
+func incrementLogSequence() clientv3.Op {
+	return clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue())
+}
+
+// changeCatalog is the only way to change an entry, and returns a catalog revision that has the change. Below
+// cluster version 3 it leaves the change in the outbox, and log may be nil.
+func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) (int64, error) {
+	usesReservation := clusterVersion >= format.Version3
+	// Each repetition follows the progress of another change.
+	for {
+		if usesReservation {
+			if err := d.flushOutbox(ctx, log, clusterVersion); err != nil {
+				return 0, err
+			}
+		}
+		s, err := d.readState(ctx, clientv3.OpGet(edit.key), clientv3.OpGet(logSequenceKey), clientv3.OpGet(restoredSequenceKey), clientv3.OpGet(reservationKey))
 		if err != nil {
 			return 0, err
 		} else if s.isReplayPending {
 			return 0, errReplayPending
+		} else if s.reservation != nil {
+			if err := cmp.Or(d.awaitReservation(ctx, log, *s.reservation), catalog.CheckClient(ctx)); err != nil {
+				return 0, err
+			}
+			continue
 		}
-		isUnchanged := []clientv3.Cmp{hasRevision(restoredSequenceKey, 0), isUnchangedSince(key, s.catalogRevision)}
-		if len(s.catalog.Buckets)+len(s.catalog.AccessKeys) > 0 {
-			isUnchanged = append(isUnchanged, hasKey(key))
-		} else if name, isBucket := strings.CutPrefix(key, bucketPrefix); isBucket {
-			// A bucket with this name may be created and deleted again before the commit arrives.
-			isUnchanged = append(isUnchanged, isUnchangedSince(deletedBucketPrefix+name+":", s.catalogRevision).WithPrefix())
-		}
-		if err := change(s.catalog); err != nil {
+		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0), hasRevision(reservationKey, 0))
+		change := catalog.Change{Contents: catalog.Contents{Buckets: s.catalog.Buckets, AccessKeys: s.catalog.AccessKeys}}
+		if err := edit.apply(change.Contents); err != nil {
 			return 0, err
 		}
 		// The check follows the read, so a change that begins after the client has left makes this commit fail, or follows it.
 		if err := catalog.CheckClient(ctx); err != nil {
 			return 0, err
 		}
-		logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)},
-			[]clientv3.Op{clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue()), putOutboxEntry(catalog.Change{Contents: s.catalog})}, nil)
-		response, err := d.commit(ctx, isUnchanged, append(append(putEntries(s.catalog), logging, touchCatalog()), extraOperations...)...)
-		if err != nil {
-			return 0, err
-		} else if response.Succeeded {
-			return response.Header.Revision, nil
+		var revision int64
+		if usesReservation {
+			change.LogSequence = s.catalog.LogSequence + 1
+			conditions = append(conditions, hasRevision(catalogRevisionKey, s.catalogRevision), hasKey(logSequenceKey), hasRevision(outboxPrefix, 0).WithPrefix())
+			revision, err = d.commitWithReservation(ctx, log, conditions, reservation{Change: change, DeletedPrefix: edit.deletedPrefix})
+		} else {
+			revision, err = d.commitWithOutbox(ctx, conditions, change, edit.deletedPrefix)
+		}
+		if err != nil || revision != 0 {
+			return revision, err
 		}
 	}
-	return 0, newConflictError(key)
+}
+
+// commitWithOutbox returns the revision of change, or 0 if one of conditions is false.
+func (d database) commitWithOutbox(ctx context.Context, conditions []clientv3.Cmp, change catalog.Change, deletedPrefix string) (int64, error) {
+	logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)}, []clientv3.Op{incrementLogSequence(), putOutboxEntry(change)}, nil)
+	response, err := d.commit(ctx, conditions, append(putChange(change.Contents, deletedPrefix), logging, touchCatalog())...)
+	if err != nil || !response.Succeeded {
+		return 0, err
+	}
+	return response.Header.Revision, nil
+}
+
+// isEntryUnchanged compares the entry under key with s, which has no other entry.
+func isEntryUnchanged(key string, s *state) []clientv3.Cmp {
+	conditions := []clientv3.Cmp{isUnchangedSince(key, s.catalogRevision)}
+	if len(s.catalog.Buckets)+len(s.catalog.AccessKeys) > 0 {
+		return append(conditions, hasKey(key))
+	} else if name, isBucket := strings.CutPrefix(key, bucketPrefix); isBucket {
+		// A bucket with this name may be created and deleted again before the commit arrives.
+		return append(conditions, isUnchangedSince(deletedBucketPrefix+name+":", s.catalogRevision).WithPrefix())
+	}
+	return conditions
 }
 
 func isUnchangedSince(key string, revision int64) clientv3.Cmp {
@@ -183,9 +235,9 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 	}
 }
 
-// trimLog fails no change of the catalog: the flush of the next one repeats it.
+// trimLog fails no change of the catalog: the next one repeats it.
 func (d database) trimLog(ctx context.Context, log *mirror.Log, lastSequence int64) {
-	err := log.Trim(lastSequence, func() (catalog.Contents, error) {
+	err := log.Trim(ctx, lastSequence, func() (catalog.Contents, error) {
 		current, err := d.readCatalog(ctx)
 		if err != nil {
 			return catalog.Contents{}, err

@@ -237,7 +237,7 @@ func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
 	require.NoError(t, l.log.StoreRevocation("revoked"))
 	require.NoError(t, l.log.StoreConfiguration(func() *catalog.Bucket { return closed }))
 	require.NoError(t, mirror.StoreFences(l.store, &catalog.Bucket{Name: "deleted", DeletionCount: 2}))
-	require.NoError(t, recoverContents(l.log, &contents))
+	require.NoError(t, recoverContents(t.Context(), l.log, &contents))
 	require.Equal(t, catalog.Contents{
 		Buckets:    map[string]*catalog.Bucket{"closed": closed, "deleted": {Name: "deleted", ConfigurationVersion: 2, DeletionCount: 2}},
 		AccessKeys: map[string]*catalog.AccessKey{"valid": {}},

@@ -76,7 +76,7 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.
 func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue, force bool) error {
 	contents, completion := restored.catalog.Clone(), []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
-	if err := recoverContents(log, &contents); err != nil && !force {
+	if err := recoverContents(ctx, log, &contents); err != nil && !force {
 		return err
 	} else if err != nil {
 		slog.Warn("abandoning the rest of the catalog's log: repeat later revocations and changes of buckets", "error", err)
@@ -122,11 +122,11 @@ func (d database) replaceContents(ctx context.Context, restored *state, contents
 	return nil
 }
 
-func recoverContents(log *mirror.Log, contents *catalog.Contents) error {
+func recoverContents(ctx context.Context, log *mirror.Log, contents *catalog.Contents) error {
 	if err := log.UpdateContents(contents); err != nil {
 		return err
 	} else if contents.LogSequence > 0 {
-		return log.ExtendToContents(*contents)
+		return log.ExtendToContents(ctx, *contents)
 	}
 	for {
 		fencedBuckets, err := log.ApplyVersion1Records(contents)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// flushSchedule decides when a proxy flushes the outbox for a process that may have failed. Concurrent writers of
+// flushSchedule decides when a proxy flushes the outbox, or takes over a reservation, for a process that may have failed. Concurrent writers of
 // one entry outbid each other, so the process that has made a change gets logTimeout first, and the others a random time.
 type flushSchedule struct {
 	sequence  int64
@@ -13,7 +13,7 @@ type flushSchedule struct {
 	dueTime   time.Time
 }
 
-// isDue takes the catalog's present LogSequence.
+// isDue takes the result of state.getLogProgress.
 func (s *flushSchedule) isDue(sequence int64) bool {
 	if sequence != s.sequence {
 		*s = flushSchedule{sequence: sequence, dueTime: time.Now().Add(logTimeout + rand.N(logTimeout))}

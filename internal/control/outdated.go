@@ -26,12 +26,23 @@ func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequ
 		return 0, err
 	}
 	// The entry may be that of a change since the first read.
-	if position, err = d.readLogPosition(ctx); err == nil && position.sequence >= laterSequence {
+	if position, err = d.readLogPosition(ctx); err != nil {
+		return laterSequence, err
+	} else if position.sequence >= laterSequence {
 		return 0, nil
-	} else if err == nil {
-		err = d.reopenReplay(ctx, position, position.sequence-position.outboxCount)
+	} else if !position.isReserved(laterSequence) {
+		return laterSequence, d.reopenReplay(ctx, position, position.sequence-position.outboxCount)
 	}
-	return laterSequence, err
+	stored, err := log.ReadChange(laterSequence)
+	if err != nil {
+		return 0, err
+	} else if stored == nil {
+		return laterSequence, d.reopenReplay(ctx, position, position.sequence) // Only the snapshot has the change.
+	}
+	if err := d.applyReservation(ctx, *position.reservation, *stored); err != nil && err != errReservationChanged {
+		return laterSequence, err
+	}
+	return d.checkLogEnd(ctx, log)
 }
 
 // resolveConflict returns nil if the stored entry of conflict includes the change in outboxEntry. Otherwise it reopens the replay.
@@ -60,6 +71,9 @@ func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequ
 	switch {
 	case err != nil || position.sequence >= replicaSequence:
 		return false, err
+	case position.isReserved(replicaSequence): // The proxy has read the entry before its author has applied it.
+		_, err := d.checkLogEnd(ctx, log)
+		return false, err
 	case position.hasChangedSinceRestore:
 		_, err := d.checkLogEnd(ctx, log)
 		return err == nil, err
@@ -71,12 +85,17 @@ func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequ
 type logPosition struct {
 	catalogRevision, sequence, outboxCount int64
 	hasChangedSinceRestore                 bool
+	reservation                            *reservation
+}
+
+func (p logPosition) isReserved(sequence int64) bool {
+	return p.reservation != nil && p.reservation.Change.LogSequence == sequence
 }
 
 // readLogPosition returns errReplayPending during a replay.
 func (d database) readLogPosition(ctx context.Context) (position logPosition, _ error) {
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(restoredSequenceKey, 0)}, clientv3.OpGet(catalogRevisionKey), clientv3.OpGet(logSequenceKey),
-		clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()), clientv3.OpGet(initialNodeCountKey))
+		clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()), clientv3.OpGet(initialNodeCountKey), clientv3.OpGet(reservationKey))
 	if err != nil {
 		return position, err
 	} else if !response.Succeeded {
@@ -87,6 +106,11 @@ func (d database) readLogPosition(ctx context.Context) (position logPosition, _ 
 		return position, ErrNotInitialized
 	}
 	position.catalogRevision, position.outboxCount = revisions[0].ModRevision, response.Responses[2].GetResponseRange().Count
+	for _, entry := range response.Responses[4].GetResponseRange().Kvs {
+		if position.reservation, err = decodeReservation(entry); err != nil {
+			return position, err
+		}
+	}
 	if len(counters) > 0 {
 		position.hasChangedSinceRestore = counters[0].Version > 1 && response.Responses[3].GetResponseRange().Count == 0
 		position.sequence, err = decodeLogSequence(counters[0])
@@ -105,7 +129,7 @@ func (d database) reopenReplay(ctx context.Context, position logPosition, sequen
 	if err != nil {
 		return err
 	}
-	operations = append(operations, pause, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog())
+	operations = append(operations, pause, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(reservationKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog())
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, position.catalogRevision)}, append(operations, extraOperations...)...)
 	if err != nil {
 		return err

@@ -286,7 +286,7 @@ func TestServerStoresItsMapBeforeItUsesANewEpoch(t *testing.T) {
 
 func TestAbandonedChangeUndoesNoLaterOne(t *testing.T) {
 	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "A"}
-	proxy := c.connect(t.TempDir(), true)
+	proxy, abandoningProxy := c.connect(t.TempDir(), true), c.connect(t.TempDir(), true)
 	// The client leaves directly after the first check, and laterChange precedes the commit.
 	leaveBefore := func(laterChange func()) context.Context {
 		hasLeft := false
@@ -299,12 +299,12 @@ func TestAbandonedChangeUndoesNoLaterOne(t *testing.T) {
 			return false
 		})
 	}
-	require.ErrorIs(t, proxy.CreateBucket(leaveBefore(func() {
+	require.ErrorIs(t, abandoningProxy.CreateBucket(leaveBefore(func() {
 		require.NoError(t, proxy.CreateBucket(ctx, bucket))
 		require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
 	}), bucket), object.ErrAbandoned)
 	require.NoError(t, proxy.CreateBucket(ctx, bucket))
-	require.ErrorIs(t, proxy.UpdateBucket(leaveBefore(func() {
+	require.ErrorIs(t, abandoningProxy.UpdateBucket(leaveBefore(func() {
 		require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(bucket *catalog.Bucket) { bucket.Policy = "" }))
 	}), &bucket, func(bucket *catalog.Bucket) { bucket.Policy = "open" }), object.ErrAbandoned)
 	require.Empty(t, c.readContents().Buckets[bucket.Name].Policy)

@@ -68,7 +68,7 @@ func (c *Client) fetchNewerMap() {
 }
 
 // probeNextEntry records that the log continues after the client's copy if one server has a marker of such an entry.
-// That needs no quorum, because an entry is written only after its change has taken effect in etcd.
+// That needs no quorum: applyLog refutes the marker of an unfinished write.
 func (c *Client) probeNextEntry() {
 	current := c.state.Load()
 	for _, sequence := range []int64{current.catalog.LogSequence + 1, mirror.GetNextSeriesStart(current.catalog.LogSequence)} {

@@ -29,6 +29,8 @@ type state struct {
 	isAhead bool
 	// knownSequence is the number of a change that is known to exist, and that catalog may lack.
 	knownSequence int64
+	// reservation is the value of reservationKey, or nil.
+	reservation *reservation
 }
 
 func newState() *state {
@@ -40,6 +42,14 @@ func (s *state) clone() *state {
 	next.catalog = s.catalog.Clone()
 	next.incarnations = maps.Clone(s.incarnations)
 	return &next
+}
+
+// getLogProgress returns a number that changes with each change of the catalog, and with each holder of a reservation.
+func (s *state) getLogProgress() int64 {
+	if s.reservation != nil {
+		return -s.reservation.modRevision
+	}
+	return s.catalog.LogSequence
 }
 
 // applyKey records the change of one etcd key other than the map. A deleted key has no value.
@@ -67,6 +77,9 @@ func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
 	case restoredSequenceKey:
 		s.isReplayPending = true
 		s.catalog.LogSequence, err = strconv.ParseInt(string(value), 10, 64)
+		return err
+	case reservationKey:
+		s.reservation, err = decodeReservation(entry)
 		return err
 	case settingsKey:
 		settings, err := decodeJSON[Settings](key, value)

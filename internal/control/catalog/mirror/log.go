@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
@@ -66,7 +67,7 @@ func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		var stored *catalog.Change
-		if stored, err = l.readChange(sequence); err == nil && stored == nil {
+		if stored, err = l.ReadChange(sequence); err == nil && stored == nil {
 			err = fmt.Errorf("entry %d of the catalog's log was deleted during its comparison: %w", sequence, object.ErrUnavailable)
 		} else if err == nil && !IsSameChange(*stored, change) {
 			err = &ConflictError{sequence, stored}
@@ -120,8 +121,8 @@ func (l *Log) encodeChange(change catalog.Change) ([]byte, error) {
 	return json.Marshal(change)
 }
 
-// readChange returns nil at the end of the log.
-func (l *Log) readChange(sequence int64) (*catalog.Change, error) {
+// ReadChange returns nil if the entry does not exist. It leaves the secrets of access keys encrypted.
+func (l *Log) ReadChange(sequence int64) (*catalog.Change, error) {
 	return l.readChangeRecord(object.FormatLogKey(sequence), fmt.Sprint("entry ", sequence))
 }
 
@@ -157,10 +158,10 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 // After an error, contents has the changes that preceded it.
 func (l *Log) UpdateContents(contents *catalog.Contents) error {
 	for {
-		change, err := l.readChange(contents.LogSequence + 1)
+		change, err := l.ReadChange(contents.LogSequence + 1)
 		var seriesError, snapshotError error
 		if change == nil {
-			change, seriesError = l.readChange(GetNextSeriesStart(contents.LogSequence))
+			change, seriesError = l.ReadChange(GetNextSeriesStart(contents.LogSequence))
 		}
 		// The snapshot is read last, because it is stored before the entries that it replaces are deleted.
 		if change == nil {
@@ -200,13 +201,13 @@ func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
 
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
 // hold changes that its control plane had not copied to the log yet.
-func (l *Log) ExtendToContents(contents catalog.Contents) error {
-	lastSequence, err := l.findLastEntry(contents.LogSequence, true)
+func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) error {
+	lastSequence, err := l.findLastEntry(ctx, contents.LogSequence, true)
 	if err != nil {
 		return err
 	}
 	for sequence := lastSequence + 1; sequence <= contents.LogSequence; sequence++ {
-		if err := l.StoreChange(sequence, contents.BuildCheckpoint()); err != nil {
+		if err := cmp.Or(l.StoreChange(sequence, contents.BuildCheckpoint()), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -215,9 +216,11 @@ func (l *Log) ExtendToContents(contents catalog.Contents) error {
 
 // findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops
 // at the number before the series.
-func (l *Log) findLastEntry(sequence int64, exists bool) (int64, error) {
+func (l *Log) findLastEntry(ctx context.Context, sequence int64, exists bool) (int64, error) {
 	for ; sequence%seriesLength > 0; sequence-- {
-		if isStored, err := l.hasEntry(sequence); err != nil {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		} else if isStored, err := l.hasEntry(sequence); err != nil {
 			return 0, err
 		} else if isStored == exists {
 			break

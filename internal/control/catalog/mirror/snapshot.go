@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -17,12 +18,12 @@ const RetainedEntryCount = 256
 
 // Trim deletes the entries that precede the RetainedEntryCount up to lastSequence, which must be stored. It calls
 // readCatalog if the snapshot lacks one of them. It deletes the oldest first, so the next call continues a failed one.
-func (l *Log) Trim(lastSequence int64, readCatalog func() (catalog.Contents, error)) error {
+func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (catalog.Contents, error)) error {
 	if lastSequence%seriesLength <= RetainedEntryCount {
 		return nil
 	}
 	lastExpired := lastSequence - RetainedEntryCount
-	lastTrimmed, err := l.findLastEntry(lastExpired, false)
+	lastTrimmed, err := l.findLastEntry(ctx, lastExpired, false)
 	if err != nil || lastTrimmed == lastExpired {
 		return err
 	}
@@ -31,7 +32,9 @@ func (l *Log) Trim(lastSequence int64, readCatalog func() (catalog.Contents, err
 		err = l.advanceSnapshot(snapshotSequence, lastExpired, readCatalog)
 	}
 	for sequence := lastTrimmed + 1; err == nil && sequence <= lastExpired; sequence++ {
-		err = l.store.Delete(object.FormatLogKey(sequence), nil)
+		if err = ctx.Err(); err == nil {
+			err = l.store.Delete(object.FormatLogKey(sequence), nil)
+		}
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		return nil // Another process has replaced the snapshot, and trims.

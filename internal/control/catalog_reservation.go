@@ -1,0 +1,160 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// From cluster version 3 on, a change is in the log before it takes effect, so a restore finds every change that a
+// process has seen. Its author reserves the next entry in etcd, stores the entry, and then applies it to etcd.
+const (
+	// reservationKey holds a reservation. No other change commits while it exists.
+	reservationKey = catalogPrefix + "reservation"
+	// reservationTimeout is how long a change waits for the holder of a reservation before it takes over. It is
+	// below logTimeout, after which the changes that are queued in the same proxy fail.
+	reservationTimeout = logTimeout - 2*time.Second
+)
+
+// reservation is a change that may be in the log, and is not applied to etcd yet.
+type reservation struct {
+	Change catalog.Change `json:"change"`
+	// DeletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
+	DeletedPrefix string `json:"deleted_prefix,omitempty"`
+	// IsCanceled means that the author has reported a failure. The entry becomes an empty change, unless Change is stored already.
+	IsCanceled bool `json:"is_canceled,omitempty"`
+	// IsReleased means that no process is storing the entry.
+	IsReleased bool `json:"is_released,omitempty"`
+	// createRevision identifies the reservation, and modRevision its holder.
+	createRevision, modRevision int64
+}
+
+// decodeReservation returns nil for a deleted entry.
+func decodeReservation(entry *mvccpb.KeyValue) (*reservation, error) {
+	if len(entry.Value) == 0 {
+		return nil, nil
+	}
+	r, err := decodeJSON[reservation](entry.Key, entry.Value)
+	if err == nil {
+		r.createRevision, r.modRevision = entry.CreateRevision, entry.ModRevision
+	}
+	return r, err
+}
+
+func (r reservation) buildEmptyChange() catalog.Change {
+	return catalog.Change{Contents: catalog.Contents{LogSequence: r.Change.LogSequence}}
+}
+
+func (r reservation) isPending() clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(reservationKey), "=", r.createRevision)
+}
+
+func putReservation(r reservation) clientv3.Op { return clientv3.OpPut(reservationKey, encodeJSON(r)) }
+
+// commitWithReservation returns a catalog revision that has the change of r, or 0 if one of conditions is false.
+// It cancels a reservation that it cannot complete.
+func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r reservation) (int64, error) {
+	response, err := d.commit(ctx, conditions, putReservation(r))
+	if err != nil || !response.Succeeded {
+		return 0, err
+	}
+	r.createRevision, r.modRevision = response.Header.Revision, response.Header.Revision
+	if err := d.completeReservation(ctx, log, r); err != nil {
+		r.IsCanceled, r.IsReleased = true, true
+		response, cancelError := d.commit(context.WithoutCancel(ctx), []clientv3.Cmp{r.isPending()}, putReservation(r))
+		if cancelError != nil || response.Succeeded {
+			return 0, err
+		}
+		// Another process has completed the reservation, or a replay has discarded it.
+		if stored, _ := log.ReadChange(r.Change.LogSequence); stored == nil || !mirror.IsSameChange(*stored, r.Change) {
+			return 0, err
+		}
+	}
+	position, err := d.readLogPosition(ctx)
+	if err == nil {
+		d.trimLog(ctx, log, r.Change.LogSequence)
+	}
+	return position.catalogRevision, err
+}
+
+// completeReservation stores the entry of r, and applies whichever change the entry then has.
+func (d database) completeReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+	change := r.Change
+	if r.IsCanceled {
+		change = r.buildEmptyChange()
+	}
+	if log.MayHaveTrimmed(change.LogSequence) {
+		if _, err := d.checkLogEnd(ctx, log); err != nil {
+			return err
+		}
+	}
+	err := log.StoreChange(change.LogSequence, change)
+	if conflict, isConflict := errors.AsType[*mirror.ConflictError](err); isConflict {
+		change = *conflict.Stored
+	} else if err != nil {
+		return err
+	}
+	return d.applyReservation(ctx, r, change)
+}
+
+// applyReservation ends r, whose entry holds stored. It reopens the replay if another control plane has written that.
+func (d database) applyReservation(ctx context.Context, r reservation, stored catalog.Change) error {
+	operations := []clientv3.Op{clientv3.OpDelete(reservationKey), incrementLogSequence(), touchCatalog()}
+	if mirror.IsSameChange(stored, r.Change) {
+		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix)...)
+	} else if !mirror.IsSameChange(stored, r.buildEmptyChange()) || !r.IsCanceled {
+		position, err := d.readLogPosition(ctx)
+		if err != nil {
+			return err
+		} else if position.reservation == nil || position.reservation.modRevision != r.modRevision {
+			return errReservationChanged
+		}
+		return d.reopenReplay(ctx, position, position.sequence)
+	}
+	_, err := d.commit(ctx, []clientv3.Cmp{r.isPending()}, operations...)
+	return err
+}
+
+var errReservationChanged = errors.New("another process has taken over the reserved entry of the catalog's log")
+
+// awaitReservation returns nil once r has ended or changed its holder. It takes over after reservationTimeout.
+func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+	if !r.IsReleased {
+		watchCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), reservationTimeout)
+		defer cancel()
+		select {
+		case response := <-d.etcd.Watch(watchCtx, reservationKey, clientv3.WithRev(r.modRevision+1)):
+			if len(response.Events) > 0 {
+				return nil
+			}
+			<-watchCtx.Done() // The watch has failed.
+		case <-watchCtx.Done():
+		}
+	}
+	return d.takeOverReservation(ctx, log, r)
+}
+
+// takeOverReservation completes r, unless r has ended or changed its holder.
+func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+	if log == nil {
+		return errors.New("an earlier change of the catalog is unfinished")
+	}
+	r.IsReleased = false
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
+	if err != nil || !response.Succeeded {
+		return err
+	}
+	r.modRevision = response.Header.Revision
+	if err = d.completeReservation(ctx, log, r); err == nil || err == errReservationChanged {
+		return nil
+	}
+	r.IsReleased = true
+	_, releaseError := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
+	return errors.Join(err, releaseError)
+}

@@ -1,0 +1,155 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+)
+
+// interceptingStore passes each Put to intercept, with the function that executes it.
+type interceptingStore struct {
+	object.Store
+	intercept func(put func() error) error
+}
+
+func (s interceptingStore) Put(request object.PutRequest) (info object.Info, err error) {
+	err = s.intercept(func() (err error) {
+		info, err = s.Store.Put(request)
+		return err
+	})
+	return info, err
+}
+
+func (c *testCluster) insertWithInterceptor(name string, intercept func(put func() error) error) error {
+	log := mirror.NewLog(interceptingStore{c.store, intercept}, testCredentials)
+	_, err := c.changeCatalog(c.t.Context(), log, format.Latest, newInsertion(catalog.Bucket{Name: name}))
+	return err
+}
+
+func (c *testCluster) requireNoReplay() {
+	settings, err := c.readSettings(c.t.Context())
+	require.NoError(c.t, err)
+	require.False(c.t, settings.MembershipPaused)
+	c.requireLogMatchesCatalog()
+}
+
+func TestChangeThatTheLogRefusesHasNoEffect(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	proxy, expected := c.connect(t.TempDir(), true), c.readContents()
+	c.isUnavailable.Store(true)
+	require.ErrorIs(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "refused"}), object.ErrUnavailable)
+	require.Equal(t, expected, c.readContents())
+	require.ErrorIs(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("refused")), object.ErrUnavailable)
+	c.isUnavailable.Store(false)
+	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "later"}))
+	require.NotContains(t, c.readContents().Buckets, "refused")
+	require.Equal(t, expected.AccessKeys, c.readContents().AccessKeys)
+	c.requireNoReplay()
+}
+
+func TestStoredEntryOfAFailedChangeIsApplied(t *testing.T) {
+	for name, resolve := range map[string]func(*testCluster){
+		"next change": func(c *testCluster) {
+			require.NoError(c.t, c.insertWithInterceptor("later", func(put func() error) error { return put() }))
+		},
+		"proxy that has read the entry": func(c *testCluster) {
+			isDiverged, err := c.offerCatalog(c.t.Context(), c.log, c.readContents().LogSequence+1)
+			require.NoError(c.t, err)
+			require.False(c.t, isDiverged)
+		},
+		"restore": func(c *testCluster) {
+			c.restoreBackup(c.takeBackup())
+			require.NoError(c.t, c.ReplayCatalogLog(c.t.Context(), c.log, false))
+			require.NoError(c.t, c.ResumeMembership(c.t.Context(), testCredentials, true))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			require.ErrorIs(t, c.insertWithInterceptor("stored", func(put func() error) error {
+				require.NoError(t, put())
+				return object.ErrUnavailable
+			}), object.ErrUnavailable)
+			resolve(c)
+			require.Contains(t, c.readContents().Buckets, "stored")
+			c.requireNoReplay()
+		})
+	}
+}
+
+func TestReservationOfAPausedAuthorIsCompleted(t *testing.T) {
+	for name, resolve := range map[string]func(*testCluster){
+		"next change": func(c *testCluster) {
+			require.NoError(c.t, c.CreateAccessKey(c.t.Context(), c.log, GenerateAccessKey("later")))
+		},
+		"idle proxy": func(c *testCluster) { c.connect(c.t.TempDir(), true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			require.NoError(t, c.insertWithInterceptor("paused", func(put func() error) error {
+				resolve(c)
+				waitUntil(t, "the takeover", func() bool { return c.readContents().Buckets["paused"] != nil })
+				return put()
+			}))
+			c.requireNoReplay()
+		})
+	}
+}
+
+func TestConcurrentChangesWriteEachEntryOnce(t *testing.T) {
+	c := startLoggingCluster(t)
+	var putCount atomic.Int64
+	c.log = mirror.NewLog(interceptingStore{c.store, func(put func() error) error {
+		putCount.Add(1)
+		return put()
+	}}, testCredentials)
+	const writerCount = 6
+	var writers errgroup.Group
+	var reads sync.WaitGroup
+	reads.Add(writerCount)
+	for index := range writerCount {
+		// No writer commits before all have read the catalog.
+		ctx := catalog.WithClient(t.Context(), sync.OnceValue(func() bool {
+			reads.Done()
+			reads.Wait()
+			return false
+		}))
+		writers.Go(func() error { return c.CreateAccessKey(ctx, c.log, GenerateAccessKey(fmt.Sprint(index))) })
+	}
+	require.NoError(t, writers.Wait())
+	require.EqualValues(t, writerCount, putCount.Load())
+	c.requireNoReplay()
+}
+
+func TestChangeOfARolledBackControlPlaneReopensTheReplay(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	rollBack := c.copyMemberDirectory()
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	expected := c.readContents()
+	rollBack()
+	require.ErrorIs(t, c.insertWithInterceptor("other", func(put func() error) error { return put() }), errReplayPending)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Equal(t, expected, c.readContents())
+}
+
+func TestTrimEndsWithItsContext(t *testing.T) {
+	l, contents := newTestLog(), catalog.NewContents()
+	for range 2 * mirror.RetainedEntryCount {
+		contents.LogSequence++
+		require.NoError(t, l.log.StoreChange(contents.LogSequence, catalog.Change{Contents: contents}))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, l.log.Trim(ctx, contents.LogSequence, func() (catalog.Contents, error) {
+		cancel()
+		return contents, nil
+	}), context.Canceled)
+}
