@@ -72,7 +72,14 @@ func newAcceptLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		replaceHiddenRecords := func(store object.Store) error {
+			return s.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, s.credentials), loss)
+		}
 		if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
+			// An interrupted run may have left a gap in the catalog's log, which FindLoss does not see.
+			if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
+				return err
+			}
 			return s.printMessage(loss, "No partition is blocked by lost disks.")
 		}
 		if !isConfirmed {
@@ -84,9 +91,7 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useStore(ctx, func(store object.Store) error {
-			return s.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, s.credentials), loss)
-		}); err != nil {
+		if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`.")

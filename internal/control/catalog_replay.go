@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -79,7 +81,7 @@ func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored
 	if err := recoverContents(ctx, log, &contents); err != nil && !force {
 		return err
 	} else if err != nil {
-		slog.Warn("abandoning the rest of the catalog's log: repeat later revocations and changes of buckets", "error", err)
+		slog.Warn("abandoning the unreadable entries of the catalog's log: repeat later revocations and changes of buckets", "error", err)
 		removeLifecycles(contents)
 		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
 		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
@@ -122,8 +124,23 @@ func (d database) replaceContents(ctx context.Context, restored *state, contents
 	return nil
 }
 
+// applyWholeLog continues after the entries that are lost or unreadable, and returns the error of the first.
+func applyWholeLog(log *mirror.Log, contents *catalog.Contents) (firstError error) {
+	for laterSequence := int64(0); ; {
+		err := log.UpdateContents(contents)
+		// Only a read that follows the discovery of a later entry shows a gap.
+		if contents.LogSequence < laterSequence-1 {
+			firstError = cmp.Or(firstError, err, fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: start a proxy that has a newer copy, or restore a newer backup",
+				contents.LogSequence+1, laterSequence))
+			contents.LogSequence = laterSequence - 1
+		} else if laterSequence = log.FindEntryAfterGap(contents.LogSequence + 1); laterSequence == 0 {
+			return cmp.Or(firstError, err)
+		}
+	}
+}
+
 func recoverContents(ctx context.Context, log *mirror.Log, contents *catalog.Contents) error {
-	if err := log.UpdateContents(contents); err != nil {
+	if err := applyWholeLog(log, contents); err != nil {
 		return err
 	} else if contents.LogSequence > 0 {
 		return log.ExtendToContents(ctx, *contents)

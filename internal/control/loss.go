@@ -103,8 +103,9 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 // ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
 // It leaves those that store can read, which it could not try while their partitions had no quorum.
 func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
-	if len(loss.HiddenKeys) == 0 {
-		return nil
+	m, err := o.readMap(ctx)
+	if err != nil || m.ClusterVersion < format.Version2 {
+		return err
 	}
 	current, err := o.readCatalog(ctx)
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
@@ -113,10 +114,13 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 			err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
 		}
 	}
-	if err != nil {
+	// A replay finds the gaps itself.
+	if err != nil || current.isReplayPending {
+		return err
+	} else if err := o.flushOutbox(ctx, log, format.Version2); err != nil {
 		return err
 	}
-	return o.flushOutbox(ctx, log, format.Version2)
+	return log.FillGaps(ctx, current.catalog, m.ClusterVersion)
 }
 
 // abandonRemovedHolders changes the map only if it is still that of cluster.

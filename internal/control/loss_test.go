@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -35,5 +36,38 @@ func TestOnlyAConclusiveRefusalMakesAKeyUnreadable(t *testing.T) {
 	} {
 		isReadable, err := checkReadable(t.Context(), &failingStore{errs: test.errs}, "key")
 		require.Equal(t, [2]bool{test.isReadable, test.hasError}, [2]bool{isReadable, err != nil}, "%v", test.errs)
+	}
+}
+
+// loseEntryBeforeRevocation deletes the entry of a new key from the log, after the first key was revoked.
+func (c *testCluster) loseEntryBeforeRevocation() {
+	require.NoError(c.t, c.CreateAccessKey(c.t.Context(), c.log, GenerateAccessKey("lost")))
+	lostSequence := c.readContents().LogSequence
+	require.NoError(c.t, c.RevokeAccessKey(c.t.Context(), c.log, c.accessKey.ID))
+	require.NoError(c.t, c.store.Delete(object.FormatLogKey(lostSequence), nil))
+}
+
+func TestRestoreDoesNotEndAtALostEntry(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	backup := c.takeBackup()
+	c.loseEntryBeforeRevocation()
+	c.restoreBackup(backup)
+	require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), "entry 2 of the catalog's log is lost")
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	require.Empty(t, c.readContents().AccessKeys)
+	c.requireLogMatchesCatalog()
+}
+
+func TestAcceptedLossLeavesNoGapInTheLog(t *testing.T) {
+	for name, fillGaps := range map[string]func(*testCluster) error{
+		"version 2": func(c *testCluster) error { return c.log.FillGaps(c.t.Context(), c.readContents(), format.Version2) },
+		"latest":    func(c *testCluster) error { return c.ReplaceHiddenRecords(c.t.Context(), c.store, c.log, new(Loss)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			c.loseEntryBeforeRevocation()
+			require.NoError(t, fillGaps(c))
+			c.requireLogMatchesCatalog()
+		})
 	}
 }

@@ -1,10 +1,14 @@
 package mirror
 
 import (
+	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
+	"sync"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
@@ -28,4 +32,42 @@ func (l *Log) ReplaceLostRecord(key string, current catalog.Contents) error {
 	}
 	// A fence or a revocation has no content.
 	return storeRecord(l.store, key, nil)
+}
+
+// FillGaps lets readers pass the entries up to that of current which no server knows any more. They would otherwise take
+// such an entry for the end of the log.
+func (l *Log) FillGaps(ctx context.Context, current catalog.Contents, clusterVersion format.Version) error {
+	if clusterVersion >= format.Version3 {
+		snapshotSequence, err := l.readSnapshotSequence()
+		if err != nil || snapshotSequence >= current.LogSequence {
+			return err
+		}
+		return l.advanceSnapshot(snapshotSequence, current.LogSequence, func() (catalog.Contents, error) { return current, nil })
+	}
+	for sequence := current.LogSequence; ; {
+		var err error
+		if sequence, err = l.findLastEntry(ctx, sequence, false); err != nil || sequence%seriesLength == 0 {
+			return err
+		} else if err := l.StoreChange(sequence, current.BuildCheckpoint()); err != nil {
+			return err
+		}
+	}
+}
+
+// maxGapLength bounds the search of FindEntryAfterGap. Consecutive entries are in independent partitions.
+const maxGapLength = 64
+
+// FindEntryAfterGap returns the number of the first entry after missingSequence that is known to exist, or 0.
+func (l *Log) FindEntryAfterGap(missingSequence int64) int64 {
+	var exists [maxGapLength]bool
+	var reads sync.WaitGroup
+	for index := range exists {
+		// An error is ignored, because a restore would otherwise need nearly every partition.
+		reads.Go(func() { exists[index], _ = l.hasEntry(missingSequence + 1 + int64(index)) })
+	}
+	reads.Wait()
+	if index := slices.Index(exists[:], true); index >= 0 {
+		return missingSequence + 1 + int64(index)
+	}
+	return 0
 }
