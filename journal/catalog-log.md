@@ -75,5 +75,5 @@ restore was accepted, and won the election with its longer log.
 | Each member adopts the smallest random token that it has seen | Two members that start together can each see a majority for another token |
 | **Each empty member votes once, and a majority decides** | Chosen |
 
-A member that comes later joins the running cluster without the token. Three members cannot split their votes for good, because
-nobody votes for the largest proposal. Five can (2, 2, 1); votes are in memory, so a restart repeats the election.
+A member that comes later joins the running cluster without the token. Five members could split their votes for good,
+so the election [got further rounds](bug-catalog-burst-and-split-bootstrap.md).

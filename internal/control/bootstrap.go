@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -36,8 +37,9 @@ const (
 // ballot is what a member publishes on its peer address until it starts etcd.
 type ballot struct {
 	Proposal string `json:"proposal"`
-	// Vote never changes once it is set, so at most one token gets a majority.
-	Vote string `json:"vote,omitempty"`
+	// Steps only grows, by two elements per round of Ben-Or's protocol: a vote, and then the token for which the member
+	// has seen a majority of that round's votes, or "".
+	Steps []string `json:"steps,omitempty"`
 }
 
 // tokenElection is one member's part in the election.
@@ -53,7 +55,7 @@ type tokenElection struct {
 // chooseInitialCluster sets the token or the cluster state of config, if its directory is empty. It waits
 // for a majority of members with empty directories, or for a running cluster that lacks only this member's start.
 func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error) {
-	if !config.IsNewCluster() || wal.Exist(datadir.ToWALDir(config.Dir)) {
+	if wal.Exist(datadir.ToWALDir(config.Dir)) {
 		return nil
 	}
 	e := &tokenElection{config: config, tokens: map[string]string{}}
@@ -68,6 +70,14 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 		return err
 	}
 	defer e.client.CloseIdleConnections()
+	if !config.IsNewCluster() {
+		for _, peerURL := range e.members.URLs() {
+			if _, _, err := e.readMembership(ctx, peerURL); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	serverTLS, err := config.PeerTLSInfo.ServerConfig()
 	if err != nil {
 		return err
@@ -95,63 +105,94 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 }
 
 func (e *tokenElection) pollMembers(ctx context.Context) (isDecided bool, _ error) {
-	var proposals, votes []string
+	var ballots []ballot
 	for _, peerURL := range e.members.URLs() {
 		var peer ballot
 		if _, isRead := e.readDocument(ctx, peerURL+ballotPath, &peer); !isRead {
 			if isDecided, err := e.adoptRunningCluster(ctx, peerURL); isDecided || err != nil {
 				return isDecided, err
 			}
-		} else if proposals = append(proposals, peer.Proposal); peer.Vote != "" {
-			votes = append(votes, peer.Vote)
+			continue
+		}
+		ballots = append(ballots, peer)
+		for _, token := range append([]string{peer.Proposal}, peer.Steps...) {
+			cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), token, e.members)
+			if err != nil {
+				return false, err
+			}
+			e.tokens[cluster.ID().String()] = token
 		}
 	}
-	slices.Sort(votes)
-	slices.Sort(proposals)
-	candidates, majority := slices.Concat(votes, proposals), len(e.members)/2+1
-	for _, token := range candidates {
-		cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), token, e.members)
-		if err != nil {
-			return false, err
-		}
-		e.tokens[cluster.ID().String()] = token
-	}
-	if own := e.ballot.Load(); own.Vote == "" && len(proposals) >= majority {
-		e.ballot.Store(&ballot{own.Proposal, candidates[0]})
-	}
-	token, isDecided := countVotes(votes, len(e.members))
-	if isDecided {
+	own, token := advanceBallot(*e.ballot.Load(), ballots, len(e.members))
+	if e.ballot.Store(&own); token != "" {
 		e.config.InitialClusterToken = token
 	}
-	return isDecided, nil
+	return token != "", nil
 }
 
-// countVotes returns the token with a majority or, if all members have voted and none has one, the lowest. votes is sorted.
-func countVotes(votes []string, memberCount int) (token string, isDecided bool) {
-	for index := memberCount / 2; index < len(votes); index++ {
-		if votes[index] == votes[index-memberCount/2] {
-			return votes[index], true
+// advanceBallot adds a step to own once a majority of ballots has its last one. It returns the elected token, or "".
+func advanceBallot(own ballot, ballots []ballot, memberCount int) (_ ballot, token string) {
+	stepCount := len(own.Steps)
+	var proposals, lastSteps []string
+	for _, peer := range ballots {
+		if proposals = append(proposals, peer.Proposal); stepCount == 0 {
+			lastSteps = append(lastSteps, "")
+		} else if len(peer.Steps) >= stepCount {
+			lastSteps = append(lastSteps, peer.Steps[stepCount-1])
 		}
 	}
-	if len(votes) == memberCount {
-		return votes[0], true
+	if len(lastSteps) <= memberCount/2 {
+		return own, ""
 	}
-	return "", false
+	next := findMajorityToken(lastSteps, memberCount)
+	if stepCount%2 == 0 {
+		if next != "" {
+			return own, next
+		}
+		// lastSteps has at most one token, which another member may have elected.
+		next = cmp.Or(slices.Max(lastSteps), slices.Min(proposals))
+	}
+	own.Steps = append(slices.Clip(own.Steps), next)
+	return own, ""
+}
+
+// findMajorityToken returns "" if no token has a majority.
+func findMajorityToken(tokens []string, memberCount int) string {
+	slices.Sort(tokens)
+	for index := memberCount / 2; index < len(tokens); index++ {
+		if tokens[index] == tokens[index-memberCount/2] {
+			return tokens[index]
+		}
+	}
+	return ""
+}
+
+// readMembership reports whether the member at peerURL has started etcd and lists this member. It fails if this
+// member has run before: raft would then expect it to have a log.
+func (e *tokenElection) readMembership(ctx context.Context, peerURL string) (clusterID string, isListed bool, _ error) {
+	var members []membership.Member
+	header, isRead := e.readDocument(ctx, peerURL+"/members", &members)
+	// A member that `control member add` has announced has no name yet.
+	index := slices.IndexFunc(members, func(member membership.Member) bool {
+		return member.Name == e.config.Name || slices.Contains(member.PeerURLs, e.members[e.config.Name][0].String())
+	})
+	if !isRead || index < 0 {
+		return "", false, nil
+	}
+	if len(members[index].ClientURLs) > 0 {
+		return "", true, fmt.Errorf("%s is empty, but the member at %s has state from an earlier run of this member: "+
+			"replace this one with `ecstore control member`, or empty the directories of all members and restore a backup", e.config.Dir, peerURL)
+	}
+	return header.Get("X-Etcd-Cluster-ID"), true, nil
 }
 
 // adoptRunningCluster decides for the cluster of the member at peerURL, if that has started etcd.
 func (e *tokenElection) adoptRunningCluster(ctx context.Context, peerURL string) (isDecided bool, _ error) {
-	var members []membership.Member
-	header, isRead := e.readDocument(ctx, peerURL+"/members", &members)
-	index := slices.IndexFunc(members, func(member membership.Member) bool { return member.Name == e.config.Name })
-	if !isRead || index < 0 {
-		return false, nil
+	clusterID, isListed, err := e.readMembership(ctx, peerURL)
+	if err != nil || !isListed {
+		return false, err
 	}
-	if len(members[index].ClientURLs) > 0 {
-		return false, fmt.Errorf("%s is empty, but the member at %s has state from an earlier run of this member: "+
-			"replace this one with `ecstore control member`, or empty the directories of all members and restore a backup", e.config.Dir, peerURL)
-	}
-	if token, found := e.tokens[header.Get("X-Etcd-Cluster-ID")]; found {
+	if token, found := e.tokens[clusterID]; found {
 		e.config.InitialClusterToken = token
 		return true, nil
 	}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,10 +48,51 @@ func TestFiveMembersElectOneToken(t *testing.T) {
 	require.ErrorContains(t, err, "the member list does not contain control-0="+unlisted.PeerAddress)
 }
 
+// Each member reads a random subset of the ballots, and keeps publishing its own after it has elected a token.
 func TestSplitVoteElectsAToken(t *testing.T) {
-	for votes, expected := range map[string]string{"a a b b c": "a", "a b c c c": "c", "b b b": "b", "a a b b": "", "a b": ""} {
-		token, isDecided := countVotes(strings.Fields(votes), 5)
-		require.Equal(t, expected, token, votes)
-		require.Equal(t, expected != "", isDecided, votes)
+	for _, votes := range []string{"a a b b c", "a b c c c", "b b b", "a a b b", "a b c", "a b"} {
+		for seed := range uint64(500) {
+			random, elected := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
+			var ballots []ballot
+			for _, vote := range strings.Fields(votes) {
+				ballots = append(ballots, ballot{Proposal: vote, Steps: []string{vote}})
+			}
+			for range 1000 {
+				visible := slices.DeleteFunc(slices.Clone(ballots), func(ballot) bool { return random.IntN(4) == 0 })
+				index, token := random.IntN(len(ballots)), ""
+				if ballots[index], token = advanceBallot(ballots[index], visible, 5); token != "" {
+					elected[token] = true
+				}
+			}
+			require.Len(t, elected, len(ballots)/3, "votes=%q seed=%d", votes, seed)
+		}
 	}
+}
+
+func TestEmptiedMemberJoinsOnlyAfterItsReplacement(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, 14), t.Context()
+	emptied := c.members[2]
+	for _, member := range c.members {
+		waitUntil(t, "the publication of the member's address", func() bool {
+			return len(member.server.etcd.Server.Cluster().Member(emptied.server.etcd.Server.MemberID()).ClientURLs) > 0
+		})
+	}
+	_, err := c.AddMember(ctx, emptied.options.Name, c.allocateAddress())
+	require.ErrorContains(t, err, `member "control-2" already exists`)
+
+	emptied.stop()
+	emptied.options.Directory, emptied.options.Join = t.TempDir(), true
+	_, err = StartServer(ctx, emptied.options)
+	require.ErrorContains(t, err, "has state from an earlier run of this member")
+
+	require.NoError(t, c.RemoveMember(ctx, emptied.options.Name))
+	_, err = c.AddMember(ctx, emptied.options.Name, emptied.options.PeerAddress)
+	require.NoError(t, err)
+	for _, member := range c.members[:2] {
+		waitUntil(t, "a linearizable read after the announcement", func() bool { _, err := member.server.local.readMap(ctx); return err == nil })
+	}
+	emptied.options.Join = false
+	emptied.start(t)
+	c.waitForQuorum()
 }

@@ -72,7 +72,9 @@ func (o *Operator) AddMember(ctx context.Context, name, peerAddress string) (mem
 		members = []string{name + "=" + peerAddress}
 		isAnnounced := false
 		for _, member := range current {
-			if member.Name == "" && getPeerAddress(member) == peerAddress {
+			if member.Name == name {
+				return fmt.Errorf("member %q already exists with peer_address=%s: remove it first, or choose another name", name, getPeerAddress(member))
+			} else if member.Name == "" && getPeerAddress(member) == peerAddress {
 				isAnnounced = true
 			} else {
 				members = append(members, member.Name+"="+getPeerAddress(member))
