@@ -34,6 +34,8 @@ type Partition struct {
 	KeyCount, UnfoundCount int64
 	// rebuildCount is the sum of the backlogs of the voters that lack fragments.
 	rebuildCount int64
+	// isReported means that at least one holder has reported its slot.
+	isReported bool
 }
 
 // Assess evaluates probes, which is in the order of m.Nodes.
@@ -45,13 +47,27 @@ func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 		}
 	}
 	c.applyProxyReports(proxies)
+	typicalKeyCount := c.estimateKeysPerPartition()
 	for index := range c.Partitions {
 		// Repair does not see the complete objects of a partition whose servers are down.
 		if p := &c.Partitions[index]; p.IsUnavailable() && c.findServedSlots(protocol.PartitionID(index)).Count() < protocol.DataFragmentCount {
-			p.UnfoundCount = max(p.UnfoundCount, p.KeyCount)
+			if p.UnfoundCount = max(p.UnfoundCount, p.KeyCount); !p.isReported {
+				p.UnfoundCount = typicalKeyCount
+			}
 		}
 	}
 	return c
+}
+
+// estimateKeysPerPartition returns the mean of the reported partitions, over which a hash spreads the keys, and at least 1.
+func (c *Cluster) estimateKeysPerPartition() int64 {
+	var keyCount, partitionCount int64
+	for index := range c.Partitions {
+		if p := &c.Partitions[index]; p.isReported {
+			keyCount, partitionCount = keyCount+p.KeyCount, partitionCount+1
+		}
+	}
+	return max(1, keyCount/max(1, partitionCount))
 }
 
 // findServedSlots returns the slots of which a holder or a former holder responds. Both have the same fragments.
@@ -129,6 +145,7 @@ func (p *Partition) applySlot(slot protocol.Slot, report *SlotReport, n *Node) {
 		}
 	}
 	isVoter := report.ReplicaState == protocol.ReplicaVoter
+	p.isReported = true
 	addIf(&p.Counted, n.IsWorking() && report.ReplicaState != protocol.ReplicaJoining)
 	countVote(slot, report.ReplicaState, &p.Voters, &p.Witnesses)
 	addIf(&p.Writable, p.Counted.Contains(slot) && n.Condition != ConditionFull)

@@ -219,3 +219,14 @@ func TestPartitionThatOnlyAwaitsJoinsIsNotBlocked(t *testing.T) {
 	}
 	require.True(t, Assess(m, probes).IsBlocked(0), "5 disks are lost")
 }
+
+func TestPartitionWithoutARunningServerHasUnfoundObjects(t *testing.T) {
+	m := buildTestMap(t, 28)
+	probes := newHealthyProbes(m)
+	for _, id := range m.Partitions[0].Nodes {
+		stopServer(&probes[id-1])
+	}
+	require.EqualValues(t, 10, Assess(m, probes).Partitions[0].countUnfoundObjects())
+	_, summary := assessWithFault(m, len(m.Nodes), stopServer)
+	require.Positive(t, summary.UnfoundObjects)
+}
