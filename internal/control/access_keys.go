@@ -50,7 +50,7 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 		err = o.flushOutbox(ctx, log, m.ClusterVersion)
 	}
 	if err == nil {
-		err = o.WaitForReplicas(ctx)
+		err = o.WaitForAllProxies(ctx)
 	}
 	if err != nil {
 		err = fmt.Errorf("a proxy that is cut off from the control plane may accept key %q until this command is repeated: %w", id, err)

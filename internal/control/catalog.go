@@ -48,7 +48,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, e
 // lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
 // proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
-	if err := c.CheckCatalog(); err != nil {
+	if err := c.confirmCatalog(); err != nil {
 		return nil, err
 	}
 	if entry := find(c.state.Load()); entry != nil {
@@ -74,7 +74,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if err := c.CheckCatalog(); err != nil {
+	if err := c.confirmCatalog(); err != nil {
 		return nil, err
 	}
 	return c.state.Load().catalog.ListBuckets(), nil

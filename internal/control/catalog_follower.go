@@ -14,6 +14,10 @@ import (
 
 const (
 	logPollInterval = time.Second
+	// maxCatalogAge is how long a proxy without a lease relies on a check of the log.
+	maxCatalogAge = 2 * logPollInterval
+	// probeLeadTime is how long before the end of maxCatalogAge a lookup starts a probe in place of a late poll.
+	probeLeadTime = logPollInterval * 3 / 4
 	// pollingLeaseRemainder starts the polls before the lease ends, so that a proxy that is cut off has read
 	// a change by the time that WaitForReplicas gives it up.
 	pollingLeaseRemainder = 1500 * time.Millisecond
@@ -172,7 +176,7 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 
 // applyLog changes only the client's copy of the catalog, and yields to a concurrent change from etcd.
 func (c *Client) applyLog() error {
-	current := c.state.Load()
+	started, current := c.readClocks(), c.state.Load()
 	next := current.clone()
 	err := c.log.UpdateContents(&next.catalog)
 	if err != nil && len(current.catalog.AccessKeys)+len(current.catalog.Buckets) == 0 {
@@ -193,8 +197,14 @@ func (c *Client) applyLog() error {
 	if isRefuted {
 		next.knownSequence = 0
 	}
-	if next.catalogRevision = 0; (!isUnchanged || isRefuted) && c.replaceState(current, next) == nil {
+	if next.catalogRevision = 0; !isUnchanged || isRefuted {
+		if c.replaceState(current, next) != nil {
+			return err
+		}
 		c.RequestRefresh()
+	}
+	if err == nil {
+		c.logCheckEnd.Store(started.addDuration(maxCatalogAge))
 	}
 	return err
 }

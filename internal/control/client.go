@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
@@ -60,6 +61,9 @@ type Client struct {
 	// leaseEnd, if not nil, is when HasLease becomes false.
 	leaseEnd   atomic.Pointer[clockPair]
 	readClocks func() clockPair
+	// logCheckEnd, if not nil, is maxCatalogAge after the start of a check that has found no later entry in the log.
+	logCheckEnd atomic.Pointer[clockPair]
+	probes      singleflight.Group
 	// log is nil before FollowCatalogLog.
 	log            *mirror.Log
 	flushSemaphore *semaphore.Weighted

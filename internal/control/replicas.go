@@ -27,6 +27,15 @@ const (
 // the wall clock can be set back, so a lease ends when either says so.
 type clockPair struct{ monotonic, wall time.Duration }
 
+func (p clockPair) addDuration(duration time.Duration) *clockPair {
+	return &clockPair{p.monotonic + duration, p.wall + duration}
+}
+
+// isAfter reports whether p, which may be nil, is more than margin after now on both clocks.
+func (p *clockPair) isAfter(now clockPair, margin time.Duration) bool {
+	return p != nil && now.monotonic+margin < p.monotonic && now.wall+margin < p.wall
+}
+
 var processStart = time.Now()
 
 func readSystemClocks() clockPair {
@@ -80,7 +89,7 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 	}
 	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
 	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision {
-		c.leaseEnd.Store(&clockPair{started.monotonic + leaseDuration, started.wall + leaseDuration})
+		c.leaseEnd.Store(started.addDuration(leaseDuration))
 	}
 	return reported, nil
 }
@@ -89,8 +98,7 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 func (c *Client) HasLease() bool { return c.hasLeaseFor(0) }
 
 func (c *Client) hasLeaseFor(duration time.Duration) bool {
-	end, now := c.leaseEnd.Load(), c.readClocks()
-	return end != nil && now.monotonic+duration < end.monotonic && now.wall+duration < end.wall
+	return c.leaseEnd.Load().isAfter(c.readClocks(), duration)
 }
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited
@@ -104,6 +112,17 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 		reported, _ := strconv.ParseInt(string(entry.Value), 10, 64)
 		return reported >= revision
 	})
+}
+
+// WaitForAllProxies implements catalog.Catalog. It always waits for maxCatalogAge, because a proxy that has started from
+// its cache is unknown to the control plane.
+func (d database) WaitForAllProxies(ctx context.Context) error {
+	deadline := time.Now().Add(maxCatalogAge)
+	if err := d.WaitForReplicas(ctx); err != nil {
+		return err
+	}
+	sleep(ctx, time.Until(deadline))
+	return ctx.Err()
 }
 
 // waitForProxies returns once every entry under prefix has confirmed. It deletes those that exceed replicaTimeout.

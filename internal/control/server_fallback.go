@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
@@ -49,7 +50,7 @@ func (c *Client) fetchNewerMap() {
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), mapQueryCount)] {
 		ids = append(ids, nodes[index].ID)
 	}
-	c.queryServers(current, ids, func(ctx context.Context, peer *rpc.Peer) {
+	c.queryServers(c.lifetime, current, ids, func(ctx context.Context, peer *rpc.Peer) {
 		payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendMapRequest(nil, current.Version)))
 		if err == nil {
 			payload, err = wire.DecodeMapReply(payload)
@@ -67,25 +68,74 @@ func (c *Client) fetchNewerMap() {
 	})
 }
 
+// confirmCatalog returns the result of CheckCatalog once the client has a lease, or has looked for the next entry of
+// the log within maxCatalogAge. It waits only after a pause of the process, or while pollLog is slow.
+func (c *Client) confirmCatalog() error {
+	for c.servers != nil && !c.HasLease() && c.CheckCatalog() == nil {
+		validUntil, now := c.logCheckEnd.Load(), c.readClocks()
+		if validUntil.isAfter(now, probeLeadTime) {
+			break
+		}
+		probed := c.probes.DoChan("", func() (any, error) {
+			c.probeNextEntry()
+			return nil, nil
+		})
+		if validUntil.isAfter(now, 0) {
+			break
+		}
+		<-probed
+	}
+	return c.CheckCatalog()
+}
+
 // probeNextEntry records that the log continues after the client's copy if one server has a marker of such an entry.
 // That needs no quorum: applyLog refutes the marker of an unfinished write.
 func (c *Client) probeNextEntry() {
-	current := c.state.Load()
+	started, current := c.readClocks(), c.state.Load()
+	var isBehind atomic.Bool
+	var probes sync.WaitGroup
 	for _, sequence := range []int64{current.catalog.LogSequence + 1, mirror.GetNextSeriesStart(current.catalog.LogSequence)} {
-		key, m := object.FormatLogKey(sequence), current.clusterMap
-		partition := m.GetPartition(key)
-		c.queryServers(m, m.Partitions[partition].Nodes[:], func(ctx context.Context, peer *rpc.Peer) {
-			reply, err := scanPartition(ctx, peer, m, &protocol.ScanRequest{Partition: partition, Keys: []string{key}})
-			if err == nil && len(reply.Entries) > 0 && reply.Entries[0].State.Marker != nil {
+		probes.Go(func() {
+			if c.hasMarker(current.clusterMap, object.FormatLogKey(sequence)) {
+				isBehind.Store(true)
 				c.recordKnownSequence(sequence)
 			}
 		})
 	}
+	if probes.Wait(); !isBehind.Load() {
+		c.logCheckEnd.Store(started.addDuration(maxCatalogAge))
+	}
+}
+
+// hasMarker asks the holders of key until one has a marker, protocol.CommitQuorum have none, or queryServers times out.
+func (c *Client) hasMarker(m *placement.Map, key string) bool {
+	partition := m.GetPartition(key)
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	var isFound atomic.Bool
+	var replyCount atomic.Int32
+	c.queryServers(ctx, m, m.Partitions[partition].Nodes[:], func(ctx context.Context, peer *rpc.Peer) {
+		request := &protocol.ScanRequest{Partition: partition, Keys: []string{key}}
+		reply, err := scanPartition(ctx, peer, m, request)
+		// After a pause of the process, its connections fail at first.
+		for ; err != nil; reply, err = scanPartition(ctx, peer, m, request) {
+			if !sleep(ctx, minRetryDelay) {
+				return
+			}
+		}
+		if len(reply.Entries) > 0 && reply.Entries[0].State.Marker != nil {
+			isFound.Store(true)
+		}
+		if isFound.Load() || replyCount.Add(1) >= protocol.CommitQuorum {
+			cancel()
+		}
+	})
+	return isFound.Load()
 }
 
 // queryServers calls query for each of ids at once, with a timeout of logPollInterval.
-func (c *Client) queryServers(m *placement.Map, ids []protocol.NodeID, query func(context.Context, *rpc.Peer)) {
-	ctx, cancel := context.WithTimeout(c.lifetime, logPollInterval)
+func (c *Client) queryServers(ctx context.Context, m *placement.Map, ids []protocol.NodeID, query func(context.Context, *rpc.Peer)) {
+	ctx, cancel := context.WithTimeout(ctx, logPollInterval)
 	defer cancel()
 	var queries sync.WaitGroup
 	for _, id := range ids {

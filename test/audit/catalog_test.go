@@ -188,3 +188,24 @@ func TestWithdrawnAccessEndsWithoutTheControlPlane(t *testing.T) {
 		client.GetObject("tile", GetOptions{})
 	}
 }
+
+func TestRevocationHoldsAtOnceOnAProxyThatStaysCutOff(t *testing.T) {
+	c := startCluster(t, 14)
+	cut := c.relayControlTraffic()
+	isAccepted := func(key catalog.AccessKey) bool {
+		_, err := c.NewS3ClientWithKey(cutProxy, key.ID, key.Secret).HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: &c.clients[0].Bucket},
+			func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+		return err == nil
+	}
+	var keys [3]catalog.AccessKey
+	for index := range keys {
+		require.NoError(t, json.Unmarshal([]byte(c.RunCommand("key", "create", "--json")), &keys[index]))
+	}
+	require.Eventually(t, func() bool { return isAccepted(keys[2]) }, time.Minute, 50*time.Millisecond)
+	cut()
+	for index, key := range keys {
+		require.Eventually(t, func() bool { return isAccepted(key) }, time.Minute, 50*time.Millisecond)
+		c.RunCommand("key", "revoke", key.ID)
+		require.False(t, isAccepted(key), "key %d", index)
+	}
+}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,4 +52,14 @@ func TestProxyWithoutTheControlPlaneGetsTheMapFromTheServers(t *testing.T) {
 func (h *harness) readMapVersion(name string) uint64 {
 	version, _ := admin.GetMapVersion(h.t.Context(), h.GetAdminAddress(name), name) // The result is 0 after an error.
 	return version
+}
+
+func TestResumedProxyLooksAtTheLogBeforeItAcceptsAKey(t *testing.T) {
+	h := startHarness(t)
+	revoked := h.createKey()
+	h.sendSignal(syscall.SIGSTOP, "proxy-1")
+	h.RunCommand("key", "revoke", revoked.ID)
+	h.Kill(append(h.getServers("any", 0, 1, 2, 3, 4), "control-0")...)
+	h.sendSignal(syscall.SIGCONT, "proxy-1")
+	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
 }

@@ -108,7 +108,7 @@ func (k *AccessKey) MatchScopes(bucketName, key string) (coversBucket, coversKey
 }
 
 // Catalog holds buckets and access keys. GetBucket and GetAccessKey answer from local memory,
-// without locks or allocation, and report a name as missing only if that memory is known to be current.
+// with a lease without locks or allocation, and report a name as missing only if that memory is known to be current.
 type Catalog interface {
 	// GetClusterVersion returns the highest format version whose fields a caller may set.
 	GetClusterVersion() format.Version
@@ -127,6 +127,8 @@ type Catalog interface {
 	// WaitForReplicas returns once every proxy has the result of earlier changes, or else
 	// no lease.
 	WaitForReplicas(ctx context.Context) error
+	// WaitForAllProxies extends WaitForReplicas to the proxies without a lease that reach the storage servers.
+	WaitForAllProxies(ctx context.Context) error
 	// HasLease reports whether GetBucket has every change for which WaitForReplicas has returned on
 	// any proxy. It is false a few seconds after the last contact with the control plane.
 	HasLease() bool

@@ -75,7 +75,7 @@ func (s *Server) putBucketACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.PublicRead = isPublicRead })
+	return s.updateBucketAccess(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.PublicRead = isPublicRead })
 }
 
 func (s *Server) getObjectACL(r *request) error {

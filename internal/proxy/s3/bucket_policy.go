@@ -56,22 +56,31 @@ func (s *Server) dropUnusedRules(bucketName string) {
 	}
 }
 
-// updateBucket applies update and answers with status. A change of who has access first waits for the other proxies.
+// updateBucket applies update and answers with status.
 func (s *Server) updateBucket(r *request, status int, update func(*catalog.Bucket)) error {
-	changesAccess := false
-	err := s.config.Catalog.UpdateBucket(r.newChangeContext(), r.bucket, func(bucket *catalog.Bucket) {
-		previous := *bucket
-		update(bucket)
-		bucket.ConfigurationVersion++
-		changesAccess = bucket.Policy != previous.Policy || bucket.PublicRead != previous.PublicRead
-	})
-	if err == nil && changesAccess {
-		err = s.config.Catalog.WaitForReplicas(context.Background())
+	if err := s.updateConfiguration(r, update); err != nil {
+		return convertCatalogError(err)
+	}
+	return r.sendStatus(status)
+}
+
+// updateBucketAccess also waits for the other proxies, even if update changes nothing: it may repeat a request that has not waited.
+func (s *Server) updateBucketAccess(r *request, status int, update func(*catalog.Bucket)) error {
+	err := s.updateConfiguration(r, update)
+	if err == nil {
+		err = s.config.Catalog.WaitForAllProxies(context.Background())
 	}
 	if err != nil {
 		return convertCatalogError(err)
 	}
 	return r.sendStatus(status)
+}
+
+func (s *Server) updateConfiguration(r *request, update func(*catalog.Bucket)) error {
+	return s.config.Catalog.UpdateBucket(r.newChangeContext(), r.bucket, func(bucket *catalog.Bucket) {
+		update(bucket)
+		bucket.ConfigurationVersion++
+	})
 }
 
 func (s *Server) putBucketPolicy(r *request) error {
@@ -89,7 +98,7 @@ func (s *Server) putBucketPolicy(r *request) error {
 			return err
 		}
 	}
-	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
+	return s.updateBucketAccess(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
 }
 
 func (s *Server) getBucketPolicy(r *request) error {
@@ -102,5 +111,5 @@ func (s *Server) getBucketPolicy(r *request) error {
 }
 
 func (s *Server) deleteBucketPolicy(r *request) error {
-	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = "" })
+	return s.updateBucketAccess(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = "" })
 }

@@ -124,6 +124,9 @@ func (c *Catalog) IsPrefixDeleted(_ context.Context, keyPrefix string) (bool, er
 // WaitForReplicas implements catalog.Catalog. There are no replicas.
 func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
 
+// WaitForAllProxies implements catalog.Catalog.
+func (c *Catalog) WaitForAllProxies(context.Context) error { return nil }
+
 // HasLease implements catalog.Catalog.
 func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }
 
