@@ -17,11 +17,12 @@ Three attempts failed. A shared limit that refused the pieces of healthy servers
 **Causes:** A piece takes 2.9 s there, so its Write suspects every server and hands off four fragments at the tenth acknowledgement. No shared window counted them. The next piece queued behind them at
 four servers, handed off up to ten fragments, and missed its deadline. Uploads of up to 8 KiB bypassed the windows, and did not report a backlog either.
 
-**Fix:** On a slow link a piece keeps the shared window while its calls are being acknowledged. Freeing it at the tenth acknowledgement, as the tester suggested, would not help: a trace showed the first
+**Fix:** On a slow link a piece keeps the shared window while its calls are being acknowledged, and until its commit: without that, 2 to 3 of 40 PUTs of 1.5 MB failed at 20 Mbit/s in two runs of three. Freeing it at the tenth acknowledgement, as the tester suggested, would not help: a trace showed the first
 fourteen within 1 ms. That window starts at 1 MiB instead of 3.5, which admitted two pieces of 2 MiB. Uploads of every size report a backlog, and then wait for the windows, which also count keys and metadata.
 A piece stops waiting once its client has left.
 
 **Cost:** Up to two more round trips of slow start, one more system call per small upload, and up to half of a piece's latency if that exceeds 0.5 s and a server is silent.
+With all replies over 0.5 s late, an upload of one piece holds the window for two round trips instead of one.
 
 **Remains:** A piece and its handoffs must fit in 5 s. At 7 Mbit/s, 2 of the 4 PUTs still fail.
 

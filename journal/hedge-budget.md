@@ -132,3 +132,8 @@ Two machines with 8 cores, `slow-disk` with 640 reads/s, 25 s without the first.
 
 **Wrong guess: the hedges themselves cause the spikes.** The second row made them rare and changed nothing. The budget is no sign of scarce disks either, since a real lag empties it at once.
 With the chosen rule, two sweeps passed all nine cells, in at most 3 s. The stall now gives 19 to 36 ms at 25%, instead of 93 to 289.
+
+## A later attempt to show a lasting outage
+
+Bursts of 3 and 6 times a base load of 75%, on a shared machine, did not show one. The p99 was normal after 3, 3, 3 and 7 s on the injected link, and after 1 to 2 s in four runs on the injected disks.
+With the cluster on one core it took 9 and 11 s, which fails the sweep, but the backlog drained. Real disks and links were not tried, and nothing was changed.

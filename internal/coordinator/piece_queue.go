@@ -55,10 +55,9 @@ type PiecePermit struct {
 	shared                          windowCharge
 	callCount, acknowledgementCount int
 	isAdmitted, isFinished          bool
-	// isLate says that the piece has missed the target of the shared window, so its commit goes before the next piece.
-	isLate bool
 	// On a slow link the calls after a vote quorum, handoffs included, would delay the next piece beyond its deadline.
-	// They keep the shared charge until drainEnd, which is drainTimeout after the latest acknowledgement.
+	// They keep the shared charge until drainEnd, which is drainTimeout after the latest acknowledgement. If that is not 0, so does
+	// the commit, which would otherwise queue behind further pieces.
 	drainTimeout, drainEnd time.Duration
 }
 
@@ -222,7 +221,7 @@ func (c *PieceCall) endCall(isAcknowledged bool) {
 		p.acknowledged.Add(c.slot)
 		// The quickest servers show the state of the shared link.
 		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum {
-			if p.isLate = p.shared.recordAcknowledgement(now, timing); now-p.shared.start > timing.Deadline/10 {
+			if p.shared.recordAcknowledgement(now, timing); now-p.shared.start > timing.Deadline/10 {
 				p.drainTimeout = (now - p.shared.start) / 2
 				time.AfterFunc(p.drainTimeout, p.checkDrain)
 			}
@@ -259,7 +258,7 @@ func (p *PiecePermit) checkDrain() {
 
 func (p *PiecePermit) admitOthers(now time.Duration) {
 	isDelivered := p.acknowledgementCount >= protocol.VoteQuorum && (p.callCount == 0 || now >= p.drainEnd)
-	if isDelivered && (p.isFinished || !p.isLate) || p.isFinished && p.callCount == 0 {
+	if isDelivered && (p.isFinished || p.drainTimeout == 0) || p.isFinished && p.callCount == 0 {
 		p.shared.releaseCharge()
 	}
 	p.cluster.admitPieces(now, nil)

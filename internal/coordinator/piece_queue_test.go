@@ -286,3 +286,21 @@ func TestPieceStopsWaitingOnceItsClientHasLeft(t *testing.T) {
 		require.ErrorIs(t, err, protocol.ErrAbandoned)
 	})
 }
+
+func TestNextPieceWaitsForTheCommitOnASlowLink(t *testing.T) {
+	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {
+		const landLatency, commitLatency = 800 * time.Millisecond, 2 * time.Second
+		start := time.Now()
+		permit, err := m.cluster.AcquirePiecePermit(m.nodes, nil, pieceSize, nil)
+		require.NoError(t, err)
+		for slot := range protocol.AllSlots.All() {
+			call := permit.TrackCall(slot, m.nodes[slot], rpc.ReceiverFunc(func(uint32, []byte, error) {}))
+			time.AfterFunc(landLatency, func() { call.Receive(0, nil, nil) })
+		}
+		time.AfterFunc(commitLatency, permit.Finish)
+		// The window now has room for a second piece, but not for a third.
+		m.sendWithLatencies(t, 2*commitLatency)
+		m.sendWithLatencies(t)
+		require.Equal(t, commitLatency, time.Since(start))
+	})
+}

@@ -65,8 +65,8 @@ func (w *sendWindow) addCharge(size int64, now time.Duration) windowCharge {
 	return c
 }
 
-// recordAcknowledgement adjusts the limit, and reports whether the acknowledgement has missed the target.
-func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.Timing) (isLate bool) {
+// recordAcknowledgement adjusts the limit.
+func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.Timing) {
 	w, latency := c.window, max(now-c.start, time.Microsecond)
 	if w.lastProgress, w.lastAcknowledgement = now, now; c.previous.inFlight == 0 || latency < w.baseLatency {
 		w.baseLatency = latency
@@ -76,11 +76,10 @@ func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.
 	// The limit is what the path delivers in the target time, and at most twice what it was seen to carry.
 	interval := latency + c.start - c.previous.lastProgress
 	limit := max(int64(float64(w.delivered-c.previous.delivered)*min(float64(target)/float64(interval), 2)), 1)
-	if isLate = latency > target; w.earnedLimit == 0 || isLate == (limit < w.earnedLimit) {
+	if isLate := latency > target; w.earnedLimit == 0 || isLate == (limit < w.earnedLimit) {
 		w.earnedLimit = limit
 	}
 	w.isDraining = latency > 2*target
-	return isLate
 }
 
 // releaseCharge may be called more than once.
