@@ -103,6 +103,18 @@ func TestFullDiskRestartsAndDeletes(t *testing.T) {
 	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }
 
+func TestOnlyReservationOfDeletionUsesReleaseSpace(t *testing.T) {
+	existing := new(entry)
+	existing.summary.matches[FilterAll] = true
+	for isDeletion, expected := range map[bool]spaceClass{false: classUpdate, true: classRelease} {
+		request := protocol.Request{Kind: protocol.RequestReserve, IsDeletion: isDeletion}
+		request.Consensus = &protocol.Consensus{Reserved: protocol.Reservation{Write: newDelete(1).State.ID}}
+		o := &operation{entry: existing}
+		o.kind, o.mutation = recordMutation, request.GetMutation(nil, protocol.Instant{})
+		require.Equal(t, expected, o.getSpaceClass(), "is_deletion=%t", isDeletion)
+	}
+}
+
 func TestStoreOpensWithoutFreeSpace(t *testing.T) {
 	d := newSmallDisk(t)
 	require.NoError(t, errors.Join(d.writeKey(0), d.Close()))
