@@ -17,6 +17,8 @@ disconnected client's change could reserve after the client's next one had finis
 
 **Cost.** One more synced round of 14 requests for every unconditional PUT, DELETE and metadata update. The first read of a change gets no digests. In return, a change that
 cannot reach 10 slots now fails without a marker.
+In three alternating runs of `ecstore bench --keys 2000 --mix put=1,tag=1 --write-skew 0 --rate 400 --duration 8s` on 14 servers that shared one disk with other tests, the median PUT took
+9.0, 3.9 and 2.1 ms before, and 22.5, 24.6 and 9.1 ms after. Tag updates took 4.5, 2.0 and 1.2 ms before, and 14.4, 15.5 and 6.2 ms after. That is more than one round explains, and was not repeated on an idle machine.
 
 **Tests:** `internal/tools/sim/reservation_test.go`. Seeds with reservations are checked with a window of 0, and a quarter of them step all clocks by up to a minute.
 `TestFailedDeleteOfAFastProxyRemovesNoLaterWrite` now fails the disks between the reservation and the commit, since a DELETE no longer leaves a tombstone otherwise.

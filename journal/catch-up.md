@@ -127,6 +127,7 @@ time: nine that abstain together would leave the key without any quorum after on
 
 One window remains, by reasoning and in no seed. A read can verify and write back a returned marker while up to three servers that lack
 the new epoch are still dropping its fragments. That also needs the older version to be unreadable at that moment.
+One attempt counted no fragment as intact whose server had replied in an older epoch. It caused an avoidable refusal in 1 of 12,000 seeds, and was not kept, since no script shows the window.
 
 ## Sequential code in place of state machines
 

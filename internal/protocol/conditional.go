@@ -342,7 +342,7 @@ func (c *ConditionalChange) proposeOwn() {
 func (c *ConditionalChange) commitOwn() {
 	c.awaitLanding(func() {
 		// Others commit a chosen proposal whether or not its client still waits.
-		c.write.origin.Client, c.write.needsFence = nil, c.writesVersion()
+		c.write.origin.Client, c.write.needsFence = nil, c.writesVersion() && c.mayFollowFailedChange()
 		c.write.startCommit(c.own.State)
 	})
 }

@@ -10,8 +10,8 @@ import (
 // its timestamps on CommitQuorum servers before it sends a marker, so that the quorum of every later change shows them.
 // A reservation is never committed by anyone else, and blocks no read. See docs/design/protocol.md.
 
-// maxReservationPollInterval bounds the interval at which a conditional change reads a key with a reservation.
-const maxReservationPollInterval = 256 * time.Millisecond
+// A conditional change reads a key with a reservation at intervals that grow by a factor of 4 between these bounds.
+const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisecond, 256 * time.Millisecond
 
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit. It needs format 3.
 type Reservation struct {
@@ -162,6 +162,12 @@ func (w *reservationWait) getFenceTime(base *StateID) DataTimestamp {
 	return DataTimestamp{w.reserved.GetLatestTime().dataNanos + uint64(fenceMargin) + 1}
 }
 
+// mayFollowFailedChange reports whether a change that had failed before c began can sort above the own proposal.
+func (c *ConditionalChange) mayFollowFailedChange() bool {
+	return !c.write.origin.UsesReservations || c.reservationWait.reserved.Version.Compare(c.own.State.ID.Version) > 0 ||
+		mutation.IsDisabled("only an earlier reservation requires fences")
+}
+
 // awaitReservedVersion gives the writer of a reserved version, which may still be running, fenceMargin to commit it. It
 // reports whether it has scheduled another evaluateBase.
 func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
@@ -169,11 +175,13 @@ func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
 	if w.endNanos == 0 {
 		w.endNanos = min(w.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
 	}
-	if !c.writesVersion() || !w.needsFence(&c.base.ID) || c.wallNanos >= w.endNanos || mutation.IsDisabled("a conditional change waits for a reserved version") {
+	// Wrong clocks can make a reservation look old while its writer is running, so each interval passes at least once.
+	hasElapsed := c.wallNanos >= w.endNanos && (w.pollInterval == maxReservationPollInterval || mutation.IsDisabled("a reservation that looks old is awaited too"))
+	if !c.writesVersion() || !w.needsFence(&c.base.ID) || hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
 		return false
 	}
-	w.pollInterval = min(max(2*w.pollInterval, minPollInterval), maxReservationPollInterval)
-	c.sleep(min(w.pollInterval, time.Duration(w.endNanos-c.wallNanos)), func() {
+	w.pollInterval = min(max(4*w.pollInterval, minReservationPollInterval), maxReservationPollInterval)
+	c.sleep(w.pollInterval, func() {
 		c.wallNanos = 0 // readBase then queries the time if the clocks in its replies disagree.
 		c.readBase(c.evaluateBase)
 	})

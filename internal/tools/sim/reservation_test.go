@@ -152,6 +152,32 @@ func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
 	})
 }
 
+//mutation:requires a reservation that looks old is awaited too
+func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		change := s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		s.beginIf(1, requestPut, s.v1)
+		commits.release()
+		s.requireOutcome(change, outcomeSuccess)
+	})
+}
+
+//mutation:requires only an earlier reservation requires fences
+func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		reservations, ownCommits := s.hold(reservationsTo(allSlots)), s.hold(s.via(1, commitsTo(allSlots)))
+		change := s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		swap := s.beginIf(1, requestPut, s.v1)
+		reservations.release()
+		ownCommits.release()
+		s.requireOutcome(change, outcomeSuccess)
+		s.requireOutcome(swap, outcomeSuccess)
+	})
+}
+
 func TestReservationOfAbsentKeyIsReclaimed(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		s.enableReservations()
