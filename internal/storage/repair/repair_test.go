@@ -254,8 +254,9 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 		require.Len(t, getState(t, s, key).Fragments, 1)
 	}
 	for _, s := range down {
+		// The worker counts a fragment only after the store has applied it.
+		c.waitUntil(func(t require.TestingT) { require.Positive(t, s.service.GetStatus().Repair.RebuiltBytes) })
 		status := s.service.GetStatus().Repair
-		require.Positive(t, status.RebuiltBytes)
 		// If the copy times out, the attempt to decode still gets the holder's own fragment.
 		require.LessOrEqual(t, status.FetchedBytes, status.RebuiltBytes*(1+s.service.metrics.failedRebuildCount.Load()))
 	}
