@@ -355,3 +355,16 @@ func testCopyOfAKeyThatTheListingMisses(t *testing.T, cluster *devclustertest.Cl
 	delete(actual, "deleted")
 	require.Equal(t, source.readObjects(), actual)
 }
+
+func testRestoreBesideOtherKeys(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "other-keys"), createBucket(t, cluster.NewS3Client(0), "other-keys-copy")
+	source.putObject("monday/tile", []byte("tile"), s3.PutObjectInput{})
+	location := startInterceptor(t, destination, func(r *http.Request) bool { return r.URL.Query().Get("max-keys") == "1000" }, answerStatus(http.StatusForbidden))
+	output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation()+"/monday/", location)
+	require.Error(t, err, output)
+	require.Contains(t, destination.readObjects(), "tile", "after a failed listing of the destination")
+
+	destination.putObject(strings.Repeat("k", 1020), nil, s3.PutObjectInput{})
+	output, err = runCopy(t, formatCopyCredentials(source, destination), source.formatLocation()+"/monday/", destination.formatLocation())
+	require.NoError(t, err, output)
+}

@@ -25,7 +25,7 @@ func TestGuides(t *testing.T) {
 		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
 		"marker": testCopyOfDirectoryMarker, "overlap": testCopyBetweenEndpointsOfOneStore, "limits": testCopyOfObjectsAtTheLimits,
-		"spaces": testCopyKeepsUnicodeSpaces, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
+		"spaces": testCopyKeepsUnicodeSpaces, "other-keys": testRestoreBesideOtherKeys, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
 		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 	minBytesPerSecond = 100_000
 	maxAttempts       = 6
 	listingPageSize   = 1000
+	maxKeyLength      = 1024
 	// abortTimeout bounds the abort of an upload, which also follows a canceled attempt.
 	abortTimeout = 5 * time.Second
 )
@@ -123,7 +124,7 @@ func checkPrefixes(source, destination string) error {
 	return nil
 }
 
-// mergeKeys yields the union of two ordered listings, and ends at the first error.
+// mergeKeys yields the union of two ordered listings. An error of the destination's listing follows all keys of the source.
 func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		readSourceKey, stopSource := iter.Pull2(sourceKeys)
@@ -136,16 +137,17 @@ func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) it
 			if sourceError != nil {
 				yield("", fmt.Errorf("list the source: %w", sourceError))
 				return
-			} else if destinationError != nil {
-				yield("", fmt.Errorf("list the destination: %w", destinationError))
-				return
+			} else if hasDestinationKey && destinationError != nil {
+				hasDestinationKey = false
+				continue
 			}
 			key := sourceKey
 			if !hasSourceKey || hasDestinationKey && destinationKey < sourceKey {
 				key = destinationKey
 			}
-			// The directory marker of the destination's prefix corresponds to the source's root.
-			if j.Source.getPrefix()+key != "" && !yield(key, nil) {
+			// A key of the destination can be empty or too long under the source's prefix.
+			length := len(j.Source.getPrefix()) + len(key)
+			if (hasSourceKey && sourceKey == key || length > 0 && length <= maxKeyLength) && !yield(key, nil) {
 				return
 			}
 			if hasSourceKey && sourceKey == key {
@@ -154,6 +156,9 @@ func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) it
 			if hasDestinationKey && destinationKey == key {
 				destinationKey, destinationError, hasDestinationKey = readDestinationKey()
 			}
+		}
+		if destinationError != nil {
+			yield("", fmt.Errorf("list the destination: %w", destinationError))
 		}
 	}
 }
