@@ -35,7 +35,7 @@ An attempt lands under its own ID until a claim names one.
 or a Complete with other parts waits 10.2 s, where Abort waited 5 s, and a retry after an overwrite 7.7 s. That was 10.2 s at first, but the audit showed that its `NoSuchUpload` then came in the body of a 200, after the heartbeat.
 
 **What no rule can fix.** If the proxy dies between the claim and the end of the commit, and the key is then overwritten, the servers have the same state whether or not the upload was published
-in between. Publishing it again could undo the overwrite, so the upload ends.
+in between. Publishing it again could undo the overwrite, so the retry [takes effect before that](bug-interrupted-completion-loses-its-upload.md).
 
 ## Tests
 

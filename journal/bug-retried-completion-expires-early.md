@@ -14,5 +14,14 @@ While another write of the key is unfinished, Last-Modified keeps the old date, 
 
 **Tests.** `TestLateRetryOfACompletionHasItsOwnTime`, with its mutant, and `TestLateRetryOfACompletionUndoesNoHeaderUpdate` in the simulator.
 
-**Still open.** A second tester found that Last-Modified goes back if the key gets a conditional PUT or a self-copy between the crash and the retry: 63 of 96 objects in
-`issue_retried_complete_dated_in_the_past.py`. By reading, `buildClaimedState` keeps the first attempt's date whenever a server has a later timestamp, which it takes for an overlapping write.
+## Last-Modified went back
+
+**Found by** a second tester (a model): 67 of 96 objects went back to the first attempt's date if the key got a conditional PUT between the crash and the retry. A self-copy did the same.
+
+**Cause.** Both sort below the claimed position, but have a later header timestamp. `buildClaimedState` took every later timestamp for a write that may replace the version, and kept the old date.
+
+**Fix.** Only a marker above the version, or an unfinished write, keeps the old date, and then that of the replaced state is the minimum. A retry after such a change also has its own time within the first 6 s.
+
+**Cost.** If the change is less than 1 s old, the retry waits 1 s, so that its time still precedes every header update of its version.
+
+**Test.** `TestRetryOfACompletionIsNotDatedBeforeItsPredecessor`, with its mutant. The tester's script now finds 0 of 96.

@@ -29,7 +29,7 @@ var (
 	ErrAbandoned = protocol.ErrAbandoned
 	// ErrOtherCompletion means that a record was given to a Compose other than the requested one.
 	ErrOtherCompletion = protocol.ErrOtherCompletion
-	// ErrClaimed is an ErrUnavailable of a Compose while another with its record may still take effect.
+	// ErrClaimed is an ErrUnavailable of a Compose or CancelCompose while a Compose with its record may still take effect.
 	ErrClaimed error = protocol.ErrClaimed
 	// ErrSuperseded means that an earlier attempt of a Compose may have taken effect before the key's current state.
 	ErrSuperseded = protocol.ErrSuperseded
@@ -160,6 +160,8 @@ type ComposeRequest struct {
 	Tags       string
 	// DateHeaders has the meaning that it has in PutRequest.
 	DateHeaders func(headers string, modification Modification) string
+	// GetDate has the meaning that it has in Condition.
+	GetDate func(headers string) time.Time
 	// Condition may be nil. If it fails, the record stays open for another Compose or a CancelCompose.
 	Condition *Condition
 }

@@ -45,6 +45,8 @@ type Consensus struct {
 	Promise, Accepted Ballot
 	// Proposal is that of Accepted. It is nil if that was empty, or is resolved.
 	Proposal *Proposal
+	// Decisions is the encoded decisionList of Accepted, or empty. It needs format 3.
+	Decisions string
 	// Guarded is the newest version whose metadata a condition has depended on.
 	Guarded Version
 	// Reserved belongs to no ballot. It is a field of Consensus because it too is only on a quorum, and recovery must merge it.
@@ -63,8 +65,10 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 	if other.Promise.Compare(c.Promise) > 0 {
 		merged.Promise = other.Promise
 	}
-	if order := other.Accepted.Compare(c.Accepted); order > 0 || order == 0 && other.Proposal == nil {
-		merged.Accepted, merged.Proposal = other.Accepted, other.Proposal
+	if order := other.Accepted.Compare(c.Accepted); order > 0 {
+		merged.Accepted, merged.Proposal, merged.Decisions = other.Accepted, other.Proposal, other.Decisions
+	} else if order == 0 && other.Proposal == nil {
+		merged.Proposal = nil
 	}
 	if other.Guarded.Compare(c.Guarded) > 0 {
 		merged.Guarded = other.Guarded
@@ -86,7 +90,8 @@ func (k *KeyState) applyConsensus(m *Mutation) (changed bool) {
 	}
 	if c := k.Consensus; c != nil && c.Proposal != nil && (c.Proposal.isResolvedBy(&k.Confirmed) ||
 		mutation.IsDisabled("a proposal stays under an unconfirmed marker") && c.Proposal.isResolvedBy(&k.State.ID)) {
-		k.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded, Reserved: c.Reserved}
+		k.Consensus = new(*c)
+		k.Consensus.Proposal = nil
 	}
 	k.releaseReservation()
 	return k.Consensus != before && (before == nil || k.Consensus == nil || *before != *k.Consensus)
@@ -112,7 +117,7 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 		}
 	case RequestCommit:
 		if !c.IsOpen() {
-			reply.Consensus = c
+			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded}
 		} else if !c.Guarded.IsZero() {
 			reply.Consensus = &Consensus{Guarded: c.Guarded}
 		}

@@ -20,7 +20,7 @@ const (
 // claimTarget is the one publication that a claim permits.
 type claimTarget struct {
 	// Version is the ID of an unconditional version, which has the position below. The attempts of a conditional
-	// completion share only its suffix, and may replace only Base.
+	// completion share only its suffix, and follow Base.
 	Version              VersionID
 	IsConditional        bool
 	Timestamp, WallNanos uint64
@@ -72,6 +72,16 @@ func decodeClaim(outcome string) *uploadClaim {
 	return claim
 }
 
+// FindClaimedTimestamp returns the timestamp that the floors must stay below for the claim in record, the state of an
+// upload's record. It is zero if there is no claim.
+func FindClaimedTimestamp(record *State) DataTimestamp {
+	outcome, _ := SplitOutcome(record.Values[RegisterTags])
+	if claim := decodeClaim(outcome); claim != nil {
+		return DataTimestamp{max(claim.Timestamp, claim.Base.Nanos)} // One of them is zero.
+	}
+	return DataTimestamp{}
+}
+
 // encode returns "" for a claim without attempts.
 func (c *uploadClaim) encode() string {
 	switch {
@@ -111,11 +121,6 @@ func (c *uploadClaim) addAttempt(nonce uint64) {
 
 func (c *uploadClaim) removeAttempts(nonces ...uint64) {
 	c.attempts = slices.DeleteFunc(c.attempts, func(nonce uint64) bool { return slices.Contains(nonces, nonce) })
-}
-
-// listsAllAttempts reports whether every nonce stands for one attempt. That of a conditional one is the prefix of its version ID.
-func (c *uploadClaim) listsAllAttempts() bool {
-	return !c.isFormat2 && !slices.ContainsFunc(c.attempts, func(nonce uint64) bool { return nonce%2 == 0 })
 }
 
 // hasSameSuffix reports whether attempts that publish the same object have generated both IDs.

@@ -24,7 +24,7 @@ func TestClaimsOfFormat2KeepTheirEncoding(t *testing.T) {
 		require.Len(t, claim.encode(), len(encoded))
 		claim.upgradeFormat()
 		require.Equal(t, claim, decodeClaim(claim.encode()))
-		require.False(t, claim.listsAllAttempts())
+		require.Equal(t, []uint64{unlistedAttempts}, claim.attempts)
 	}
 	require.Nil(t, decodeClaim(""))
 	require.Nil(t, decodeClaim(abortOutcome))

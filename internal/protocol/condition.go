@@ -27,7 +27,7 @@ type Condition struct {
 	// GetDate, if not nil, returns the Modification.Time in the headers of a live state. It must not block.
 	GetDate func(current *State) time.Time
 
-	// claimed, if not nil, is the only base that the change may replace.
+	// claimed, if not nil, is the base in the claim of a completion.
 	claimed *claimedBase
 }
 

@@ -41,6 +41,9 @@ type ConditionalChange struct {
 	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
 	own       *Proposal
 	ownBallot Ballot
+	// ownRound is that of its first accept, and decisions the latest list that was chosen since, or nil.
+	ownRound  DataTimestamp
+	decisions *decisionList
 	// unrebuildable is the latest proposal of another writer whose survey has failed.
 	unrebuildable   Version
 	reservationWait reservationWait
@@ -154,10 +157,15 @@ func (c *ConditionalChange) evaluateBase() {
 // checkBase sets the verdict, and reports whether a ballot is needed. Otherwise it has taken the last step.
 func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	if own := c.own; own != nil && !own.isPendingOn(&c.base) {
-		switch isChosen, isKnown := own.findOutcome(&c.base); {
+		switch isChosen, isKnown := c.findOwnOutcome(); {
 		case c.computeTags != nil, mutation.IsDisabled("a proposer looks its proposal up among the ancestors"):
-		case !isKnown:
+		case !isKnown && !c.write.origin.UsesFormat3:
 			c.recoverOutcome()
+			return false
+		case !isKnown && c.decisions == nil:
+			return true
+		case !isKnown:
+			c.write.end(ErrUndecided)
 			return false
 		case isChosen:
 			c.commitOwn()
@@ -170,8 +178,8 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	} else if c.resolution == nil {
 		c.verdict = c.check.Check(&c.base, c.wallNanos)
 	}
-	if claimed := c.check.claimed; c.verdict == nil && claimed != nil && !claimed.matches(&c.base, c.baseReclaimed) && !mutation.IsDisabled("a completion replaces only its claimed base") {
-		c.verdict = errBaseReplaced
+	if c.verdict == nil && !c.write.origin.UsesFormat3 {
+		c.verdict = c.checkClaim(nil)
 	}
 	if c.verdict != nil && (c.own == nil || mutation.IsDisabled("a proposer withdraws its proposal before it fails")) {
 		c.own = nil
@@ -181,7 +189,21 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	return true
 }
 
-// recoverOutcome follows a version that does not descend from the base of the own proposal. The promises no longer show
+// findOwnOutcome is findOutcome that also uses the chosen decisions.
+func (c *ConditionalChange) findOwnOutcome() (isChosen, isKnown bool) {
+	if isChosen, isKnown = c.own.findOutcome(&c.base); isKnown || mutation.IsDisabled("a proposer looks its proposal up among the decisions") {
+		return isChosen, isKnown
+	}
+	if version := c.own.State.ID.Version; c.decisions.hasVersion(version.ID) {
+		return true, c.base.ID.Version.Compare(version) > 0
+	}
+	return false, c.decisions.coversRoundsAfter(c.ownRound.dataNanos - 1)
+}
+
+// needsDecisions reports, after checkBase, whether only a chosen list can show the outcome of the own proposal.
+func (c *ConditionalChange) needsDecisions() bool { return c.own != nil && !c.own.isPendingOn(&c.base) }
+
+// recoverOutcome follows, before format 3, a version that does not descend from the base of the own proposal. The promises no longer show
 // that base's proposals, but no other is chosen unless they show a later accept.
 func (c *ConditionalChange) recoverOutcome() {
 	c.ballot = c.chooseBallot()
@@ -230,7 +252,7 @@ func (c *ConditionalChange) rereadBase() {
 		switch {
 		case !c.checkBase():
 			c.closeBallot()
-		case c.base.ID.Version != checked:
+		case c.base.ID.Version != checked && !c.needsDecisions():
 			c.prepare()
 		default:
 			c.selectProposal()
@@ -241,7 +263,7 @@ func (c *ConditionalChange) rereadBase() {
 // closeBallot spares repair the promises of a change that has just failed. It waits for no reply.
 func (c *ConditionalChange) closeBallot() {
 	if w := &c.write; w.done && c.own == nil && c.findPending() == nil {
-		w.prepareRequest(RequestBallot).Consensus = &Consensus{Promise: c.ballot, Accepted: c.ballot}
+		w.prepareRequest(RequestBallot).Consensus = &Consensus{Promise: c.ballot, Accepted: c.ballot, Decisions: c.buildDecisions(nil).encode()}
 		for slot := range AllSlots.All() {
 			w.sendRequest(slot, tagConfirm)
 		}
@@ -302,10 +324,19 @@ func (c *ConditionalChange) selectProposal() {
 		c.proposeOwn()
 	case pending != nil && !mutation.IsDisabled("a pending proposal is proposed again"):
 		c.adoptProposal(pending)
+	case c.needsDecisions() && mutation.IsDisabled("only a chosen list of decisions counts"):
+		c.decisions = c.buildDecisions(nil)
+		c.evaluateBase()
+	case c.needsDecisions():
+		c.accept(nil, c.evaluateBase)
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
 	default:
-		c.proposeOwn()
+		if c.verdict = c.checkClaim(c.buildDecisions(nil)); c.verdict != nil {
+			c.acceptEmpty()
+		} else {
+			c.proposeOwn()
+		}
 	}
 }
 
@@ -322,7 +353,11 @@ func (c *ConditionalChange) accept(proposal *Proposal, next func()) {
 		next()
 		return
 	}
-	c.runBallotRound(&Consensus{Promise: c.ballot, Accepted: c.ballot, Proposal: proposal}, nil, func(*ballotRound) { next() })
+	decisions := c.buildDecisions(proposal)
+	c.runBallotRound(&Consensus{Promise: c.ballot, Accepted: c.ballot, Proposal: proposal, Decisions: decisions.encode()}, nil, func(*ballotRound) {
+		c.decisions = decisions
+		next()
+	})
 }
 
 func (c *ConditionalChange) proposeOwn() {
@@ -332,7 +367,7 @@ func (c *ConditionalChange) proposeOwn() {
 			return
 		}
 		if c.own == nil {
-			c.own = c.buildProposal()
+			c.own, c.ownRound, c.decisions = c.buildProposal(), c.ballot.Round, nil
 		}
 		c.ownBallot = c.ballot
 		c.accept(c.own, c.commitOwn)

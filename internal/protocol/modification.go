@@ -131,6 +131,10 @@ func (w *Write) getModification(position VersionPosition) (_ Modification, rank 
 	if w.isOverlapped() || highest > timestamp {
 		date, rank = date-min(date, second), 1
 	}
+	if attempt := w.options.attempt; attempt != nil && attempt.minDateNanos > date {
+		// A write that sorts after the version also sorts after its predecessor, and so is not validated by the date of that.
+		date, highest = attempt.minDateNanos, max(highest, attempt.minDateNanos)
+	}
 	modification := buildModification(date, timestamp, highest)
 	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
 }
@@ -163,9 +167,14 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 	}
 	// A write that sorts after version also sorts after the base, and so is not validated by the date of that.
 	if getDate := c.check.GetDate; getDate != nil && c.base.IsLive() && !mutation.IsDisabled("a successor is not dated before its base") {
-		date = max(date, min(uint64(max(getDate(&c.base).UnixMilli(), 0))*uint64(time.Millisecond), ballotTime))
+		date = max(date, min(convertDate(getDate(&c.base)), ballotTime))
 	}
 	return buildModification(date, ballotTime, latest.dataNanos)
+}
+
+// convertDate returns the Unix nanoseconds of a result of Condition.GetDate, or 0 for the zero time.
+func convertDate(date time.Time) uint64 {
+	return uint64(max(date.UnixMilli(), 0)) * uint64(time.Millisecond)
 }
 
 // limitDate returns the date of a change with the given timestamp and time. The timestamp is later if the key

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"ecstore/internal/base/mutation"
 )
@@ -28,10 +29,11 @@ type Completion struct {
 	Version VersionID
 	// Condition may be nil.
 	Condition *Condition
+	// GetDate has the meaning that it has in Condition.
+	GetDate func(current *State) time.Time
 
-	// initial is the first version that the request has read, and published a current state that has the suffix of Version.
-	initial   *Version
-	published State
+	// predecessor is the state that was current before the present attempt, and published a current state that has the suffix of Version.
+	predecessor, published State
 	// awaited is the latest target whose attempts the request has given time to finish.
 	awaited claimTarget
 }
@@ -52,6 +54,8 @@ func (c *Completion) Run() error {
 			err = c.resolveConflict(conflict.claim)
 		} else if errors.Is(err, errPublished) {
 			err = c.restoreFragments()
+		} else if errors.Is(err, errReplaced) {
+			return nil
 		}
 		if !errors.Is(err, errRestart) {
 			return err
@@ -66,6 +70,10 @@ func (c *Completion) resolveConflict(claim *uploadClaim) error {
 		return errRestart
 	case err == errPublished:
 		return ErrOtherCompletion
+	case err == errReplaced && claim.Version.hasSameSuffix(c.Version):
+		return nil
+	case err == errReplaced:
+		return ErrSuperseded
 	default:
 		return err
 	}
@@ -80,13 +88,13 @@ func (c *Completion) checkUnpublished(current *State) error {
 	return errPublished
 }
 
-// readUnpublished returns the current version of the object, or errPublished.
-func (c *Completion) readUnpublished() (Version, error) {
+// readUnpublished returns the current state of the object, or errPublished.
+func (c *Completion) readUnpublished() (*State, error) {
 	state, err := readState(c.Executor, c.Key)
 	if err == nil {
 		err = c.checkUnpublished(state)
 	}
-	return state.ID.Version, err
+	return state, err
 }
 
 func (c *Completion) publishVersion() error {
@@ -95,9 +103,8 @@ func (c *Completion) publishVersion() error {
 		return err
 	} else if c.RecordKey == "" {
 		return c.writeParts(c.Version, func(options WriteOptions) (WriteOptions, error) { return options, nil })
-	} else if c.initial == nil {
-		c.initial = &current
 	}
+	c.predecessor = *current
 	switch claim, err := c.readClaim(); {
 	case err != nil:
 		return err
@@ -105,7 +112,8 @@ func (c *Completion) publishVersion() error {
 		return c.publishNewVersion(c.buildVersionID(c.Executor.GenerateNonce()))
 	case claim == nil:
 		return c.publishPosition(c.Version, nil, new(bool))
-	case claim.IsConditional || !claim.Version.hasSameSuffix(c.Version) || c.initial.Compare(claim.getVersion()) > 0:
+	case claim.IsConditional || !claim.Version.hasSameSuffix(c.Version),
+		mutation.IsDisabled("a retry takes effect before the versions above its claim") && current.ID.Version.Compare(claim.getVersion()) > 0:
 		return &claimConflict{claim}
 	default:
 		return c.publishPosition(claim.Version, &claim.claimTarget, new(bool))
@@ -201,19 +209,34 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	if claim.claimTarget == own {
 		a.ignoresClient = claim.isFormat2
 		return options, nil
-	} else if c.initial.Compare(claim.getVersion()) > 0 {
-		return options, errStaleClaim
 	}
-	if date := now.WallNanos - uint64(FailedChangeWindow); date > max(claim.WallNanos, claim.Timestamp)+uint64(c.Executor.GetTiming().Deadline) {
-		a.date = DataTimestamp{date}
-	}
+	c.dateRetry(a, now.WallNanos)
 	// Every update of the version follows this read, and so a.date.
 	_, err = c.readUnpublished()
 	return options, err
 }
 
+// dateRetry sets the dates of a, which has joined the claim of another attempt at wallNanos.
+func (c *Completion) dateRetry(a *completionAttempt, wallNanos uint64) {
+	claimedNanos, changedNanos := max(a.target.WallNanos, a.target.Timestamp), c.predecessor.ID.GetLatestTime().dataNanos
+	// A conditional write or a header update sorts below the position, but has a later time.
+	followsChange := min(changedNanos, wallNanos) > claimedNanos && c.predecessor.ID.Version.Compare(a.target.getVersion()) < 0 &&
+		!mutation.IsDisabled("a retry is not dated before its predecessor")
+	date := wallNanos - uint64(FailedChangeWindow)
+	if followsChange && date <= changedNanos {
+		c.Executor.Sleep(FailedChangeWindow)
+		date = wallNanos
+	}
+	if followsChange || date > claimedNanos+uint64(c.Executor.GetTiming().Deadline) {
+		a.date = DataTimestamp{date}
+	}
+	if followsChange && c.GetDate != nil && c.predecessor.IsLive() {
+		a.minDateNanos = min(convertDate(c.GetDate(&c.predecessor)), date)
+	}
+}
+
 // checkSuperseded follows a Write that has failed with err, and sent no commit because of newer versions or floors.
-// The position was above the current state during this request, so the version takes effect just before a newer one.
+// The position was above the current state during the first attempt, so the version takes effect just before a newer one.
 func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 	isBelowFloor := errors.Is(err, errBelowFloor)
 	switch current, readErr := c.readUnpublished(); {
@@ -221,7 +244,7 @@ func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 		return readErr
 	case a.isOlderThan(2 * c.Executor.GetTiming().Deadline):
 		// A resolution may have found the newer version absent, and removed the attempt.
-	case current.Compare(a.target.getVersion()) > 0 && (current.Rank == 0 || !isBelowFloor):
+	case current.ID.Version.Compare(a.target.getVersion()) > 0 && (current.ID.Version.Rank == 0 || !isBelowFloor):
 		return nil
 	case isBelowFloor:
 		return err

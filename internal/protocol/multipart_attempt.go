@@ -34,6 +34,8 @@ type completionAttempt struct {
 	ignoresClient bool
 	// date, unless zero, replaces the time of the position as that of the version.
 	date DataTimestamp
+	// minDateNanos, unless zero, is the Modification.Time of the state that the version replaces.
+	minDateNanos uint64
 	// published, if not nil, is committed, and the Write only restores its fragments.
 	published *State
 	// mayTakeEffect is set once the Write has sent a marker, or has ended with an undecided proposal.
@@ -91,7 +93,8 @@ func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJ
 
 // endAttempt removes a from its claim if it has failed with err for good, and returns the error of the attempt.
 func (c *Completion) endAttempt(a *completionAttempt, err error) error {
-	if a.target == nil || err == nil || errors.Is(err, errPublished) || a.mayTakeEffect && !mutation.IsDisabled("an undecided completion keeps its claim") ||
+	if a.target == nil || err == nil || errors.Is(err, errPublished) || errors.Is(err, errReplaced) ||
+		a.mayTakeEffect && !mutation.IsDisabled("an undecided completion keeps its claim") ||
 		!a.target.IsConditional && mutation.IsDisabled("an unconditional attempt without an effect releases its claim") {
 		return err
 	}
@@ -156,14 +159,24 @@ func (w *Write) buildClaimedState(version Version) State {
 			return *state
 		}
 	}
-	// An overlapping write may sort above the position with an earlier date, so the reported date then stays.
+	// An overlapping write may sort above the position with an earlier date, so the reported date then only reaches minDateNanos.
 	dated := VersionPosition{attempt.date, attempt.date.dataNanos}
-	if w.isOverlapped() || w.highest.Compare(version.Timestamp) > 0 {
+	if w.isOverlapped() || w.hasNewerVersion(version) {
 		dated = *w.options.Position
 	}
 	state := w.buildState(dated)
 	state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos = version, attempt.date.dataNanos
 	return state
+}
+
+// hasNewerVersion reports whether a first reply has a marker above version.
+func (v *votes) hasNewerVersion(version Version) bool {
+	for slot := range v.replied.All() {
+		if v.first[slot].ID.Version.Compare(version) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // excludesLaterTombstone reports whether no tombstone above version has reached all slots. None can then

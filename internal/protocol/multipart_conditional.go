@@ -3,15 +3,14 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"ecstore/internal/base/mutation"
 )
 
 // The claim of a conditional completion names the base in place of a position. Each attempt is a conditional write of
-// its own, and may replace only that base, so at most one takes effect.
+// its own. It may replace another base only if the decisions since the claim have no attempt, so at most one takes effect.
 
-// claimedBase is the only base that a ConditionalChange may replace.
+// claimedBase is the version that was current before the first attempt of a claim.
 type claimedBase struct {
 	ID     VersionID
 	IsLive bool
@@ -22,6 +21,9 @@ type claimedBase struct {
 // errBaseReplaced fails a change whose condition holds, but not for its claimedBase.
 var errBaseReplaced = fmt.Errorf("the claimed base was replaced: %w", errStaleClaim)
 
+// errReplaced means that an attempt of a conditional claim has taken effect before the current state.
+var errReplaced = errors.New("the version was published and replaced")
+
 // matches reports whether base, which a read has returned with reclaimed, is the claimed one.
 func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
 	if base.Marker == nil {
@@ -30,20 +32,17 @@ func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
 	return base.ID.Version.ID == b.ID
 }
 
-// findSuccessor returns the ID prefix of the conditional version that has replaced b, if the lineage of current shows it.
-func (b *claimedBase) findSuccessor(current *State) (prefix uint64, isKnown bool) {
-	// A lineage keeps the timestamp of its first version. A later one may have begun after a reclaimed tombstone.
-	if current.Marker == nil || current.ID.Version.Timestamp.dataNanos >= b.Nanos {
-		return 0, false
+// checkClaim returns nil unless another attempt in the claim of c may have taken effect. decisions may be nil.
+func (c *ConditionalChange) checkClaim(decisions *decisionList) error {
+	switch claimed := c.check.claimed; {
+	case claimed == nil, claimed.matches(&c.base, c.baseReclaimed), mutation.IsDisabled("a conditional completion takes effect once"):
+		return nil
+	case decisions.hasCompletion(c.write.options.Version):
+		return errReplaced
+	case decisions.coversRoundsAfter(claimed.Nanos) && !mutation.IsDisabled("a completion that is not among the decisions may replace any base"):
+		return nil
 	}
-	prefix = current.ID.Version.ID.getPrefix()
-	for _, ancestor := range current.Marker.Ancestors {
-		if ancestor == b.ID.getPrefix() || ancestor == 0 && !b.IsLive {
-			return prefix, true
-		}
-		prefix = ancestor
-	}
-	return 0, false
+	return errBaseReplaced
 }
 
 func (c *Completion) publishConditionally() error {
@@ -105,12 +104,12 @@ func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
 	if err != nil {
 		return err
 	}
-	return claim.checkState(resolution.Result(), resolution.baseReclaimed)
-}
-
-// hasLostBase reports whether current, which no attempt of c has written, shows that another change has replaced the base.
-func (c *uploadClaim) hasLostBase(current *State) bool {
-	successor, isKnown := c.Base.findSuccessor(current)
-	return isKnown && (successor == current.ID.Version.ID.getPrefix() || c.listsAllAttempts() && !slices.Contains(c.attempts, successor)) &&
-		!mutation.IsDisabled("a resolution looks the successor of the base up")
+	switch err = claim.checkState(resolution.Result(), resolution.baseReclaimed); {
+	case err != ErrSuperseded, mutation.IsDisabled("a resolution looks the successor of the base up"):
+	case resolution.decisions.hasCompletion(claim.Version):
+		return errReplaced
+	case resolution.decisions.coversRoundsAfter(claim.Base.Nanos):
+		return nil
+	}
+	return err
 }

@@ -20,7 +20,7 @@ const (
 // ErrOtherCompletion means that another completion has published the upload. For an abort it may only have done so.
 var ErrOtherCompletion = errors.New("another request has completed the upload")
 
-// ErrClaimed refuses a completion until the servers show whether a failed one with other parts or conditions takes effect.
+// ErrClaimed refuses an abort, or a completion with other parts or conditions, until the servers show whether a failed completion takes effect.
 const ErrClaimed Refusal = "the outcome of an earlier completion of the upload is unknown"
 
 // errPublished means that the version of a claim is current.
@@ -47,7 +47,8 @@ type UploadRecord struct {
 }
 
 // DecideAbort returns nil if no completion has succeeded or ever will, and ErrNotFound if the record is deleted.
-// It waits for a completion that is in progress, and returns ErrOtherCompletion if that may have taken effect.
+// It waits for a completion that is in progress, and returns ErrOtherCompletion if that has taken effect. While that is
+// unknown the error is ErrClaimed, or without UsesFormat3, where no retry could succeed, ErrOtherCompletion.
 func (r *UploadRecord) DecideAbort() error {
 	for range maxClaimCount {
 		outcome, err := decideOutcome(r.Executor, r.RecordKey, abortOutcome)
@@ -55,7 +56,8 @@ func (r *UploadRecord) DecideAbort() error {
 			return err
 		}
 		switch err := r.resolveClaim(decodeClaim(outcome)); {
-		case err == errPublished, err == ErrSuperseded, err == ErrClaimed, mutation.IsDisabled("an abort waits for the release of a claim"):
+		case err == errPublished, err == errReplaced, err == ErrSuperseded, mutation.IsDisabled("an abort waits for the release of a claim"),
+			err == ErrClaimed && (!r.UsesFormat3 || mutation.IsDisabled("an abort is refused while the outcome is unknown")):
 			return ErrOtherCompletion
 		case err != nil:
 			return err
@@ -142,7 +144,7 @@ func (r *UploadRecord) resolveClaim(claim *uploadClaim) (err error) {
 	if isReleased, err := r.awaitRelease(&claim.claimTarget, deadlineWait*3/2); isReleased || err != nil {
 		return err
 	}
-	if err := r.checkCurrentState(claim); err != nil {
+	if err := r.checkCurrentState(claim); err != nil && (err != ErrSuperseded || !claim.IsConditional || claim.isFormat2) {
 		return err
 	}
 	elapsed, _ := stopwatch()
@@ -169,7 +171,7 @@ func (c *uploadClaim) checkState(current *State, reclaimed DataTimestamp) error 
 	switch version := current.ID.Version; {
 	case version.ID.hasSameSuffix(c.Version):
 		return errPublished
-	case c.IsConditional && (c.Base.matches(current, reclaimed) || c.hasLostBase(current)):
+	case c.IsConditional && c.Base.matches(current, reclaimed):
 		return nil
 	case c.IsConditional, version.Compare(c.getVersion()) > 0, current.Marker == nil && reclaimed.dataNanos >= c.Timestamp:
 		return ErrSuperseded

@@ -42,6 +42,8 @@ type Origin struct {
 	WallNanos        uint64
 	// UsesReservations makes an unconditional change store a Reservation before its commit. It needs cluster version 3.
 	UsesReservations bool
+	// UsesFormat3 says that the cluster is at version 3.
+	UsesFormat3 bool
 	// Client may be nil.
 	Client Client
 }

@@ -57,6 +57,7 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 		return err
 	}
 	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Version: generateVersionID(), Condition: condition}
+	completion.GetDate = convertGetDate(request.GetDate)
 	if p.decidesOutcomes() && request.RecordKey != "" {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
 		completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])

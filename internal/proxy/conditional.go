@@ -23,12 +23,16 @@ func (p *Proxy) convertCondition(condition *object.Condition) (*protocol.Conditi
 		}
 		return condition.Check(new(buildInfo(current)))
 	}}
-	if condition.GetDate != nil {
-		converted.GetDate = func(current *protocol.State) time.Time {
-			return condition.GetDate(current.Values[protocol.RegisterHeaders])
-		}
-	}
+	converted.GetDate = convertGetDate(condition.GetDate)
 	return converted, nil
+}
+
+// convertGetDate returns nil for nil.
+func convertGetDate(getDate func(headers string) time.Time) func(*protocol.State) time.Time {
+	if getDate == nil {
+		return nil
+	}
+	return func(current *protocol.State) time.Time { return getDate(current.Values[protocol.RegisterHeaders]) }
 }
 
 // keyQueue lets one conditional change of a key run at a time. Those behind it then fail their check with 5 requests,

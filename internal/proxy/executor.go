@@ -19,7 +19,7 @@ func (p *Proxy) usesFormat2() bool { return p.GetClusterVersion() >= format.Vers
 func (p *Proxy) usesFormat3() bool { return p.GetClusterVersion() >= format.Version3 }
 
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
-	return protocol.Origin{UsesServerClocks: p.usesFormat2(), UsesReservations: p.usesFormat3(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
+	return protocol.Origin{UsesServerClocks: p.usesFormat2(), UsesReservations: p.usesFormat3(), UsesFormat3: p.usesFormat3(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
 }
 
 // ReadClock implements object.Store.

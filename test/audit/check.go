@@ -20,8 +20,8 @@ const (
 	abortTimeout = 5 * time.Second
 	// failedChangeWindow after its end, a change without a response is ordered before every change that starts. After a 503 it is at once.
 	failedChangeWindow = time.Second
-	// maxAncestorCount is the number of earlier versions that the result of a conditional change records.
-	maxAncestorCount = 8
+	// maxDecisionCount is the number of recent conditional versions that the servers list.
+	maxDecisionCount = 64
 	// maxHandoffSize is the largest upload whose fragments can all be handed off.
 	maxHandoffSize = 2560 << 10
 )
@@ -193,26 +193,23 @@ func (c *checker) checkAvailability(r *Request) {
 }
 
 // reasonUndecided is the one reason of a refusal that needs no Window.
-const reasonUndecided = "race of conditional and other changes"
+const reasonUndecided = "race of many conditional changes"
 
 // undecidedMessage tells such a refusal from those for contention or a missing quorum.
 const undecidedMessage = "the outcome of the conditional write is unknown"
 
-// mayBeUndecided reports whether another conditional change can have outbid r, and the record of the winner can then
-// have been lost, to an unconditional change or to more than maxAncestorCount conditional ones.
+// mayBeUndecided reports whether so many conditional changes can have been chosen during r that the servers no longer list its outcome.
 func (c *checker) mayBeUndecided(r *Request) bool {
-	var hasRival, hasUnconditional bool
 	successorCount := 0
 	for _, other := range c.versionChanges[r.Key] {
 		if other == r || other.End < r.Start || r.End < other.Start {
 			continue
 		}
-		hasRival, hasUnconditional = hasRival || other.isConditionalChange(), hasUnconditional || !other.isConditionalChange()
-		if other.isSuccess() || other.isRefused() {
+		if other.isConditionalChange() && (other.isSuccess() || other.isRefused()) {
 			successorCount++
 		}
 	}
-	return r.isConditionalChange() && hasRival && (hasUnconditional || successorCount > maxAncestorCount)
+	return r.isConditionalChange() && successorCount > maxDecisionCount
 }
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.

@@ -440,9 +440,9 @@ func TestCheckPermitsAnUndecidedChangeOnlyInARace(t *testing.T) {
 	rival, unconditional := newDelete("a", 200), newDelete("", 200)
 	require.False(t, isPermitted())
 	require.False(t, isPermitted(unconditional))
-	require.False(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount)...))
-	require.True(t, isPermitted(slices.Repeat([]Request{rival}, maxAncestorCount+1)...))
-	require.True(t, isPermitted(rival, unconditional))
+	require.False(t, isPermitted(slices.Repeat([]Request{rival}, maxDecisionCount)...))
+	require.True(t, isPermitted(slices.Repeat([]Request{rival}, maxDecisionCount+1)...))
+	require.False(t, isPermitted(rival, unconditional))
 	refused.Error = "too few servers are available"
 	require.False(t, isPermitted(rival, unconditional))
 }

@@ -221,6 +221,9 @@ func (s *Store) decideOutcome(recordKey string, proposed outcome, apply func() e
 
 // CancelCompose implements object.Store.
 func (s *Store) CancelCompose(recordKey string, _ object.Client) error {
+	if err := s.getInjectedError("CancelCompose", recordKey); err != nil {
+		return err
+	}
 	return s.decideOutcome(recordKey, outcome{isCanceled: true}, func() error { return nil })
 }
 

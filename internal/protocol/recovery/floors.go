@@ -17,6 +17,8 @@ type floorRound struct {
 	// highest is the latest timestamp among the reclaimable records up to listedSequence.
 	highest        protocol.DataTimestamp
 	listedSequence uint64
+	// nextWrite is highest, or less for the claim of a multipart upload.
+	nextWrite protocol.DataTimestamp
 
 	// stored is on all holders of epoch, unless that is 0.
 	stored   protocol.Floors
@@ -72,7 +74,13 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 	if s.highest.Compare(p.Floors.Reclaim) <= 0 {
 		return nil
 	}
-	next := protocol.Floors{Write: s.highest}
+	if s.listing == nil {
+		if err := r.limitWriteFloor(); err != nil || s.nextWrite.Compare(p.Floors.Reclaim) <= 0 {
+			r.scheduleFloorStep()
+			return err
+		}
+	}
+	next := protocol.Floors{Write: s.nextWrite}
 	if s.epoch == p.Assignment.Epoch {
 		if isDecided, err := r.surveyBacklogs(p); s.listing != nil {
 			r.progress.Wait, r.progress.Idle = 0, false
@@ -84,6 +92,19 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 		next.Reclaim, next.Create = s.stored.Create, s.stored.Write
 	}
 	return r.storeFloors(next)
+}
+
+// limitWriteFloor sets floorRound.nextWrite below every claim. The retry of a completion can then still use the claimed
+// position, and finds every tombstone above it. Safety does not depend on that, so the local records suffice.
+func (r *Recovery) limitWriteFloor() error {
+	s := &r.floors
+	s.nextWrite = s.highest
+	return r.host.VisitUploadRecords(func(record *protocol.State) {
+		claimed := protocol.FindClaimedTimestamp(record)
+		if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the floors stay below the claim of an upload") {
+			s.nextWrite = protocol.NewDataTimestamp(claimed.Nanos() - 1)
+		}
+	})
 }
 
 // listReclaimTimestamps raises floorRound.highest by one page of records.

@@ -64,6 +64,8 @@ type Host interface {
 	Apply(epoch protocol.Epoch, changes []Change) error
 	// ListReclaimable returns up to limit IsReclaimable records with a sequence above after and at most highest, in its order.
 	ListReclaimable(after, highest uint64, limit int) (records []protocol.Record, more bool, err error)
+	// VisitUploadRecords calls visit with the state of each multipart upload's record in the partition. It may omit deleted ones.
+	VisitUploadRecords(visit func(*protocol.State)) error
 	// ListUnsettled is ListBacklog that may leave out a record without a Consensus that IsSettled with the fragment home.
 	ListUnsettled(home protocol.Slot, after uint64, limit int) (records []protocol.Record, more bool, err error)
 	// FindSequence returns ChangeHistory.FindSequence for the present instant less age.

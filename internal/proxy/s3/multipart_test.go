@@ -215,3 +215,14 @@ func TestAbortAndCollectUploads(t *testing.T) {
 		require.Equal(t, []int{step.deletedCount, step.remainingCount}, []int{deletedCount, f.store.CountKeys()})
 	}
 }
+
+func TestUploadWithAnUnknownOutcomeKeepsItsParts(t *testing.T) {
+	f := newFixture(t)
+	u := f.createUpload("a", "", "")
+	u.putPart(1, []byte("data"))
+	f.injectError("CancelCompose", object.ErrClaimed)
+	f.requireError(503, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles/a?uploadId="+*u.id, ""))
+	_, err := multipart.CollectUploads(t.Context(), f.store, &multipart.Expiry{Catalog: f.catalog, Default: time.Nanosecond})
+	require.ErrorIs(t, err, object.ErrClaimed)
+	require.Equal(t, 2, f.store.CountKeys())
+}

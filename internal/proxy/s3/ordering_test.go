@@ -176,11 +176,8 @@ func TestRepeatedCompletionUndoesNoChange(t *testing.T) {
 		require.Less(t, change.send(f, key).StatusCode, 300)
 
 		u.fixture = f
-		if _, err = u.completeParts(part); key == "put" || key == "delete" {
-			assert.ErrorContains(t, err, "NoSuchUpload")
-		} else {
-			assert.NoError(t, err)
-		}
+		_, err = u.completeParts(part)
+		assert.NoError(t, err, key)
 		assert.True(t, change.isVisible(f.sendSigned("GET", "/tiles/"+key, "")), key)
 		f.requireError(404, "NoSuchUpload", f.sendSigned("GET", "/tiles/"+key+"?uploadId="+*u.id, ""))
 	}

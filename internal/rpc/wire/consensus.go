@@ -13,12 +13,13 @@ const (
 	consensusIsCreate
 	consensusHasGuarded
 	consensusHasReserved
-	consensusAllFlags = consensusHasReserved<<1 - 1
+	consensusHasDecisions
+	consensusAllFlags = consensusHasDecisions<<1 - 1
 )
 
 func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	var zero protocol.Ballot
-	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != ""))
 	for _, ballot := range [...]protocol.Ballot{c.Promise, c.Accepted} {
 		if ballot != zero {
 			buffer = codec.AppendUint64(AppendDataTimestamp(buffer, ballot.Round), ballot.Nonce)
@@ -32,6 +33,9 @@ func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	}
 	if !c.Reserved.IsZero() {
 		buffer = appendReservation(buffer, &c.Reserved)
+	}
+	if c.Decisions != "" {
+		buffer = codec.AppendString(buffer, c.Decisions)
 	}
 	return buffer
 }
@@ -69,6 +73,11 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 	}
 	if flags&consensusHasReserved != 0 {
 		c.Reserved = r.readReservation()
+	}
+	if flags&consensusHasDecisions != 0 {
+		if c.Decisions = r.ReadString(protocol.MaxDecisionsLength); c.Decisions == "" {
+			r.Fail("consensus has an empty list of decisions")
+		}
 	}
 	return c
 }

@@ -66,11 +66,13 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 // EstimateRequestSize exceeds the length that AppendRequest adds, unless a marker has many parts.
 func EstimateRequestSize(request *protocol.Request) int {
 	const otherFieldsSize = 768
-	values := &request.State.Values
-	if c := request.Consensus; c != nil && c.Proposal != nil {
-		values = &c.Proposal.State.Values
+	values, size := &request.State.Values, otherFieldsSize
+	if c := request.Consensus; c != nil {
+		if size += len(c.Decisions); c.Proposal != nil {
+			values = &c.Proposal.State.Values
+		}
 	}
-	return otherFieldsSize + len(request.Key) + len(request.Fragment.Data) + len(values[protocol.RegisterHeaders]) + len(values[protocol.RegisterTags])
+	return size + len(request.Key) + len(request.Fragment.Data) + len(values[protocol.RegisterHeaders]) + len(values[protocol.RegisterTags])
 }
 
 // DecodeRequest overwrites request. Only request.Fragment.Data aliases payload.

@@ -25,7 +25,7 @@ var (
 	sampleConsensus = &protocol.Consensus{
 		Promise: protocol.Ballot{Round: protocol.NewDataTimestamp(7), Nonce: 1}, Accepted: protocol.Ballot{Round: protocol.NewDataTimestamp(6), Nonce: 2},
 		Proposal: &protocol.Proposal{State: protocol.State{ID: successorID, Marker: &protocol.Marker{Deleted: true, Ancestors: []uint64{0, 5}}}, Base: olderID, IsCreate: true},
-		Guarded:  successorID.Version,
+		Guarded:  successorID.Version, Decisions: "decisions",
 	}
 	revalidation = protocol.Request{
 		Kind: protocol.RequestRead, Partition: 4095, Epoch: 2, Key: "tiles/1/2/3", Describe: true, Known: sampleID,

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 	"testing"
 
@@ -86,4 +87,34 @@ func TestAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
 			require.GreaterOrEqual(t, s.service.Server.GetPartition(0).Floors.Reclaim.Nanos(), ballot.Round.Nanos())
 		}
 	})
+}
+
+func TestFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
+	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
+	const absentKey, recordKey = "b/absent", object.UploadNamespace + "b/layer" + object.SuffixSeparator + "id"
+	c.putObject(recordKey, 1)
+	c.waitForRepair()
+	holders := c.getHolders(absentKey)
+	record := getState(t, holders[0], recordKey).State
+	claimedNanos := record.ID.Version.Timestamp.Nanos()
+	claim := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 16), claimedNanos), claimedNanos)
+	setTags := func(nanos uint64, tags string) {
+		record.ID.Metadata[protocol.RegisterTags], record.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(nanos, 0), tags
+		for _, s := range holders {
+			c.applyMutation(s, recordKey, protocol.Mutation{Kind: protocol.MutationCommit, State: record})
+		}
+	}
+	waitForReclaimFloor := func(nanos uint64) {
+		c.waitUntil(func(t require.TestingT) {
+			require.Equal(t, nanos, holders[0].service.Server.GetPartition(0).Floors.Reclaim.Nanos())
+		})
+	}
+	setTags(1, "\xff\x20"+string(claim))
+	ballot := protocol.Ballot{Round: protocol.NewDataTimestamp(claimedNanos + 1), Nonce: 1}
+	for _, s := range holders {
+		c.applyMutation(s, absentKey, protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{Promise: ballot, Accepted: ballot}})
+	}
+	waitForReclaimFloor(claimedNanos - 1)
+	setTags(2, "")
+	waitForReclaimFloor(claimedNanos + 1)
 }

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"strings"
+
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/background"
@@ -41,6 +44,20 @@ func (h taskHost) ListUnsettled(home protocol.Slot, after uint64, limit int) ([]
 func (h taskHost) ListConsensus(after uint64, limit int) ([]protocol.Record, bool, error) {
 	h.processor.Acquire()
 	return h.worker.ListConsensus(after, limit)
+}
+
+func (h taskHost) VisitUploadRecords(visit func(*protocol.State)) error {
+	h.processor.Acquire()
+	iterator, err := h.service.store.NewListingIterator(object.UploadNamespace)
+	if err != nil {
+		return err
+	}
+	for key, exists := iterator.NextKey(); exists && strings.HasPrefix(key, object.UploadNamespace); key, exists = iterator.NextKey() {
+		if item, isListed := iterator.ReadItem(key); isListed && item.Partition == h.id {
+			visit(&item.State.State)
+		}
+	}
+	return iterator.Close()
 }
 
 func (h taskHost) Execute(requests []protocol.Request) error {

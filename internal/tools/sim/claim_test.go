@@ -170,6 +170,7 @@ func TestPublishedUploadStaysClosedAfterAConditionalSuccessor(t *testing.T) {
 }
 
 //mutation:requires only a version that no slot has is abandoned
+//mutation:requires an abort is refused while the outcome is unknown
 func TestMarkerOnAStoppedServerExcludesAbort(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		commits := s.hold(ofKey(s.key, commitsTo(span(1, 13))))
@@ -177,7 +178,7 @@ func TestMarkerOnAStoppedServerExcludesAbort(t *testing.T) {
 		s.crashProxy(0)
 		commits.discard()
 		s.stop(only(0))
-		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrClaimed)
 		attempt, _ := s.beginCompletionIf(1, nil)
 		s.requireFailure(attempt, protocol.ErrClaimed)
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
@@ -284,5 +285,88 @@ func TestRepeatedCompletionRestoresLostFragments(t *testing.T) {
 				u.conditionalWrites[1].outcome = outcomeRefused // It has only repeated the first.
 			}
 		})
+	}
+}
+
+//mutation:requires a retry takes effect before the versions above its claim
+func TestInterruptedCompletionTakesEffectBeforeALaterChange(t *testing.T) {
+	for _, kind := range []requestKind{requestPut, requestDelete} {
+		for _, stopped := range []protocol.SlotSet{0, span(2, 5)} {
+			runUploadScript(t, func(s *script, u *upload) {
+				s.decideWithoutCommit()
+				s.stop(stopped)
+				change := s.change(0, kind)
+				s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+				s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+				if kind == requestPut {
+					s.requireData(change)
+				} else {
+					s.requireNotFound()
+				}
+			})
+		}
+	}
+}
+
+// deleteOtherKey leaves a tombstone of a fourth key in the partition, and returns that key.
+func (s *script) deleteOtherKey() *key {
+	other := s.keys[len(s.keys)-1]
+	s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, other)), outcomeSuccess)
+	return other
+}
+
+//mutation:requires the floors stay below the claim of an upload
+func TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
+	for _, isConditional := range []bool{false, true} {
+		runUploadScript(t, func(s *script, u *upload) {
+			if isConditional {
+				prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
+				s.beginCreatingCompletion()
+				s.crashProxy(0)
+				prepares.discard()
+			} else {
+				s.decideWithoutCommit()
+			}
+			other := s.deleteOtherKey()
+			s.enableRepair()
+			s.wait(10 * timing.ReclaimAge)
+			if isConditional {
+				s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+				s.requireData(u.conditionalWrites[0])
+			} else {
+				s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+				s.requireData(u.write)
+			}
+			s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, u.recordKey)), outcomeSuccess)
+			s.waitUntil("the tombstone is reclaimed", func() bool { return !other.reclaimed.IsZero() })
+		})
+	}
+}
+
+//mutation:requires a retry is not dated before its predecessor
+func TestRetryOfACompletionIsNotDatedBeforeItsPredecessor(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, time.Minute} {
+		for _, isConditional := range []bool{false, true} {
+			for _, isOverlapped := range []bool{false, true} {
+				runUploadScript(t, func(s *script, u *upload) {
+					base := s.put()
+					s.decideWithoutCommit()
+					if s.wait(delay); isConditional {
+						s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
+					} else {
+						s.change(1, requestUpdateHeaders)
+					}
+					date := getDate(&s.getHolder(0).records[0].State)
+					if isOverlapped {
+						s.interrupt(requestPut, allSlots, 0)
+					}
+					s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+					s.requireData(u.write)
+					require.GreaterOrEqual(s.t, u.modification.Time.Unix(), date.Unix())
+					require.True(s.t, u.modification.MayBeModifiedSince(date))
+					require.False(s.t, getDate(&s.getHolder(0).records[0].State).Before(u.modification.Time))
+				})
+			}
+		}
 	}
 }

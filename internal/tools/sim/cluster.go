@@ -16,8 +16,9 @@ import (
 var timing = protocol.Timing{Deadline: protocol.DefaultTiming.Deadline, ReclaimAge: 30 * time.Second}
 
 const (
-	maxKeyCount    = 3
-	maxServerCount = protocol.SlotCount + 7
+	// A seed has up to maxKeyCount keys, and a script up to keyCapacity.
+	maxKeyCount, keyCapacity = 3, 4
+	maxServerCount           = protocol.SlotCount + 7
 )
 
 // cluster is the whole state of one run.
@@ -44,6 +45,8 @@ type cluster struct {
 	slotEpochs [protocol.SlotCount]protocol.Epoch
 
 	tasks, idleTasks []*task
+	// omitsDecisions makes the proposers act as at cluster version 2.
+	omitsDecisions bool
 	// isHealing says that no further fault may begin.
 	isHealing bool
 	// isRepairDisabled stops the background work of voters. Catch-up continues.

@@ -282,6 +282,7 @@ func TestAbortOutbidsCompletion(t *testing.T) {
 func TestPutReplacesTheBaseOfAnOutbidProposal(t *testing.T) {
 	for _, hasWinner := range []bool{false, true} {
 		runScript(t, func(s *script) {
+			s.omitsDecisions = true
 			accepts := s.hold(s.via(0, acceptsTo(allSlots)))
 			outbid := s.beginIf(0, requestPut, s.v1)
 			if !hasWinner {
@@ -446,7 +447,7 @@ func TestUndecidedCompletionExcludesAbort(t *testing.T) {
 	})
 }
 
-//mutation:requires a completion replaces only its claimed base
+//mutation:requires a conditional completion takes effect once
 func TestRepeatedConditionalCompletionUndoesNoDelete(t *testing.T) {
 	for _, isReclaimed := range []bool{false, true} {
 		runUploadScript(t, func(s *script, _ *upload) {
@@ -454,7 +455,12 @@ func TestRepeatedConditionalCompletionUndoesNoDelete(t *testing.T) {
 			if s.change(0, requestDelete); isReclaimed {
 				s.requireConvergence()
 			}
-			require.ErrorIs(s.t, s.requireOutcome(s.beginCreatingCompletion(), outcomeRefused).err, protocol.ErrSuperseded)
+			if retry := s.beginCreatingCompletion(); isReclaimed {
+				s.requireFailure(retry, protocol.ErrSuperseded)
+			} else {
+				s.requireOutcome(retry, outcomeSuccess)
+				s.upload.conditionalWrites[1].outcome = outcomeRefused // It has only repeated the first.
+			}
 			s.requireNotFound()
 		})
 	}

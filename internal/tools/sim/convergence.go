@@ -81,6 +81,9 @@ func (c *cluster) hasDeletedMarker(k *key) bool {
 }
 
 func (c *cluster) checkConvergence() {
+	if c.upload != nil {
+		c.upload.isHiddenFromFloors = true // That stands for the expiry of the upload, which ends its claim.
+	}
 	isIdle := c.runUntil(convergenceTimeout, func() bool { return len(c.queue.heap) == 0 })
 	if difference := c.findDifference(); difference != "" {
 		c.fail(CheckConvergence, "%s", difference)

@@ -149,6 +149,13 @@ func (h host) ListReclaimable(after, highest uint64, limit int) ([]protocol.Reco
 	return h.listRecords(limit, func(r *record) bool { return r.sequence > after && r.sequence <= highest && r.IsReclaimable() })
 }
 
+func (h host) VisitUploadRecords(visit func(*protocol.State)) error {
+	if u := h.cluster.upload; u != nil && !u.isHiddenFromFloors {
+		visit(&h.records[u.recordKey.index].State)
+	}
+	return nil
+}
+
 // listRecords makes pages so small in some runs that a few keys span several.
 func (h host) listRecords(limit int, matches func(*record) bool) (records []protocol.Record, more bool, _ error) {
 	for _, k := range h.cluster.keys {

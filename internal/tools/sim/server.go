@@ -38,7 +38,7 @@ type memory struct {
 	sequence uint64
 	log      []logEntry
 	// retired is indexed by key.
-	retired [maxKeyCount][]retiredFragment
+	retired [keyCapacity][]retiredFragment
 	// stepStarted is when the latest recovery step began.
 	stepStarted time.Duration
 	// waiting holds the admitted calls, whose connections a crash resets.

@@ -26,6 +26,10 @@ type upload struct {
 	landedVersions []protocol.VersionID
 	// upgradedAt is when the cluster reaches version 3.
 	upgradedAt time.Duration
+	// modification is the date of the latest version that an attempt has built.
+	modification protocol.Modification
+	// isHiddenFromFloors lets the floors pass a claim, as those of a server without the record do.
+	isHiddenFromFloors bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration
 	// unresolvedCount counts the completions that may be listed in a claim for longer than a resolution waits.
@@ -114,13 +118,17 @@ func (u *upload) publishObject(e *executor) error {
 		return errStepFailed
 	}
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
-	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version})
+	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
 	if err == nil && u.write.outcome == outcomePending {
 		u.write.recordReturn(outcomeSuccess)
 		u.checkOutcome()
 	}
 	return err
+}
+
+func getDate(state *protocol.State) time.Time {
+	return time.Unix(0, int64(state.ID.GetLatestTime().Nanos()))
 }
 
 // newConditionalCompletion returns an attempt that appears in the history as write.
@@ -331,7 +339,10 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 	}
 	err := j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
 		options.Marker, options.Values = &protocol.Marker{Size: int64(write.id)}, [protocol.RegisterCount]string{value, value}
-		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, _ protocol.Modification) string { return headers }
+		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, modification protocol.Modification) string {
+			j.modification = modification
+			return headers
+		}
 		return protocol.NewWrite(route, options)
 	})
 	if isConditional && err != nil && !errors.Is(err, protocol.ErrUndecided) {

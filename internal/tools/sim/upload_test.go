@@ -11,7 +11,7 @@ import (
 
 // runUploadScript is runEmptyScript with an upload that has its part.
 func runUploadScript(t *testing.T, body func(s *script, u *upload)) {
-	runConfiguredScript(t, func(c *config) { c.keyCount = maxKeyCount }, func(s *script) {
+	runConfiguredScript(t, func(c *config) { c.keyCount = keyCapacity }, func(s *script) {
 		s.upload, s.clients.usesServerClocks = s.newUpload(), true
 		for range 2 {
 			s.requireOutcome(s.sendRequest(0, s.upload.drawRequest()), outcomeSuccess)
@@ -53,7 +53,7 @@ func TestRepeatedCompletionKeepsLaterChanges(t *testing.T) {
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
 		s.requireVersion(u.write, tags)
 		put := s.put()
-		s.requireFailure(s.sendRequest(1, u.newCompletion(true)), protocol.ErrSuperseded)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
 		s.requireData(put)
 	})
 }

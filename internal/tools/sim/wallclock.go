@@ -41,7 +41,9 @@ func (c *cluster) getOrderWindow(version2Window time.Duration) time.Duration {
 }
 
 func (r *clientRequest) getOrigin() protocol.Origin {
-	return protocol.Origin{UsesServerClocks: r.cluster.clients.usesServerClocks, UsesReservations: r.cluster.clients.usesReservations, WallNanos: r.proxy.getWallNanos(), Client: r}
+	c := r.cluster
+	usesFormat3 := !c.omitsDecisions && (c.upload == nil || c.now >= c.upload.upgradedAt)
+	return protocol.Origin{UsesServerClocks: c.clients.usesServerClocks, UsesReservations: c.clients.usesReservations, UsesFormat3: usesFormat3, WallNanos: r.proxy.getWallNanos(), Client: r}
 }
 
 // IsDisconnected implements protocol.Client.

@@ -34,16 +34,27 @@ func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (de
 		}
 		abortTime, err := expiry.getAbortTime(ctx, upload.Key, headers.LastModified)
 		return err == nil && now.After(abortTime), err
-	})
+	}, deleteExpiredRecord)
 	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload, _ object.Info) (bool, error) {
 		_, err := upload.GetRecord(store)
 		if errors.Is(err, ErrNoSuchUpload) {
 			return true, nil
 		}
 		return false, err
-	})
+	}, deletePart)
 	return recordCount + partCount, cmp.Or(recordError, partError)
 }
+
+// deleteExpiredRecord first decides the outcome of the upload, so that a completion in progress keeps its parts.
+func deleteExpiredRecord(store object.Store, key string) error {
+	err := store.CancelCompose(key, nil)
+	if err != nil && !errors.Is(err, object.ErrOtherCompletion) && !errors.Is(err, object.ErrNotFound) {
+		return err
+	}
+	return store.Delete(key, nil)
+}
+
+func deletePart(store object.Store, key string) error { return store.Delete(key, nil) }
 
 // FindUploads returns the uploads to the store keys with keyPrefix.
 func FindUploads(store object.Store, keyPrefix string) (uploads []Upload, _ error) {
@@ -66,8 +77,7 @@ func DeleteRecords(store object.Store, uploads []Upload) {
 	_ = group.Wait()
 }
 
-// Abort ends the upload and deletes its parts. It returns ErrNoSuchUpload if a completion has published the object,
-// or may have.
+// Abort ends the upload and deletes its parts. It returns ErrNoSuchUpload if a completion has published the object.
 func (u Upload) Abort(store object.Store, client object.Client) error {
 	switch err := store.CancelCompose(u.formatRecordKey(), client); {
 	case err == nil:
@@ -76,6 +86,8 @@ func (u Upload) Abort(store object.Store, client object.Client) error {
 		return ErrNoSuchUpload
 	case errors.Is(err, object.ErrOtherCompletion):
 		return cmp.Or[error](u.deleteUpload(store), ErrNoSuchUpload)
+	case errors.Is(err, object.ErrClaimed):
+		return errClaimed
 	default:
 		return err
 	}
@@ -87,7 +99,7 @@ func (u Upload) deleteUpload(store object.Store) error {
 		return reportPossibleEffect(err)
 	}
 	// The upload has ended, whatever happens here: CollectUploads deletes the parts that remain.
-	_, _ = deleteKeys(context.Background(), store, u.formatPartPrefix(), selectAll)
+	_, _ = deleteKeys(context.Background(), store, u.formatPartPrefix(), selectAll, deletePart)
 	return nil
 }
 
@@ -101,9 +113,10 @@ func reportPossibleEffect(err error) error {
 
 func selectAll(Upload, object.Info) (bool, error) { return true, nil }
 
-// deleteKeys deletes the keys with prefix whose upload isSelected, which it calls once per upload,
+// deleteKeys applies deleteKey to the keys with prefix whose upload isSelected, which it calls once per upload,
 // with the first of its keys.
-func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelected func(Upload, object.Info) (bool, error)) (int, error) {
+func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelected func(Upload, object.Info) (bool, error),
+	deleteKey func(object.Store, string) error) (int, error) {
 	var deletedCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrency)
@@ -120,7 +133,7 @@ func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelect
 			return
 		}
 		group.Go(func() error {
-			err := store.Delete(key, nil)
+			err := deleteKey(store, key)
 			if err == nil {
 				deletedCount.Add(1)
 			}

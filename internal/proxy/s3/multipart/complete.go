@@ -24,6 +24,8 @@ const (
 	maxObjectSize = 5 << 40
 )
 
+var errClaimed = s3err.ServiceUnavailable.Errorf("an earlier completion of the upload may still take effect; retry with backoff")
+
 // PartReference is a part as the client lists it.
 type PartReference struct {
 	Number    int
@@ -45,7 +47,7 @@ type Completion struct {
 }
 
 // Complete joins the parts into the object and ends the upload. A repeated request never undoes a
-// change, and succeeds for as long as the object is not overwritten.
+// change, and once the upload has ended succeeds for as long as the object is not overwritten.
 func (u Upload) Complete(store object.Store, completion Completion) (metadata.Attributes, error) {
 	digest, err := u.digestParts(completion.Parts)
 	if err != nil {
@@ -100,7 +102,7 @@ func (u Upload) classifyFailure(store object.Store, err error) error {
 	case errors.Is(err, object.ErrOtherCompletion):
 		return s3err.InvalidPart.Errorf("an earlier request has completed the upload with other parts or checksums")
 	case errors.Is(err, object.ErrClaimed):
-		return s3err.ServiceUnavailable.Errorf("an earlier completion of the upload may still take effect; retry with backoff")
+		return errClaimed
 	}
 	return err
 }
@@ -145,7 +147,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	}
 	request := object.ComposeRequest{
 		Key: u.Key, Client: completion.Client, Condition: completion.Condition, RecordKey: u.formatRecordKey(),
-		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders,
+		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders, GetDate: metadata.GetDate,
 	}
 	for _, part := range parts {
 		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Size: part.Size, Checksum: part.crc64NVME})

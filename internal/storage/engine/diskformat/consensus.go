@@ -12,11 +12,12 @@ const (
 	consensusIsCreate
 	consensusHasGuarded
 	consensusHasReserved
+	consensusHasDecisions
 )
 
-// AppendConsensus appends c, in 17 bytes if it is finished and guards no version.
+// AppendConsensus appends c, in 17 bytes if it is finished, and has neither a guard nor decisions.
 func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
-	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != ""))
 	if buffer = appendPair(buffer, c.Promise.Round.Nanos(), c.Promise.Nonce); c.Accepted != c.Promise {
 		buffer = appendPair(buffer, c.Accepted.Round.Nanos(), c.Accepted.Nonce)
 	}
@@ -29,12 +30,15 @@ func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	if !c.Reserved.IsZero() {
 		buffer = AppendStateID(AppendStateID(buffer, &c.Reserved.Write), &c.Reserved.Update)
 	}
+	if c.Decisions != "" {
+		buffer = codec.AppendString(buffer, c.Decisions)
+	}
 	return buffer
 }
 
 // ReadConsensus reverses AppendConsensus. The result shares no memory with the buffer.
 func (r *Reader) ReadConsensus() *protocol.Consensus {
-	flags := r.ReadEnum("consensus_flags", consensusHasReserved<<1-1)
+	flags := r.ReadEnum("consensus_flags", consensusHasDecisions<<1-1)
 	c := &protocol.Consensus{Promise: r.readBallot()}
 	if c.Accepted = c.Promise; flags&consensusHasOtherAccepted != 0 {
 		c.Accepted = r.readBallot()
@@ -47,6 +51,11 @@ func (r *Reader) ReadConsensus() *protocol.Consensus {
 	}
 	if flags&consensusHasReserved != 0 {
 		c.Reserved = protocol.Reservation{Write: r.ReadStateID(), Update: r.ReadStateID()}
+	}
+	if flags&consensusHasDecisions != 0 {
+		if c.Decisions = r.ReadString(protocol.MaxDecisionsLength); c.Decisions == "" {
+			r.Fail("consensus has an empty list of decisions")
+		}
 	}
 	return c
 }

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+//mutation:requires a proposer looks its proposal up among the decisions
+func TestOutbidProposerLearnsItsOutcomeAfterAnOverwrite(t *testing.T) {
+	for accepted, outcomes := range map[protocol.SlotSet][2]outcome{0: {outcomeMismatch, outcomeSuccess}, span(0, 8): {outcomeSuccess, outcomeMismatch}} {
+		runScript(t, func(s *script) {
+			accepts := s.hold(s.via(0, acceptsTo(allSlots&^accepted)))
+			outbid := s.beginIf(0, requestPut, s.v1)
+			s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomes[1])
+			put := s.change(1, requestPut)
+			current := s.requireOutcome(s.beginIf(1, requestPut, put), outcomeSuccess)
+			accepts.release()
+			s.requireOutcome(outbid, outcomes[0])
+			s.requireData(current)
+		})
+	}
+}
+
+// Each proposal has reached one slot, which only the prepares of its own proposer reach.
+//
+//mutation:requires only a chosen list of decisions counts
+func TestOneOfTwoProposalsTakesEffectBeforeAnOverwrite(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.hold(s.via(0, preparesTo(only(1))), s.via(1, preparesTo(only(0))))
+		firstAccepts, secondAccepts := s.hold(s.via(0, acceptsTo(span(1, 13)))), s.hold(s.via(1, acceptsTo(allSlots&^only(1))))
+		first, second := s.beginIf(0, requestPut, s.v1), s.beginIf(1, requestPut, s.v1)
+		s.change(1, requestPut)
+		firstAccepts.release()
+		s.requireOutcome(first, outcomeSuccess)
+		secondAccepts.release()
+		s.requireOutcome(second, outcomeMismatch)
+	})
+}
+
+//mutation:requires a list of decisions says nothing about omitted rounds
+func TestOutcomeIsUnknownAfterAnAcceptWithoutDecisions(t *testing.T) {
+	runScript(t, func(s *script) {
+		accepts := s.hold(s.via(0, acceptsTo(span(9, 13))))
+		outbid := s.beginIf(0, requestPut, s.v1)
+		s.omitsDecisions = true
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeMismatch)
+		s.change(1, requestPut)
+		accepts.release()
+		s.requireFailure(outbid, protocol.ErrUndecided)
+	})
+}
+
+// interruptCreatingCompletion runs a conditional completion whose accept reaches accepted. Its proxy then crashes.
+func (s *script) interruptCreatingCompletion(accepted protocol.SlotSet) {
+	defer s.hold(ofKey(s.key, acceptsTo(allSlots&^accepted)), commitsOf(s.key)).discard()
+	s.beginCreatingCompletion()
+	s.crashProxy(0)
+}
+
+// retryCreatingCompletion repeats an attempt that has had no effect, and takes its place in the history.
+func (s *script) retryCreatingCompletion() *clientRequest {
+	write := s.upload.conditionalWrites[0]
+	s.key.history = slices.DeleteFunc(s.key.history, func(r *clientRequest) bool { return r == write })
+	write.outcome, s.upload.conditionalWrites = outcomePending, nil
+	version := write.version.ID
+	clear(version[:8])
+	return s.sendRequest(1, s.upload.newConditionalCompletion(write, version))
+}
+
+//mutation:requires a completion that is not among the decisions may replace any base
+func TestInterruptedConditionalCompletionIsPublishedAfterADelete(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		s.put()
+		s.change(0, requestDelete)
+		retry := s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		require.Less(s.t, retry.ended-retry.started, time.Second)
+		s.requireData(u.conditionalWrites[0])
+	})
+}
+
+//mutation:requires a resolution looks the successor of the base up
+func TestUploadReopensAfterAnInterruptedConditionalCompletionAndAnOverwrite(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		s.put()
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		s.requireData(u.write)
+	})
+}
+
+//mutation:requires a cancelled proposal leaves the decisions
+func TestCancelledCompletionIsPublishedByItsRetry(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(allSlots)
+		s.dropFragments(u.conditionalWrites[0], span(0, 4))
+		s.enableRepair()
+		s.waitUntil("the proposal is cancelled", func() bool { return !s.getHolder(0).records[0].Consensus.IsOpen() })
+		s.change(0, requestDelete)
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		s.requireData(u.conditionalWrites[0])
+	})
+}
