@@ -8,5 +8,6 @@
 That adds one ballot pair to the commit replies of keys that have had a conditional change, in fields that version 2 already decodes.
 
 **What remains.** An update that meets the open ballot of another's resolution runs its own, so updates that overlap without a pause from the race on can keep each other contending.
+In the simulator, 400 updates at intervals of 1 ms after an abandoned expiry had a refusal at the deadline in 8 of 8 message orders. No fix of this remainder was tried.
 
 **Tests:** `internal/tools/sim/guard_test.go`.
