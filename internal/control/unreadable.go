@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"reflect"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,7 +103,7 @@ type partitionScanner struct {
 	// isFailing is indexed like peers.
 	isFailing []bool
 	examined  map[string]bool
-	// store, if not nil, decides about the keys with health.KeyCondition.MayBeReadable.
+	// store, if not nil, decides about the keys that the reports do not show to be readable.
 	store object.Store
 }
 
@@ -161,27 +162,19 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 			keys, s.examined[key] = append(keys, key), true
 		}
 	}
-	reportsByPeer := make([][]health.KeyReport, len(s.peers))
-	var queries errgroup.Group
-	for index := range s.peers {
-		queries.Go(func() (err error) {
-			reportsByPeer[index], err = s.queryKeys(ctx, index, keys)
-			return err
-		})
-	}
-	if err := queries.Wait(); err != nil {
+	reportsByKey, err := s.queryPeers(ctx, keys)
+	if err != nil {
 		return err
 	}
-	reports := make([]health.KeyReport, len(s.peers))
 	conditions := make([]health.KeyCondition, len(keys))
+	for index := range keys {
+		conditions[index] = health.AssessKey(reportsByKey[index])
+	}
+	// The replies are of different instants, so a concurrent write can make an intact key look unreadable.
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
-	for keyIndex, key := range keys {
-		for index := range reports {
-			reports[index] = reportsByPeer[index][keyIndex]
-		}
-		condition := &conditions[keyIndex]
-		if *condition = health.AssessKey(key, reports); s.store != nil && !condition.IsReadable && condition.MayBeReadable {
+	for index, key := range keys {
+		if condition := &conditions[index]; s.store != nil && !condition.IsReadable {
 			reads.Go(func() (err error) {
 				condition.IsReadable, err = checkReadable(ctx, s.store, key)
 				return err
@@ -192,11 +185,41 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 		return err
 	}
 	for index, condition := range conditions {
-		if !condition.IsReadable && !visit(UnreadableKey{keys[index], s.partition, condition}) {
+		if condition.IsReadable {
+			continue
+		}
+		if s.store == nil {
+			// Equal replies to two successive queries describe one instant between them.
+			if repeated, err := s.queryPeers(ctx, keys[index:index+1]); err != nil {
+				return err
+			} else if !reflect.DeepEqual(repeated[0], reportsByKey[index]) {
+				continue
+			}
+		}
+		if !visit(UnreadableKey{keys[index], s.partition, condition}) {
 			return errScanStopped
 		}
 	}
 	return nil
+}
+
+// queryPeers returns the reports for each of keys, in the order of s.peers.
+func (s *partitionScanner) queryPeers(ctx context.Context, keys []string) ([][]health.KeyReport, error) {
+	reportsByKey := make([][]health.KeyReport, len(keys))
+	for index := range keys {
+		reportsByKey[index] = make([]health.KeyReport, len(s.peers))
+	}
+	var queries errgroup.Group
+	for peerIndex := range s.peers {
+		queries.Go(func() error {
+			reports, err := s.queryKeys(ctx, peerIndex, keys)
+			for keyIndex := range min(len(reports), len(keys)) {
+				reportsByKey[keyIndex][peerIndex] = reports[keyIndex]
+			}
+			return err
+		})
+	}
+	return reportsByKey, queries.Wait()
 }
 
 // checkReadable reports whether a GET of key returns all its bytes, or finds it deleted. It repeats one that a timeout may have failed.

@@ -15,17 +15,16 @@ type KeyReport struct {
 
 // KeyCondition says what requests for one key can do.
 type KeyCondition struct {
+	// IsReadable can be false for a key that a read serves from damaged fragments or a whole copy.
 	IsReadable bool
 	// HasQuorum says that the servers can order a new version after the current one.
 	HasQuorum bool
 	// FragmentCount is the highest number of intact indexes among the versions that may be current.
 	FragmentCount int
-	// MayBeReadable says that damaged fragments or a whole copy may make up for the missing indexes. Only a read shows it.
-	MayBeReadable bool
 }
 
 // AssessKey evaluates the reports of the servers that replied, of which the holders come first.
-func AssessKey(key string, reports []KeyReport) (condition KeyCondition) {
+func AssessKey(reports []KeyReport) (condition KeyCondition) {
 	var confirmed protocol.StateID
 	holders := slices.DeleteFunc(slices.Clone(reports), func(r KeyReport) bool { return r.ReplicaState == protocol.ReplicaJoining })
 	for _, holder := range holders {
@@ -49,10 +48,9 @@ func AssessKey(key string, reports []KeyReport) (condition KeyCondition) {
 		}
 		condition.FragmentCount = max(condition.FragmentCount, inventory.CountFragments())
 		if isCurrent && (!candidate.State.IsLive() || inventory.CountFragments() >= protocol.DataFragmentCount) {
-			condition.IsReadable, condition.MayBeReadable = true, true
+			condition.IsReadable = true
 			break
 		}
-		condition.MayBeReadable = condition.MayBeReadable || candidate.State.IsLive() && inventory.MayBeReadable(key)
 	}
 	return condition
 }

@@ -16,14 +16,14 @@ func TestAssessKey(t *testing.T) {
 	// Each letter is a server with its home fragment: c of the confirmed version, u of the unfinished one, and s and f
 	// of the confirmed one as a stale server and a former holder. m has only the marker, d a damaged fragment, and e is empty.
 	for servers, expected := range map[string]KeyCondition{
-		"ccccccccccmmmm":  {true, true, 10, true},
-		"cccccccccmmmmm":  {false, true, 9, false},
-		"mccccccccmmmmcf": {true, true, 10, true},
-		"ccccccccccuuuu":  {true, true, 10, true},
-		"ccccuuuuueeeee":  {false, true, 5, false},
-		"cccccccccdmmmm":  {false, true, 9, true},
-		"ssssssssssee":    {true, true, 10, true},
-		"ssssssssseeeee":  {false, false, 9, false},
+		"ccccccccccmmmm":  {true, true, 10},
+		"cccccccccmmmmm":  {false, true, 9},
+		"mccccccccmmmmcf": {true, true, 10},
+		"ccccccccccuuuu":  {true, true, 10},
+		"ccccuuuuueeeee":  {false, true, 5},
+		"cccccccccdmmmm":  {false, true, 9},
+		"ssssssssssee":    {true, true, 10},
+		"ssssssssseeeee":  {false, false, 9},
 	} {
 		var reports []KeyReport
 		for index, kind := range servers {
@@ -44,6 +44,6 @@ func TestAssessKey(t *testing.T) {
 			}
 			reports = append(reports, report)
 		}
-		require.Equal(t, expected, AssessKey("key", reports), servers)
+		require.Equal(t, expected, AssessKey(reports), servers)
 	}
 }

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+// startFakeServers returns a map of one partition, whose holders answer all requests with buildReply.
+func startFakeServers(t *testing.T, buildReply func(m *placement.Map, serverIndex int, requestCount int64) []byte) *placement.Map {
+	nodes, listeners := make([]placement.Node, protocol.SlotCount), make([]net.Listener, protocol.SlotCount)
+	for index := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		name := string(rune('a' + index))
+		nodes[index], listeners[index] = placement.Node{Name: name, Host: name, Address: listener.Addr().String()}, listener
+	}
+	m, err := placement.BuildMap(nodes, 1)
+	require.NoError(t, err)
+	for index, listener := range listeners {
+		var requestCount atomic.Int64
+		server := rpc.NewServer(rpc.ServerConfig{ClusterID: m.ClusterID, NodeID: uint32(index + 1), Credentials: testCredentials},
+			rpc.HandlerFunc(func(call rpc.Call, _ []byte) { call.Reply(rpc.Bytes(buildReply(m, index, requestCount.Add(1)))) }))
+		go server.Serve(listener)
+		t.Cleanup(func() { server.Close() })
+	}
+	return m
+}
+
+func TestKeyThatIsOverwrittenDuringTheScanIsNotUnreadable(t *testing.T) {
+	buildEntries := func(nanos uint64, serverIndex int) []protocol.ScanEntry {
+		id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(nanos), ID: protocol.VersionID{byte(nanos)}}}
+		return []protocol.ScanEntry{{Key: "key", State: protocol.State{ID: id, Marker: &protocol.Marker{Size: protocol.MaxCopySize + 1}}, Confirmed: id, Held: 1 << serverIndex}}
+	}
+	for name, store := range map[string]object.Store{"with store": &failingStore{errs: []error{nil}}, "without store": nil} {
+		t.Run(name, func(t *testing.T) {
+			// Only server 0 answers the first query after the overwrite.
+			m := startFakeServers(t, func(m *placement.Map, serverIndex int, requestCount int64) []byte {
+				reply := protocol.ScanReply{Assignment: m.Partitions[0], Entries: buildEntries(2, serverIndex)}
+				if serverIndex > 0 && requestCount == 1 {
+					reply.Entries = buildEntries(1, serverIndex)
+				}
+				return wire.AppendScanReply(nil, &reply)
+			})
+			client := rpc.NewClient(rpc.ClientConfig{ClusterID: m.ClusterID, Credentials: testCredentials})
+			defer client.Close()
+			scanner := partitionScanner{m: m, holderCount: protocol.SlotCount, examined: map[string]bool{}, store: store}
+			for _, node := range m.Nodes {
+				scanner.peers = append(scanner.peers, client.GetPeer(uint32(node.ID), node.Address))
+			}
+			require.NoError(t, scanner.examineKeys(t.Context(), buildEntries(1, 0), func(key UnreadableKey) bool {
+				t.Errorf("an intact key is reported as unreadable: %+v", key)
+				return true
+			}))
+		})
+	}
+}
