@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -73,13 +72,11 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 
 // ResumeMembership ends the pause after Restore. Every server that holds a slot must confirm that it uses
 // the map in etcd, which proves that none has a newer epoch. force excuses those that are down or have an older map.
+// It succeeds if there is no pause, so that it can be repeated after a lost reply.
 func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.Credentials, force bool) error {
 	settings, err := o.readSettings(ctx)
-	if err != nil {
+	if err != nil || !settings.MembershipPaused {
 		return err
-	}
-	if !settings.MembershipPaused {
-		return errors.New("membership changes are not paused")
 	}
 	answer, err := o.QueryHealth(ctx, credentials, HealthQuery{})
 	if err != nil {

@@ -94,6 +94,7 @@ func TestRestoreRecoversEpochsNewerThanTheBackup(t *testing.T) {
 	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, false), "storage-0")
 	c.servers[0].listen(t, newest)
 	waitUntil(t, "resume", func() bool { return c.ResumeMembership(ctx, testCredentials, false) == nil })
+	require.NoError(t, c.ResumeMembership(ctx, testCredentials, false), "a retry after a lost reply")
 	newest = c.addServer()
 	waitUntil(t, "delivery of the map", func() bool { return proxy.GetMap().HasSameContent(newest) })
 	_, err = c.connect(t.TempDir(), true).GetBucket(ctx, "tiles")
