@@ -212,6 +212,7 @@ func (p *process) newRPCClient(ctx context.Context, config rpc.ClientConfig) *rp
 	client := rpc.NewClient(config)
 	go func() {
 		for range p.watchControl(ctx) {
+			client.RaiseMinVersion(p.control.GetClusterVersion())
 			for node, incarnation := range p.control.GetIncarnations() {
 				client.ObserveIncarnation(uint32(node), incarnation)
 			}

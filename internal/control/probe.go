@@ -55,6 +55,8 @@ func (p *prober) probeServers(ctx context.Context, m *placement.Map) []health.Pr
 // busy with its report, but not all at once.
 func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.Duration) []health.Probe {
 	client, start := p.getClient(m.ClusterID), time.Now()
+	// A server that was dead during an upgrade can return with a release that its peers refuse.
+	client.RaiseMinVersion(m.ClusterVersion)
 	probes := make([]health.Probe, len(m.Nodes))
 	var pending sync.WaitGroup
 	for index, node := range health.ListNodes(m) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/base/timeout"
 )
@@ -68,8 +69,10 @@ type Client struct {
 	dials map[dialKey]*pendingDial
 	// incarnations holds the newest known incarnation of each server.
 	incarnations map[uint32]uint64
-	hasWatchdog  bool
-	isClosed     bool
+	// minVersion is the lowest wire version of a new connection.
+	minVersion  format.Version
+	hasWatchdog bool
+	isClosed    bool
 }
 
 type peerKey struct {
@@ -131,6 +134,13 @@ func (c *Client) GetPeer(id uint32, address string) *Peer {
 		c.peers[key] = &Peer{client: c, id: id, address: address, hostName: hostName, port: uint16(port)}
 	}
 	return c.peers[key]
+}
+
+// RaiseMinVersion makes new connections fail if the server supports only wire versions below version.
+func (c *Client) RaiseMinVersion(version format.Version) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.minVersion = max(c.minVersion, version)
 }
 
 // Close discards unsent messages, fails all outstanding calls with ErrClosed

@@ -201,6 +201,9 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	peer := connection.dialed.peer
+	if server.version < c.minVersion {
+		return fmt.Errorf("%w: server %q has wire_version=%d, below cluster_version=%d: upgrade it", ErrProtocol, server.name, server.version, c.minVersion)
+	}
 	if isSuperseded(server.Incarnation, c.incarnations[peer.id]) {
 		return ErrSuperseded
 	}
