@@ -86,6 +86,11 @@ func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored
 		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
 		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
 	}
+	if ids := contents.ListUndecryptedKeys(); len(ids) > 0 && !force {
+		return fmt.Errorf("the catalog's log has the access keys %v under another cluster secret: start a proxy that has them, or delete them with `ecstore control resume --force`", ids)
+	} else if len(ids) > 0 {
+		slog.Warn("deleting access keys whose secrets cannot be decrypted", "access_key_ids", ids)
+	}
 	var checkpoints []clientv3.Op
 	for _, entry := range outbox {
 		checkpoints = append(checkpoints, clientv3.OpPut(string(entry.Key), encodeJSON(catalog.Change{IsCheckpoint: true})))

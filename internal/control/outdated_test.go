@@ -364,3 +364,25 @@ func TestUndecidedWriteOfAnEntryIsRepeated(t *testing.T) {
 	}
 	require.NoError(t, mirror.NewLog(store, security.GenerateCredentials()).StoreChange(1, catalog.Change{}))
 }
+
+func TestRestoreWaitsForASecretThatItCannotDecrypt(t *testing.T) {
+	for name, hasProxy := range map[string]bool{"proxy": true, "force": false} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+			backup, key := c.takeBackup(), GenerateAccessKey("newer")
+			require.NoError(t, c.CreateAccessKey(ctx, c.log, key))
+			require.NoError(t, c.connect(directory, true).Close())
+			expected := c.readContents()
+			c.log = mirror.NewLog(c.store, security.GenerateCredentials())
+			c.restoreBackup(backup)
+			require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), key.ID)
+			if hasProxy {
+				c.waitForContents(c.connect(directory, true), expected)
+				return
+			}
+			require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+			delete(expected.AccessKeys, key.ID)
+			require.Equal(t, expected, c.readContents())
+		})
+	}
+}

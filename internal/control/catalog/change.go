@@ -46,6 +46,9 @@ func (c Contents) ListBuckets() []*Bucket {
 	return slices.SortedFunc(maps.Values(c.Buckets), func(a, b *Bucket) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// ListUndecryptedKeys returns the sorted IDs of the access keys whose secrets c lacks.
+func (c Contents) ListUndecryptedKeys() []string { return slices.Sorted(maps.Keys(c.undecryptedKeys)) }
+
 // ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added to AccessKeys.
 func (c *Contents) ApplyChange(change *Change) {
 	if change.IsCheckpoint {
