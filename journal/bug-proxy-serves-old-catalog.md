@@ -12,7 +12,9 @@ It does the same if it has a log but a map of version 1. A revocation and a chan
 
 **Cost.** A new message. Those changes take 5 s once after a proxy was killed or cut off.
 
-**Limit.** A proxy that stays cut off is awaited only once, and learns of later changes within a second.
+**Remainder.** A proxy that stayed cut off was awaited only once, and learned of later changes up to a second after they had returned. A revocation and a change of a policy or ACL now always
+take 2 s, and a proxy without a lease holds its requests until it has looked for the next entry within the last 2 s. A shorter wait while all known proxies confirm would miss one that has started from its cache.
+A read of the log per request would put one partition on the path of every read during an outage.
 
 **Tests.** `TestProxyRefusesWhileItCannotReadAKnownChangeOfTheCatalog`, `TestProxyWithoutTheControlPlaneGetsTheMapFromTheServers`, `TestProxyThatKnowsOfTheLogRefusesAtVersion1`,
-`TestRevocationWaitsForTheProxies`.
+`TestRevocationWaitsForTheProxies`, `TestRevocationHoldsAtOnceOnAProxyThatStaysCutOff`, `TestResumedProxyLooksAtTheLogBeforeItAcceptsAKey`.

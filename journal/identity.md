@@ -35,3 +35,6 @@ plane, would supersede the serving one in turn, indefinitely.
 
 A gap remains for a proxy that has neither connected to the copy nor heard from the control plane since. It can use the original until any informed
 process connects to that, or the original hears from the control plane. A wrong answer also needs more than four such servers in one partition.
+
+That proxy receives the same messages as one whose other nine servers and control plane are merely down, where a read of a whole copy must succeed. A lease, or a larger read quorum without
+the control plane, would close the gap only by refusing that read too.
