@@ -6,17 +6,17 @@
 |---|---|---|
 | A failed change replaces a conditional write that has lost its fences | [The fence's design](bug-failed-change-above-conditional-write.md); in no seed | None |
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
-| An interrupted Complete followed by an overwrite loses its parts | The servers' state is the same whether or not it was published, and publishing could undo the overwrite | Killing a proxy during 48 Completes without an overwrite loses nothing |
+| A conditional Complete loses its upload after 8 later changes; 503 after 64; a claim delays tombstones | Reasoning on [completions](bug-interrupted-completion-loses-its-upload.md) and [decisions](bug-conditional-race-gets-503.md) | None |
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
 | A proxy that reaches only five resumed servers reads old versions | [Reasoning](identity.md) | None |
 | Two control planes assign one epoch; a forced resume abandons changes | [Reasoning](bug-outdated-control-plane-is-trusted.md) | The testers' scripts, in which the two meet a common process, no longer show it |
-| A proxy that stays cut off honors a revoked key for a second | [It reads the log once a second](bug-proxy-serves-old-catalog.md) | None |
 | Two delayed writes of `copy` revert a later run | [Reasoning](bug-copy-keeps-old-versions.md) | One delayed write does not |
-| A change that only stopped proxies have is lost in a restore | [Reasoning](bug-restore-discards-newer-catalog.md) | None |
-| Four members split 2 to 2; tombstones wait for all 14 servers | Reading the code | None |
+| Tombstones wait for all 14 servers; objects of some deleted buckets stay | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
-| A catalog change takes effect and fails | [The log is written after the commit](catalog-log.md) | None |
+| No key is revoked while the log refuses writes | [The cost of storing the entry first](bug-catalog-change-precedes-its-entry.md) | None |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
-| A server cache of 14 GiB leaves no overhead | [Reasoning](review.md) | None |
-| `unfound_objects` omits a partition without a running server | Reading the code | None |
-| A write-back races with a drop of its fragments; a short suspension of a proxy goes unnoticed | Reasoning in [catch-up](catch-up.md) and [the reviews](review.md); in no seed | None |
+| A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |
+| Full disks answer 503 | [A tester's runs](bug-full-disks-answer-503.md) | They need root, for small file systems |
+| `copy` fails on 245 entries of metadata, and misses some lost objects | [A tester's fuzzer](bug-copy-fails-on-valid-objects.md), and [reasoning](bug-restore-skips-lost-objects.md) | None |
+| Memory under overload with many connections; [slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
+| A write-back races with a drop of its fragments | Reasoning in [catch-up](catch-up.md); in no seed | None |

@@ -85,7 +85,7 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 		update := state.State
 		update.ID.Metadata[protocol.RegisterTags], update.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(*clock, 1), fmt.Sprint("tag=", *clock)
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationCommit, State: update}}
-	case choice < 32:
+	case choice >= 96:
 		reserved := protocol.Reservation{Write: newCommit(*clock).State.ID, Update: state.State.ID}
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationMergeConsensus, Consensus: &protocol.Consensus{Reserved: reserved}}}
 	case choice < 34:
