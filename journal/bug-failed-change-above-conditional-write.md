@@ -36,7 +36,8 @@ The margin left a gap: a tester lost 20 of 20 conditional PUTs that began 1.3 s 
 shows F's timestamp, C waits until F is committed or 2 s old, and takes a header timestamp that fences F. That costs C up to 2 s after a failed change, and the rest of a concurrent one.
 
 The first build did not wait for a reservation that looked old, and always counted fences. The audit's `ClockSkew`, whose median time jumps by a year, then refused 3 conditional
-changes. C now waits at least 340 ms, and counts fences only if its first read has shown a reservation above it.
+changes. C now waits at least 340 ms, and counts fences only if its first read has shown a reservation above it. One of three further runs refused a plain PUT,
+so a PUT or DELETE whose reservation meets a much later ballot now takes a new timestamp.
 
 | Option that was not built | Why not |
 |---|---|

@@ -11,6 +11,11 @@ type committer struct {
 	committing bool
 	// reservation is not nil while the round before the commit stores it.
 	reservation *Consensus
+	// positioner, if not nil, can replace the reserved version. fenceTime is the latest time of a ballot or a conditional state in the replies to the reservation.
+	positioner positioner
+	fenceTime  DataTimestamp
+	// isRepositioned says that it has done so. The second reservation has its own tag.
+	isRepositioned bool
 	// onMarker, if not nil, is called before the first marker is sent.
 	onMarker func()
 	// complete is the subset of holders that have the version itself and their home fragment.
@@ -49,7 +54,9 @@ func (c *committer) startCommit(state State) {
 
 // getRoundTag returns the tag of the requests that commitPending counts.
 func (c *committer) getRoundTag() Tag {
-	if c.reservation != nil {
+	if c.reservation != nil && c.isRepositioned {
+		return tagSecondReserve
+	} else if c.reservation != nil {
 		return tagReserve
 	}
 	return tagCommit

@@ -72,6 +72,11 @@ func (d *Delete) advanceQuery() {
 	if d.position = d.choosePosition(d.highest); d.isQueryOnly {
 		d.end(nil)
 	} else {
-		d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
+		d.publishAbove(d.highest)
 	}
+}
+
+func (d *Delete) publishAbove(floor DataTimestamp) {
+	d.positioner, d.position = d, d.choosePosition(d.highest.Max(floor))
+	d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
 }

@@ -20,8 +20,8 @@ func (q *querier) mayStartCommit() bool {
 	return !q.hasOutage || q.answered.Count() >= CommitQuorum
 }
 
-// tagQuery and tagReserve differ from the tags of a Read, whose replies may still arrive.
-const tagQuery, tagReserve = tagLand - 1, tagLand - 2
+// These tags differ from the tags of a Read, whose replies may still arrive.
+const tagQuery, tagReserve, tagSecondReserve = tagLand - 1, tagLand - 2, tagLand - 3
 
 func (q *querier) sendQueries(slots SlotSet) {
 	q.prepareRequest(RequestRead).NeedsWallClock = q.origin.UsesServerClocks

@@ -84,6 +84,12 @@ func (c *changeClock) chooseMetadataTimestamp(id *StateID, register Register, wr
 	return id.Metadata[register].advance(c.getTime(), writer)
 }
 
+// positioner is a PUT or DELETE that chooses its own position.
+type positioner interface {
+	// publishAbove calls publishVersion with a timestamp above floor and above all votes.
+	publishAbove(floor DataTimestamp)
+}
+
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
 	var reserved Reservation
@@ -107,7 +113,7 @@ func (c *committer) sendReservations(slots SlotSet) {
 	request := c.prepareRequest(RequestReserve)
 	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive()
 	for slot := range slots.All() {
-		if c.sendRequest(slot, tagReserve) {
+		if c.sendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)
 		}
 	}
@@ -116,6 +122,12 @@ func (c *committer) sendReservations(slots SlotSet) {
 func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Reply) {
 	if isStored {
 		c.holders.Add(slot)
+		if reply.Consensus != nil {
+			c.fenceTime = c.fenceTime.Max(reply.Consensus.Promise.Round)
+		}
+		if reply.State.ID.Version.Rank != 0 {
+			c.fenceTime = c.fenceTime.Max(reply.State.ID.GetLatestTime())
+		}
 	} else if c.claimResend(slot, reply) {
 		c.sendReservations(1 << slot)
 	}
@@ -133,6 +145,11 @@ func (c *committer) advanceReservation() {
 	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
 		// A change that has followed the disconnection may have missed the reservation.
 		c.end(ErrAbandoned)
+	case c.positioner != nil && !c.isRepositioned && c.state.ID.Version.Timestamp.dataNanos+uint64(fenceMargin) < c.fenceTime.dataNanos &&
+		!mutation.IsDisabled("a version that would be fenced is reserved again"):
+		// No marker has the first timestamp, so the change can take one that the concurrent conditional change does not fence.
+		c.isRepositioned = true
+		c.positioner.publishAbove(c.fenceTime)
 	default:
 		c.reservation = nil
 		c.startRound()

@@ -363,8 +363,13 @@ func (w *Write) commitVersion(isExhausted bool) {
 	if w.options.Position != nil {
 		w.commitPosition(isExhausted)
 	} else {
-		w.publishVersion(w.buildState(w.choosePosition(w.highest)))
+		w.publishAbove(w.highest)
 	}
+}
+
+func (w *Write) publishAbove(floor DataTimestamp) {
+	w.positioner, w.highest = w, w.highest.Max(floor)
+	w.publishVersion(w.buildState(w.choosePosition(w.highest)))
 }
 
 func (w *Write) fillHolders(marker *Marker) {
@@ -381,12 +386,13 @@ func (w *Write) buildState(position VersionPosition) State {
 	marker := w.options.Marker
 	w.fillHolders(marker)
 	id := StateID{Version: Version{Timestamp: position.Timestamp, ID: w.options.Version}}
-	if headers := &w.options.Values[RegisterHeaders]; w.options.DateHeaders != nil {
+	values := w.options.Values
+	if headers := &values[RegisterHeaders]; w.options.DateHeaders != nil {
 		modification, rank := w.getModification(position)
 		if *headers = w.options.DateHeaders(*headers, modification); w.options.Position != nil {
 			// Writes of one version can differ in their dates. The most ambiguous one prevails.
 			id.Metadata[RegisterHeaders].writer = rank
 		}
 	}
-	return State{ID: id, Marker: marker, Values: w.options.Values}
+	return State{ID: id, Marker: marker, Values: values}
 }

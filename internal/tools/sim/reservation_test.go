@@ -170,11 +170,27 @@ func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
 		reservations, ownCommits := s.hold(reservationsTo(allSlots)), s.hold(s.via(1, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
+		prepares, commits := s.hold(preparesTo(allSlots)), s.hold(s.via(0, commitsTo(allSlots)))
 		swap := s.beginIf(1, requestPut, s.v1)
 		reservations.release()
+		prepares.release()
+		commits.release()
 		ownCommits.release()
 		s.requireOutcome(change, outcomeSuccess)
 		s.requireOutcome(swap, outcomeSuccess)
+	})
+}
+
+//mutation:requires a version that would be fenced is reserved again
+func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		reservations := s.hold(reservationsTo(allSlots))
+		change := s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		reservations.release()
+		s.requireOutcome(change, outcomeSuccess)
+		s.requireConvergence()
 	})
 }
 
