@@ -1,0 +1,28 @@
+// Package knownissue marks a Go test as an expected failure. Such a test is named TestKnownIssue..., and shows a
+// row of the README's known issues.
+package knownissue
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+type failureRecorder struct{ messages []string }
+
+func (r *failureRecorder) Errorf(format string, arguments ...any) {
+	r.messages = append(r.messages, fmt.Sprintf(format, arguments...))
+}
+
+// ExpectFailure calls assertPromise, and fails t unless one of its assertions fails. The setup of the
+// trigger belongs outside assertPromise, so that a broken setup fails the test.
+func ExpectFailure(t testing.TB, assertPromise func(t assert.TestingT)) {
+	t.Helper()
+	var recorder failureRecorder
+	if assertPromise(&recorder); len(recorder.messages) == 0 {
+		t.Fatal("the known issue did not show; if it is fixed, make this an ordinary test and remove its line in the README")
+	}
+	t.Log("expected failure:", strings.Join(recorder.messages, "\n"))
+}
