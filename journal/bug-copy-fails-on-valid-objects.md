@@ -11,7 +11,8 @@
 | A source that stalled for 30 s failed the key at once | `RequestTimeout` has status 400, which counted as permanent | It is retried, and an attempt ends after a minute without progress |
 | A second tester: the new self-copy got 431 for a long key with large headers | Its head has the key twice | The copy stays without the record, and is transferred in every run |
 | A third tester: that object was transferred twice in each run | The comparison after a write also needed the record | It uses the ETags that the run remembers |
-| A fourth tester: short tags got 431 beside 200 metadata entries | The signature repeats every name | The 3 KiB include the stored headers. Not fixed: about 245 entries and the command's own headers exceed the 256 of a request |
+| A fourth tester: short tags got 431 beside 200 metadata entries | The signature repeats every name | The 3 KiB include the stored headers. |
+| The same tester: about 245 entries got 431 | With the command's own headers they exceeded the 256 of a request, and the signature's list of names can exceed 16 KiB | The limits of a head follow from those of an object: 544 headers and 24 KiB. Only a head above 16 KiB gets the larger buffer |
 | The documented restore got 403 | Its key was the read-only one | The guide creates another |
 
-**Tests.** `TestGuides/limits` and `TestGuides/retry`.
+**Tests.** `TestGuides/limits`, `TestGuides/entries` and `TestGuides/retry`.

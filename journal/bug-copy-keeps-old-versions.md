@@ -12,8 +12,7 @@
 | A restore rewrote intact multipart objects | The recorded ETag was compared in one direction | Both directions | `etags` |
 | From Swift, nothing was copied, or old tiles stayed | `X-Newest` selects the container database that was created last, which is the empty one | Listings omit it, and skip a replica that was created after the fullest: 32 HEADs at the start. Refusing every difference failed on real Swift, whose healthy replicas differ by milliseconds | `swift-replicas` |
 
-**What remains.** Two delayed writes of one key in a row can still revert a later run, if they leave the ETag as it is. S3 has no condition on tags or headers, so no request can exclude that,
-and a lock would not stop a request that is already sent. Comparing until both sides are equal would never end for a tile that changes constantly. A Swift proxy that always asks the same replica hides the difference.
+**What remains.** [Delayed writes](bug-copy-reverts-overlapping-run.md) and [deleted keys](bug-copy-misses-deleted-key.md) have their own entries. A Swift proxy that always asks the same replica hides the difference.
 
 **Not fixed: keys below an object in MinIO.** With an object `14`, MinIO lists no key under `14/`. The tester tried the prefix `14/` and four drives. Only a prefix that already names a deeper
 directory shows them, so the migration guide compares the result with an inventory.

@@ -6,7 +6,13 @@
 
 **Cause.** It judged the destination by HEAD, which needs no fragment.
 
-**Fix.** It reads the first byte of an equal object, and replaces the object after a 503 other than `SlowDown`. Cost: one GET for each unchanged key, and a transfer after a transient 503.
-Reading whole objects was rejected, because every run would read the whole bucket. Damage to later stripes only, or an object in a proxy's cache, is therefore found by `object list-unreadable`, not by `copy`.
+**First fix.** It read the first byte of an equal object, and replaced the object after a 503 other than `SlowDown`. That missed damage to later stripes or parts, an object in a proxy's cache,
+and with `--delete` a key that the source's listing omitted.
 
-**Test.** `TestGuides/unreadable`.
+**Fix.** It reads every byte, in ranges of 16 MiB with the parameter `x-ecstore-verify`. A proxy then bypasses its cache, and answers 204 instead of sending the bytes.
+Asking the servers' indexes would be cheaper, but they do not know of damage that nobody has read.
+
+**Cost.** Each run reads the whole destination from its disks, and downloads it from a store that ignores the parameter. A transient 503 costs a transfer.
+With `--delete` the second pass verifies, so new copies are read too, and a replaced key counts as both unchanged and copied.
+
+**Tests.** `TestGuides/unreadable`, and `TestGuides/damage`, which flips bits in the servers' files.

@@ -10,13 +10,11 @@
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
 | A proxy that reaches only five resumed servers reads old versions | [Reasoning](identity.md) | None |
 | Two control planes assign one epoch; a forced resume abandons changes | [Reasoning](bug-outdated-control-plane-is-trusted.md) | The testers' scripts, in which the two meet a common process, no longer show it |
-| Two delayed writes of `copy` revert a later run | [Reasoning](bug-copy-keeps-old-versions.md) | One delayed write does not |
 | Tombstones wait for all 14 servers; objects of some deleted buckets stay | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
 | No key is revoked while the log refuses writes | [The cost of storing the entry first](bug-catalog-change-precedes-its-entry.md) | None |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |
 | Full disks answer 503 | [A tester's runs](bug-full-disks-answer-503.md) | They need root, for small file systems |
-| `copy` fails on 245 entries of metadata, and misses some lost objects | [A tester's fuzzer](bug-copy-fails-on-valid-objects.md), and [reasoning](bug-restore-skips-lost-objects.md) | None |
 | Memory under overload with many connections; [slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
 | A write-back races with a drop of its fragments | Reasoning in [catch-up](catch-up.md); in no seed | None |

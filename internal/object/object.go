@@ -57,6 +57,8 @@ type GetRequest struct {
 	Key string
 	// MetadataOnly reads no fragment bytes, and the result has no body.
 	MetadataOnly bool
+	// BypassesCache takes every byte from the storage servers, so the read fails for a lost object that is still cached.
+	BypassesCache bool
 	// NeedsBody, if not nil, makes the read conditional: the result has no body when NeedsBody
 	// returns false for its Info. It may be called several times, on any goroutine, and must
 	// depend only on its argument.

@@ -73,7 +73,7 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 		err = p.readObject(&request, streak, &result, nil)
 		return result, err
 	}
-	if request.MetadataOnly || request.NeedsBody != nil {
+	if request.MetadataOnly || request.BypassesCache || request.NeedsBody != nil {
 		result, err = read(nil)
 	} else {
 		result, err = p.readSharer.shareRound(request.Key, read)
@@ -99,7 +99,9 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
-		call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
+		if !request.BypassesCache {
+			call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
+		}
 		options.Sink, options.KnownBytes = call, call.hasCachedBytes(&options.Known)
 	}
 	if options.KnownBytes {
@@ -135,7 +137,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 			*marker = *state.Marker
 		}
 		if !request.MetadataOnly && call.isBodyRequired(state) {
-			err = p.attachBody(request.Key, call, result)
+			err = p.attachBody(request, call, result)
 		}
 	}
 	if _, isDownload := result.Body.(*transfer.Download); !isDownload && call.HasStreams() {
@@ -193,8 +195,8 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	}
 }
 
-func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) error {
-	state := call.read.Result()
+func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *object.Object) error {
+	key, state := request.Key, call.read.Result()
 	if call.hasCachedBytes(state) {
 		p.metrics.cacheHits.Inc()
 		if result.Bytes, call.cachedBytes = call.cachedBytes, nil; call.cachedRange != nil {
@@ -209,6 +211,9 @@ func (p *Proxy) attachBody(key string, call *readCall, result *object.Object) er
 		download := call.OpenDownload(p.cluster, p.streamBudget.GetAccount(key, admission.PriorityInteractive), call.getStreams(), state)
 		result.Body, download.Cache, download.Fetcher.OnCorruptChunk = download, p.stripes, p.metrics.corruptFragments.Inc
 		download.Reopen = p.reopenBody
+		if request.BypassesCache {
+			download.Cache = nil
+		}
 		return nil
 	}
 	data, err := call.DecodeObject(state)

@@ -29,19 +29,24 @@ func formatCopyCredentials(source, destination bucket) []string {
 // startInterceptor returns the location of b behind a relay. That calls intercept once, before it forwards the first
 // request that matches, and does not forward the request if intercept has answered it.
 func startInterceptor(t *testing.T, b bucket, matches func(*http.Request) bool, intercept func(http.ResponseWriter) (hasAnswered bool)) string {
+	var hasMatched atomic.Bool
+	t.Cleanup(func() { require.True(t, hasMatched.Load(), "no request was intercepted") })
+	return startFilter(t, b, func(w http.ResponseWriter, r *http.Request) bool {
+		return matches(r) && !hasMatched.Swap(true) && intercept(w)
+	})
+}
+
+// startFilter returns the location of b behind a relay that forwards each request unless filter has answered it.
+func startFilter(t *testing.T, b bucket, filter func(http.ResponseWriter, *http.Request) (hasAnswered bool)) string {
 	target, err := url.Parse(*b.client.Options().BaseEndpoint)
 	require.NoError(t, err)
 	relay := httputil.NewSingleHostReverseProxy(target)
-	var hasMatched atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !matches(r) || hasMatched.Swap(true) || !intercept(w) {
+		if !filter(w, r) {
 			relay.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(func() {
-		server.Close()
-		require.True(t, hasMatched.Load(), "no request was intercepted")
-	})
+	t.Cleanup(server.Close)
 	return server.URL + "/" + b.name
 }
 

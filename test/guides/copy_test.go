@@ -138,12 +138,7 @@ func testMigrationFromSwift(t *testing.T, cluster *devclustertest.Cluster) {
 func testCopyInParts(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createBucket(t, cluster.NewS3Client(0), "whole"), createBucket(t, cluster.NewS3Client(0), "parts")
 	source.putObject("scene.tif", bytes.Repeat([]byte("seven b"), 1<<20), s3.PutObjectInput{Tagging: new("kind=scene"), Metadata: map[string]string{"band": "4"}})
-	openBucket := func(b bucket) *bucketcopy.Bucket {
-		opened, err := bucketcopy.OpenBucket(b.formatLocation(), cluster.Region, aws.Credentials{AccessKeyID: cluster.AccessKey, SecretAccessKey: cluster.SecretKey})
-		require.NoError(t, err)
-		opened.PartSize = 5 << 20
-		return opened
-	}
+	openBucket := func(b bucket) *bucketcopy.Bucket { return openWithSmallParts(t, cluster, b.formatLocation()) }
 	for _, expected := range []bucketcopy.Summary{{Copied: 1, CopiedBytes: 7 << 20}, {Unchanged: 1}} {
 		job := bucketcopy.Job{Source: openBucket(source), Destination: openBucket(destination), Concurrency: 1, ReportFailure: func(_ string, err error) { t.Error(err) }}
 		require.NoError(t, job.Run(t.Context()))

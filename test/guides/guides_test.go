@@ -27,6 +27,8 @@ func TestGuides(t *testing.T) {
 		"marker": testCopyOfDirectoryMarker, "overlap": testCopyBetweenEndpointsOfOneStore, "limits": testCopyOfObjectsAtTheLimits,
 		"spaces": testCopyKeepsUnicodeSpaces, "other-keys": testRestoreBesideOtherKeys, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
 		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
+		"damage": testRestoreOfDamagedObjects, "delayed-writes": testCopyWithSeveralDelayedWrites, "changing": testCopyOfAConstantlyChangingKey,
+		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -19,9 +19,10 @@ import (
 
 // getObject serves GetObject and HeadObject.
 func (s *Server) getObject(r *request) error {
-	preconditions := r.parseConditions()
+	preconditions, isVerification := r.parseConditions(), r.isVerification()
 	result, err := s.readObject(r, object.GetRequest{
 		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
+		BypassesCache: isVerification,
 	})
 	if err != nil {
 		return err
@@ -37,6 +38,9 @@ func (s *Server) getObject(r *request) error {
 	selected, err := r.selectRange(&current)
 	if err != nil {
 		return err
+	}
+	if isVerification {
+		return r.verifyRange(&result, selected)
 	}
 	headerOffset := r.MarkHeaders()
 	s.addExpirationHeader(r, &current)

@@ -25,6 +25,9 @@ const (
 	maxKeyLength      = 1024
 	// abortTimeout bounds the abort of an upload, which also follows a canceled attempt.
 	abortTimeout = 5 * time.Second
+	// startDelay precedes the first comparison of a run. A write that ends within startDelay of its read of the
+	// source is therefore visible to every run that has started after that read.
+	startDelay = 2 * time.Second
 )
 
 var (
@@ -32,6 +35,7 @@ var (
 	errNotFound    = errors.New("no such key")
 	errUnservedKey = errors.New("the source lists the key, but answers 404 for it")
 	errChanged     = errors.New("the object was changed during its copy")
+	errUnconfirmed = fmt.Errorf("the copy differs from the source after each of %d writes, and the last may have undone an overlapping run", maxAttempts)
 )
 
 // Source is a bucket or container. Its keys are relative to its prefix.
@@ -79,6 +83,7 @@ func (j *Job) addSummary(other Summary) {
 
 // Run continues after a key fails, and then returns an error at the end.
 func (j *Job) Run(ctx context.Context) error {
+	startTimer := time.NewTimer(startDelay)
 	if err := checkPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
 		return err
 	}
@@ -89,6 +94,11 @@ func (j *Job) Run(ctx context.Context) error {
 		if err := checkOverlap(ctx, source, j.Destination); err != nil {
 			return err
 		}
+	}
+	select {
+	case <-startTimer.C:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	sourceKeys, destinationKeys := j.Source.listKeys(ctx, "", listingPageSize), j.Destination.listKeys(ctx, "", listingPageSize)
 	// The source's listing misses a key that is deleted and written again, so the destination's keys are always examined too.
@@ -204,7 +214,7 @@ func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Time
 		timer := time.AfterFunc(requestTimeout, cancel)
 		defer timer.Stop()
 		err := attempt(ctx, timer)
-		if isPermanent(err) {
+		if isPermanent(err) || errors.Is(err, errUnconfirmed) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -61,5 +62,20 @@ func parseDescription(header http.Header, responseMetadataPrefix string) (descri
 func (d description) isCopyOf(original description) bool {
 	hasSameBytes := original.etag != "" && (d.etag == original.etag || d.sourceETag == original.etag) ||
 		original.sourceETag != "" && d.etag == original.sourceETag
-	return hasSameBytes && d.size == original.size && maps.Equal(d.headers, original.headers)
+	return hasSameBytes && d.size == original.size && d.hasHeadersOf(original)
+}
+
+func (d description) hasHeadersOf(original description) bool {
+	return maps.Equal(normalizeHeaders(d.headers), normalizeHeaders(original.headers))
+}
+
+// normalizeHeaders applies the changes that S3 makes to the headers of an upload, and that no further upload would undo.
+func normalizeHeaders(headers map[string]string) map[string]string {
+	normalized := map[string]string{"Content-Type": "binary/octet-stream"}
+	maps.Copy(normalized, headers)
+	encodings := slices.DeleteFunc(strings.Split(headers["Content-Encoding"], ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	normalized["Content-Encoding"] = strings.TrimSpace(strings.Join(encodings, ","))
+	return normalized
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Each operation reads the destination before the source, and writes on the condition that its ETag is unchanged. That does
-// not cover tags, headers or equal bytes, so a key is compared once more after a write, which may have undone an overlapping run.
+// not cover tags, headers or equal bytes, so a key is compared again after a write, which may have undone an overlapping run.
 
 func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) (Summary, error) {
 	if j.Destination.getPrefix()+key == "" {
@@ -32,63 +32,103 @@ func (j *Job) deleteExtraKey(ctx context.Context, key string, timer *time.Timer)
 	return result, err
 }
 
+// keyUpdate is the state of one attempt for one key.
+type keyUpdate struct {
+	*Job
+	key                          string
+	timer                        *time.Timer
+	mayDelete, needsVerification bool
+	// written has the ETags, headers and tags that the last write has given the destination. It is empty after a delete.
+	written    description
+	writeCount int
+	// writeDuration is the time from the read of the source to the end of the last write.
+	writeDuration time.Duration
+}
+
+// updateKey ends with a comparison that needs no write, and returns the outcome of the first comparison.
 func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (Summary, error) {
-	var uploaded description
-	result, err := j.applyDifference(ctx, key, timer, mayDelete, &uploaded)
-	if err == nil && result.Copied+result.Retagged+result.Deleted > 0 {
+	// Only the last pass of a run examines every key of the destination, so that one verifies.
+	u := keyUpdate{Job: j, key: key, timer: timer, mayDelete: mayDelete, needsVerification: mayDelete || !j.DeleteExtraKeys}
+	result, err := u.applyDifference(ctx)
+	for comparisonCount := 1; err == nil && u.writeCount == comparisonCount; comparisonCount++ {
 		timer.Reset(requestTimeout)
-		_, err = j.applyDifference(ctx, key, timer, mayDelete, &uploaded)
+		_, err = u.applyDifference(ctx)
 	}
 	return result, err
 }
 
-// applyDifference keeps the ETags of its upload in uploaded for the next call, because the copy may have no room to record them.
-func (j *Job) applyDifference(ctx context.Context, key string, timer *time.Timer, mayDelete bool, uploaded *description) (result Summary, _ error) {
-	present, err := j.Destination.describeObject(ctx, key)
+// isLastWriteFinal ends the comparisons of a key that changes constantly. It requires that the last write
+// can have undone no later run, and that present is no mix of it with another run's write.
+func (u *keyUpdate) isLastWriteFinal(present description) bool {
+	return u.writeCount > 1 && u.writeDuration < startDelay &&
+		present.etag == u.written.etag && present.hasHeadersOf(u.written) && maps.Equal(present.tags, u.written.tags)
+}
+
+func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ error) {
+	present, err := u.Destination.describeObject(ctx, u.key)
 	exists := err == nil
 	if !exists && !errors.Is(err, errNotFound) {
 		return result, fmt.Errorf("destination: %w", err)
 	}
-	if present.etag == uploaded.etag && present.sourceETag == "" {
-		present.sourceETag = uploaded.sourceETag
+	if present.etag == u.written.etag && present.sourceETag == "" {
+		present.sourceETag = u.written.sourceETag // The copy may have no room to record it.
+	}
+	if u.isLastWriteFinal(present) {
+		return result, nil
 	}
 	var original description
+	readTime := time.Now()
 	if err = nil; exists {
-		original, err = j.Source.describeObject(ctx, key)
+		original, err = u.Source.describeObject(ctx, u.key)
 	}
 	isCopy := err == nil && exists && present.isCopyOf(original)
-	if isCopy && present.size > 0 && uploaded.etag == "" && !mayDelete {
-		if isCopy, err = j.Destination.isReadable(ctx, key); err != nil {
+	if isCopy && u.needsVerification {
+		if isCopy, err = u.Destination.isReadable(ctx, u.key, present.size, u.timer); err != nil {
 			return result, fmt.Errorf("destination: %w", err)
 		}
 	}
+	u.needsVerification = false
 	var body io.ReadCloser
 	if err == nil && !isCopy {
-		original, body, err = j.Source.openObject(ctx, key)
+		readTime = time.Now()
+		if original, body, err = u.Source.openObject(ctx, u.key); err == nil {
+			defer body.Close()
+		}
 	}
+	isAbsent := errors.Is(err, errNotFound)
 	switch {
-	case errors.Is(err, errNotFound):
-		if err = j.requireUnlisted(ctx, key); err != nil || !exists || !mayDelete {
+	case isAbsent:
+		if err = u.requireUnlisted(ctx, u.key); err != nil || !exists || !u.mayDelete {
 			return result, err
 		}
-		result.Deleted, err = 1, j.Destination.deleteObject(ctx, key, present.etag)
 	case err != nil:
 		return result, fmt.Errorf("source: %w", err)
-	case body != nil:
-		defer body.Close()
-		timer.Reset(requestTimeout)
-		result.Copied, result.CopiedBytes = 1, original.size
-		uploaded.sourceETag = original.etag
-		uploaded.etag, err = j.Destination.putObject(ctx, key, present.etag, original, &timedReader{Reader: body, timer: timer, size: original.size})
-	case maps.Equal(present.tags, original.tags):
-		result.Unchanged = 1
+	case isCopy && maps.Equal(present.tags, original.tags):
+		return Summary{Unchanged: 1}, nil
+	}
+	if u.writeCount == maxAttempts {
+		return result, errUnconfirmed
+	}
+	u.timer.Reset(requestTimeout)
+	switch {
+	case isAbsent:
+		result.Deleted, err = 1, u.Destination.deleteObject(ctx, u.key, present.etag)
+		u.written = description{}
+	case isCopy:
+		result.Retagged, err = 1, u.Destination.putTags(ctx, u.key, original.tags)
+		u.written = present
+		u.written.tags = original.tags
 	default:
-		result.Retagged, err = 1, j.Destination.putTags(ctx, key, original.tags)
+		result.Copied, result.CopiedBytes = 1, original.size
+		u.written = description{sourceETag: original.etag, headers: original.headers, tags: original.tags}
+		u.written.etag, err = u.Destination.putObject(ctx, u.key, present.etag, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
 	}
 	if err != nil {
-		err = fmt.Errorf("destination: %w", translateConflict(err))
+		return result, fmt.Errorf("destination: %w", translateConflict(err))
 	}
-	return result, err
+	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+	u.writeCount, u.writeDuration = u.writeCount+1, max(time.Since(readTime), time.Since(readTime.Round(0)))
+	return result, nil
 }
 
 // requireUnlisted confirms a 404 of the source. Swift also answers 404 while an object's replicas are unreachable, and S3
@@ -114,8 +154,13 @@ func (r *timedReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	timeout := requestTimeout
 	if r.readSize += int64(count); r.readSize == r.size {
-		timeout += time.Duration(r.size/minBytesPerSecond) * time.Second
+		timeout = getProcessingTimeout(r.size)
 	}
 	r.timer.Reset(timeout)
 	return count, err
+}
+
+// getProcessingTimeout returns how long a server may stay silent while it processes byteCount bytes.
+func getProcessingTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
 }

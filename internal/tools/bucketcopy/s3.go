@@ -78,9 +78,11 @@ func isPermanent(err error) bool {
 	switch getErrorCode(err) {
 	case "RequestTimeout", "IncompleteBody", "BadDigest":
 		return false
+	case "InsufficientStorage": // A long completion reports it after the status 200.
+		return true
 	}
 	status := getStatusCode(err)
-	return status == http.StatusNotImplemented ||
+	return status == http.StatusNotImplemented || status == http.StatusInsufficientStorage ||
 		(status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests)
 }
 
@@ -161,23 +163,6 @@ func (b *Bucket) openObject(ctx context.Context, key string) (description, io.Re
 		output.Body.Close()
 	}
 	return d, output.Body, err
-}
-
-// isReadable reads the first byte of key, because HEAD also succeeds for an object that has lost too many fragments.
-func (b *Bucket) isReadable(ctx context.Context, key string) (bool, error) {
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key), Range: new("bytes=0-0")})
-	switch {
-	case err == nil:
-		defer output.Body.Close()
-		_, err = io.Copy(io.Discard, output.Body)
-	case getErrorCode(err) == "InvalidObjectState": // The object is in an archive's storage class.
-		return true, nil
-	case getStatusCode(err) == http.StatusServiceUnavailable && getErrorCode(err) != "SlowDown":
-		return false, nil
-	case getErrorCode(err) == "NoSuchKey" || getErrorCode(err) == "InvalidRange":
-		err = errChanged
-	}
-	return err == nil, err
 }
 
 type responseHeaderKey struct{}

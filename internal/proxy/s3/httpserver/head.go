@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// MaxHeadLength bounds the request line and headers together.
-	MaxHeadLength = 16 << 10
-	// maxHeaderCount keeps linear searches through Headers cheap.
-	maxHeaderCount = 256
+	// MaxHeadLength bounds the request line and headers together. It holds a copy of any valid object: 8 KiB of
+	// stored headers, their names again in the signature, and two percent-encoded keys.
+	MaxHeadLength = 24 << 10
+	// maxHeaderCount keeps linear searches through Headers cheap. 8 KiB of stored headers are at most 500.
+	maxHeaderCount = 544
 )
 
 var errTooManyHeaders = errors.New("too many headers")
@@ -31,6 +32,10 @@ func (w *worker) readHead() error {
 	w.body, w.keepAlive = requestBody{worker: w}, false
 	reader := w.input.getReader()
 	head, err := peekHead(reader)
+	if errors.Is(err, bufio.ErrBufferFull) && reader.Size() < MaxHeadLength {
+		reader = w.input.growReader()
+		head, err = peekHead(reader)
+	}
 	if err != nil {
 		return err
 	}

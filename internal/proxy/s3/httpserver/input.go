@@ -2,11 +2,15 @@ package httpserver
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"sync"
 )
 
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, MaxHeadLength) }}
+// pooledReaderSize holds nearly every head. A longer one gets a reader of its own.
+const pooledReaderSize = 16 << 10
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, pooledReaderSize) }}
 
 // input buffers what a client sends. It borrows a reader only while there is input to parse, so that a request
 // that waits for the store holds no buffer, and a processor keeps using the one that is in its cache.
@@ -43,10 +47,20 @@ func (in *input) getReader() *bufio.Reader {
 	return in.reader
 }
 
+// growReader replaces the reader by one of MaxHeadLength bytes with the same buffered input.
+func (in *input) growReader() *bufio.Reader {
+	buffered, _ := in.reader.Peek(in.reader.Buffered())
+	in.reader = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), in.stream), MaxHeadLength)
+	in.reader.Peek(len(buffered))
+	return in.reader
+}
+
 func (in *input) releaseEmptyReader() {
 	if in.reader != nil && in.reader.Buffered() == 0 {
-		in.reader.Reset(nil)
-		readers.Put(in.reader)
+		if in.reader.Size() == pooledReaderSize {
+			in.reader.Reset(nil)
+			readers.Put(in.reader)
+		}
 		in.reader = nil
 	}
 }

@@ -85,7 +85,7 @@ func TestNoInputIsMissedBetweenWorkerAndPoller(t *testing.T) {
 			group.Go(func() (err error) {
 				for step := 0; step < 150 && err == nil; step++ {
 					// Some requests fill the read buffer exactly.
-					bodies := []string{fmt.Sprint(seed, step), strings.Repeat("a", MaxHeadLength-48-random.IntN(4)), ""}
+					bodies := []string{fmt.Sprint(seed, step), strings.Repeat("a", pooledReaderSize-48-random.IntN(4)), ""}
 					err = exchangeBodies(stream, bodies[random.IntN(2):][:1+random.IntN(2)]...)
 				}
 				return err

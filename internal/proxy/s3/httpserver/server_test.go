@@ -214,6 +214,16 @@ func TestContinueIsSentOnFirstRead(t *testing.T) {
 	})
 }
 
+func TestHeadAboveThePooledBufferKeepsTheFollowingInput(t *testing.T) {
+	runWithClient(t, func(c *client) {
+		head := "PUT / HTTP/1.1\r\nHost: h\r\nName: " + strings.Repeat("a", pooledReaderSize) + "\r\n"
+		go io.WriteString(c.socket, strings.Repeat(head+"Content-Length: 3\r\n\r\nabc"+head+"Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n", 2))
+		for range 4 {
+			c.requireResponse(200, "abc")
+		}
+	})
+}
+
 func TestUnusableFramingClosesTheConnection(t *testing.T) {
 	for request, status := range map[string]int{
 		"PUT / HTTP/1.1\nHost: h\nContent-Length: 1\nContent-Length: 2\n\nab":             400,

@@ -1,0 +1,58 @@
+package bucketcopy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// verifiedRangeLength is the most that ecstore verifies in one request.
+const verifiedRangeLength = 16 << 20
+
+// requestVerification makes ecstore read a range from its storage servers, and answer without the bytes.
+// Other stores ignore the parameter, and send them.
+var requestVerification = s3.WithAPIOptions(func(stack *middleware.Stack) error {
+	return stack.Build.Add(middleware.BuildMiddlewareFunc("RequestVerification",
+		func(ctx context.Context, input middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+			target := input.Request.(*smithyhttp.Request).URL
+			query := target.Query()
+			query.Set("x-ecstore-verify", "true")
+			target.RawQuery = query.Encode()
+			return next.HandleBuild(ctx, input)
+		}), middleware.After)
+})
+
+// isReadable reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments.
+func (b *Bucket) isReadable(ctx context.Context, key string, size int64, timer *time.Timer) (bool, error) {
+	defer timer.Reset(requestTimeout)
+	for offset := int64(0); offset == 0 || offset < size; offset += verifiedRangeLength {
+		input, length := &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, min(verifiedRangeLength, size-offset)
+		if length > 0 {
+			input.Range = new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+		}
+		timer.Reset(getProcessingTimeout(length))
+		output, err := b.client.GetObject(ctx, input, requestVerification)
+		switch {
+		case getErrorCode(err) == "InvalidObjectState": // The object is in an archive's storage class.
+			return true, nil
+		case getStatusCode(err) == http.StatusServiceUnavailable && getErrorCode(err) != "SlowDown":
+			return false, nil
+		case getErrorCode(err) == "NoSuchKey" || getErrorCode(err) == "InvalidRange":
+			return false, errChanged
+		case err != nil:
+			return false, err
+		}
+		_, err = io.Copy(io.Discard, &timedReader{Reader: output.Body, timer: timer, size: length})
+		output.Body.Close()
+		if err != nil {
+			return false, ctx.Err() // A store aborts the response at the first byte that it has lost.
+		}
+	}
+	return true, nil
+}

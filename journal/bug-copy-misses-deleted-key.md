@@ -1,0 +1,10 @@
+# A backup keeps an old copy of a key that is deleted during its run
+
+**Found by** reading the code. **Open.**
+
+**How it shows.** The backup has version 1 of a key, and the source has version 2 when a run without `--delete` starts. The key is deleted before the run reads it. The run exits with 0, and the backup has version 1.
+
+**Why no fix exists.** Version 2 can no longer be read, and the run may not delete. It cannot fail either: the source answers exactly as if the key had been deleted
+long before the start, when keeping version 1 is the purpose of the run. Failing only the keys that the listing still had would report a part of the cases, and a repeated run would change nothing.
+
+**Test.** The expected failure `TestKnownIssueCopyIsOlderThanItsRun`.
