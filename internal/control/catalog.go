@@ -22,8 +22,16 @@ var errNoLease = errors.New("the copy of the catalog may be incomplete without t
 
 var errCatalogBehind = errors.New("this proxy knows of a change of the catalog or of the cluster version that it cannot read")
 
-// CheckCatalog returns an error while the copy of the catalog is known to lack a change. Every lookup then fails.
+// CheckCatalog returns an error while lookups fail because the copy of the catalog may lack a change. It does not block.
 func (c *Client) CheckCatalog() error {
+	if c.hasProbeFailed.Load() && !c.HasLease() && !c.logCheckEnd.Load().isAfter(c.readClocks(), 0) {
+		return errCatalogUnconfirmed
+	}
+	return c.checkKnownChanges()
+}
+
+// checkKnownChanges returns an error while the copy of the catalog is known to lack a change.
+func (c *Client) checkKnownChanges() error {
 	current := c.state.Load()
 	// The log exists only from cluster version 2 on.
 	isMapBehind := current.catalog.LogSequence > 0 && current.clusterMap.ClusterVersion < format.Version2
@@ -48,7 +56,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, e
 // lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
 // proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
-	if err := c.confirmCatalog(); err != nil {
+	if err := c.confirmCatalog(ctx); err != nil {
 		return nil, err
 	}
 	if entry := find(c.state.Load()); entry != nil {
@@ -74,7 +82,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if err := c.confirmCatalog(); err != nil {
+	if err := c.confirmCatalog(ctx); err != nil {
 		return nil, err
 	}
 	return c.state.Load().catalog.ListBuckets(), nil

@@ -16,8 +16,8 @@ const (
 	logPollInterval = time.Second
 	// maxCatalogAge is how long a proxy without a lease relies on a check of the log.
 	maxCatalogAge = 2 * logPollInterval
-	// probeLeadTime is how long before the end of maxCatalogAge a lookup starts a probe in place of a late poll.
-	probeLeadTime = logPollInterval * 3 / 4
+	// probeInterval leaves the rest of maxCatalogAge for the duration of a probe.
+	probeInterval = maxCatalogAge / 4
 	// pollingLeaseRemainder starts the polls before the lease ends, so that a proxy that is cut off has read
 	// a change by the time that WaitForReplicas gives it up.
 	pollingLeaseRemainder = 1500 * time.Millisecond
@@ -34,6 +34,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	c.log = log
 	startCtx, reportStart := context.WithTimeout(ctx, logTimeout)
 	firstCheck, reportCheck := context.WithTimeout(ctx, logPollInterval)
+	c.goroutines.Go(c.runProbes)
 	c.goroutines.Go(func() { c.checkLogAfterLoads(reportCheck) })
 	c.goroutines.Go(func() {
 		if c.state.Load().catalogRevision != 0 {
@@ -41,6 +42,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		}
 		if c.state.Load().catalogRevision == 0 || c.CheckCatalog() != nil {
 			c.fetchNewerMap()
+			<-c.startProbe()
 			c.pollLog()
 		} else {
 			c.waitForFirstLease()
@@ -137,13 +139,13 @@ func cancelWithoutProgress(ctx context.Context, cancel func(), timeout time.Dura
 }
 
 func (c *Client) pollLog() {
-	// Reads that fail can last several deadlines.
-	slowRead := time.AfterFunc(2*logPollInterval, c.probeNextEntry)
-	err := c.applyLog()
-	if slowRead.Stop(); err != nil {
-		slog.Debug("cannot update the catalog from the storage servers", "error", err)
-		c.probeNextEntry()
+	// A probe neither reads the records of cluster version 1 nor refutes knownSequence.
+	if current := c.state.Load(); current.catalog.LogSequence == 0 || current.knownSequence > current.catalog.LogSequence {
+		if err := c.applyLog(); err != nil {
+			slog.Debug("cannot update the catalog from the storage servers", "error", err)
+		}
 	}
+	var err error
 	switch current := c.state.Load(); {
 	case current.isReplayPending:
 		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, false)
@@ -174,9 +176,9 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 	return err
 }
 
-// applyLog changes only the client's copy of the catalog, and yields to a concurrent change from etcd.
+// applyLog changes only the client's copy of the catalog, and yields to a concurrent change with errStateChanged.
 func (c *Client) applyLog() error {
-	started, current := c.readClocks(), c.state.Load()
+	current := c.state.Load()
 	next := current.clone()
 	err := c.log.UpdateContents(&next.catalog)
 	if err != nil && len(current.catalog.AccessKeys)+len(current.catalog.Buckets) == 0 {
@@ -192,19 +194,16 @@ func (c *Client) applyLog() error {
 	}
 	isUnchanged := next.catalog.LogSequence == current.catalog.LogSequence &&
 		maps.Equal(next.catalog.Buckets, current.catalog.Buckets) && maps.Equal(next.catalog.AccessKeys, current.catalog.AccessKeys)
-	// The entry that a server has shown may have been an unfinished write.
+	// A log that ends before knownSequence refutes it.
 	isRefuted := err == nil && !current.isReplayPending && current.knownSequence > next.catalog.LogSequence
 	if isRefuted {
 		next.knownSequence = 0
 	}
 	if next.catalogRevision = 0; !isUnchanged || isRefuted {
-		if c.replaceState(current, next) != nil {
+		if err := c.replaceState(current, next); err != nil {
 			return err
 		}
 		c.RequestRefresh()
-	}
-	if err == nil {
-		c.logCheckEnd.Store(started.addDuration(maxCatalogAge))
 	}
 	return err
 }

@@ -64,6 +64,8 @@ type Client struct {
 	// logCheckEnd, if not nil, is maxCatalogAge after the start of a check that has found no later entry in the log.
 	logCheckEnd atomic.Pointer[clockPair]
 	probes      singleflight.Group
+	// hasProbeFailed describes the latest probe of the log.
+	hasProbeFailed atomic.Bool
 	// log is nil before FollowCatalogLog.
 	log            *mirror.Log
 	flushSemaphore *semaphore.Weighted

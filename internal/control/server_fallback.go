@@ -5,18 +5,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
-	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
 
-// A proxy without the control plane asks the storage servers for the map, and whether its catalog is behind.
+// A proxy without the control plane asks the storage servers for the map.
 
 // mapQueryCount is the number of servers that one fetchNewerMap asks, which exceeds those that may be down in a partition.
 const mapQueryCount = protocol.MaxUnavailableSlots + 1
@@ -66,71 +63,6 @@ func (c *Client) fetchNewerMap() {
 			})
 		}
 	})
-}
-
-// confirmCatalog returns the result of CheckCatalog once the client has a lease, or has looked for the next entry of
-// the log within maxCatalogAge. It waits only after a pause of the process, or while pollLog is slow.
-func (c *Client) confirmCatalog() error {
-	for c.servers != nil && !c.HasLease() && c.CheckCatalog() == nil {
-		validUntil, now := c.logCheckEnd.Load(), c.readClocks()
-		if validUntil.isAfter(now, probeLeadTime) {
-			break
-		}
-		probed := c.probes.DoChan("", func() (any, error) {
-			c.probeNextEntry()
-			return nil, nil
-		})
-		if validUntil.isAfter(now, 0) {
-			break
-		}
-		<-probed
-	}
-	return c.CheckCatalog()
-}
-
-// probeNextEntry records that the log continues after the client's copy if one server has a marker of such an entry.
-// That needs no quorum: applyLog refutes the marker of an unfinished write.
-func (c *Client) probeNextEntry() {
-	started, current := c.readClocks(), c.state.Load()
-	var isBehind atomic.Bool
-	var probes sync.WaitGroup
-	for _, sequence := range []int64{current.catalog.LogSequence + 1, mirror.GetNextSeriesStart(current.catalog.LogSequence)} {
-		probes.Go(func() {
-			if c.hasMarker(current.clusterMap, object.FormatLogKey(sequence)) {
-				isBehind.Store(true)
-				c.recordKnownSequence(sequence)
-			}
-		})
-	}
-	if probes.Wait(); !isBehind.Load() {
-		c.logCheckEnd.Store(started.addDuration(maxCatalogAge))
-	}
-}
-
-// hasMarker asks the holders of key until one has a marker, protocol.CommitQuorum have none, or queryServers times out.
-func (c *Client) hasMarker(m *placement.Map, key string) bool {
-	partition := m.GetPartition(key)
-	ctx, cancel := context.WithCancel(c.lifetime)
-	defer cancel()
-	var isFound atomic.Bool
-	var replyCount atomic.Int32
-	c.queryServers(ctx, m, m.Partitions[partition].Nodes[:], func(ctx context.Context, peer *rpc.Peer) {
-		request := &protocol.ScanRequest{Partition: partition, Keys: []string{key}}
-		reply, err := scanPartition(ctx, peer, m, request)
-		// After a pause of the process, its connections fail at first.
-		for ; err != nil; reply, err = scanPartition(ctx, peer, m, request) {
-			if !sleep(ctx, minRetryDelay) {
-				return
-			}
-		}
-		if len(reply.Entries) > 0 && reply.Entries[0].State.Marker != nil {
-			isFound.Store(true)
-		}
-		if isFound.Load() || replyCount.Add(1) >= protocol.CommitQuorum {
-			cancel()
-		}
-	})
-	return isFound.Load()
 }
 
 // queryServers calls query for each of ids at once, with a timeout of logPollInterval.

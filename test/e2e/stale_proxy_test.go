@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/base/fault"
+	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -62,4 +64,29 @@ func TestResumedProxyLooksAtTheLogBeforeItAcceptsAKey(t *testing.T) {
 	h.Kill(append(h.getServers("any", 0, 1, 2, 3, 4), "control-0")...)
 	h.sendSignal(syscall.SIGCONT, "proxy-1")
 	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
+}
+
+func TestProxyAcceptsNoRevokedKeyWhileItsProbesTimeOut(t *testing.T) {
+	h := startHarness(t)
+	revoked, valid := h.createKey(), h.createKey()
+	h.sendSignal(syscall.SIGSTOP, "proxy-1")
+	h.RunCommand("key", "revoke", revoked.ID)
+	h.Kill("control-0")
+	resume := h.pauseServers(h.getServers("any", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)...)
+	h.sendSignal(syscall.SIGCONT, "proxy-1")
+	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
+	resume()
+	require.Eventually(t, func() bool { return h.headBucket(1, valid) == http.StatusOK }, waitTimeout, 50*time.Millisecond)
+	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
+}
+
+func TestWritesContinueWithLaggingServersAndNoControlPlane(t *testing.T) {
+	h := startHarness(t)
+	h.putObject("tile", []byte("old"))
+	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 800}, h.getServers("tile", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)...)
+	h.Kill("control-0")
+	for deadline := time.Now().Add(3 * timeout.CatalogLease); time.Now().Before(deadline); {
+		h.putObject("tile", []byte("new"))
+	}
+	h.requireObject("tile", []byte("new"), "")
 }

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ type Log struct {
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
 	secretCipher cipher.AEAD
 	storedCount  atomic.Int64
+	// lastEnd is nil until FindLaterSequence has found the end of the log, and after each of its errors.
+	lastEnd atomic.Pointer[logEnd]
 }
 
 // seriesLength exceeds the number of changes in the life of a cluster.
@@ -177,7 +180,7 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 
 // FindLaterSequence returns the number of a change after sequence that the log has, or 0 if it ends there.
 func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
-	candidates := []int64{sequence + 1, GetNextSeriesStart(sequence), 0}
+	candidates := []int64{sequence + 1, GetNextSeriesStart(sequence), 0, 0}
 	var reads errgroup.Group
 	for index := range candidates[:2] {
 		reads.Go(func() error {
@@ -192,11 +195,18 @@ func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
 		candidates[2], err = l.readSnapshotSequence()
 		return err
 	})
+	if !l.lastEnd.Load().excludesGapAfter(sequence) {
+		candidates[3] = l.FindEntryAfterGap(sequence + 1)
+	}
 	err := reads.Wait()
 	if newest := slices.Max(candidates); newest > sequence {
 		return newest, nil
+	} else if err != nil {
+		l.lastEnd.Store(nil)
+		return 0, err
 	}
-	return 0, err
+	l.lastEnd.Store(&logEnd{sequence, time.Now()})
+	return 0, nil
 }
 
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can

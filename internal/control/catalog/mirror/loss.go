@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
@@ -52,6 +53,22 @@ func (l *Log) FillGaps(ctx context.Context, current catalog.Contents, clusterVer
 			return err
 		}
 	}
+}
+
+// minLossDuration is a lower bound on the time from the write of an entry until it reads as missing, which takes the
+// loss of its disks, their replacement, and `repair accept-loss`. Reads of it fail in between.
+const minLossDuration = 5 * time.Second
+
+// logEnd records that the log had no entry after sequence at checkTime.
+type logEnd struct {
+	sequence  int64
+	checkTime time.Time
+}
+
+// excludesGapAfter reports whether an entry after sequence would be too new to be lost. e may be nil.
+func (e *logEnd) excludesGapAfter(sequence int64) bool {
+	// The monotonic clock stops while the machine is suspended.
+	return e != nil && sequence >= e.sequence && max(time.Since(e.checkTime), time.Since(e.checkTime.Round(0))) < minLossDuration
 }
 
 // maxGapLength bounds the search of FindEntryAfterGap. Consecutive entries are in independent partitions.

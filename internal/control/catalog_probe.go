@@ -1,0 +1,94 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// A proxy without a lease uses its copy of the catalog only while a recent probe has proved that the log ends with it.
+
+var errCatalogUnconfirmed = errors.New("this proxy can confirm its copy of the catalog neither with the control plane nor with the catalog's log")
+
+// confirmCatalog returns nil if the client has a lease, or once a probe has succeeded that began at most maxCatalogAge
+// before the call. It waits only after a pause of the process, or while the probes of runProbes are slow or fail.
+func (c *Client) confirmCatalog(ctx context.Context) error {
+	if err := c.checkKnownChanges(); err != nil || c.servers == nil || c.HasLease() {
+		return err
+	}
+	arrival := c.readClocks()
+	for failureCount := 0; !c.logCheckEnd.Load().isAfter(arrival, 0) && !c.HasLease(); {
+		// The first probe may have failed for a fault that had ended before arrival.
+		if failureCount > 1 {
+			return errCatalogUnconfirmed
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case result := <-c.startProbe():
+			if result.Err != nil {
+				failureCount++
+			}
+		}
+	}
+	return c.checkKnownChanges()
+}
+
+// runProbes starts a probe once per probeInterval while the lease is not being renewed, until Close.
+func (c *Client) runProbes() {
+	for sleep(c.lifetime, probeInterval) {
+		if !c.hasLeaseFor(pollingLeaseRemainder) {
+			c.startProbe()
+		}
+	}
+}
+
+// startProbe joins a running probe of the same probeInterval. Slower probes overlap, so that logCheckEnd does not pass
+// between them: the last check of a change cannot wait for one.
+func (c *Client) startProbe() <-chan singleflight.Result {
+	return c.probes.DoChan(c.readClocks().monotonic.Truncate(probeInterval).String(), func() (any, error) {
+		deadline := time.Now().Add(probeInterval)
+		err := c.probeLog()
+		// After a pause of the process, its connections fail at first.
+		for err != nil && time.Now().Before(deadline) && sleep(c.lifetime, minRetryDelay) {
+			err = c.probeLog()
+		}
+		if hadFailed := c.hasProbeFailed.Swap(err != nil); err != nil && !hadFailed {
+			slog.Warn("cannot confirm the catalog with its log", "error", err)
+		}
+		return nil, err
+	})
+}
+
+// probeLog applies the entries that the client's copy lacks, and advances logCheckEnd unless it fails.
+func (c *Client) probeLog() error {
+	for {
+		started := c.readClocks()
+		laterSequence, err := c.log.FindLaterSequence(c.state.Load().catalog.LogSequence)
+		if err != nil {
+			return err
+		} else if laterSequence == 0 {
+			c.advanceLogCheckEnd(started.addDuration(maxCatalogAge))
+			return nil
+		} else if err := c.applyLog(); err == errStateChanged {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if sequence := c.state.Load().catalog.LogSequence; sequence < laterSequence {
+			return fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: run `ecstore repair accept-loss`", sequence+1, laterSequence)
+		}
+	}
+}
+
+func (c *Client) advanceLogCheckEnd(end *clockPair) {
+	for {
+		if previous := c.logCheckEnd.Load(); previous.isAfter(*end, 0) || c.logCheckEnd.CompareAndSwap(previous, end) {
+			return
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+	"ecstore/internal/rpc"
+)
+
+// newProbingClient returns a proxy without a lease, whose copy has log_sequence=1 and the access keys "revoked" and "valid".
+func newProbingClient(t *testing.T, l *testLog) *Client {
+	contents := catalog.NewContents()
+	contents.LogSequence, contents.AccessKeys["revoked"], contents.AccessKeys["valid"] = 1, new(catalog.AccessKey), new(catalog.AccessKey)
+	client := newDisconnectedClient(l.log, contents)
+	client.lifetime, client.servers, client.readClocks = t.Context(), new(rpc.Client), readSystemClocks
+	return client
+}
+
+func (l *testLog) storeRevocation(t *testing.T, sequence int64) {
+	revocation := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"revoked": nil}, LogSequence: sequence}
+	require.NoError(t, l.log.StoreChange(sequence, catalog.Change{Contents: revocation}))
+}
+
+func requireRevocation(t *testing.T, client *Client) {
+	_, err := client.GetAccessKey(t.Context(), "valid")
+	require.NoError(t, err)
+	_, err = client.GetAccessKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errNoLease)
+	require.NoError(t, client.CheckCatalog())
+}
+
+func TestFailedProbeConfirmsNoCatalog(t *testing.T) {
+	t.Parallel()
+	l := newTestLog()
+	client := newProbingClient(t, l)
+	l.storeRevocation(t, 2)
+	l.lostKey.Store(object.FormatLogKey(2))
+	_, err := client.GetAccessKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errCatalogUnconfirmed)
+	require.ErrorIs(t, client.CheckCatalog(), errCatalogUnconfirmed)
+	l.lostKey.Store("")
+	requireRevocation(t, client)
+}
+
+func TestProbeDoesNotEndAtALostEntry(t *testing.T) {
+	t.Parallel()
+	l := newTestLog()
+	client := newProbingClient(t, l)
+	l.storeRevocation(t, 3)
+	_, err := client.GetAccessKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errCatalogUnconfirmed)
+
+	current := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"valid": {Secret: "secret"}}, LogSequence: 3}
+	require.NoError(t, l.log.FillGaps(t.Context(), current, client.GetClusterVersion()))
+	requireRevocation(t, client)
+}
+
+func TestRolledBackControlPlaneIsDetectedAfterALostEntry(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	rollBack, lostSequence := c.copyMemberDirectory(), c.readContents().LogSequence+1
+	for range 2 {
+		require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	}
+	require.NoError(t, c.store.Delete(object.FormatLogKey(lostSequence), nil))
+	rollBack()
+	for _, log := range []*mirror.Log{c.log, mirror.NewLog(c.store, testCredentials)} {
+		laterSequence, err := log.FindLaterSequence(lostSequence - 1)
+		require.NoError(t, err)
+		require.Equal(t, lostSequence+1, laterSequence)
+	}
+	_, err := c.checkLogEnd(ctx, c.log)
+	require.ErrorIs(t, err, errReplayPending)
+}
