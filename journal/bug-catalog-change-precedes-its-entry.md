@@ -17,10 +17,10 @@ were lost, with its acknowledged objects. With lagging servers, changes through 
 | Always complete a failed change | A policy that got 503 during an outage would take effect when that ends |
 | **Keep the reservation, and fill a canceled one with an empty change** | Chosen. The conditional write decides between the two |
 
-**Cost.** While the next entry's partition refuses writes, no key can be revoked, and a bucket whose deletion was interrupted refuses writes. Changes run one at a time, with one more transaction.
+**Cost.** While the next entry's partition refuses writes, a bucket whose deletion was interrupted refuses writes. [Revocations](bug-log-blocks-revocation.md) were blocked too at first. Changes run one at a time, with one more transaction.
 After the crash of an author, the next change waits 8 s. An error still has an unknown outcome if a fault begins during the change, as for a PUT.
 
-**Tests.** `TestChangeThatTheLogRefusesHasNoEffect`, `TestConcurrentChangesWriteEachEntryOnce`, `TestStoredEntryOfAFailedChangeIsApplied`, `TestReservationOfAPausedAuthorIsCompleted`,
+**Tests.** `TestChangeThatTheLogRefusesHasNoEffect`, `TestConcurrentChangesWriteEachEntryOnce`, `TestStoredEntryOfAFailedChangeIsApplied`, `TestReservationOfAPausedAuthorIsCanceledUnlessStored`,
 `TestChangeOfARolledBackControlPlaneReopensTheReplay`.
 
 `Log.Trim` also ignored its context, so a proxy that had many entries to delete could not stop. `TestTrimEndsWithItsContext` shows it.

@@ -12,7 +12,6 @@
 | Two control planes assign one epoch; a forced resume abandons changes | [Reasoning](bug-outdated-control-plane-is-trusted.md) | The testers' scripts, in which the two meet a common process, no longer show it |
 | Tombstones wait for all 14 servers; objects of some deleted buckets stay | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
-| No key is revoked while the log refuses writes | [The cost of storing the entry first](bug-catalog-change-precedes-its-entry.md) | None |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |
 | Full disks answer 503 | [A tester's runs](bug-full-disks-answer-503.md) | They need root, for small file systems |

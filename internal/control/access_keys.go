@@ -47,13 +47,10 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	if err == nil && m.ClusterVersion < format.Version2 {
 		err = log.StoreRevocation(id)
 	} else if err == nil {
-		err = o.flushOutbox(ctx, log, m.ClusterVersion)
+		err = o.flushChanges(ctx, log, m.ClusterVersion)
 	}
-	if err == nil {
-		err = o.WaitForAllProxies(ctx)
-	}
-	if err != nil {
-		err = fmt.Errorf("a proxy that is cut off from the control plane may accept key %q until this command is repeated: %w", id, err)
+	if err = cmp.Or(err, o.WaitForAllProxies(ctx)); err != nil {
+		err = fmt.Errorf("key %q is deleted, but may work after a restore, or on a proxy that is cut off from the control plane, until this command is repeated: %w", id, err)
 	}
 	return errors.Join(deletionError, err)
 }
@@ -66,6 +63,8 @@ func (o *Operator) changeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	m, err := o.readMap(ctx)
 	if err != nil {
 		return err
+	} else if key == nil && m.ClusterVersion >= format.Version3 {
+		return o.commitRevocation(ctx, id)
 	}
 	_, err = o.changeCatalog(ctx, log, m.ClusterVersion, catalogEdit{key: accessKeyPrefix + id, apply: func(contents catalog.Contents) error {
 		if exists := contents.AccessKeys[id] != nil; exists && key != nil {

@@ -48,7 +48,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 			c.waitForFirstLease()
 		}
 		reportStart()
-		schedule := flushSchedule{sequence: c.state.Load().catalog.LogSequence}
+		schedule := flushSchedule{sequence: c.state.Load().catalogRevision}
 		for sleep(c.lifetime, logPollInterval) {
 			current := c.state.Load()
 			if isDue := schedule.isDue(current.getLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
@@ -98,7 +98,7 @@ func (c *Client) waitForFirstLease() {
 }
 
 func (c *Client) flushLog(ctx context.Context) error {
-	return c.writeLogExclusively(ctx, func() error { return c.flushOutbox(ctx, c.log, c.GetClusterVersion()) })
+	return c.writeLogExclusively(ctx, func() error { return c.flushChanges(ctx, c.log, c.GetClusterVersion()) })
 }
 
 // completeChanges does what the author of the last change in current has left undone.

@@ -111,17 +111,23 @@ type catalogEdit struct {
 }
 
 func putChange(contents catalog.Contents, deletedPrefix string) []clientv3.Op {
-	if deletedPrefix == "" {
-		return putEntries(contents)
+	operations := putEntries(contents)
+	for id, key := range contents.AccessKeys {
+		if key == nil {
+			operations = append(operations, clientv3.OpDelete(revocationPrefix+id))
+		}
 	}
-	return append(putEntries(contents), clientv3.OpPut(deletedBucketPrefix+deletedPrefix, ""))
+	if deletedPrefix != "" {
+		operations = append(operations, clientv3.OpPut(deletedBucketPrefix+deletedPrefix, ""))
+	}
+	return operations
 }
 
 func incrementLogSequence() clientv3.Op {
 	return clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue())
 }
 
-// changeCatalog is the only way to change an entry, and returns a catalog revision that has the change. Below
+// changeCatalog is the only way to change an entry, apart from commitRevocation. It returns a catalog revision that has the change. Below
 // cluster version 3 it leaves the change in the outbox, and log may be nil.
 func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) (int64, error) {
 	usesReservation := clusterVersion >= format.Version3
@@ -132,7 +138,7 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 				return 0, err
 			}
 		}
-		s, err := d.readState(ctx, clientv3.OpGet(edit.key), clientv3.OpGet(logSequenceKey), clientv3.OpGet(restoredSequenceKey), clientv3.OpGet(reservationKey))
+		s, err := d.readState(ctx, clientv3.OpGet(edit.key), clientv3.OpGet(logSequenceKey), clientv3.OpGet(restoredSequenceKey), clientv3.OpGet(reservationKey), getUnloggedRevocations())
 		if err != nil {
 			return 0, err
 		} else if s.isReplayPending {
@@ -155,6 +161,9 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 		var revision int64
 		if usesReservation {
 			change.LogSequence = s.catalog.LogSequence + 1
+			for id := range s.unloggedRevocations {
+				change.AccessKeys[id] = nil
+			}
 			conditions = append(conditions, hasRevision(catalogRevisionKey, s.catalogRevision), hasKey(logSequenceKey), hasRevision(outboxPrefix, 0).WithPrefix())
 			revision, err = d.commitWithReservation(ctx, log, conditions, reservation{Change: change, DeletedPrefix: edit.deletedPrefix})
 		} else {

@@ -116,6 +116,9 @@ func removeLifecycles(contents catalog.Contents) {
 // replaceContents stores contents and extraOperations in batches, and then commits completion. It stops without an error as
 // soon as another process has changed the catalog since restored was read.
 func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, extraOperations []clientv3.Op, completion ...clientv3.Op) error {
+	for id := range restored.unloggedRevocations {
+		delete(contents.AccessKeys, id)
+	}
 	keepDifferences(contents.Buckets, restored.catalog.Buckets)
 	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
 	revision := restored.catalogRevision

@@ -27,7 +27,7 @@ type reservation struct {
 	Change catalog.Change `json:"change"`
 	// DeletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
 	DeletedPrefix string `json:"deleted_prefix,omitempty"`
-	// IsCanceled means that the author has reported a failure. The entry becomes an empty change, unless Change is stored already.
+	// IsCanceled means that the author has failed or timed out. The entry becomes an empty change, unless Change is stored already.
 	IsCanceled bool `json:"is_canceled,omitempty"`
 	// IsReleased means that no process is storing the entry.
 	IsReleased bool `json:"is_released,omitempty"`
@@ -140,12 +140,13 @@ func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r reser
 	return d.takeOverReservation(ctx, log, r)
 }
 
-// takeOverReservation completes r, unless r has ended or changed its holder.
+// takeOverReservation cancels and completes r, unless r has ended or changed its holder. The client of r, or its
+// permission, may have gone since.
 func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r reservation) error {
 	if log == nil {
 		return errors.New("an earlier change of the catalog is unfinished")
 	}
-	r.IsReleased = false
+	r.IsCanceled, r.IsReleased = true, false
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
 	if err != nil || !response.Succeeded {
 		return err
@@ -157,4 +158,20 @@ func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r re
 	r.IsReleased = true
 	_, releaseError := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
 	return errors.Join(err, releaseError)
+}
+
+// abandonReservation ends r, whose entry is lost, without its change. A checkpoint follows for the proxies that have read the entry.
+func (d database) abandonReservation(ctx context.Context, r reservation) error {
+	value, _, err := d.readValue(ctx, logSequenceKey, errReplayPending)
+	if err != nil {
+		return err
+	}
+	offset, err := decodeJSON[int64]([]byte(logSequenceKey), value)
+	if err != nil {
+		return err
+	}
+	// The new value and the new version each add 1 to the sequence.
+	_, err = d.commit(ctx, []clientv3.Cmp{r.isPending()}, clientv3.OpDelete(reservationKey),
+		clientv3.OpPut(logSequenceKey, encodeJSON(*offset+1)), putOutboxEntry(catalog.Change{IsCheckpoint: true}), touchCatalog())
+	return err
 }

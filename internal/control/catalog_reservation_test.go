@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 // interceptingStore passes each Put to intercept, with the function that executes it.
@@ -86,23 +87,64 @@ func TestStoredEntryOfAFailedChangeIsApplied(t *testing.T) {
 	}
 }
 
-func TestReservationOfAPausedAuthorIsCompleted(t *testing.T) {
+func TestReservationOfAPausedAuthorIsCanceledUnlessStored(t *testing.T) {
 	for name, resolve := range map[string]func(*testCluster){
 		"next change": func(c *testCluster) {
 			require.NoError(c.t, c.CreateAccessKey(c.t.Context(), c.log, GenerateAccessKey("later")))
 		},
 		"idle proxy": func(c *testCluster) { c.connect(c.t.TempDir(), true) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startLoggingCluster(t)
-			require.NoError(t, c.insertWithInterceptor("paused", func(put func() error) error {
-				resolve(c)
-				waitUntil(t, "the takeover", func() bool { return c.readContents().Buckets["paused"] != nil })
-				return put()
-			}))
-			c.requireNoReplay()
-		})
+		for _, isStored := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/is_stored=%t", name, isStored), func(t *testing.T) {
+				c := startLoggingCluster(t)
+				previousSequence := c.readContents().LogSequence
+				err := c.insertWithInterceptor("paused", func(put func() error) error {
+					if put = sync.OnceValue(put); isStored {
+						require.NoError(t, put())
+					}
+					resolve(c)
+					waitUntil(t, "the takeover", func() bool { return c.readContents().LogSequence > previousSequence })
+					return put()
+				})
+				require.Equal(t, isStored, err == nil, "error=%v", err)
+				require.Equal(t, isStored, c.readContents().Buckets["paused"] != nil)
+				c.requireNoReplay()
+			})
+		}
 	}
+}
+
+func TestAcceptedLossReplacesAReservedEntry(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	disconnected := newDisconnectedClient(c.log, c.readContents())
+	require.ErrorIs(t, c.insertWithInterceptor("failed", func(put func() error) error {
+		require.NoError(t, put())
+		return object.ErrUnavailable
+	}), object.ErrUnavailable)
+	require.NoError(t, disconnected.applyLog())
+	lostKey := object.FormatLogKey(c.readContents().LogSequence + 1)
+	c.lostKey.Store(lostKey)
+	// The entry is unreadable until it is overwritten.
+	store := interceptingStore{refusingStore{c.store}, func(put func() error) error {
+		c.lostKey.Store("")
+		return put()
+	}}
+	require.NoError(t, c.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, testCredentials), &Loss{HiddenKeys: []string{lostKey}}))
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("later")))
+	c.requireNoReplay()
+	require.NoError(t, disconnected.applyLog())
+	require.Equal(t, c.readContents(), disconnected.state.Load().catalog)
+}
+
+// refusingStore adds a protocol.Refusal to object.ErrUnavailable from Get, as a proxy does.
+type refusingStore struct{ object.Store }
+
+func (s refusingStore) Get(request object.GetRequest) (object.Object, error) {
+	result, err := s.Store.Get(request)
+	if err == object.ErrUnavailable {
+		err = fmt.Errorf("%w: %w", err, protocol.Refusal("too few fragments"))
+	}
+	return result, err
 }
 
 func TestConcurrentChangesWriteEachEntryOnce(t *testing.T) {

@@ -111,7 +111,7 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
 		var isReadable bool
 		if isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index]); err == nil && !isReadable {
-			err = log.ReplaceLostRecord(loss.HiddenKeys[index], current.catalog)
+			current, err = o.replaceLostRecord(ctx, log, loss.HiddenKeys[index], current)
 		}
 	}
 	// A replay finds the gaps itself.
@@ -121,6 +121,18 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 		return err
 	}
 	return log.FillGaps(ctx, current.catalog, m.ClusterVersion)
+}
+
+// replaceLostRecord returns the catalog, which is newer than current if key is the entry of its reservation.
+func (o *Operator) replaceLostRecord(ctx context.Context, log *mirror.Log, key string, current *state) (_ *state, err error) {
+	if r := current.reservation; r != nil && key == object.FormatLogKey(r.Change.LogSequence) {
+		if err = o.abandonReservation(ctx, *r); err != nil {
+			return nil, err
+		} else if current, err = o.readCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return current, log.ReplaceLostRecord(key, current.catalog)
 }
 
 // abandonRemovedHolders changes the map only if it is still that of cluster.

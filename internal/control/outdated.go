@@ -50,8 +50,14 @@ func (d database) resolveConflict(ctx context.Context, conflict *mirror.Conflict
 	// Each writer of a checkpoint reads the catalog at another moment.
 	if conflict.Stored.IsCheckpoint {
 		current, err := d.readCatalog(ctx)
-		if err != nil || conflict.Stored.LogSequence < current.catalog.LogSequence || mirror.IsSameChange(*conflict.Stored, current.catalog.BuildCheckpoint()) {
+		if err != nil {
 			return err
+		}
+		for id := range current.unloggedRevocations {
+			delete(conflict.Stored.AccessKeys, id)
+		}
+		if conflict.Stored.LogSequence < current.catalog.LogSequence || mirror.IsSameChange(*conflict.Stored, current.catalog.BuildCheckpoint()) {
+			return nil
 		}
 	}
 	position, err := d.readLogPosition(ctx)

@@ -31,16 +31,19 @@ type state struct {
 	knownSequence int64
 	// reservation is the value of reservationKey, or nil.
 	reservation *reservation
+	// unloggedRevocations has the IDs under revocationPrefix.
+	unloggedRevocations map[string]*struct{}
 }
 
 func newState() *state {
-	return &state{incarnations: map[protocol.NodeID]uint64{}, catalog: catalog.NewContents()}
+	return &state{incarnations: map[protocol.NodeID]uint64{}, catalog: catalog.NewContents(), unloggedRevocations: map[string]*struct{}{}}
 }
 
 func (s *state) clone() *state {
 	next := *s
 	next.catalog = s.catalog.Clone()
 	next.incarnations = maps.Clone(s.incarnations)
+	next.unloggedRevocations = maps.Clone(s.unloggedRevocations)
 	return &next
 }
 
@@ -49,7 +52,7 @@ func (s *state) getLogProgress() int64 {
 	if s.reservation != nil {
 		return -s.reservation.modRevision
 	}
-	return s.catalog.LogSequence
+	return s.catalogRevision
 }
 
 // applyKey records the change of one etcd key other than the map. A deleted key has no value.
@@ -60,6 +63,9 @@ func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
 	}
 	if id, found := strings.CutPrefix(string(key), accessKeyPrefix); found {
 		return applyEntry(s.catalog.AccessKeys, id, value)
+	}
+	if id, found := strings.CutPrefix(string(key), revocationPrefix); found {
+		return applyEntry(s.unloggedRevocations, id, value)
 	}
 	if name, found := strings.CutPrefix(string(key), incarnationPrefix); found {
 		return s.applyIncarnation(name, value)

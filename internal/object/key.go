@@ -57,6 +57,9 @@ func FormatRevocationKey(accessKeyID string) string {
 	return mirrorNamespace + "/revoked/" + accessKeyID
 }
 
+// IsCatalogKey reports whether key is that of a copy of a catalog change.
+func IsCatalogKey(key string) bool { return strings.HasPrefix(key, mirrorNamespace) }
+
 // SharesPlacementKey reports whether all keys with prefix have the placement key of prefix.
 func SharesPlacementKey(prefix string) bool {
 	return hasNamespace(prefix) && strings.Contains(prefix, SuffixSeparator)

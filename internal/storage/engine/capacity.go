@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"math"
+
+	"ecstore/internal/object"
 )
 
 const (
@@ -76,5 +78,10 @@ func (s *Store) newNoSpaceError() error {
 	return fmt.Errorf("%w: available_bytes=%d of capacity_bytes=%d are reserved for deletes and compaction", ErrNoSpace, disk.availableBytes, disk.capacityBytes)
 }
 
-// getLandQueueLimit returns the size up to which the queue admits fragments, so that they leave the reserve.
-func (s *Store) getLandQueueLimit() int64 { return min(maxQueuedBytes, s.getUnclaimedBytes()) }
+// getLandQueueLimit returns the size up to which the queue admits fragments of key. Only those of the catalog may use the reserve.
+func (s *Store) getLandQueueLimit(key string) int64 {
+	if object.IsCatalogKey(key) {
+		return maxQueuedBytes
+	}
+	return min(maxQueuedBytes, s.getUnclaimedBytes())
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/testutil/faultfs"
 )
@@ -99,6 +100,16 @@ func TestFullDiskRestartsAndDeletes(t *testing.T) {
 	waitUntil(t, "free space", func() bool { return !d.GetStats().IsFull })
 	for index := range deletedCount / 2 {
 		require.NoError(t, d.writeKey(5*index))
+	}
+	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
+}
+
+func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
+	d := newSmallDisk(t)
+	for d.writeKey(len(d.versions)) == nil {
+	}
+	for sequence := range int64(20) {
+		writeVersion(t, d.Store, object.FormatLogKey(sequence), 1, 100)
 	}
 	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }

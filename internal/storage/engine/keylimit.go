@@ -14,6 +14,8 @@ const (
 	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it, so that a store at its limit
 	// still accepts tombstones. The keys of multipart uploads, which may overwrite an object, get as much again.
 	keySlackDivisor = 32
+	// catalogKeyAllowance is the number of records of the catalog beyond that, so that a store at its limit still accepts a revocation.
+	catalogKeyAllowance = 1 << 16
 )
 
 // refuseExcessKeys fails the prepared operations that would add a key beyond Options.MaxKeyCount. They
@@ -40,6 +42,8 @@ func (s *Store) refuseExcessKeys(operations []*operation) {
 		}
 		if belongsToUpload(o.key) {
 			limit = maxKeyCount + 2*maxKeyCount/keySlackDivisor
+		} else if object.IsCatalogKey(o.key) {
+			limit = maxKeyCount + 2*maxKeyCount/keySlackDivisor + catalogKeyAllowance
 		}
 		if o.isRequired || keyCount+int64(len(added)) < limit {
 			added[o.entry] = true

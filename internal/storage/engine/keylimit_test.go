@@ -58,3 +58,11 @@ func TestUploadsHaveAnAllowanceBeyondTheKeyLimit(t *testing.T) {
 	writeVersion(t, s, object.PartNamespace+"key0", 3, 100)
 	require.ErrorIs(t, landInPieces(s, object.PartNamespace+"key1", 4, 100, MaxPieceBytes), ErrNoSpace)
 }
+
+func TestCatalogHasAnAllowanceBeyondTheKeyLimit(t *testing.T) {
+	options := newTestOptions(faultfs.New())
+	options.MaxKeyCount = 1
+	s := openStore(t, options)
+	writeVersion(t, s, "key", 1, 1)
+	writeVersion(t, s, object.FormatLogKey(1), 2, 100)
+}

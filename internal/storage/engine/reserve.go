@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
@@ -16,7 +17,7 @@ type spaceClass int64
 const (
 	// classUpdate is that of the changes that can enlarge the store for good.
 	classUpdate spaceClass = iota + 2
-	// classRequired is that of catch-up, and of the changes that end a multipart upload.
+	// classRequired is that of catch-up, of the records of the catalog, and of the changes that end a multipart upload.
 	classRequired
 	// classRelease is that of deletes and of the other changes that add only garbage.
 	classRelease
@@ -56,8 +57,12 @@ func (o *operation) getSpaceClass() spaceClass {
 	if o.kind == recordNamed {
 		return classRelease
 	}
+	growthClass := classUpdate
+	if object.IsCatalogKey(o.key) {
+		growthClass = classRequired
+	}
 	if o.kind != recordMutation {
-		return classUpdate
+		return growthClass
 	}
 	switch m := &o.mutation; m.Kind {
 	case protocol.MutationCommit:
@@ -76,7 +81,7 @@ func (o *operation) getSpaceClass() spaceClass {
 	if o.isRequired || belongsToUpload(o.key) {
 		return classRequired
 	}
-	return classUpdate
+	return growthClass
 }
 
 // getSpaceCost returns what the record of o and its part of the next checkpoint may take.

@@ -158,7 +158,7 @@ func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol
 }
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
-	if s.disk.Load().isFull && !upload.ReplacesCopy {
+	if s.disk.Load().isFull && !upload.ReplacesCopy && !object.IsCatalogKey(key) {
 		return s.newNoSpaceError()
 	}
 	o := newOperation(len(key) + len(upload.Data))
@@ -176,7 +176,7 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
 		return s.submitPiece(o)
 	}
-	return s.enqueue(o, s.getLandQueueLimit())
+	return s.enqueue(o, s.getLandQueueLimit(o.key))
 }
 
 func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {

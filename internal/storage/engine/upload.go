@@ -52,7 +52,7 @@ func (s *Store) submitPiece(o *operation) error {
 		return err
 	}
 	o.blobID = upload.blobID
-	return s.enqueue(o, s.getLandQueueLimit())
+	return s.enqueue(o, s.getLandQueueLimit(o.key))
 }
 
 // finish removes the upload of the last piece r, unless a newer attempt has replaced it.

@@ -1,0 +1,54 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// A revocation takes effect before the log has it, so that neither a refusal of the log nor the changes that the
+// key's holder makes can delay it. It commutes with every other change, because no ID is used twice.
+
+// revocationPrefix holds, from cluster version 3 on, the ID of each revoked key until the next entry of the log includes it.
+const revocationPrefix = catalogPrefix + "revocations/"
+
+func getUnloggedRevocations() clientv3.Op {
+	return clientv3.OpGet(revocationPrefix, clientv3.WithPrefix(), clientv3.WithLimit(catalogBatchSize))
+}
+
+// commitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation.
+func (d database) commitRevocation(ctx context.Context, id string) error {
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(restoredSequenceKey, 0)},
+		clientv3.OpTxn([]clientv3.Cmp{hasKey(accessKeyPrefix + id)},
+			[]clientv3.Op{clientv3.OpDelete(accessKeyPrefix + id), clientv3.OpPut(revocationPrefix+id, "{}"), touchCatalog()}, nil),
+		clientv3.OpGet(revocationPrefix+id))
+	switch {
+	case err != nil:
+		return err
+	case !response.Succeeded:
+		return errReplayPending
+	case response.Responses[1].GetResponseRange().Count == 0:
+		return fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
+	}
+	return nil
+}
+
+// flushChanges returns once log has the outbox and every earlier revocation.
+func (d database) flushChanges(ctx context.Context, log *mirror.Log, clusterVersion format.Version) error {
+	if err := d.flushOutbox(ctx, log, clusterVersion); err != nil {
+		return err
+	}
+	emptyEdit := catalogEdit{key: accessKeyPrefix, apply: func(catalog.Contents) error { return nil }}
+	for {
+		if s, err := d.readState(ctx, getUnloggedRevocations()); err != nil || len(s.unloggedRevocations) == 0 {
+			return err
+		} else if _, err := d.changeCatalog(ctx, log, format.Version3, emptyEdit); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+func TestRevocationTakesEffectWhileTheLogRefusesWrites(t *testing.T) {
+	for name, complete := range map[string]func(*testCluster){
+		"repeated command": func(c *testCluster) {
+			require.NoError(c.t, c.RevokeAccessKey(c.t.Context(), c.log, c.accessKey.ID))
+			require.ErrorIs(c.t, c.RevokeAccessKey(c.t.Context(), c.log, c.accessKey.ID), catalog.ErrNoSuchAccessKey)
+		},
+		"next change": func(c *testCluster) {
+			require.NoError(c.t, c.CreateAccessKey(c.t.Context(), c.log, GenerateAccessKey("later")))
+		},
+		"idle proxy": func(c *testCluster) {
+			c.connect(c.t.TempDir(), true)
+			waitUntil(c.t, "the entry of the revocation", func() bool {
+				current, err := c.readCatalog(c.t.Context())
+				return err == nil && len(current.unloggedRevocations) == 0
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := startLoggingCluster(t), t.Context()
+			proxy := c.connect(t.TempDir(), true)
+			c.isUnavailable.Store(true)
+			require.ErrorIs(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "reserved"}), object.ErrUnavailable)
+			require.ErrorIs(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID), object.ErrUnavailable)
+			_, err := proxy.GetAccessKey(ctx, c.accessKey.ID)
+			require.Error(t, err)
+			require.NoError(t, proxy.Close())
+			c.isUnavailable.Store(false)
+			complete(c)
+			require.NotContains(t, c.readContents().AccessKeys, c.accessKey.ID)
+			c.requireNoReplay()
+		})
+	}
+}
+
+func TestRevocationDuringTheFlushOfACheckpointIsNoConflict(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, protocol.SlotCount), t.Context()
+	require.NoError(t, c.startLog(ctx))
+	require.NoError(t, c.log.StoreChange(1, c.readContents().BuildCheckpoint()))
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	c.requireNoReplay()
+}
