@@ -10,7 +10,7 @@ const ErrNoSpace Refusal = "too many servers have no free disk space"
 
 // GetLandingFailure returns the error for too many failed slots, of which full answered StatusNoSpace.
 func GetLandingFailure(failed, full SlotSet) error {
-	if 2*full.Count() > failed.Count() {
+	if full.Count() > MaxUnavailableSlots || 2*full.Count() > failed.Count() {
 		return ErrNoSpace
 	}
 	return ErrNotLanded
@@ -63,7 +63,7 @@ type Write struct {
 	// These hold fragment indexes by slot. The others are subsets of sent.
 	sent, outstanding, landed, resent Placements
 	boots                             [SlotCount]BootID
-	failed, full                      SlotSet
+	failed, full, overloaded          SlotSet
 	timedOut                          bool
 	// unreclaimed holds the slots that have neither reclaimed a tombstone nor set a write floor at or above options.Position.
 	unreclaimed SlotSet
@@ -184,6 +184,8 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 	default:
 		if w.failed.Add(slot); reply.Status == StatusNoSpace {
 			w.full.Add(slot)
+		} else if reply.Status == StatusOverloaded {
+			w.overloaded.Add(slot)
 		}
 	}
 }
@@ -292,9 +294,16 @@ func (w *Write) advanceLanding() {
 		w.commitVersion(waiting == 0 || w.timedOut)
 	case isSafe && waiting == 0:
 		w.end(ErrNoQuorum)
-	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots:
+	case waiting == 0 || w.failed.Count() > MaxUnavailableSlots && !w.mayBecomeNoSpace(waiting):
 		w.end(GetLandingFailure(w.failed, w.full))
 	}
+}
+
+// mayBecomeNoSpace reports whether the replies of waiting can still show that a retry is useless. A nearly full
+// server answers StatusOverloaded while it compacts, and may do so before the full ones answer.
+func (w *Write) mayBecomeNoSpace(waiting SlotSet) bool {
+	return w.full|w.overloaded != 0 && !w.timedOut &&
+		GetLandingFailure(w.failed, w.full) != ErrNoSpace && (w.full|waiting&^w.failed).Count() > MaxUnavailableSlots
 }
 
 // discardIfFailed removes the fragments of a Write that has ended without sending a marker. Repair collects them only
