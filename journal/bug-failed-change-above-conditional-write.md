@@ -50,7 +50,6 @@ so a PUT or DELETE whose reservation meets a much later ballot now takes a new t
 - Lost disks can leave fewer than 5 fences before the failed marker is removed.
 - With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
   A flag that it stored the fence as a voter might make that a proof. Nobody has modelled it.
-- By reading: a retried conditional completion that finds its version current succeeds without counting fences.
 
 **Tests:** `internal/tools/sim/fence_test.go`, `TestFencedCommitIsRefusedFromFormat3AlsoInAReplay`, and `checkFence` in every seed. `TestFailedPutIsWrittenBackDuringCreate` expected
 a create to be acknowledged below a PUT that had failed three hours before. It now expects 503.

@@ -20,7 +20,7 @@
 **Cost.** A partition reclaims no tombstone that follows an interrupted Complete until its upload ends: 7 days by default if no client returns. Each step of the floors lists the server's open uploads.
 After an interrupted unconditional Complete, an Abort needs all 14 servers. A retry after an overwrite lands fragments that repair then collects.
 
-**What remains.** A conditional Complete still gets `NoSuchUpload` after more than 8 conditional changes of its key. By reasoning, a server that lacks a claim for 40 minutes can raise the floors above it.
+**What remained** has [its own fix](bug-evidence-of-a-completion-is-evicted.md), which also shortens those 7 days.
 
 **Tests.** `TestInterruptedCompletionTakesEffectBeforeALaterChange`, `TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey`, `TestMarkerOnAStoppedServerExcludesAbort` and `decisions_test.go` in the simulator, each with a mutant;
 `TestFloorsStayBelowTheClaimOfAnUpload` on real stores; `TestUploadWithAnUnknownOutcomeKeepsItsParts`.

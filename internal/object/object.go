@@ -231,6 +231,9 @@ type Store interface {
 	// CancelCompose makes every Compose with recordKey fail, or returns ErrOtherCompletion if one may have
 	// taken effect. It waits for one that is in progress.
 	CancelCompose(recordKey string, client Client) error
+	// ResolveCompose decides whether an interrupted Compose with recordKey has taken effect. Until then, its partition
+	// reclaims no later tombstone. A repeated Compose still succeeds.
+	ResolveCompose(recordKey string) error
 	// UpdateTags replaces the tags of the current version and moves no bytes.
 	UpdateTags(key, tags string, client Client) error
 	UpdateMetadata(request MetadataRequest) (Info, error)

@@ -37,6 +37,8 @@ type uploadClaim struct {
 	// attempts has an odd nonce for each of them. An even one stands for several, and only a resolution removes it.
 	attempts  []uint64
 	isFormat2 bool
+	// isPublished says that an attempt has taken effect. Such a claim never changes, and its encoding lists no attempts.
+	isPublished bool
 }
 
 // These are the encodings of format 2. Their lengths differ from each other and from those of format 3.
@@ -56,16 +58,17 @@ type (
 // decodeClaim returns nil if outcome is no claim.
 func decodeClaim(outcome string) *uploadClaim {
 	if old, isValid := decodeOutcome[positionClaim](outcome); isValid {
-		return &uploadClaim{claimTarget{Version: old.Version, Timestamp: old.Timestamp, WallNanos: old.WallNanos}, []uint64{unlistedAttempts}, true}
+		return &uploadClaim{claimTarget: claimTarget{Version: old.Version, Timestamp: old.Timestamp, WallNanos: old.WallNanos}, attempts: []uint64{unlistedAttempts}, isFormat2: true}
 	}
 	if old, isValid := decodeOutcome[baseClaim](outcome); isValid {
-		return &uploadClaim{claimTarget{Version: old.Version, IsConditional: true, Base: old.Base}, []uint64{old.Owner}, true}
+		return &uploadClaim{claimTarget: claimTarget{Version: old.Version, IsConditional: true, Base: old.Base}, attempts: []uint64{old.Owner}, isFormat2: true}
 	}
 	claim, encoded := new(uploadClaim), []byte(outcome)
 	length, err := binary.Decode(encoded, binary.BigEndian, &claim.claimTarget)
-	if encoded = encoded[length:]; err != nil || len(encoded) == 0 || len(encoded)%8 != 0 {
+	if encoded = encoded[length:]; err != nil || len(encoded)%8 != 0 {
 		return nil
 	}
+	claim.isPublished = len(encoded) == 0
 	for nonce := range slices.Chunk(encoded, 8) {
 		claim.attempts = append(claim.attempts, binary.BigEndian.Uint64(nonce))
 	}
@@ -73,18 +76,20 @@ func decodeClaim(outcome string) *uploadClaim {
 }
 
 // FindClaimedTimestamp returns the timestamp that the floors must stay below for the claim in record, the state of an
-// upload's record. It is zero if there is no claim.
+// upload's record. It is zero if there is no claim, or if that is published.
 func FindClaimedTimestamp(record *State) DataTimestamp {
 	outcome, _ := SplitOutcome(record.Values[RegisterTags])
-	if claim := decodeClaim(outcome); claim != nil {
+	if claim := decodeClaim(outcome); claim != nil && !claim.isPublished {
 		return DataTimestamp{max(claim.Timestamp, claim.Base.Nanos)} // One of them is zero.
 	}
 	return DataTimestamp{}
 }
 
-// encode returns "" for a claim without attempts.
+// encode returns "" for an unpublished claim without attempts.
 func (c *uploadClaim) encode() string {
 	switch {
+	case c.isPublished:
+		return encodeOutcome(c.claimTarget)
 	case len(c.attempts) == 0:
 		return ""
 	case !c.isFormat2:

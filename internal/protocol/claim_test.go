@@ -12,9 +12,9 @@ func TestClaimsOfFormat2KeepTheirEncoding(t *testing.T) {
 	id, number := strings.Repeat("v", 16), func(value string) string { return strings.Repeat("\x00", 7) + value }
 	version := VersionID([]byte(id))
 	for encoded, expected := range map[string]uploadClaim{
-		id + number("\x01") + number("\x02"): {claimTarget{Version: version, Timestamp: 1, WallNanos: 2}, []uint64{unlistedAttempts}, true},
+		id + number("\x01") + number("\x02"): {claimTarget{Version: version, Timestamp: 1, WallNanos: 2}, []uint64{unlistedAttempts}, true, false},
 		id + number("\x03") + id + "\x01" + number("\x04"): {
-			claimTarget{Version: version, IsConditional: true, Base: claimedBase{version, true, 4}}, []uint64{3}, true,
+			claimTarget{Version: version, IsConditional: true, Base: claimedBase{version, true, 4}}, []uint64{3}, true, false,
 		},
 	} {
 		claim := decodeClaim(encoded)

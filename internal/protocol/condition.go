@@ -29,6 +29,9 @@ type Condition struct {
 
 	// claimed, if not nil, is the base in the claim of a completion.
 	claimed *claimedBase
+	// recordSuffix and recordedCompletions are those of its decision and of its Completion.
+	recordSuffix        string
+	recordedCompletions []VersionID
 }
 
 // Change is a Write or a ConditionalChange.

@@ -12,37 +12,85 @@ import (
 // for good which proposals have taken effect. See docs/design/conditional-writes.md.
 
 const (
-	// A list keeps maxDecisionCount entries, of which minDecisionCount may be older than a deadline.
+	// Besides its completions, a list keeps maxDecisionCount entries, of which minDecisionCount may be older than a deadline.
 	minDecisionCount, maxDecisionCount = 8, 64
+	// maxCompletionCount bounds the entries with decisionCompletion.
+	maxCompletionCount = 16
 	// MaxDecisionsLength bounds Consensus.Decisions.
-	MaxDecisionsLength = 8 + maxDecisionCount*decisionLength
-	decisionLength     = 24
+	MaxDecisionsLength = decisionsHeaderLength + (maxDecisionCount+maxCompletionCount)*(decisionLength+2) + maxCompletionCount*255
+
+	// decisionsPrefix starts an encoded list. Without it, the list has only omittedRound, and its entries have no kind.
+	decisionsPrefix                       = 0xff
+	decisionsHeaderLength, decisionLength = 25, 24
+)
+
+// decisionKind determines when an entry may leave its list.
+type decisionKind uint8
+
+const (
+	// decisionUnclassified may be a completion whose record is unknown.
+	decisionUnclassified decisionKind = iota
+	// decisionChange is needed only by its proposer.
+	decisionChange
+	// decisionCompletion stays until the record of its upload is deleted, or shows the publication.
+	decisionCompletion
+	// decisionReleased is a completion after that.
+	decisionReleased
 )
 
 // decision is a conditional version, and the round in which it was first proposed.
 type decision struct {
 	Round uint64
 	ID    VersionID
+	kind  decisionKind
+	// recordSuffix is empty unless kind is decisionCompletion. It follows UploadRecord.getRecordPrefix in the key of the record.
+	recordSuffix string
 }
 
 // decisionList is the decoded form of Consensus.Decisions.
 type decisionList struct {
-	// entries lacks no version that was first proposed after omittedRound.
-	omittedRound uint64
-	entries      []decision
+	// entries lacks no version that was first proposed after omittedRound, and no completion after releasedRound.
+	omittedRound, releasedRound uint64
+	// After unrecordedRound, entries lacks a completion only if its record is deleted or shows the publication.
+	unrecordedRound uint64
+	entries         []decision
 }
 
 // decodeDecisions returns a list that omits all rounds up to c.Accepted if c has none.
 func decodeDecisions(c *Consensus) *decisionList {
-	encoded := []byte(c.Decisions)
-	if len(encoded)%decisionLength != 8 {
-		return &decisionList{omittedRound: c.Accepted.Round.dataNanos}
-	}
-	list := &decisionList{omittedRound: binary.BigEndian.Uint64(encoded)}
-	for entry := range slices.Chunk(encoded[8:], decisionLength) {
-		list.entries = append(list.entries, decision{binary.BigEndian.Uint64(entry), VersionID(entry[8:])})
+	list := new(decisionList)
+	if !list.decode([]byte(c.Decisions)) {
+		*list = decisionList{}
+		list.omitRounds(c.Accepted.Round.dataNanos)
 	}
 	return list
+}
+
+func (l *decisionList) decode(encoded []byte) (isValid bool) {
+	readRound := binary.BigEndian.Uint64
+	hasKinds := len(encoded) >= decisionsHeaderLength && encoded[0] == decisionsPrefix
+	switch {
+	case hasKinds:
+		l.omittedRound, l.releasedRound, l.unrecordedRound = readRound(encoded[1:]), readRound(encoded[9:]), readRound(encoded[17:])
+		encoded = encoded[decisionsHeaderLength:]
+	case len(encoded) >= 8:
+		l.omitRounds(readRound(encoded))
+		encoded = encoded[8:]
+	default:
+		return false
+	}
+	for len(encoded) >= decisionLength {
+		entry := decision{Round: readRound(encoded), ID: VersionID(encoded[8:])}
+		if encoded = encoded[decisionLength:]; hasKinds {
+			if len(encoded) < 2 || len(encoded) < 2+int(encoded[1]) {
+				return false
+			}
+			entry.kind, entry.recordSuffix = decisionKind(encoded[0]), string(encoded[2:][:encoded[1]])
+			encoded = encoded[2+len(entry.recordSuffix):]
+		}
+		l.entries = append(l.entries, entry)
+	}
+	return len(encoded) == 0
 }
 
 // encode returns "" for nil.
@@ -50,16 +98,35 @@ func (l *decisionList) encode() string {
 	if l == nil {
 		return ""
 	}
-	encoded := binary.BigEndian.AppendUint64(nil, l.omittedRound)
+	encoded := []byte{decisionsPrefix}
+	for _, round := range [...]uint64{l.omittedRound, l.releasedRound, l.unrecordedRound} {
+		encoded = binary.BigEndian.AppendUint64(encoded, round)
+	}
 	for _, entry := range l.entries {
 		encoded = append(binary.BigEndian.AppendUint64(encoded, entry.Round), entry.ID[:]...)
+		encoded = append(append(encoded, byte(entry.kind), byte(len(entry.recordSuffix))), entry.recordSuffix...)
 	}
 	return string(encoded)
+}
+
+// omitRounds records that l may lack any version that was first proposed up to round.
+func (l *decisionList) omitRounds(round uint64) {
+	l.omittedRound, l.releasedRound, l.unrecordedRound = max(l.omittedRound, round), max(l.releasedRound, round), max(l.unrecordedRound, round)
 }
 
 // coversRoundsAfter reports whether l, which may be nil, has every decided version that was first proposed after round.
 func (l *decisionList) coversRoundsAfter(round uint64) bool {
 	return l != nil && (l.omittedRound <= round || mutation.IsDisabled("a list of decisions says nothing about omitted rounds"))
+}
+
+// coversCompletionsAfter is coversRoundsAfter for the versions of completions.
+func (l *decisionList) coversCompletionsAfter(round uint64) bool {
+	return l != nil && (l.releasedRound <= round || mutation.IsDisabled("an attempt does not rely on a list that has released completions"))
+}
+
+// coversClaimsAfter is coversCompletionsAfter for the uploads whose records still have an unpublished claim after l was chosen.
+func (l *decisionList) coversClaimsAfter(round uint64) bool {
+	return l != nil && l.unrecordedRound <= round
 }
 
 func (l *decisionList) hasVersion(id VersionID) bool {
@@ -71,10 +138,39 @@ func (l *decisionList) hasCompletion(id VersionID) bool {
 	return l != nil && slices.ContainsFunc(l.entries, func(entry decision) bool { return entry.ID.hasSameSuffix(id) })
 }
 
-func (l *decisionList) addVersion(id VersionID, round uint64) {
-	l.entries = append(l.entries, decision{round, id})
-	for len(l.entries) > maxDecisionCount || len(l.entries) > minDecisionCount && round-l.entries[0].Round > uint64(DefaultTiming.Deadline) {
-		l.omittedRound, l.entries = max(l.omittedRound, l.entries[0].Round), l.entries[1:]
+// listCompletions returns the entries with decisionCompletion. l may be nil.
+func (l *decisionList) listCompletions() []decision {
+	if l == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(l.entries), func(entry decision) bool { return entry.kind != decisionCompletion })
+}
+
+// addDecision appends added, and evicts the oldest entries without decisionCompletion.
+func (l *decisionList) addDecision(added decision) {
+	l.entries = append(l.entries, added)
+	entryCount := len(l.entries) - len(l.listCompletions())
+	l.entries = slices.DeleteFunc(l.entries, func(entry decision) bool {
+		isExpired := added.Round-entry.Round > uint64(DefaultTiming.Deadline)
+		if entry.kind == decisionCompletion || entryCount <= minDecisionCount || entryCount <= maxDecisionCount && !isExpired {
+			return false
+		}
+		if l.omittedRound = max(l.omittedRound, entry.Round); entry.kind == decisionUnclassified {
+			l.omitRounds(entry.Round)
+		} else if entry.kind == decisionReleased {
+			l.releasedRound = max(l.releasedRound, entry.Round)
+		}
+		entryCount--
+		return true
+	})
+}
+
+// releaseCompletions permits the eviction of recorded, whose records are deleted or show their publication.
+func (l *decisionList) releaseCompletions(recorded []VersionID) {
+	for index, entry := range l.entries {
+		if slices.Contains(recorded, entry.ID) {
+			l.entries[index].kind = decisionReleased
+		}
 	}
 }
 
@@ -86,13 +182,26 @@ func (c *ConditionalChange) buildDecisions(proposal *Proposal) *decisionList {
 	}
 	list := decodeDecisions(highest)
 	// Later lists may have been reclaimed with their records.
-	list.omittedRound = max(list.omittedRound, c.promises.reclaimed.dataNanos)
+	list.omitRounds(c.promises.reclaimed.dataNanos)
+	list.releaseCompletions(c.check.recordedCompletions)
 	if pending := highest.Proposal; pending != nil && pending.isPendingOn(&c.base) && (proposal == nil || proposal.State.ID != pending.State.ID) &&
 		!mutation.IsDisabled("a cancelled proposal leaves the decisions") {
 		list.entries = slices.DeleteFunc(list.entries, func(entry decision) bool { return entry.ID == pending.State.ID.Version.ID })
 	}
 	if proposal != nil && !proposal.isTagUpdate() && !list.hasVersion(proposal.State.ID.Version.ID) {
-		list.addVersion(proposal.State.ID.Version.ID, c.ballot.Round.dataNanos)
+		list.addDecision(c.buildDecision(proposal))
 	}
 	return list
+}
+
+func (c *ConditionalChange) buildDecision(proposal *Proposal) decision {
+	entry := decision{Round: c.ballot.Round.dataNanos, ID: proposal.State.ID.Version.ID}
+	switch {
+	case proposal != c.own, mutation.IsDisabled("the decisions keep a completion until its record shows it"):
+	case c.check.claimed != nil:
+		entry.kind, entry.recordSuffix = decisionCompletion, c.check.recordSuffix
+	default:
+		entry.kind = decisionChange
+	}
+	return entry
 }

@@ -36,6 +36,8 @@ type Completion struct {
 	predecessor, published State
 	// awaited is the latest target whose attempts the request has given time to finish.
 	awaited claimTarget
+	// recordedCompletions holds the decisions of the key whose records are deleted, or show their publication.
+	recordedCompletions []VersionID
 }
 
 // Run returns nil if the object is published and either rebuildable or superseded, and ErrSuperseded if an earlier
@@ -53,7 +55,9 @@ func (c *Completion) Run() error {
 		if conflict, isConflict := errors.AsType[*claimConflict](err); isConflict {
 			err = c.resolveConflict(conflict.claim)
 		} else if errors.Is(err, errPublished) {
-			err = c.restoreFragments()
+			if err = c.restoreFragments(); err == nil {
+				err = c.restoreFences()
+			}
 		} else if errors.Is(err, errReplaced) {
 			return nil
 		}
@@ -112,7 +116,7 @@ func (c *Completion) publishVersion() error {
 		return c.publishNewVersion(c.buildVersionID(c.Executor.GenerateNonce()))
 	case claim == nil:
 		return c.publishPosition(c.Version, nil, new(bool))
-	case claim.IsConditional || !claim.Version.hasSameSuffix(c.Version),
+	case claim.IsConditional || claim.isPublished || !claim.Version.hasSameSuffix(c.Version),
 		mutation.IsDisabled("a retry takes effect before the versions above its claim") && current.ID.Version.Compare(claim.getVersion()) > 0:
 		return &claimConflict{claim}
 	default:
@@ -257,7 +261,7 @@ func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 func (c *Completion) restoreFragments() error {
 	published := c.published
 	version := published.ID.Version
-	survey, err := surveyVersion(c.Executor, c.Key, version, true)
+	survey, err := surveyVersion(c.Executor, c.Key, versionSurvey{version: version, stopsWhenSafe: true})
 	if err != nil || survey.isSafe() || mutation.IsDisabled("a completion succeeds only with the fragments of its version") {
 		return err
 	}
@@ -274,6 +278,19 @@ func (c *Completion) restoreFragments() error {
 	default:
 		return err
 	}
+}
+
+// restoreFences returns nil once c.published has the fences that a successful ConditionalChange has. Its marker may be
+// current although its writer has failed for the lack of them.
+func (c *Completion) restoreFences() error {
+	if c.published.ID.Version.Rank == 0 || mutation.IsDisabled("a repeated completion counts the fences of its version") {
+		return nil
+	}
+	return c.Executor.Execute(c.Key, func(route Route) Operation {
+		commit := new(adoptedCommit)
+		commit.Route, commit.state, commit.needsFence = route, c.published, true
+		return commit
+	})
 }
 
 // buildVersionID returns c.Version with another prefix.

@@ -66,7 +66,7 @@ func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJ
 		switch {
 		case proposed != nil && (outcome == "" || mutation.IsDisabled("upload has one outcome") && outcome == abortOutcome):
 			claim = &uploadClaim{claimTarget: *proposed, isFormat2: !c.UsesFormat3}
-		case claim == nil || !canJoin(claim):
+		case claim == nil || claim.isPublished || !canJoin(claim):
 			return outcome
 		case c.UsesFormat3:
 			claim.upgradeFormat()
@@ -79,7 +79,7 @@ func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJ
 		return nil, err
 	}
 	claim := decodeClaim(outcome)
-	if claim != nil && canJoin(claim) {
+	if claim != nil && !claim.isPublished && canJoin(claim) {
 		return claim, nil
 	}
 	switch a.target = nil; outcome {

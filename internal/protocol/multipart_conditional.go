@@ -32,24 +32,37 @@ func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
 	return base.ID.Version.ID == b.ID
 }
 
-// checkClaim returns nil unless another attempt in the claim of c may have taken effect. decisions may be nil.
+// checkClaim returns nil unless another attempt in the claim of c may have taken effect, or decisions, which may be nil, has no room for c.
 func (c *ConditionalChange) checkClaim(decisions *decisionList) error {
 	switch claimed := c.check.claimed; {
-	case claimed == nil, claimed.matches(&c.base, c.baseReclaimed), mutation.IsDisabled("a conditional completion takes effect once"):
+	case claimed == nil:
 		return nil
+	case claimed.matches(&c.base, c.baseReclaimed), mutation.IsDisabled("a conditional completion takes effect once"):
 	case decisions.hasCompletion(c.write.options.Version):
 		return errReplaced
-	case decisions.coversRoundsAfter(claimed.Nanos) && !mutation.IsDisabled("a completion that is not among the decisions may replace any base"):
-		return nil
+	case !decisions.coversCompletionsAfter(claimed.Nanos), mutation.IsDisabled("a completion that is not among the decisions may replace any base"):
+		return errBaseReplaced
 	}
-	return errBaseReplaced
+	if completions := decisions.listCompletions(); len(completions) >= maxCompletionCount {
+		return &completionLimitError{completions}
+	}
+	return nil
 }
 
 func (c *Completion) publishConditionally() error {
-	if err := c.runConditionalAttempt(c.linkParts); !errors.Is(err, ErrNotLanded) {
-		return err
+	// A third iteration follows only the success of other completions.
+	for {
+		err := c.runConditionalAttempt(c.linkParts)
+		if errors.Is(err, ErrNotLanded) {
+			err = c.runConditionalAttempt(c.Joiner.CopyParts)
+		}
+		limit, isAtLimit := errors.AsType[*completionLimitError](err)
+		if !isAtLimit {
+			return err
+		} else if err := c.recordCompletions(limit.completions); err != nil {
+			return err
+		}
 	}
-	return c.runConditionalAttempt(c.Joiner.CopyParts)
 }
 
 func (c *Completion) runConditionalAttempt(write func(VersionID, completeOptions) error) error {
@@ -58,6 +71,7 @@ func (c *Completion) runConditionalAttempt(write func(VersionID, completeOptions
 		options.attempt, options.Condition = a, new(*c.Condition)
 		options.Condition.Check = c.checkCondition
 		if c.RecordKey != "" {
+			options.Condition.recordSuffix, options.Condition.recordedCompletions = c.RecordKey[len(c.getRecordPrefix()):], c.recordedCompletions
 			options.Condition.claimed, err = c.claimBase(a)
 		}
 		return options, err
@@ -93,7 +107,8 @@ func (c *Completion) claimBase(a *completionAttempt) (*claimedBase, error) {
 	return &claim.Base, nil
 }
 
-// resolveBase returns nil if no attempt of claim, which have all ended, has replaced its base or ever will.
+// resolveBase returns nil if no attempt of claim, which have all ended, has replaced its base or ever will,
+// or if the record has meanwhile been deleted or shows the publication. Only a change of the record can tell these apart.
 func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
 	var resolution *ConditionalChange
 	err := r.Executor.Execute(r.Key, func(route Route) Operation {
@@ -108,7 +123,7 @@ func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
 	case err != ErrSuperseded, mutation.IsDisabled("a resolution looks the successor of the base up"):
 	case resolution.decisions.hasCompletion(claim.Version):
 		return errReplaced
-	case resolution.decisions.coversRoundsAfter(claim.Base.Nanos):
+	case resolution.decisions.coversClaimsAfter(claim.Base.Nanos):
 		return nil
 	}
 	return err

@@ -107,7 +107,13 @@ func (e detachedExecutor) GetOrigin() Origin {
 	return origin
 }
 
-// awaitRelease reads the record until its claim no longer has target, but not beyond timeout.
+// checkRelease reports whether the record has no unpublished claim with target.
+func (r *UploadRecord) checkRelease(target *claimTarget) (isReleased bool, _ error) {
+	claim, err := r.readClaim()
+	return err == nil && (claim == nil || claim.isPublished || claim.claimTarget != *target), err
+}
+
+// awaitRelease repeats checkRelease until that reports true, but not beyond timeout.
 func (r *UploadRecord) awaitRelease(target *claimTarget, timeout time.Duration) (isReleased bool, _ error) {
 	stopwatch := r.Executor.StartStopwatch()
 	for interval := minClaimPollInterval; ; interval = min(2*interval, maxClaimPollInterval) {
@@ -118,18 +124,31 @@ func (r *UploadRecord) awaitRelease(target *claimTarget, timeout time.Duration) 
 			return false, ErrAbandoned
 		}
 		r.Executor.Sleep(min(interval, timeout-elapsed))
-		if claim, err := r.readClaim(); err != nil || claim == nil || claim.claimTarget != *target {
-			return err == nil, err
+		if isReleased, err := r.checkRelease(target); isReleased || err != nil {
+			return isReleased, err
 		}
 	}
 }
 
-// resolveClaim returns nil once the attempts that claim lists have ended without an effect, and are removed. Otherwise
-// the error is errPublished, ErrSuperseded if a later change hides whether they had one, or a Refusal.
-func (r *UploadRecord) resolveClaim(claim *uploadClaim) (err error) {
+// resolveClaim returns nil once the attempts that claim lists have ended without an effect and are removed, or the outcome has
+// changed. Otherwise the error is errPublished, errReplaced, ErrSuperseded if a later change hides whether they had one, or a Refusal.
+func (r *UploadRecord) resolveClaim(claim *uploadClaim) error {
 	if claim == nil {
 		return ErrClaimed // The outcome has an unknown encoding.
+	} else if claim.isPublished {
+		return r.checkPublished(claim)
 	}
+	if err := r.resolveAttempts(claim); err != ErrSuperseded || mutation.IsDisabled("a later change ends only a claim that still exists") {
+		return err
+	}
+	if isReleased, err := r.checkRelease(&claim.claimTarget); isReleased || err != nil {
+		return err
+	}
+	return ErrSuperseded
+}
+
+// resolveAttempts is resolveClaim, except that ErrSuperseded may concern a claim which another resolution has removed.
+func (r *UploadRecord) resolveAttempts(claim *uploadClaim) (err error) {
 	if claim.isFormat2 && r.UsesFormat3 {
 		if claim, err = r.changeClaim(&claim.claimTarget, (*uploadClaim).upgradeFormat); claim == nil {
 			return err
@@ -193,7 +212,7 @@ func (r *UploadRecord) checkCurrentState(claim *uploadClaim) error {
 func (r *UploadRecord) resolvePosition(claim *uploadClaim) error {
 	timing, stopwatch := r.Executor.GetTiming(), r.Executor.StartStopwatch()
 	for {
-		survey, err := surveyVersion(r.Executor, r.Key, claim.getVersion(), false)
+		survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: claim.getVersion()})
 		if err == nil {
 			err = r.checkCurrentState(claim)
 		}

@@ -8,6 +8,8 @@ type versionSurvey struct {
 	version Version
 	// stopsWhenSafe ends the survey once isSafe is true.
 	stopsWhenSafe bool
+	// readsWriteFloor makes isAboveWriteFloor the only result. That says that the write floor of a voter is below the version.
+	readsWriteFloor, isAboveWriteFloor bool
 
 	stored Placements
 	// isSuperseded says that a newer version is confirmed.
@@ -17,9 +19,10 @@ type versionSurvey struct {
 	minUptime time.Duration
 }
 
-func surveyVersion(executor Executor, key string, version Version, stopsWhenSafe bool) (survey *versionSurvey, _ error) {
+// surveyVersion runs a copy of template.
+func surveyVersion(executor Executor, key string, template versionSurvey) (survey *versionSurvey, _ error) {
 	err := executor.Execute(key, func(route Route) Operation {
-		survey = &versionSurvey{version: version, stopsWhenSafe: stopsWhenSafe}
+		survey = new(template)
 		survey.Route = route
 		return survey
 	})
@@ -27,7 +30,7 @@ func surveyVersion(executor Executor, key string, version Version, stopsWhenSafe
 }
 
 func (s *versionSurvey) Start() {
-	s.prepareRequest(RequestRead).Describe = true
+	s.prepareRequest(RequestRead).Describe = !s.readsWriteFloor
 	s.sendTo(AllSlots)
 	s.advance()
 }
@@ -37,6 +40,7 @@ func (s *versionSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
 		entry := ScanEntry{State: reply.State, Held: reply.Held, Inventory: reply.Inventory}
 		s.stored[slot] = entry.findStored(s.version.ID)
 		s.isSuperseded = s.isSuperseded || reply.Confirmed.Version.Compare(s.version) > 0
+		s.isAboveWriteFloor = s.isAboveWriteFloor || replicaState == ReplicaVoter && reply.Reclaimed.Compare(s.version.Timestamp) < 0
 		if replicaState == ReplicaVoter && reply.State.ID.Version.Compare(s.version) < 0 {
 			if s.unaware == 0 || reply.Clock.Uptime < s.minUptime {
 				s.minUptime = reply.Clock.Uptime

@@ -67,6 +67,15 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 
 // CancelCompose implements object.Store.
 func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
+	return p.changeRecord(recordKey, client, (*protocol.UploadRecord).DecideAbort)
+}
+
+// ResolveCompose implements object.Store.
+func (p *Proxy) ResolveCompose(recordKey string) error {
+	return p.changeRecord(recordKey, nil, (*protocol.UploadRecord).ResolveInterruptedClaim)
+}
+
+func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*protocol.UploadRecord) error) error {
 	permit, err := p.admitWrite(recordKey)
 	if err != nil {
 		return err
@@ -78,7 +87,7 @@ func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
 	}
 	record := p.newUploadRecord(object.GetPlacementKey(recordKey), client, releasePermit)
 	record.RecordKey = recordKey
-	return classifyError(record.DecideAbort())
+	return classifyError(change(&record))
 }
 
 // newUploadRecord returns a record without its RecordKey. beforeSleep is called whenever the request waits for another.

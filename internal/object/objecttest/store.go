@@ -227,6 +227,11 @@ func (s *Store) CancelCompose(recordKey string, _ object.Client) error {
 	return s.decideOutcome(recordKey, outcome{isCanceled: true}, func() error { return nil })
 }
 
+// ResolveCompose implements object.Store. No Compose of this store is ever interrupted.
+func (s *Store) ResolveCompose(recordKey string) error {
+	return s.getInjectedError("ResolveCompose", recordKey)
+}
+
 // ReadClock implements object.Store.
 func (s *Store) ReadClock(key string) (time.Time, error) {
 	return time.Now(), s.getInjectedError("ReadClock", key)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -20,11 +21,13 @@ func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Reco
 	if s.peers.reachable.Count() < protocol.CommitQuorum {
 		return
 	}
+	origin := protocol.Origin{UsesServerClocks: true}
+	origin.UsesFormat3 = r.host.GetClusterVersion() >= format.Version3 && !mutation.IsDisabled("the ballots of repair start a list of decisions")
 	for batch := range slices.Chunk(open, maxConcurrentReads) {
 		now := r.host.Now()
 		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route protocol.Route) protocol.Operation {
 			return protocol.NewResolution(route, protocol.ResolutionOptions{
-				Origin: protocol.Origin{UsesServerClocks: true}, Nonce: uint64(now.Boot) + uint64(now.Uptime),
+				Origin: origin, Nonce: uint64(now.Boot) + uint64(now.Uptime),
 				Promised: batch[index].Consensus.Promise, Expired: batch[index].Consensus.Accepted, MinUptime: getSettleTime(r.timing),
 			})
 		})

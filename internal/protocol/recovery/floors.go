@@ -74,37 +74,39 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 	if s.highest.Compare(p.Floors.Reclaim) <= 0 {
 		return nil
 	}
-	if s.listing == nil {
-		if err := r.limitWriteFloor(); err != nil || s.nextWrite.Compare(p.Floors.Reclaim) <= 0 {
+	if s.listing == nil && len(s.undecided) == 0 {
+		s.nextWrite = s.highest
+		if err := r.host.VisitUploadRecords(s.limitWriteFloor); err != nil || s.nextWrite.Compare(p.Floors.Reclaim) <= 0 {
 			r.scheduleFloorStep()
 			return err
 		}
 	}
+	isDecided, err := r.surveyBacklogs(p)
+	if s.listing != nil {
+		r.progress.Wait, r.progress.Idle = 0, false
+		return err
+	} else if err == nil && isDecided {
+		// A claim that has left the backlogs during the survey is on this server now.
+		err = r.host.VisitUploadRecords(s.limitWriteFloor)
+	}
+	if err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
+		r.scheduleFloorStep()
+		return err
+	}
 	next := protocol.Floors{Write: s.nextWrite}
 	if s.epoch == p.Assignment.Epoch {
-		if isDecided, err := r.surveyBacklogs(p); s.listing != nil {
-			r.progress.Wait, r.progress.Idle = 0, false
-			return err
-		} else if err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
-			r.scheduleFloorStep()
-			return err
-		}
 		next.Reclaim, next.Create = s.stored.Create, s.stored.Write
 	}
 	return r.storeFloors(next)
 }
 
-// limitWriteFloor sets floorRound.nextWrite below every claim. The retry of a completion can then still use the claimed
-// position, and finds every tombstone above it. Safety does not depend on that, so the local records suffice.
-func (r *Recovery) limitWriteFloor() error {
-	s := &r.floors
-	s.nextWrite = s.highest
-	return r.host.VisitUploadRecords(func(record *protocol.State) {
-		claimed := protocol.FindClaimedTimestamp(record)
-		if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the floors stay below the claim of an upload") {
-			s.nextWrite = protocol.NewDataTimestamp(claimed.Nanos() - 1)
-		}
-	})
+// limitWriteFloor lowers nextWrite below the claim in record, if that has one. The retry of a completion can then still use the
+// claimed position, and finds every tombstone above it. A claim that a voter lacks is in the backlogs of its holders.
+func (s *floorRound) limitWriteFloor(record *protocol.State) {
+	claimed := protocol.FindClaimedTimestamp(record)
+	if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the floors stay below the claim of an upload") {
+		s.nextWrite = protocol.NewDataTimestamp(claimed.Nanos() - 1)
+	}
 }
 
 // listReclaimTimestamps raises floorRound.highest by one page of records.
@@ -205,6 +207,9 @@ func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecid
 		}
 		for i := range reply.Entries {
 			entry := &reply.Entries[i]
+			if !mutation.IsDisabled("the floors stay below the claims in all backlogs") {
+				r.floors.limitWriteFloor(&entry.State)
+			}
 			version, isConfirmed := entry.State.ID.Version, entry.Confirmed.Version.Compare(entry.State.ID.Version) >= 0
 			if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Compare(version) > 0 {
 				version, isConfirmed = c.Proposal.State.ID.Version, false

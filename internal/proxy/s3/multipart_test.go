@@ -226,3 +226,29 @@ func TestUploadWithAnUnknownOutcomeKeepsItsParts(t *testing.T) {
 	require.ErrorIs(t, err, object.ErrClaimed)
 	require.Equal(t, 2, f.store.CountKeys())
 }
+
+func TestCollectionResolvesTheCompletionsOfUnexpiredUploads(t *testing.T) {
+	f := newFixture(t)
+	f.createUpload("a", "", "")
+	f.injectError("ResolveCompose", object.ErrClaimed)
+	_, err := multipart.CollectUploads(t.Context(), f.store, &multipart.Expiry{Catalog: f.catalog, Default: time.Hour})
+	require.ErrorIs(t, err, object.ErrClaimed)
+}
+
+// refusingStore reports a refusal for every Compose, also after it has published the object.
+type refusingStore struct{ object.Store }
+
+func (s refusingStore) Compose(request object.ComposeRequest) error {
+	if err := s.Store.Compose(request); err != nil {
+		return err
+	}
+	return object.ErrUnavailable
+}
+
+func TestCurrentVersionDoesNotMakeARefusedCompletionSucceed(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) { config.Store = refusingStore{config.Store} })
+	u := f.createUpload("layer", "", "")
+	_, err := u.completeParts(u.putPart(1, []byte("data")))
+	requireCode(t, "ServiceUnavailable", err)
+	require.Equal(t, 3, f.store.CountKeys())
+}

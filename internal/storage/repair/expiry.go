@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -57,7 +58,9 @@ func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.O
 }
 
 // GetOrigin relies on cluster version 2, without which no bucket has rules.
-func (expiryCluster) GetOrigin() protocol.Origin { return protocol.Origin{UsesServerClocks: true} }
+func (c expiryCluster) GetOrigin() protocol.Origin {
+	return protocol.Origin{UsesServerClocks: true, UsesFormat3: c.Control.GetMap().ClusterVersion >= format.Version3}
+}
 
 func (expiryCluster) GenerateNonce() uint64 { return mathrand.Uint64() }
 

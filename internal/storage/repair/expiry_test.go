@@ -38,3 +38,19 @@ func TestServerThatRefusesWritesOwnsNoPartitionAlone(t *testing.T) {
 	c.putObject("b/tile", 100)
 	c.waitUntil(func(t require.TestingT) { require.True(t, isOwner(holders[1])) })
 }
+
+func TestBallotOfAnExpiryHasDecisions(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	const key = "b/expired"
+	c.putObject(key, 1)
+	c.waitForRepair()
+	holder := c.getHolders(key)[0]
+	expected := getState(t, holder, key).State.ID
+	c.waitUntil(func(t require.TestingT) {
+		_, err := expiryCluster{holder.service}.DeleteUnchanged(key, expected)
+		require.NoError(t, err)
+		consensus := getState(t, holder, key).Consensus
+		require.NotNil(t, consensus)
+		require.NotEmpty(t, consensus.Decisions)
+	})
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -369,4 +370,138 @@ func TestRetryOfACompletionIsNotDatedBeforeItsPredecessor(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Slot 0, which raises the floors, stays a voter without the claim.
+//
+//mutation:requires the floors stay below the claims in all backlogs
+func TestFloorsStayBelowAClaimThatTheFirstSlotLacks(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		first := s.getHolder(0)
+		lost := s.hold(ofKey(u.recordKey, commitsTo(only(0))), ofKey(u.recordKey, confirmsTo(only(0))), ofKey(u.recordKey, requestsTo(protocol.RequestBallot, only(0))),
+			func(m *message) bool {
+				return m.to == &first.process && m.scan != nil && !m.isReply &&
+					slices.ContainsFunc(m.scan.Changes, func(change protocol.Request) bool { return change.Key == u.recordKey.name })
+			})
+		s.decideWithoutCommit()
+		s.deleteOtherKey()
+		s.enableRepair()
+		s.wait(10 * timing.ReclaimAge)
+		require.Zero(s.t, protocol.FindClaimedTimestamp(&first.records[u.recordKey.index].State))
+		lost.discard()
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+		s.requireData(u.write)
+	})
+}
+
+func (s *script) beginClaimResolution() *clientRequest {
+	r := s.newRequest(requestDelete, s.upload.recordKey)
+	r.procedure = func(e *executor) { e.endProcedure(new(s.upload.newRecord(e)).ResolveInterruptedClaim()) }
+	return s.sendRequest(1, r)
+}
+
+// reclaimAfterClaimResolution requires that the floors pass the claim once it is resolved.
+func (s *script) reclaimAfterClaimResolution() {
+	other := s.deleteOtherKey()
+	s.enableRepair()
+	s.requireOutcome(s.beginClaimResolution(), outcomeSuccess)
+	s.waitUntil("the tombstone is reclaimed", func() bool { return !other.reclaimed.IsZero() })
+	s.wait(timing.ReclaimAge)
+}
+
+//mutation:requires a record shows the publication of its claim
+func TestResolvedClaimDelaysNoTombstoneAndPermitsARetry(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		for _, isDeleted := range []bool{false, true} {
+			runUploadScript(t, func(s *script, u *upload) {
+				if isCommitted {
+					s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+				} else {
+					s.decideWithoutCommit()
+				}
+				if isDeleted {
+					s.change(0, requestDelete)
+				}
+				s.reclaimAfterClaimResolution()
+				if s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess); isDeleted {
+					s.requireNotFound()
+				} else {
+					s.requireData(u.write)
+				}
+			})
+		}
+	}
+}
+
+func TestResolvedConditionalClaimDelaysNoTombstoneAndPermitsARetry(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		s.change(0, requestDelete)
+		s.reclaimAfterClaimResolution()
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		s.requireData(u.conditionalWrites[0])
+	})
+}
+
+//mutation:requires a claim below the write floor does not count as published
+func TestClaimThatACreateHasPassedIsNotMarkedAsPublished(t *testing.T) {
+	runUploadScript(t, func(s *script, _ *upload) {
+		s.decideWithoutCommit()
+		s.deleteOtherKey()
+		s.requireConvergence()
+		s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
+		s.requireFailure(s.beginClaimResolution(), protocol.ErrSuperseded)
+	})
+}
+
+// The failed DELETE is on 6 slots, and the completion on 4. The other 4 would store the DELETE.
+//
+//mutation:requires a repeated completion counts the fences of its version
+func TestRepeatedConditionalCompletionFencesAFailedChange(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		base := s.put()
+		lost := s.hold(s.via(0, commitsTo(span(6, 13))))
+		lateCommits := s.failWithCommitsInFlight(requestDelete)
+		lost.discard()
+		ownCommits := s.hold(s.via(1, ofKey(s.key, commitsTo(span(0, 9)))))
+		_, write := s.beginCompletionIf(1, base)
+		s.crashProxy(1)
+		ownCommits.discard()
+		lateCommits.release()
+		require.Equal(s.t, span(10, 13), s.findMarkers(write))
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		s.stop(span(10, 13))
+		head := s.begin(0, requestHead)
+		s.wait(2 * timing.Deadline)
+		require.NotEqual(s.t, outcomeNotFound, head.outcome)
+	})
+}
+
+//mutation:requires a later change ends only a claim that still exists
+func TestOverwriteAfterAConcurrentResolutionLeavesTheUploadOpen(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.decideWithoutCommit()
+		s.enableRepair()
+		s.wait(time.Minute)
+		reads := s.hold(s.via(0, ofKey(s.key, readsTo(allSlots))))
+		abort := s.sendRequest(0, u.newAbort())
+		s.requireOutcome(s.beginClaimResolution(), outcomeSuccess)
+		s.change(1, requestPut)
+		reads.release()
+		s.requireOutcome(abort, outcomeSuccess)
+	})
+}
+
+func TestEveryAttemptOfACompletionReservesItsPosition(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.clients.usesReservations = true
+		for range 2 {
+			reservations := s.hold(ofKey(s.key, requestsTo(protocol.RequestReserve, span(0, 4))))
+			s.sendRequest(0, u.newCompletion(false))
+			require.NotEmpty(s.t, reservations.held)
+			require.Empty(s.t, u.publications)
+			s.crashProxy(0)
+			reservations.discard()
+		}
+	})
 }

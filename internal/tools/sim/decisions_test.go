@@ -106,3 +106,86 @@ func TestCancelledCompletionIsPublishedByItsRetry(t *testing.T) {
 		s.requireData(u.conditionalWrites[0])
 	})
 }
+
+//mutation:requires the decisions keep a completion until its record shows it
+func TestInterruptedCompletionOutlivesManyConditionalChanges(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		for range 35 {
+			created := s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
+			s.requireOutcome(s.beginIf(1, requestDelete, created), outcomeSuccess)
+		}
+		started := s.now
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		require.Less(s.t, s.now-started, time.Second)
+		s.requireData(u.conditionalWrites[0])
+	})
+}
+
+// completeOtherUploads publishes uploadCount further uploads as the absent key, and deletes each object.
+func (s *script) completeOtherUploads(uploadCount int) {
+	for range uploadCount {
+		other := s.newUpload()
+		other.recordKey = s.keys[len(s.keys)-1]
+		s.requireOutcome(s.sendRequest(1, s.newRequest(requestPut, other.recordKey)), outcomeSuccess)
+		write := s.newRequest(requestPut, s.key)
+		write.condition = new(condition)
+		s.requireOutcome(s.sendRequest(1, other.newConditionalCompletion(write, s.drawVersionID(write.id))), outcomeSuccess)
+		s.change(1, requestDelete)
+	}
+}
+
+//mutation:requires the decisions keep a completion until its record shows it
+func TestInterruptedCompletionOutlivesManyOtherCompletions(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		s.completeOtherUploads(40)
+		s.wait(2 * timing.Deadline)
+		s.completeOtherUploads(1)
+		require.Less(s.t, len(s.getHolder(0).records[0].Consensus.Decisions), 600)
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		s.requireData(u.conditionalWrites[0])
+	})
+}
+
+// The copy of the completion joins the claim before or after the decisions have released the first attempt.
+//
+//mutation:requires a record shows the publication of its claim
+//mutation:requires an attempt does not rely on a list that has released completions
+func TestReleasedCompletionIsNotPublishedAgain(t *testing.T) {
+	for _, joinsEarly := range []bool{false, true} {
+		runUploadScript(t, func(s *script, u *upload) {
+			s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+			version := u.conditionalWrites[0].version.ID
+			clear(version[:8])
+			s.requireOutcome(s.beginIf(1, requestDelete, u.conditionalWrites[0]), outcomeSuccess)
+			s.completeOtherUploads(15)
+			s.wait(2 * timing.Deadline)
+			if joinsEarly {
+				u.writeDelay = 2 * time.Second
+			} else {
+				s.completeOtherUploads(1)
+			}
+			write := s.newRequest(requestPut, s.key)
+			write.condition, write.version.ID = new(condition), version
+			repeated := s.sendRequest(0, u.newConditionalCompletion(write, version))
+			s.completeOtherUploads(1)
+			s.requireOutcome(repeated, outcomeSuccess)
+			write.outcome = outcomeRefused // It has only repeated the first.
+			s.requireNotFound()
+			s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+		})
+	}
+}
+
+//mutation:requires the ballots of repair start a list of decisions
+func TestInterruptedCompletionOutlivesTheRepairOfItsBallot(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.interruptCreatingCompletion(0)
+		s.enableRepair()
+		s.waitUntil("the ballot is finished", func() bool { return !s.getHolder(0).records[0].Consensus.IsOpen() })
+		s.change(0, requestDelete)
+		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
+		s.requireData(u.conditionalWrites[0])
+	})
+}

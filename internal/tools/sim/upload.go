@@ -28,7 +28,7 @@ type upload struct {
 	upgradedAt time.Duration
 	// modification is the date of the latest version that an attempt has built.
 	modification protocol.Modification
-	// isHiddenFromFloors lets the floors pass a claim, as those of a server without the record do.
+	// isHiddenFromFloors lets the floors pass a claim, as they do at cluster version 2.
 	isHiddenFromFloors bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration

@@ -19,10 +19,12 @@ const (
 	scanPageSize   = 1000
 )
 
-// CollectUploads aborts the uploads that have reached their expiry, by the servers' clocks, and deletes
-// the parts of uploads that have ended. It returns the number of keys that it deleted, and the
-// first error; a key that fails does not stop it. Several processes may run it at the same time.
+// CollectUploads aborts the uploads that have reached their expiry, by the servers' clocks, resolves the interrupted
+// completions of the others, and deletes the parts of uploads that have ended. It returns the number of keys that it deleted,
+// and the first error; a key that fails does not stop it. Several processes may run it at the same time.
 func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (deletedCount int, err error) {
+	var resolutions errgroup.Group
+	resolutions.SetLimit(maxConcurrency)
 	recordCount, recordError := deleteKeys(ctx, store, object.UploadNamespace, func(upload Upload, record object.Info) (bool, error) {
 		headers, err := metadata.DecodeHeaders(record.Headers)
 		if err != nil {
@@ -33,7 +35,11 @@ func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (de
 			return false, err
 		}
 		abortTime, err := expiry.getAbortTime(ctx, upload.Key, headers.LastModified)
-		return err == nil && now.After(abortTime), err
+		isExpired := err == nil && now.After(abortTime)
+		if !isExpired {
+			resolutions.Go(func() error { return upload.resolveCompletion(store) })
+		}
+		return isExpired, err
 	}, deleteExpiredRecord)
 	partCount, partError := deleteKeys(ctx, store, object.PartNamespace, func(upload Upload, _ object.Info) (bool, error) {
 		_, err := upload.GetRecord(store)
@@ -42,7 +48,15 @@ func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (de
 		}
 		return false, err
 	}, deletePart)
-	return recordCount + partCount, cmp.Or(recordError, partError)
+	return recordCount + partCount, cmp.Or(recordError, partError, resolutions.Wait())
+}
+
+func (u Upload) resolveCompletion(store object.Store) error {
+	err := store.ResolveCompose(u.formatRecordKey())
+	if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrSuperseded) {
+		return nil
+	}
+	return err
 }
 
 // deleteExpiredRecord first decides the outcome of the upload, so that a completion in progress keeps its parts.

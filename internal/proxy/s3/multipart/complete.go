@@ -64,6 +64,12 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 			return attributes, u.classifyFailure(store, err)
 		}
 	}
+	if errors.Is(err, object.ErrUnavailable) {
+		// A failed change can still replace a current version whose write was refused. Only a Compose rules that out.
+		if _, err := u.composeObject(store, completion, digest); errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) {
+			return attributes, reportPossibleEffect(err)
+		}
+	}
 	return attributes, u.deleteUpload(store)
 }
 
