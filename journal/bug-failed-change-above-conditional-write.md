@@ -37,7 +37,7 @@ shows F's timestamp, C waits until F is committed or 2 s old, and takes a header
 
 The first build did not wait for a reservation that looked old, and always counted fences. The audit's `ClockSkew`, whose median time jumps by a year, then refused 3 conditional
 changes. C now waits at least 340 ms, and counts fences only if its first read has shown a reservation above it. One of three further runs refused a plain PUT,
-so a PUT or DELETE whose reservation meets a much later ballot now takes a new timestamp.
+which led to [renewals](bug-fence-refuses-running-change.md).
 
 | Option that was not built | Why not |
 |---|---|

@@ -111,7 +111,7 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
 			}
 		}
-	case RequestLand, RequestReserve:
+	case RequestLand:
 		if c.Promise.Round.Compare(k.State.ID.GetLatestTime()) > 0 {
 			reply.Consensus = &Consensus{Promise: c.Promise}
 		}

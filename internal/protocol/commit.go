@@ -11,11 +11,7 @@ type committer struct {
 	committing bool
 	// reservation is not nil while the round before the commit stores it.
 	reservation *Consensus
-	// positioner, if not nil, can replace the reserved version. fenceTime is the latest time of a ballot or a conditional state in the replies to the reservation.
-	positioner positioner
-	fenceTime  DataTimestamp
-	// isRepositioned says that it has done so. The second reservation has its own tag.
-	isRepositioned bool
+	renewal     renewal
 	// onMarker, if not nil, is called before the first marker is sent.
 	onMarker func()
 	// complete is the subset of holders that have the version itself and their home fragment.
@@ -54,17 +50,20 @@ func (c *committer) startCommit(state State) {
 
 // getRoundTag returns the tag of the requests that commitPending counts.
 func (c *committer) getRoundTag() Tag {
-	if c.reservation != nil && c.isRepositioned {
-		return tagSecondReserve
-	} else if c.reservation != nil {
-		return tagReserve
+	reserveTag, commitTag := tagReserve, tagCommit
+	if c.renewal.count > 0 {
+		reserveTag -= 2 * Tag(c.renewal.count)
+		commitTag = reserveTag + 1
 	}
-	return tagCommit
+	if c.reservation != nil {
+		return reserveTag
+	}
+	return commitTag
 }
 
 // startRound sends the reservation, or else the commit, to all slots.
 func (c *committer) startRound() {
-	c.commitPending, c.holders, c.reconnected, c.expiries = 0, 0, 0, [SlotCount]uint8{}
+	c.commitPending, c.holders, c.complete, c.reconnected, c.expiries = 0, 0, 0, 0, [SlotCount]uint8{}
 	if c.reservation == nil && c.onMarker != nil {
 		c.onMarker()
 	}
@@ -82,7 +81,7 @@ func (c *committer) sendCommits(slots SlotSet) {
 		if request.State = c.state; c.deltaSlots.Contains(slot) {
 			request.State.Marker, request.State.Values[RegisterHeaders] = nil, ""
 		}
-		if c.sendRequest(slot, tagCommit) {
+		if c.sendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)
 		}
 	}
@@ -104,12 +103,14 @@ func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usab
 		c.recordReservationReply(slot, isStored, reply)
 	} else if isStored && reply.State.ID.Covers(&c.state.ID) {
 		c.holders.Add(slot)
-		if c.state.ID.getFence().refusesVersion(reply.State.ID.Version) {
+		if c.state.ID.getFence().refusesVersion(&reply.State.ID) {
 			c.fencedHolders.Add(slot)
 		}
 		if reply.State.ID.Version == c.state.ID.Version && (!c.state.IsLive() || reply.Held.Contains(slot)) {
 			c.complete.Add(slot)
 		}
+	} else if isStored && c.renewal.isAllowed && reply.State.ID.getFence().refusesState(&c.state) {
+		c.renewal.fenceTime = c.renewal.fenceTime.Max(reply.State.ID.GetLatestTime())
 	} else if usable && c.deltaSlots.Contains(slot) || c.claimResend(slot, reply) {
 		c.deltaSlots.Remove(slot)
 		c.sendCommits(1 << slot)
@@ -154,7 +155,9 @@ func (c *committer) advanceCommit() {
 		c.finish(nil)
 	}
 	if !c.done {
-		if possible := c.holders | c.commitPending; possible.Count() < CommitQuorum || !c.isFenceComplete(possible) {
+		if c.needsRenewal() {
+			c.renewVersion()
+		} else if possible := c.holders | c.commitPending; possible.Count() < CommitQuorum || !c.isFenceComplete(possible) {
 			c.end(ErrUncommitted)
 		}
 		return

@@ -72,11 +72,6 @@ func (d *Delete) advanceQuery() {
 	if d.position = d.choosePosition(d.highest); d.isQueryOnly {
 		d.end(nil)
 	} else {
-		d.publishAbove(d.highest)
+		d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
 	}
-}
-
-func (d *Delete) publishAbove(floor DataTimestamp) {
-	d.positioner, d.position = d, d.choosePosition(d.highest.Max(floor))
-	d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})
 }

@@ -11,12 +11,12 @@ import (
 // server refuses their commits. VoteQuorum such servers keep a failed change from ever being committed. A fence changes no
 // order, so it can cause a refusal but no stale read. See docs/design/conditional-writes.md.
 
-// fenceMargin is how much older than the write of a conditional version a fenced one is. A concurrent PUT is fenced only
+// fenceMargin is how much older than the write of a conditional version a fenced one is. A concurrent PUT needs a renewal only
 // if its commit follows its timestamp by more than that. A failed change is fenced by each that begins
 // FailedChangeWindow plus this long after the failure.
 const fenceMargin = 2 * time.Second
 
-// fence is what a conditional state refuses: the unconditional versions above version that were written before cutoff.
+// fence is what a conditional state refuses: the unconditional versions above version that were written and renewed before cutoff.
 // The zero fence refuses nothing.
 type fence struct {
 	version Version
@@ -31,15 +31,15 @@ func (id *StateID) getFence() fence {
 	return fence{id.Version, DataTimestamp{nanos - min(nanos, uint64(fenceMargin))}}
 }
 
-func (f fence) refusesVersion(version Version) bool {
-	return version.Rank == 0 && version.Timestamp.Compare(f.cutoff) < 0 && version.Compare(f.version) > 0
+func (f fence) refusesVersion(id *StateID) bool {
+	return id.Version.Rank == 0 && id.Version.Timestamp.Max(id.getRenewalTime()).Compare(f.cutoff) < 0 && id.Version.Compare(f.version) > 0
 }
 
 // refusesState exempts a state with a metadata update, which only a committed version gets, and an object with a later
 // header timestamp, such as that of a retried completion. A tombstone has only inherited its header timestamp.
 func (f fence) refusesState(state *State) bool {
 	id := &state.ID
-	return f.refusesVersion(id.Version) && id.Metadata[RegisterTags] == MetadataTimestamp{} && !id.hasAnnex() && !id.hasDate() &&
+	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasAnnex() && !id.hasDate() &&
 		(!state.IsLive() || id.GetLatestTime().Compare(f.cutoff) < 0)
 }
 

@@ -20,8 +20,8 @@ func (q *querier) mayStartCommit() bool {
 	return !q.hasOutage || q.answered.Count() >= CommitQuorum
 }
 
-// These tags differ from the tags of a Read, whose replies may still arrive.
-const tagQuery, tagReserve, tagSecondReserve = tagLand - 1, tagLand - 2, tagLand - 3
+// These tags differ from the tags of a Read, whose replies may still arrive. Each renewal has the next two below tagReserve.
+const tagQuery, tagReserve = tagLand - 1, tagLand - 2
 
 func (q *querier) sendQueries(slots SlotSet) {
 	q.prepareRequest(RequestRead).NeedsWallClock = q.origin.UsesServerClocks

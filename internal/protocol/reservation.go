@@ -15,7 +15,7 @@ const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisec
 
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit. It needs format 3.
 type Reservation struct {
-	// Write has the newest version of a PUT or DELETE, and the latest header timestamp of any.
+	// Write has the newest version of a PUT or DELETE, and the latest header timestamp or renewal time of any.
 	Write StateID
 	// Update covers the states of the metadata updates.
 	Update StateID
@@ -84,17 +84,12 @@ func (c *changeClock) chooseMetadataTimestamp(id *StateID, register Register, wr
 	return id.Metadata[register].advance(c.getTime(), writer)
 }
 
-// positioner is a PUT or DELETE that chooses its own position.
-type positioner interface {
-	// publishAbove calls publishVersion with a timestamp above floor and above all votes.
-	publishAbove(floor DataTimestamp)
-}
-
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
 	var reserved Reservation
 	reserved.Write.Version = state.ID.Version
 	reserved.Write.Metadata[RegisterHeaders].metadataNanos = state.ID.Metadata[RegisterHeaders].metadataNanos
+	c.renewal.isAllowed = c.origin.UsesReservations && c.origin.Client != nil
 	c.startReservation(state, reserved)
 }
 
@@ -107,7 +102,9 @@ func (c *committer) startReservation(state State, reserved Reservation) {
 }
 
 // hasSentMarker reports whether the change may take effect even if it fails.
-func (c *committer) hasSentMarker() bool { return c.committing && c.reservation == nil }
+func (c *committer) hasSentMarker() bool {
+	return c.committing && (c.reservation == nil || c.renewal.count > 0)
+}
 
 func (c *committer) sendReservations(slots SlotSet) {
 	request := c.prepareRequest(RequestReserve)
@@ -122,12 +119,6 @@ func (c *committer) sendReservations(slots SlotSet) {
 func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Reply) {
 	if isStored {
 		c.holders.Add(slot)
-		if reply.Consensus != nil {
-			c.fenceTime = c.fenceTime.Max(reply.Consensus.Promise.Round)
-		}
-		if reply.State.ID.Version.Rank != 0 {
-			c.fenceTime = c.fenceTime.Max(reply.State.ID.GetLatestTime())
-		}
 	} else if c.claimResend(slot, reply) {
 		c.sendReservations(1 << slot)
 	}
@@ -144,12 +135,11 @@ func (c *committer) advanceReservation() {
 	case c.holders.Count() < requiredCount || c.lacksFragments:
 	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
 		// A change that has followed the disconnection may have missed the reservation.
-		c.end(ErrAbandoned)
-	case c.positioner != nil && !c.isRepositioned && c.state.ID.Version.Timestamp.dataNanos+uint64(fenceMargin) < c.fenceTime.dataNanos &&
-		!mutation.IsDisabled("a version that would be fenced is reserved again"):
-		// No marker has the first timestamp, so the change can take one that the concurrent conditional change does not fence.
-		c.isRepositioned = true
-		c.positioner.publishAbove(c.fenceTime)
+		if c.hasSentMarker() {
+			c.end(ErrUncommitted)
+		} else {
+			c.end(ErrAbandoned)
+		}
 	default:
 		c.reservation = nil
 		c.startRound()

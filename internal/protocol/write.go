@@ -372,13 +372,8 @@ func (w *Write) commitVersion(isExhausted bool) {
 	if w.options.Position != nil {
 		w.commitPosition(isExhausted)
 	} else {
-		w.publishAbove(w.highest)
+		w.publishVersion(w.buildState(w.choosePosition(w.highest)))
 	}
-}
-
-func (w *Write) publishAbove(floor DataTimestamp) {
-	w.positioner, w.highest = w, w.highest.Max(floor)
-	w.publishVersion(w.buildState(w.choosePosition(w.highest)))
 }
 
 func (w *Write) fillHolders(marker *Marker) {

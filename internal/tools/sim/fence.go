@@ -59,7 +59,7 @@ func (r *clientRequest) isCommitFenced(views []slotView) bool {
 	if r.sentID.Version.Rank != 0 {
 		return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
 	}
-	return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(r.sentID.Version, &v.State.ID) })) < commitQuorum
+	return !r.cluster.clients.usesReservations && len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(r.sentID.Version, &v.State.ID) })) < commitQuorum
 }
 
 // hasUndecidableFence reports whether all slots together can neither commit a fenced version of k nor prove it uncommitted.

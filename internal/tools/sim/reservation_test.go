@@ -181,7 +181,7 @@ func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
 	})
 }
 
-//mutation:requires a version that would be fenced is reserved again
+//mutation:requires a fenced version is renewed
 func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
 	runReservationScript(t, func(s *script, kind requestKind) {
 		reservations := s.hold(reservationsTo(allSlots))
@@ -191,6 +191,71 @@ func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
 		reservations.release()
 		s.requireOutcome(change, outcomeSuccess)
 		s.requireConvergence()
+	})
+}
+
+func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
+	for _, down := range []protocol.SlotSet{0, span(10, 13)} {
+		runReservationScript(t, func(s *script, kind requestKind) {
+			s.stop(down)
+			commits := s.hold(s.via(0, commitsTo(allSlots)))
+			change := s.begin(0, kind)
+			s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+			commits.release()
+			s.requireOutcome(change, outcomeSuccess)
+			s.restart(down)
+			s.requireConvergence()
+		})
+	}
+}
+
+func TestChangePassesFenceThatHeaderUpdateHasRaised(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		change := s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		s.change(1, requestUpdateHeaders)
+		commits.release()
+		s.requireOutcome(change, outcomeSuccess)
+		s.requireConvergence()
+	})
+}
+
+func TestAbandonedChangeIsNotRenewed(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		abandoned := s.begin(0, kind)
+		abandoned.disconnectsAt = s.now
+		swap := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		commits.release()
+		s.requireOutcome(abandoned, outcomeRefused)
+		s.requireConvergence()
+		s.requireData(swap)
+	})
+}
+
+// The clocks step back, so only the reservation tells the second conditional PUT the time of the renewal.
+//
+//mutation:requires a renewal is reserved
+func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		s.stepServerClocks(-time.Hour)
+		reservations := s.hold(reservationsTo(allSlots))
+		commits.release()
+		renewedCommits := s.hold(s.via(0, commitsTo(allSlots)))
+		reservations.release()
+		s.proxies[0].crash()
+		s.proxies[0].restart()
+		s.wait(time.Millisecond)
+		second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
+		renewedCommits.release()
+		s.requireConvergence()
+		s.requireData(second)
 	})
 }
 
