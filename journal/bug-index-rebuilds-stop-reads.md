@@ -1,9 +1,20 @@
-# Index rebuilds on five servers in a full restart stop all reads
+# Index rebuilds on five servers in a full restart stopped all reads
 
-**Found by** a tester (a model). **Open,** with no attempt yet.
+**Found by** a tester (a model).
 
 **How it showed.** All 14 servers were stopped, and five or more got a `REBUILD` file. After the start every GET got 503 for the 30 s that were polled, and with 14 `status` named `accept-loss`.
 
-**Probable cause.** A rebuilt server counts as an empty disk even if it has read its whole state log, so too few witnesses remain.
+**Cause.** Only the index had the partition views, the committed range of the state log and the log position of the checkpoint. A rebuild could therefore not tell that it had
+lost nothing, and counted as an empty disk. It was not exact either: it took no promise, reservation or abstention from the state log, and replayed what compaction had left of
+the old log over the newer states, which could bring back a removed marker.
 
-**Test.** The expected failure `index_rebuilds_stop_reads`.
+**Fix.** Each checkpoint also writes its record and the named records to `states/CHECKPOINT`. If that file, the range of the state log and the log tail are valid, a rebuild
+restores every key state as of the checkpoint, takes only fragments from the earlier log, and replays the tail. The server keeps its views, and is stale as after any restart.
+Reading the old index instead was not built, because it helps only if that is intact.
+
+**Cost.** One small file and two syncs per checkpoint, from cluster version 3.
+
+**What remains.** A server with an invalid state record, or a damaged marker in its log tail, may have lost an acknowledged change of an unknown key, and still counts as empty. Five of those in
+a partition without five voters need `accept-loss`, as five lost disks do.
+
+**Tests:** `TestAllServersRebuildTheirIndexesInOneRestart`, `TestRebuildWithoutTheIndexLosesNoChange`, `TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords`.

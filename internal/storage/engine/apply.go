@@ -14,6 +14,9 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	defer s.mutex.Unlock()
 	switch {
 	case o.isCorrupt && !s.admitCorruptRecord(o):
+	case s.salvagesOnlyFragments && (o.kind == recordNamed || o.kind == recordPurge):
+	case s.salvagesOnlyFragments && o.kind == recordMutation:
+		s.applyToFragments(o)
 	case o.kind == recordMutation:
 		s.applyMutation(o.entry, o.partition, &o.mutation, now)
 	case o.kind == recordFragment:
@@ -42,13 +45,23 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	return &s.completedState
 }
 
-// applyMutation is the only function that changes the protocol state of a key. e must be pinned. It
-// requires s.mutex, as do the other functions of this file.
+// applyMutation requires s.mutex, as do the other functions of this file. e must be pinned.
 func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) (isChanged bool) {
+	isChanged = s.changeState(e, partition, now, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
+		return e.state.Apply(mutation, retired)
+	})
+	if isChanged && mutation.Kind == protocol.MutationLand {
+		s.copyBytes += getCopyBytes(&mutation.Fragment)
+	}
+	return isChanged
+}
+
+// changeState is the only function that changes the protocol state of a key. change modifies e.state as KeyState.Apply does.
+func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.Duration, change func(retired []protocol.Fragment) ([]protocol.Fragment, bool)) (isChanged bool) {
 	s.captureEntry(e)
 	before, previousMarker := e.summary, e.state.State.Marker
 	e.shard.mutex.Lock()
-	retired, changed := e.state.Apply(mutation, s.retiredBuffer[:0])
+	retired, changed := change(s.retiredBuffer[:0])
 	if !changed {
 		e.shard.mutex.Unlock()
 		return false
@@ -67,9 +80,6 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 	}
 	e.shard.mutex.Unlock()
 
-	if mutation.Kind == protocol.MutationLand {
-		s.copyBytes += getCopyBytes(&mutation.Fragment)
-	}
 	for index := range retired {
 		s.counters.retiredBytes.Add(max(retired[index].Size, int64(retired[index].Location.Length)))
 		s.copyBytes -= getCopyBytes(&retired[index])

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -68,7 +69,9 @@ type checkpoint struct {
 	dirtySet
 	keyBatch
 	header checkpointRecord
-	value  []byte
+	// allNamed holds every named record, for the checkpointCopy.
+	allNamed map[string][]byte
+	value    []byte
 }
 
 // keyBatch collects changed keys: their states for the state log, and their order for the index.
@@ -233,6 +236,7 @@ func (s *Store) beginCheckpoint() {
 	s.checkpointDue.clear()
 
 	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.next, s.copyBytes}
+	c.allNamed = maps.Clone(s.named)
 	// The moves precede the states, because a key is not moved in the table once it has changed.
 	c.states.data = append(c.states.data, c.moveRecords...)
 	for _, p := range c.partitions {
@@ -269,6 +273,9 @@ func (s *Store) finishCheckpoint() error {
 	c.put([]byte{tableCheckpoint}, c.header.encode())
 	s.index.setBusy(c.isDue)
 	if err := s.index.write(&c.indexBatch); err != nil {
+		return err
+	}
+	if err := s.writeCheckpointCopy(checkpointCopy{c.header, c.allNamed}); err != nil {
 		return err
 	}
 	if err := c.states.publish(s.beginTimeSlice()); err != nil {

@@ -244,7 +244,7 @@ func TestLostIndexIsRebuiltFromSegments(t *testing.T) {
 	// The small cache forces checkpoints during the rebuild.
 	s = openStore(t, newTestOptions(fileSystem))
 	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
-	require.Nil(t, s.GetRecord("cursor"))
+	require.Equal(t, "1", string(s.GetRecord("cursor")))
 	require.Zero(t, s.ResolvePosition(position))
 	for number := range uint64(200) {
 		requireVersion(t, s, fmt.Sprint("key", number), number+1, 1000)

@@ -49,7 +49,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	return err
 }
 
-// readFile returns the first MiB of a file, and false if it does not exist.
+// readFile returns the first GiB of a file, and false if it does not exist.
 func (d directory) readFile(name string) (content string, exists bool, err error) {
 	file, err := d.fs.Open(d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -58,7 +58,7 @@ func (d directory) readFile(name string) (content string, exists bool, err error
 	if err != nil {
 		return "", false, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	data, err := io.ReadAll(io.LimitReader(file, 1<<30))
 	return string(data), true, errors.Join(err, file.Close())
 }
 

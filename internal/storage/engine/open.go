@@ -93,7 +93,7 @@ func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Sto
 		return nil, err
 	}
 	if s.isRebuilding {
-		s.noteDamage("rebuilt from the segments: %s", rebuildCause)
+		s.noteFragmentDamage("rebuilt from the segments: %s", rebuildCause)
 	}
 	if err := s.prepareDirectories(); err != nil {
 		return nil, err
@@ -239,7 +239,7 @@ func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *diskf
 	})
 }
 
-// finishRecovery makes the creation of the store, or the loss of its named records, durable before
+// finishRecovery makes the creation of the store, its rebuild, or the loss of its named records, durable before
 // anybody can act on it. Otherwise the first checkpoint is left to the background.
 func (s *Store) finishRecovery() error {
 	if err := s.states.removeUnusedFiles(); err != nil {
@@ -252,13 +252,15 @@ func (s *Store) finishRecovery() error {
 		for name := range s.named {
 			s.setNamedRecord(name, nil)
 		}
-	} else if !s.recovery.IsNew {
+	} else if !s.recovery.IsNew && !s.isRebuilding {
 		// On a disk without any free space, the read-only index serves until a checkpoint succeeds.
 		if err := s.index.makeWritable(); err != nil {
 			s.logFailure("the index is read-only", err)
 		}
 		return nil
 	}
+	wasRebuilding := s.isRebuilding
+	s.isRebuilding = false
 	if err := s.writeCheckpoint(); err != nil {
 		return err
 	}
@@ -267,15 +269,12 @@ func (s *Store) finishRecovery() error {
 			return err
 		}
 	}
-	if s.isRebuilding {
+	if wasRebuilding {
 		// The rebuild of an unconverted store has converted it.
 		if err := s.root.writeFormat(s.GetFormat()); err != nil {
 			return err
 		}
-		if err := s.root.finishRebuild(); err != nil {
-			return err
-		}
-		s.isRebuilding = false
+		return s.root.finishRebuild()
 	}
 	return nil
 }

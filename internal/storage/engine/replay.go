@@ -25,10 +25,14 @@ type replaySpan struct {
 
 // noteDamage records that any acknowledged change may be lost, and keeps the first evidence of that.
 func (s *Store) noteDamage(format string, arguments ...any) {
-	if !s.recovery.MayLackMarkers {
-		s.recovery.Damage, s.recovery.MayLackMarkers = nil, true
+	if s.recovery.MayLackMarkers || s.salvagesOnlyFragments {
+		return
 	}
-	s.noteFragmentDamage(format, arguments...)
+	earlier := s.recovery.Damage
+	s.recovery.Damage, s.recovery.MayLackMarkers = nil, true
+	if s.noteFragmentDamage(format, arguments...); earlier != nil {
+		s.recovery.Damage = fmt.Errorf("%w; %w", earlier, s.recovery.Damage)
+	}
 }
 
 // noteFragmentDamage is noteDamage for evidence that concerns only fragments.
@@ -42,28 +46,40 @@ func (s *Store) noteFragmentDamage(format string, arguments ...any) {
 func (s *Store) replayLog() error {
 	s.isReplaying = true
 	defer func() { s.isReplaying, s.targetReader = false, groupReader{} }()
-	spans, err := s.findReplaySpans()
+	spans, err := s.findReplaySpans(*cmp.Or(s.salvagedPosition, &s.applied))
 	if err != nil {
 		return err
 	}
 	if s.puncher != nil {
 		s.startPuncher()
 	}
-	for _, span := range spans {
-		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
-		if err != nil {
+	if s.salvagedPosition != nil {
+		if err := s.salvageFragments(s.replayCheckpointedLog); err != nil {
 			return err
 		}
+	}
+	if err := s.replaySpans(spans); err != nil {
+		return err
 	}
 	s.applied.isSealed = true
 	if !s.isRebuilding {
 		s.advancePuncher(true)
 		return nil
 	}
-	if err := s.salvageCompactedSegments(); err != nil {
+	if err := s.salvageFragments(s.salvageCompactedSegments); err != nil {
 		return err
 	}
 	return s.landSalvagedBlobs()
+}
+
+func (s *Store) replaySpans(spans []replaySpan) error {
+	for _, span := range spans {
+		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withGroupReader syncs the segment first: after a process crash the page cache can hold a group
@@ -96,8 +112,7 @@ func (s *Store) withSegmentFile(id uint64, use func(vfs.File) error) error {
 
 // findReplaySpans follows the links from the newest segment back to the checkpoint. They give the
 // exact end of every segment but the newest, and bypass segments whose only write failed.
-func (s *Store) findReplaySpans() (spans []replaySpan, err error) {
-	checkpoint := s.applied
+func (s *Store) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan, err error) {
 	expected, isLinked := logPosition{}, false
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.segments.byID))) {
 		if id <= checkpoint.segment {

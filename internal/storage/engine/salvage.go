@@ -11,7 +11,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// salvageMarkers begins a rebuild with the markers in the valid records of the replaced state log. It
+// salvageMarkers begins a rebuild with the key states in the valid records of the replaced state log. It
 // takes no fragment from there, because the scan of the segments finds where those are now.
 func (s *Store) salvageMarkers() error {
 	var replaced stateLog
@@ -20,6 +20,7 @@ func (s *Store) salvageMarkers() error {
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
 	}
+	committed := s.salvageCheckpoint(&replaced)
 	lacksSpace := s.lacksRebuildSpace(&replaced)
 	if lacksSpace {
 		if err := s.RemoveReplacedIndex(); err != nil {
@@ -27,10 +28,10 @@ func (s *Store) salvageMarkers() error {
 		}
 	}
 	var r stateRecord
-	reader := stateReader{log: &replaced}
+	reader := stateReader{log: &replaced, position: committed.start}
 	for _, file := range replaced.getFiles() {
 		reader.position, reader.window = max(reader.position, file.start), nil
-		for hasMore := true; hasMore; {
+		for hasMore := true; hasMore && reader.position < committed.end; {
 			if lacksSpace && findFile(replaced.getFiles(), reader.position) > 0 {
 				if err := s.writeCheckpoint(); err != nil {
 					return err
@@ -44,6 +45,8 @@ func (s *Store) salvageMarkers() error {
 			case errors.Is(err, ErrUnknownFormat):
 				return err
 			case err != nil:
+				s.salvagedPosition = nil
+				s.noteDamage("%v", err)
 				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.window) != 0; hasMore {
 					reader.skipBytes(stateAlignment)
 				}
@@ -63,6 +66,27 @@ func (s *Store) salvageMarkers() error {
 	replaced.close()
 	defer s.checkFreeSpace()
 	return s.fs.RemoveAll(replaced.path)
+}
+
+// salvageCheckpoint takes the named records and the log position from the checkpointCopy of replaced, and returns the
+// range of its state records. Without a copy, that range is unlimited.
+func (s *Store) salvageCheckpoint(replaced *stateLog) stateLogRange {
+	c, err := replaced.readCheckpointCopy()
+	if err == nil {
+		err = replaced.checkCoverage(*c.header.states)
+	}
+	if err != nil {
+		s.noteDamage("cannot verify that the state log is complete: %v", err)
+		return stateLogRange{end: math.MaxInt64}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Named records contain sequences. The boots are not kept, because the keys get new ones.
+	s.salvagedPosition, s.sequence = &c.header.position, c.header.boots[len(c.header.boots)-1].Sequence
+	for name, value := range c.named {
+		s.setNamedRecord(name, value)
+	}
+	return *c.header.states
 }
 
 // lacksRebuildSpace reports whether the disk cannot hold a new state log, its garbage and its reserve beside replaced. The
@@ -85,23 +109,60 @@ func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
 		return err
 	}
 	defer e.unpin()
-	mutation, partition := protocol.Mutation{Kind: protocol.MutationForget, State: e.state.State}, e.summary.partition
+	state, summary := protocol.KeyState{}, e.summary
 	if r.kind == stateRecordPut {
-		state, summary, err := decodeKeyState(r.value, boots)
-		if err != nil {
+		if state, summary, err = decodeKeyState(r.value, boots); err != nil {
 			return err
-		}
-		if partition = summary.partition; state.State.Marker != nil {
-			mutation = protocol.Mutation{Kind: protocol.MutationCommit, State: state.State, Confirmed: state.Confirmed, JoinEpoch: state.JoinEpoch}
 		}
 	}
 	s.mutex.Lock()
-	s.applyMutation(e, partition, &mutation, 0)
+	s.changeState(e, summary.partition, 0, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
+		restoreState(&e.state, state)
+		return retired, true
+	})
 	s.mutex.Unlock()
 	if s.dirty.isDue {
 		return s.writeCheckpoint()
 	}
 	return nil
+}
+
+// restoreState sets all of state but its fragments. A live state is not complete until repair has seen its fragment.
+func restoreState(state *protocol.KeyState, source protocol.KeyState) {
+	source.Fragments, source.Complete = state.Fragments, source.Complete && !source.State.IsLive()
+	*state = source
+}
+
+// applyToFragments applies a mutation that the salvaged state already includes, to retire the fragments that it has retired.
+// Its other effects could undo a later mutation whose segment is gone. It requires s.mutex.
+func (s *Store) applyToFragments(o *operation) {
+	s.changeState(o.entry, o.partition, 0, func(retired []protocol.Fragment) (_ []protocol.Fragment, isChanged bool) {
+		salvaged := o.entry.state
+		retired, isChanged = o.entry.state.Apply(&o.mutation, retired)
+		restoreState(&o.entry.state, salvaged)
+		return retired, isChanged
+	})
+}
+
+// salvageFragments calls scan with s.salvagesOnlyFragments set.
+func (s *Store) salvageFragments(scan func() error) error {
+	s.salvagesOnlyFragments = true
+	defer func() { s.salvagesOnlyFragments = false }()
+	return scan()
+}
+
+// replayCheckpointedLog replays what remains of the log before s.salvagedPosition.
+func (s *Store) replayCheckpointedLog() error {
+	spans, err := s.findReplaySpans(s.applied)
+	if err != nil {
+		return err
+	}
+	end := s.salvagedPosition
+	spans = slices.DeleteFunc(spans, func(span replaySpan) bool { return span.segment > end.segment })
+	if last := len(spans) - 1; last >= 0 && spans[last].segment == end.segment {
+		spans[last].end = end.offset
+	}
+	return s.replaySpans(spans)
 }
 
 // salvageCompactedSegments lands the records of the segments that compaction has written, and of the fragment log.

@@ -32,8 +32,12 @@ type Store struct {
 	earlierBoots []Position
 	// isReplaying and isRebuilding are true only during Open.
 	isReplaying, isRebuilding bool
-	salvaged                  map[blobID]*salvagedBlob
-	targetReader              groupReader
+	// salvagedPosition is not nil if a rebuild has recovered every key state and named record as of that position.
+	salvagedPosition *appliedPosition
+	// salvagesOnlyFragments says that a rebuild is reading records of which it lacks nothing but the fragments.
+	salvagesOnlyFragments bool
+	salvaged              map[blobID]*salvagedBlob
+	targetReader          groupReader
 	// puncher is nil unless the disk has lacked the space for a checkpoint at Open.
 	puncher *holePuncher
 	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.

@@ -66,6 +66,10 @@ func (s *Store) RaiseFormat(version format.Version) error {
 	if err := s.root.writeFormat(version); err != nil {
 		return err
 	}
-	s.format.Store(uint32(version))
+	// The next checkpoint writes the first checkpointCopy.
+	if previous := format.Version(s.format.Swap(uint32(version))); previous != 0 && previous < format.Version3 && version >= format.Version3 {
+		s.checkpointDue.notify()
+		s.checkpointScheduled.notify()
+	}
 	return nil
 }

@@ -28,3 +28,18 @@ func TestServerWithARebuiltIndexDropsThePartitionsThatItHasLost(t *testing.T) {
 	c.waitUntil(func(t require.TestingT) { require.Zero(t, countKeys(dead)) })
 	c.checkObjects()
 }
+
+func TestAllServersRebuildTheirIndexesInOneRestart(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObjects("tile", 5)
+	c.stop(c.servers...)
+	for _, s := range c.servers {
+		require.NoError(t, s.disk.RemoveAll(storePath+"/index"))
+	}
+	c.start(c.servers...)
+	for _, s := range c.servers {
+		require.LessOrEqual(t, s.server.GetPartition(0).ReplicaState, protocol.ReplicaStale)
+	}
+	c.waitForRepair()
+	c.checkObjects()
+}

@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+)
+
+// TestRebuildWithoutTheIndexLosesNoChange rebuilds crash images in which compaction has removed parts of the log.
+func TestRebuildWithoutTheIndexLosesNoChange(t *testing.T) {
+	t.Parallel()
+	random, fileSystem := rand.New(rand.NewPCG(5, 5)), vfs.NewCrashableMem()
+	s, expected := openStore(t, newTestOptions(fileSystem)), newModel()
+	var clock uint64
+	for round := range 60 {
+		for stepIndex := range 30 {
+			next := expected.generateStep(random, &clock)
+			expected.apply(next)
+			require.NoError(t, runStep(s, next))
+			if waitForBarrier(t, s); stepIndex == round%30 {
+				requestCheckpoint(t, s)
+			}
+		}
+		image := cloneSynced(fileSystem)
+		for range 1 + round%2 {
+			require.NoError(t, image.RemoveAll(s.index.directory))
+			rebuilt := openStoppedStore(t, newTestOptions(image))
+			requireRebuiltModel(t, rebuilt, expected)
+			image = cloneSynced(image)
+			require.NoError(t, rebuilt.Close())
+		}
+	}
+}
+
+// requireRebuiltModel permits additional fragments and lost confirms.
+func requireRebuiltModel(t *testing.T, rebuilt *Store, expected *model) {
+	t.Helper()
+	require.ErrorIs(t, rebuilt.GetRecovery().Damage, ErrCorrupt)
+	require.False(t, rebuilt.GetRecovery().MayLackMarkers, rebuilt.GetRecovery().Damage)
+	actual, expected := newModel(), expected.clone()
+	for number := range modelKeyCount {
+		actual.states[formatModelKey(number)] = new(getState(t, rebuilt, formatModelKey(number)))
+	}
+	for name, value := range rebuilt.ListRecords("") {
+		actual.named[name] = string(value)
+	}
+	for key, state := range expected.states {
+		for _, fragment := range state.Fragments {
+			require.True(t, actual.states[key].GetHeld(fragment.Version).Contains(fragment.Index), "key=%q", key)
+		}
+	}
+	for _, m := range []*model{expected, actual} {
+		for key, state := range m.states {
+			if state.Fragments, state.Complete, state.Confirmed = nil, false, state.State.ID; state.IsEmpty() {
+				delete(m.states, key)
+			}
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, putRecord(s, "cursor", "1"))
+	writeVersion(t, s, "checkpointed", 1, 100)
+	requestCheckpoint(t, s)
+	for number := range uint64(4) {
+		writeVersion(t, s, fmt.Sprint("tail", number), number+2, 100<<10)
+	}
+	statePath, copyPath := s.states.log.getFilePath(0), s.states.log.getPath(checkpointCopyFileName)
+	tailPath := s.segments.getPath(getState(t, s, "tail1").Fragments[0].Location.Segment)
+	for name, injectDamage := range map[string]func(vfs.FS){
+		"corrupt state record": func(image vfs.FS) { flipBit(t, image, statePath, 30, 0) },
+		"missing state file":   func(image vfs.FS) { require.NoError(t, image.Remove(statePath)) },
+		"corrupt dictionary":   func(image vfs.FS) { flipBit(t, image, s.states.log.getPath(dictionaryFileName), 5, 0) },
+		"corrupt copy":         func(image vfs.FS) { flipBit(t, image, copyPath, 10, 0) },
+		"missing copy":         func(image vfs.FS) { require.NoError(t, image.Remove(copyPath)) },
+		"missing tail segment": func(image vfs.FS) { require.NoError(t, image.Remove(tailPath)) },
+	} {
+		image := cloneSynced(fileSystem)
+		injectDamage(image)
+		require.NoError(t, image.RemoveAll(s.index.directory))
+		for range 2 {
+			rebuilt := openStoppedStore(t, newManualOptions(image))
+			require.Nil(t, rebuilt.GetRecord("cursor"), name)
+			require.NoError(t, errors.Join(rebuilt.Close(), rebuilt.root.requestRebuild(ErrCorrupt)))
+		}
+	}
+}
+
+func TestCheckpointCopyNeedsFormat3AndIsRemovedAfterAFailedWrite(t *testing.T) {
+	var isFailing atomic.Bool
+	options := newManualOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, checkpointCopyFileName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	options.InitialFormat = format.Version2
+	s := openStore(t, options)
+	hasCopy := func() bool {
+		_, err := s.states.log.readCheckpointCopy()
+		return err == nil
+	}
+	require.False(t, hasCopy())
+	require.NoError(t, s.RaiseFormat(format.Version3))
+	waitUntil(t, "the first copy", hasCopy)
+	isFailing.Store(true)
+	requestCheckpoint(t, s)
+	require.False(t, hasCopy())
+}
