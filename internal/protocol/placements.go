@@ -5,30 +5,47 @@ import "ecstore/internal/base/mutation"
 // Placements holds the fragment indexes of one version, by slot.
 type Placements [SlotCount]SlotSet
 
-// SurvivesTwoLosses reports whether the fragments are on a commit quorum of servers, and rebuild
-// their version after the loss of any two of them.
-func (p *Placements) SurvivesTwoLosses() bool {
-	var servers SlotSet
-	for slot, indexes := range p {
-		if indexes != 0 {
-			servers.Add(Slot(slot))
-		}
+// SurvivesFourLosses is the condition for a commit: the fragments are on a commit quorum of servers, and rebuild
+// their version after the loss of any four of them.
+func (p *Placements) SurvivesFourLosses() bool {
+	if mutation.IsDisabled("landing tolerates four losses") {
+		return p.survivesLosses(ParityFragmentCount - 1)
 	}
-	homes := p.findHomes()
-	if homes.Count() >= DataFragmentCount+ToleratedLossCount || mutation.IsDisabled("landing tolerates two losses") && homes.Count() >= DataFragmentCount {
+	return p.survivesLosses(ParityFragmentCount)
+}
+
+// SurvivesTwoLosses is SurvivesFourLosses for any two servers.
+func (p *Placements) SurvivesTwoLosses() bool { return p.survivesLosses(ToleratedLossCount) }
+
+func (p *Placements) survivesLosses(lossCount int) bool {
+	if p.findHomes().Count() >= DataFragmentCount+lossCount {
 		return true
 	}
-	if servers.Count() < CommitQuorum || servers == homes && p.findUnion(servers) == homes {
-		return false
+	servers := p.FindServers()
+	return servers.Count() >= CommitQuorum && !p.hasFatalLosses(servers, lossCount, 0)
+}
+
+// hasFatalLosses reports whether servers, without some lossCount of them, add too few indexes to surviving.
+func (p *Placements) hasFatalLosses(servers SlotSet, lossCount int, surviving SlotSet) bool {
+	if surviving.Count() >= DataFragmentCount || servers == 0 || lossCount == 0 {
+		return (surviving | p.findUnion(servers)).Count() < DataFragmentCount
 	}
-	for first := range servers.All() {
-		for second := range (servers >> (first + 1) << (first + 1)).All() {
-			if p.findUnion(servers&^(1<<first|1<<second)).Count() < DataFragmentCount {
-				return false
-			}
+	slot := servers.GetLowest()
+	servers.Remove(slot)
+	return p.hasFatalLosses(servers, lossCount-1, surviving) || p.hasFatalLosses(servers, lossCount, surviving|p[slot])
+}
+
+// FindServers returns the slots that hold any fragment.
+func (p *Placements) FindServers() SlotSet { return p.findHolders(AllSlots) }
+
+// findHolders returns the slots that hold one of indexes.
+func (p *Placements) findHolders(indexes SlotSet) (holders SlotSet) {
+	for slot, held := range p {
+		if held&indexes != 0 {
+			holders.Add(Slot(slot))
 		}
 	}
-	return true
+	return holders
 }
 
 // IsRebuildable reports whether the fragments suffice to decode their version.
@@ -49,20 +66,6 @@ func (c *ConditionalChange) GetInsufficientLanding() Placements {
 		return Placements{}
 	}
 	return c.write.GetInsufficientLanding()
-}
-
-// matchHandoffs relies on each slot for its home fragment and at most one other. It returns the
-// indexes that this leaves missing, and the slots that could take one of them.
-func (p *Placements) matchHandoffs() (missing, free SlotSet) {
-	missing = AllSlots &^ p.findHomes()
-	for slot, indexes := range p {
-		if needed := indexes & missing; needed != 0 {
-			missing.Remove(needed.GetLowest())
-		} else {
-			free.Add(Slot(slot))
-		}
-	}
-	return missing, free
 }
 
 // findHomes returns the slots that hold their home fragment.

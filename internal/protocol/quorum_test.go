@@ -8,7 +8,16 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestSurvivesTwoLossesMatchesBruteForce(t *testing.T) {
+func survivesByBruteForce(placements *Placements, lossCount int) bool {
+	for lost := range AllSlots {
+		if lost.Count() == lossCount && placements.findUnion(AllSlots&^lost).Count() < DataFragmentCount {
+			return false
+		}
+	}
+	return placements.FindServers().Count() >= CommitQuorum
+}
+
+func TestSurvivesLossesMatchesBruteForce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		slotGenerator := rapid.Map(rapid.IntRange(0, SlotCount-1), func(slot int) Slot { return Slot(slot) })
 		var placements Placements
@@ -17,20 +26,12 @@ func TestSurvivesTwoLossesMatchesBruteForce(t *testing.T) {
 		}
 		for _, missing := range rapid.SliceOfNDistinct(slotGenerator, 0, 6, rapid.ID).Draw(t, "missing") {
 			placements[missing] = 0
-			if rapid.IntRange(0, 3).Draw(t, "handoff") > 0 {
+			for range rapid.SampledFrom([]int{0, 1, 1, 1, 3, 5, 8}).Draw(t, "handoff_count") {
 				placements[slotGenerator.Draw(t, "host")].Add(missing)
 			}
 		}
-		serverCount, survives := 0, true
-		for first := range AllSlots.All() {
-			if placements[first] != 0 {
-				serverCount++
-			}
-			for second := range AllSlots.All() {
-				survives = survives && placements.findUnion(AllSlots&^(1<<first|1<<second)).Count() >= 10
-			}
-		}
-		require.Equal(t, survives && serverCount >= 10, placements.SurvivesTwoLosses(), "%v", placements)
+		require.Equal(t, survivesByBruteForce(&placements, 2), placements.SurvivesTwoLosses(), "%v", placements)
+		require.Equal(t, survivesByBruteForce(&placements, 4), placements.SurvivesFourLosses(), "%v", placements)
 	})
 }
 

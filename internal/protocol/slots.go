@@ -17,8 +17,10 @@ const (
 	MaxUnavailableSlots = SlotCount - CommitQuorum
 	// VoteQuorum voters intersect every CommitQuorum.
 	VoteQuorum = MaxUnavailableSlots + 1
-	// ToleratedLossCount servers may be lost as soon as a write is acknowledged; see
-	// Placements.SurvivesTwoLosses. More may be lost only once its version is complete.
+	// ParityFragmentCount servers may be lost, counted from the start of a write; see Placements.SurvivesFourLosses.
+	ParityFragmentCount = SlotCount - DataFragmentCount
+	// ToleratedLossCount further servers may be lost after the acknowledgement of a write that has already lost
+	// some, or that an earlier release has made; see Placements.SurvivesTwoLosses.
 	ToleratedLossCount = 2
 	// MaxStaleServers of a partition may have lost data and not yet caught up.
 	MaxStaleServers = 5

@@ -1,12 +1,20 @@
 package protocol
 
-import "ecstore/internal/base/mutation"
+import (
+	"fmt"
 
-// maxHandoffsPerSlot bounds the handoff fragments that one Write sends to a slot.
-const maxHandoffsPerSlot = 3
+	"ecstore/internal/base/mutation"
+)
+
+// maxHandoffsPerSlot bounds the handoff fragments that one Write sends to a slot. A reply with
+// DataFragmentCount fragments would count as a whole copy.
+const maxHandoffsPerSlot = DataFragmentCount - 2
 
 // ErrNoSpace is ErrNotLanded for a Write that full disks have refused.
 const ErrNoSpace Refusal = "too many servers have no free disk space"
+
+// ErrCopyInterrupted is the error of a PartJoiner.CopyParts that has lost servers after its first piece. The Completion starts again.
+var ErrCopyInterrupted = fmt.Errorf("the copy of the parts has lost servers: %w", errRestart)
 
 // GetLandingFailure returns the error for too many failed slots, of which full answered StatusNoSpace.
 func GetLandingFailure(failed, full SlotSet) error {
@@ -30,6 +38,8 @@ type WriteOptions struct {
 	Position *VersionPosition
 	// LandOnly ends the Write after the first step. It places the first piece of a large object.
 	LandOnly bool
+	// IsTruncation lets a LandOnly Write end once the fragments can be read back. Version must never be committed.
+	IsTruncation bool
 	// AwaitsAllSlots delays the commit until every slot has answered, or until the reply timeout. A
 	// multipart part needs it: if a slot lacks a part, the completion has to copy the object.
 	AwaitsAllSlots bool
@@ -89,6 +99,9 @@ func (w *Write) GetPlacements() Placements {
 	}
 	return placements
 }
+
+// GetLanded returns the acknowledged fragments.
+func (w *Write) GetLanded() Placements { return w.landed }
 
 // Start implements Operation.
 func (w *Write) Start() {
@@ -245,9 +258,19 @@ func (w *Write) HandleTimer(timer Timer) {
 		w.discardIfFailed()
 		return
 	}
+	if timer == TimerReplyTimeout && w.timedOut && w.lacksOnlyStragglers() {
+		w.end(ErrNotLanded)
+		return
+	}
 	w.timedOut = w.timedOut || timer == TimerReplyTimeout
 	w.Slow |= w.findWaiting() | w.commitPending
 	w.advanceLanding()
+}
+
+// lacksOnlyStragglers reports whether a last piece waits for so few slots that the caller should land the object again
+// with their handoffs. A later reply would leave no time for the commit.
+func (w *Write) lacksOnlyStragglers() bool {
+	return w.options.Placements != nil && !w.committing && !w.hasLanded() && w.landed.SurvivesTwoLosses()
 }
 
 // findWaiting returns the slots that owe the reply to a land.
@@ -262,10 +285,16 @@ func (w *Write) findWaiting() (waiting SlotSet) {
 
 // hasLanded reports whether the acknowledged fragments suffice.
 func (w *Write) hasLanded() bool {
-	if w.options.NeedsAllSlots && !w.committing {
+	switch {
+	case w.options.IsTruncation:
+		return w.landed.IsRebuildable()
+	case w.committing && (w.options.Placements != nil || w.options.NeedsAllSlots):
+		// These fragments cannot be handed off. Their losses since the start of the commit are among the four.
+		return w.landed.SurvivesTwoLosses()
+	case w.options.NeedsAllSlots:
 		return w.landed.findHomes() == AllSlots
 	}
-	return w.landed.SurvivesTwoLosses()
+	return w.landed.SurvivesFourLosses()
 }
 
 func (w *Write) advanceLanding() {
@@ -325,38 +354,39 @@ func (w *Write) discardFragments() {
 	w.sent = Placements{}
 }
 
-// handOffFragments sends the fragments of slow and failed slots to other slots, unless the healthy
-// slots suffice. It waits while more slots are suspect than handoffs can make up for, which also
+// handOffFragments sends the fragment of each slow or failed slot to five healthy ones, so that no four losses remove it.
+// Until the reply timeout it waits while more slots are suspect than handoffs can make up for, which
 // keeps a cluster that is slow as a whole from getting extra load.
 func (w *Write) handOffFragments() {
-	for {
+	for hasSent := true; hasSent; {
 		healthy, expected := AllSlots&^w.Slow&^w.failed, w.landed
 		for slot := range healthy.All() {
 			expected[slot] |= w.outstanding[slot]
 		}
-		if expected.SurvivesTwoLosses() {
+		missing := AllSlots &^ expected.findHomes()
+		if missing == 0 || healthy.Count() < CommitQuorum && !w.timedOut || (healthy|expected.FindServers()).Count() < CommitQuorum {
 			return
 		}
-		missing, free := expected.matchHandoffs()
-		if missing == 0 || missing.Count() > MaxUnavailableSlots {
-			return
+		hasSent = false
+		for index := range missing.All() {
+			if expected.findHolders(1<<index).Count() > ParityFragmentCount {
+				continue
+			}
+			if host, exists := w.chooseHost(healthy, index); exists {
+				w.sendFragment(host, index)
+				hasSent = true
+			}
 		}
-		host, exists := w.chooseHost(free&healthy, missing.GetLowest())
-		if !exists {
-			return
-		}
-		w.sendFragment(host, missing.GetLowest())
 	}
 }
 
-// chooseHost prefers a slot that has been sent no handoff fragment. One whose handoff proved
-// unnecessary gets another only after those, so that false suspicions cannot use up the hosts.
-func (w *Write) chooseHost(free SlotSet, index Slot) (_ Slot, exists bool) {
+// chooseHost returns the one of candidates that has been sent the fewest fragments, and not index.
+func (w *Write) chooseHost(candidates SlotSet, index Slot) (_ Slot, exists bool) {
 	// The version ID is random, so it spreads handoffs over the hosts.
 	w.Rotation = Slot(w.options.Version[0] % SlotCount)
 	for sentCount := 1; sentCount <= maxHandoffsPerSlot; sentCount++ {
 		var hosts SlotSet
-		for slot := range free.All() {
+		for slot := range candidates.All() {
 			if w.sent[slot].Count() == sentCount && !w.sent[slot].Contains(index) {
 				hosts.Add(slot)
 			}

@@ -55,6 +55,7 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 			}
 		}
 		require.NoError(t, write.Err(), "iteration=%d failing=%014b sent=%v", iteration, failing, write.sent)
+		require.True(t, iteration%20 != 0 || survivesByBruteForce(&write.landed, 4), "iteration=%d landed=%v", iteration, write.landed)
 	}
 }
 
@@ -68,13 +69,17 @@ func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 		},
 		"timeout": func(w *Write) { w.HandleTimer(TimerReplyTimeout) },
 	} {
+		var queue landQueue
 		var write Write
-		write.Init(Route{Sender: new(landQueue)}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, AwaitsAllSlots: true})
+		write.Init(Route{Sender: &queue}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, AwaitsAllSlots: true})
 		write.Start()
 		for slot := range Slot(lastSlot) {
 			write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
 		}
 		write.HandleTimer(TimerHedge)
+		for _, handoff := range queue[SlotCount:] {
+			write.HandleReply(handoff.slot, handoff.tag, &Reply{Clock: Instant{Boot: 1}})
+		}
 		require.False(t, write.committing, name)
 		endWait(&write)
 		require.True(t, write.committing, name)
@@ -82,9 +87,9 @@ func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 }
 
 func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.T) {
-	for fragmentCount, expected := range map[Slot]error{12: ErrUncommitted, 13: nil} {
+	for nodes, expected := range map[[SlotCount]NodeID]error{{15, 16, 17}: ErrUncommitted, {15, 16}: nil} {
 		var placements Placements
-		for slot := range fragmentCount {
+		for slot := range AllSlots.All() {
 			placements[slot].Add(slot)
 		}
 		var queue landQueue
@@ -94,14 +99,14 @@ func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.
 		for write.Start(); !write.IsDone(); queue = queue[1:] {
 			call, reply := queue[0], Reply{Clock: Instant{Boot: 1}}
 			if call.tag == tagCommit {
-				reply.State, reply.Assignment = write.state, &Assignment{Epoch: 1, Nodes: [SlotCount]NodeID{0: 15}}
+				reply.State, reply.Assignment = write.state, &Assignment{Epoch: 1, Nodes: nodes}
 			} else {
 				landCount++
 			}
 			write.HandleReply(call.slot, call.tag, &reply)
 		}
-		require.Equal(t, expected, write.Err(), "fragment_count=%d", fragmentCount)
-		require.EqualValues(t, fragmentCount, landCount)
+		require.Equal(t, expected, write.Err(), "nodes=%v", nodes)
+		require.EqualValues(t, SlotCount, landCount)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// maxRewindCount lets one upload outlast a restart of each of its servers in turn.
-const maxRewindCount = 5
+// maxRewindCount lets one upload outlast a restart of each of its servers in turn, and give up the slow ones.
+const maxRewindCount = protocol.SlotCount + protocol.MaxUnavailableSlots
 
 // writeCall is the pooled state of one write.
 type writeCall struct {
@@ -89,13 +89,18 @@ func (p *Proxy) writeVersion(
 		}
 	}()
 	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
+	call.encoder.WaitsForSlowSlots = completeOptions != nil
 	options.DateHeaders, options.AwaitsAllSlots = request.DateHeaders, request.Part.Number > 0
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	for rewindCount := 0; ; rewindCount++ {
 		info, err := p.attemptWrite(call, request, options, completeOptions)
-		// Several writes share the version of a completion, so its fragments must not be truncated.
-		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || completeOptions != nil ||
-			rewindCount == maxRewindCount || !call.encoder.Rewind(call.findLanded(), options.DiscardsOnFailure) {
+		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == maxRewindCount ||
+			!call.encoder.HasLeadingPieces() || errors.Is(err, protocol.ErrAbandoned) {
+			return info, classifyError(err)
+		} else if completeOptions != nil {
+			// Several writes share the version of a completion, so its fragments must not be truncated. The parts have the bytes.
+			return info, protocol.ErrCopyInterrupted
+		} else if !call.encoder.Rewind(call.findLanded(), options.DiscardsOnFailure) {
 			return info, classifyError(err)
 		}
 		options.Version, call.findLanded = generateVersionID(), nil
@@ -215,7 +220,10 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		plainWrite.Init(route, options)
 	}
 	if err := run.ExecuteWithPermit(write, permit); err != nil {
-		call.findLanded = write.GetInsufficientLanding
+		if landed := write.GetInsufficientLanding(); options.Placements != nil && landed.FindServers() != 0 {
+			call.findLanded = write.GetInsufficientLanding
+			call.encoder.AddSlowSlots(options.Placements.FindServers() &^ landed.FindServers())
+		}
 		return object.Info{}, err
 	}
 	// A key that is being read here would otherwise cost its next read a second round.

@@ -27,6 +27,10 @@ type Encoder struct {
 	// Checksum is the CRC64NVME of the bytes read so far.
 	Checksum      uint64
 	encodedLength int64
+	// slowSlots holds the slots that the upload has given up as slow. LandLeadingPieces hands their fragments off.
+	slowSlots protocol.SlotSet
+	// WaitsForSlowSlots keeps slowSlots empty, for an upload that cannot Rewind.
+	WaitsForSlowSlots bool
 	// pipeline is nil unless it has sent every piece before the current one.
 	pipeline *pipeline
 	// rewoundBodies holds the readers that Rewind has prepended to body.

@@ -15,7 +15,7 @@ const (
 	// maxPiecesInFlight is the number of unacknowledged pieces per fragment.
 	maxPiecesInFlight = 4
 	// A slot that the upload can spare is given up once it has delayed the upload by minDropDelay,
-	// and by half of the upload's duration. Repair then rebuilds its fragment.
+	// and by half of the upload's duration. Unless its fragment was handed off, the upload then has to Rewind.
 	minDropDelay = 500 * time.Millisecond
 )
 
@@ -46,6 +46,9 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	// Handoffs are decided with the first piece, because later its bytes are gone.
 	run, first := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &protocol.Write{}
 	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
+	if slow := route.Slow | e.slowSlots; slow.Count() <= protocol.MaxUnavailableSlots {
+		route.Slow = slow
+	}
 	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
 	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength(), client)
 	if err == nil {
@@ -67,7 +70,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			e.pipeline = nil
 			return nil, protocol.Placements{}, err
 		}
-		placements, err := p.awaitCapacity(cluster.GetTiming().Deadline)
+		placements, err := p.awaitCapacity(e, cluster.GetTiming().Deadline)
 		if err != nil || !e.more {
 			return &p.nodes, placements, err
 		}
@@ -151,22 +154,22 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 
 // awaitCapacity returns the remaining placements once each of them can take another piece. It fails after timeout
 // only if the servers that it waits for have stopped acknowledging the pieces of other uploads too.
-func (p *pipeline) awaitCapacity(timeout time.Duration) (protocol.Placements, error) {
+func (p *pipeline) awaitCapacity(e *Encoder, timeout time.Duration) (protocol.Placements, error) {
 	start := time.Now()
 	for {
 		all, ready := p.getPlacements()
 		switch {
-		case !all.SurvivesTwoLosses():
+		case !all.SurvivesFourLosses():
 			return all, p.getFailure()
 		case all == ready:
 			return all, nil
-		case time.Since(start) > timeout && !new(p.findProgressing(all, &ready)).SurvivesTwoLosses():
+		case time.Since(start) > timeout && !new(p.findProgressing(all, &ready)).SurvivesFourLosses():
 			return all, fmt.Errorf("%w: no acknowledgement of a piece within %v", protocol.ErrNotLanded, timeout)
 		}
 		waitStart := time.Now()
 		p.awaitReply()
 		if ready.SurvivesTwoLosses() {
-			p.addSlotDelays(&all, &ready, time.Since(waitStart))
+			p.addSlotDelays(e, &all, &ready, time.Since(waitStart))
 		}
 	}
 }
@@ -207,7 +210,7 @@ func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
 }
 
 // addSlotDelays adds delay to the slots that alone held up the upload.
-func (p *pipeline) addSlotDelays(all, ready *protocol.Placements, delay time.Duration) {
+func (p *pipeline) addSlotDelays(e *Encoder, all, ready *protocol.Placements, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot := range all {
@@ -215,7 +218,10 @@ func (p *pipeline) addSlotDelays(all, ready *protocol.Placements, delay time.Dur
 			continue
 		}
 		if p.delays[slot] += delay; p.delays[slot] > max(minDropDelay, time.Since(p.started)/2) {
-			p.placements[slot] = 0
+			remaining := p.placements
+			if remaining[slot] = 0; e.AddSlowSlots(1<<slot) || remaining.SurvivesFourLosses() {
+				p.placements = remaining
+			}
 		}
 	}
 }

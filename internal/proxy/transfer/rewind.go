@@ -3,8 +3,8 @@ package transfer
 import (
 	"io"
 	"math/rand/v2"
-	"time"
 
+	"ecstore/internal/coordinator"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -21,44 +21,42 @@ func (e *Encoder) TruncateFragments() (landed protocol.Placements) {
 	if p == nil {
 		return landed
 	}
-	if all, _ := p.getPlacements(); !all.IsRebuildable() {
-		return landed
-	}
-	permit, err := p.cluster.AcquirePiecePermit(p.nodes[:], nil, e.GetPieceLength(), p.client)
-	if err != nil {
-		return landed
-	}
+	run, last := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &protocol.Write{}
+	route := run.Prepare(p.cluster, p.route.Key, rpc.LaneBulk, coordinator.PurposeWrite)
 	p.mutex.Lock()
-	for slot, indexes := range p.placements {
-		if indexes != 0 && p.nodes[slot].HasPieceBacklog() {
+	for slot, node := range p.nodes {
+		if p.placements[slot] != 0 && (node != run.Nodes[slot] || node.HasPieceBacklog()) {
 			p.placements[slot] = 0
 		}
 	}
 	all := p.placements
 	p.mutex.Unlock()
-	e.more = false
-	p.sendPiece(e, &all, permit)
-	for start := time.Now(); ; {
-		all, landed = p.getAcknowledged()
-		if time.Since(start) > p.cluster.GetTiming().Deadline {
-			all = p.findProgressing(all, &landed)
-		}
-		if landed.IsRebuildable() || !all.IsRebuildable() {
-			return landed
-		}
-		p.awaitReply()
+	if !all.IsRebuildable() {
+		return landed
 	}
+	permit, err := p.cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength(), p.client)
+	if err != nil {
+		return landed
+	}
+	e.more = false
+	last.Init(route, protocol.WriteOptions{Version: p.request.Fragment.Version, Placements: &all, LandOnly: true, IsTruncation: true})
+	if run.ExecuteWithPermit(last, permit) != nil {
+		return landed
+	}
+	p.request.Epoch = last.Assignment.Epoch
+	return last.GetLanded()
 }
 
-func (p *pipeline) getAcknowledged() (all, acknowledged protocol.Placements) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for slot, indexes := range p.placements {
-		if p.inFlight[slot] == 0 {
-			acknowledged[slot] = indexes
-		}
+// HasLeadingPieces reports whether the present attempt has landed its first piece.
+func (e *Encoder) HasLeadingPieces() bool { return e.pipeline != nil }
+
+// AddSlowSlots adds slots to slowSlots, unless handoffs could then not make up for all of them. It reports whether slowSlots has grown.
+func (e *Encoder) AddSlowSlots(slots protocol.SlotSet) bool {
+	if slots |= e.slowSlots; e.WaitsForSlowSlots || slots == e.slowSlots || slots.Count() > protocol.MaxUnavailableSlots {
+		return false
 	}
-	return p.placements, acknowledged
+	e.slowSlots = slots
+	return true
 }
 
 // Rewind returns e to the start of the body, and reports whether it could. landed holds the fragments of LandLeadingPieces
@@ -92,7 +90,7 @@ func (p *pipeline) openDownload(e *Encoder, landed *protocol.Placements, marker 
 		Version: p.request.Fragment.Version, Stream: protocol.StreamID(rand.Uint64() | 1),
 	}
 	// A fragment that is not yet acknowledged is a last resort.
-	all, _ := p.getAcknowledged()
+	all, _ := p.getPlacements()
 	for slot := range protocol.AllSlots.All() {
 		if indexes := all[slot] | landed[slot]; indexes != 0 {
 			config.Slots.Add(slot)
@@ -110,7 +108,7 @@ func (p *pipeline) openDownload(e *Encoder, landed *protocol.Placements, marker 
 func (p *pipeline) discardFragments() {
 	request := p.request
 	request.Kind, request.Fragment = protocol.RequestDiscard, protocol.Upload{Version: request.Fragment.Version}
-	placements, _ := p.getAcknowledged()
+	placements, _ := p.getPlacements()
 	for slot, indexes := range placements {
 		for request.Fragment.Index = range indexes.All() {
 			_ = p.nodes[slot].Peer.Notify(rpc.LaneBulk, rpc.Bytes(wire.AppendRequest(nil, &request)))

@@ -107,16 +107,33 @@ func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount in
 	return keyCount
 }
 
+// acknowledgeWithoutStoring is an intercept that answers a land as a read, and refuses commits and repair.
+func (s *testServer) acknowledgeWithoutStoring(call rpc.Call, payload []byte) bool {
+	var request protocol.Request
+	if err := wire.DecodeRequest(payload, &request); call.Lane() == rpc.LaneRepair || err == nil && request.Kind == protocol.RequestCommit {
+		// StatusFailed would make the proxy hand the next fragments off.
+		call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusNoSpace})))
+		return false
+	} else if err != nil || request.Kind != protocol.RequestLand {
+		return true
+	}
+	s.server.Handle(call, wire.AppendRequest(nil, &protocol.Request{Kind: protocol.RequestRead, Partition: request.Partition, Epoch: request.Epoch, Key: request.Key}))
+	return false
+}
+
 //mutation:requires a former holder drops only resolved versions
 func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+3, 1, testTiming)
 	holders := c.getHolders("b/tile")
-	c.stop(holders[:2]...)
 	// A PUT that takes a slot for slow hands its fragment off, and may leave 10 indexes on holders[5:].
 	keyCount := 0
 	for batch := 0; keyCount == 0; batch++ {
 		require.Less(t, batch, 100, "every object can be rebuilt without the servers that time out")
 		c.clearIntercepts()
+		for _, s := range holders[:2] {
+			s.faults.SetSettings(fault.Settings{BlockOutbound: []string{fault.AllPeers}})
+			s.setIntercept(s.acknowledgeWithoutStoring)
+		}
 		c.putObjects(fmt.Sprint("tile-", batch), 10)
 		// An unconfirmed key with 9 markers would delay the joins until the servers return.
 		c.waitUntil(func(t require.TestingT) {
@@ -128,7 +145,10 @@ func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 		keyCount = c.countUnrebuildableKeys(holders[5:])
 	}
 	timedOut := holders[2:5]
-	c.stop(timedOut...)
+	c.stop(holders[:5]...)
+	for _, s := range holders[:2] {
+		s.faults.SetSettings(fault.Settings{})
+	}
 	c.start(holders[:2]...)
 	c.setNodeState(placement.StateDead, timedOut...)
 	c.waitForJoins()

@@ -17,7 +17,7 @@ func TestUnlistedFragmentBehindManyAbandonedOnes(t *testing.T) {
 	for name, restarted := range map[string]protocol.SlotSet{"voters": 0, "after most servers restarted": span(0, 8)} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
-				late := s.hold(landsTo(span(12, 13)))
+				late := s.loseLands(span(12, 13))
 				v2 := s.interrupt(requestPut, allSlots, span(0, 8))
 				late.release()
 				for range 20 {
@@ -68,6 +68,7 @@ func TestHandoffFragmentsDroppedJustAfterDiskLosses(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		s.stop(span(10, 13))
 		v1 := s.put()
+		s.keepListedHandoffs(v1)
 		s.restart(span(10, 12))
 		s.enableRepair()
 		s.wait(time.Minute)
@@ -171,7 +172,7 @@ func TestSlotWithoutFragmentKeepsItsSecondRequest(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
 		s.stop(span(10, 13))
 		confirms := s.hold(confirmsTo(allSlots))
-		s.put()
+		s.keepListedHandoffs(s.put())
 		confirms.discard()
 		lost := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 1 })
 		lost.Remove(lost.GetLowest())
@@ -192,8 +193,7 @@ func TestSlotListNamesDroppedHandoffFragment(t *testing.T) {
 func checkDroppedHandoffIsNotFetched(t *testing.T, hasUnfinishedTags bool) {
 	runEmptyScript(t, func(s *script) {
 		late := s.hold(landsTo(span(10, 13)))
-		s.put()
-		hosts := s.findSlots(func(_ *server, state *protocol.KeyState) bool { return len(state.Fragments) == 2 })
+		hosts := s.keepListedHandoffs(s.put())
 		late.release()
 		s.requireConvergence()
 		s.isRepairDisabled = true

@@ -66,6 +66,7 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 
 func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 	runProbeScript(t, func(s *script) {
+		s.config.rotatesSlots = false
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
 		s.wait(2 * time.Second)
 		s.restart(span(0, 1) | only(10))

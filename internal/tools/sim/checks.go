@@ -135,22 +135,14 @@ func (r *clientRequest) checkReadResult(state *protocol.State) {
 	c.counters.addIf(len(r.received) > 1, "read: received fragments of several versions")
 }
 
-// checkLanding requires that an acknowledged PUT survives the loss of any two servers.
+// checkLanding requires that an acknowledged PUT survives the loss of any landingTolerance servers.
 func (r *clientRequest) checkLanding() {
 	hasHandoff := false
-	for first, landed := range r.acknowledgedLands {
-		hasHandoff = hasHandoff || landed&^(1<<first) != 0
-		for second := range first {
-			var remaining protocol.SlotSet
-			for slot, indexes := range r.acknowledgedLands {
-				if slot != first && slot != second {
-					remaining |= indexes
-				}
-			}
-			if remaining.Count() < dataFragmentCount {
-				r.cluster.fail(CheckDurability, "%v: the loss of slots %d and %d leaves indexes=%s", r, first, second, formatSlots(remaining))
-			}
-		}
+	for slot, landed := range r.acknowledgedLands {
+		hasHandoff = hasHandoff || landed&^(1<<slot) != 0
+	}
+	if lost, exists := findFatalLosses(r.acknowledgedLands[:], landingTolerance); exists {
+		r.cluster.fail(CheckDurability, "%v: the loss of slots=%s leaves too few indexes", r, formatSlots(protocol.SlotSet(lost)))
 	}
 	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
 }

@@ -59,12 +59,12 @@ func TestDamagedFragmentOfPendingPutIsNotCollected(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
 		s.wait(3 * timing.Deadline)
-		v2, commits := s.beginPutWithTwelveFragments()
-		s.forEachHolder(span(0, 2), func(holder *server) { holder.markDamaged(s.key, holder.records[0].Fragments[1]) })
+		v2, commits := s.beginPutOnAllSlots()
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.markDamaged(s.key, holder.records[0].Fragments[1]) })
 		s.wait(timing.Deadline - time.Second)
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
-		require.Equal(s.t, span(0, 11), s.findFragments(v2))
+		require.Equal(s.t, allSlots, s.findFragments(v2))
 	})
 }
 

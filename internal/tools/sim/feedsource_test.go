@@ -81,8 +81,8 @@ func TestFeedSourceLacksAClosedBallot(t *testing.T) {
 //mutation:requires a direct rebuild completes only what a peer has as complete
 func TestDirectRebuildLeavesAnIncompleteKeyInTheBacklog(t *testing.T) {
 	runScript(t, func(s *script) {
+		v2 := s.putWithout(span(0, 1))
 		s.stop(span(0, 1))
-		v2 := s.put()
 		s.enableRepair()
 		s.restart(only(0))
 		s.wait(4 * timing.Deadline)

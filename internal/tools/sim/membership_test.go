@@ -85,8 +85,7 @@ func (s *script) isolate(servers ...*server) (heal func()) {
 //mutation:requires former holders stay listed until the holders are clean
 func TestHoldersTimeOutBeforeRepair(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
-		s.stop(span(12, 13))
-		v2 := s.put()
+		v2 := s.putWithout(span(12, 13))
 		s.restart(span(12, 13))
 		s.config.deadTimeout = 10 * time.Second
 		restart := s.stopServers(s.servers[:3], nil)
@@ -103,7 +102,7 @@ func TestFormerHolderKeepsHandoffFragment(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		s.stop(span(10, 13))
 		v2 := s.put()
-		hosts := s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.getHeld(v2).Count() == 2 })
+		hosts := s.keepListedHandoffs(v2)
 		slots := slices.Collect(hosts.All())
 		former := s.moveSlots(only(slots[0]))
 		s.waitForJoins()

@@ -154,14 +154,15 @@ func TestCompleteRecordOfAnotherSlotStaysReopenedAfterACrash(t *testing.T) {
 func TestReturnedFormerHolderIsAskedOnlyAsSlot(t *testing.T) {
 	runScript(t, func(s *script) {
 		former := s.removeHolder(1)
-		staleEpoch := s.assignment.Epoch
+		stale := s.assignment
 		s.config.maxMapDelay = time.Hour
 		require.True(s.t, s.tryChangeHolder(1, former))
 		s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.Assignment = s.assignment })
 		// With 9 fragments left, the read asks every source that it has.
 		s.stop(span(9, 13))
+		s.proxies[0].assignment = stale
 		get := s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
-		require.Equal(s.t, staleEpoch, get.driver.calls[0].request.Epoch)
+		require.Equal(s.t, stale.Epoch, get.driver.calls[0].request.Epoch)
 		var sources protocol.SlotSet
 		for _, call := range get.driver.calls {
 			if call.server == former {

@@ -7,7 +7,7 @@ import (
 )
 
 // landingTolerance is the number of losses that a PUT survives from its start on.
-const landingTolerance = 2
+const landingTolerance = 4
 
 // raiseTolerance promises that put survives one loss for each holder with its home fragment beyond ten. A
 // holder counts once it has stored the epoch of its slot, before which it may drop what it has. A damaged

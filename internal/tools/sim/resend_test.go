@@ -76,25 +76,24 @@ func TestCommitFollowsNewEpoch(t *testing.T) {
 	})
 }
 
-// beginPutWithTwelveFragments returns a PUT that has landed on slots 0-11 only, and the rule that holds its commits.
-func (s *script) beginPutWithTwelveFragments() (put *clientRequest, commits *rule) {
-	s.hold(landsTo(span(12, 13)))
+// beginPutOnAllSlots returns a PUT that has landed its home fragments, and the rule that holds its commits.
+func (s *script) beginPutOnAllSlots() (put *clientRequest, commits *rule) {
 	commits = s.hold(s.via(0, commitsTo(allSlots)))
 	put = s.begin(0, requestPut)
-	require.Equal(s.t, span(0, 11), s.findFragments(put))
+	require.Equal(s.t, allSlots, s.findFragments(put))
 	return put, commits
 }
 
 //mutation:requires success counts no fragment of a replaced server
 func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
 	runScript(t, func(s *script) {
-		v2, commits := s.beginPutWithTwelveFragments()
+		v2, commits := s.beginPutOnAllSlots()
 		require.True(s.t, s.tryChangeHolder(0, s.servers[14]))
 		require.True(s.t, s.tryChangeHolder(1, s.servers[15]))
 		s.settle()
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
-		s.wipeDisks(span(2, 3))
+		s.loseFragments(span(2, 5))
 		s.requireData(v2)
 	})
 }
@@ -102,13 +101,13 @@ func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
 //mutation:requires success counts no fragment of a wiped disk
 func TestPutReplacesFragmentsOfDisksWipedDuringCommit(t *testing.T) {
 	runScript(t, func(s *script) {
-		v2, commits := s.beginPutWithTwelveFragments()
+		v2, commits := s.beginPutOnAllSlots()
 		s.wipeDisks(span(0, 1))
 		late := s.hold(commitsTo(span(10, 13))) // The quorum needs the replies of slots 0 and 1.
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
 		late.release()
-		s.wipeDisks(span(2, 3))
+		s.loseFragments(span(2, 5))
 		s.requireData(v2)
 	})
 }

@@ -205,10 +205,69 @@ func (s *script) put() *clientRequest {
 	return s.change(0, requestPut)
 }
 
+// loseLands discards the home fragments for slots, and acknowledges them without a vote or an entry in the slot
+// list. That counts among the tolerated losses of their PUT. With two slots it leaves what an earlier release commits.
+func (s *script) loseLands(slots protocol.SlotSet) *rule {
+	return s.hold(func(m *message) bool {
+		if !landsTo(slots)(m) || handoffs(m) {
+			return false
+		}
+		call, d := m.call, m.call.driver
+		put := s.getRequest(call.request.Fragment.Version)
+		if !put.acknowledgedLands[call.slot].Contains(call.slot) {
+			put.acknowledgedLands[call.slot].Add(call.slot)
+			s.destroyData([]loss{{put, allStripes}}, func() {})
+		}
+		d.owner.startTimer(0, func() {
+			if d.admitEvent() {
+				d.operation.HandleReply(call.slot, call.tag, &protocol.Reply{Epoch: d.assignment.Epoch, ReplicaState: protocol.ReplicaEmpty})
+				d.reportResult()
+			}
+		})
+		return true
+	})
+}
+
+// putWithout runs a PUT that leaves no handoff fragment, and nothing on slots.
+func (s *script) putWithout(slots protocol.SlotSet) *clientRequest {
+	s.t.Helper()
+	defer s.loseLands(slots).discard()
+	defer s.hold(handoffs, commitsTo(slots), confirmsTo(slots)).discard()
+	return s.put()
+}
+
+// keepListedHandoffs leaves one copy of each handoff fragment of put, each on another slot, as an earlier release
+// does. It makes the slot list name them, and returns those slots.
+func (s *script) keepListedHandoffs(put *clientRequest) (hosts protocol.SlotSet) {
+	var hostsByIndex [protocol.SlotCount]protocol.SlotSet
+	for index := range allSlots.All() {
+		holders := s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.getHeld(put).Contains(index) })
+		if !holders.Contains(index) {
+			host := (holders &^ hosts).GetLowest()
+			hosts.Add(host)
+			hostsByIndex[index], put.marker.Holders[index] = only(host), put.marker.Holders[host]
+		}
+	}
+	s.forEachHolder(s.findMarkers(put), func(holder *server) {
+		state, slot := holder.records[0].KeyState, holder.disk.partition.Slot
+		state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
+			return f.Version == put.version.ID && f.Index != slot && !hostsByIndex[f.Index].Contains(slot)
+		})
+		holder.changeRecord(s.key, state, true)
+	})
+	for stripe := range put.toleratedLosses {
+		put.toleratedLosses[stripe] = protocol.ToleratedLossCount
+	}
+	return hosts
+}
+
 // interrupt runs a change whose fragments reach landed and whose commit reaches committed. Its
-// proxy then crashes.
+// proxy then crashes. A PUT commits if at most two of its fragments are lost.
 func (s *script) interrupt(kind requestKind, landed, committed protocol.SlotSet) *clientRequest {
 	s.t.Helper()
+	if missing := allSlots &^ landed; missing.Count() <= protocol.ToleratedLossCount {
+		defer s.loseLands(missing).discard()
+	}
 	lost := s.hold(landsTo(allSlots&^landed), handoffs, commitsTo(allSlots&^committed), confirmsTo(allSlots))
 	defer lost.discard()
 	r := s.begin(0, kind)

@@ -122,7 +122,8 @@ func TestRetiredCopyDoesNotCountForWriteBack(t *testing.T) {
 	runScript(t, func(s *script) {
 		// A repeated land retires the first copy on slot 9, which stays readable for the grace period.
 		lands := s.hold(landsTo(only(9)))
-		commits := s.hold(commitsTo(allSlots), handoffs, landsTo(span(12, 13)))
+		s.loseLands(span(12, 13))
+		commits := s.hold(commitsTo(allSlots), handoffs)
 		v2 := s.begin(0, requestPut)
 		lands.held = append(lands.held, lands.held[0])
 		lands.release()
@@ -155,6 +156,7 @@ func TestRecentSlotListDoesNotCountWipedDisks(t *testing.T) {
 // Ten probes and nine write-backs exceed the budget. V1 is not rebuildable, so promise 4 applies.
 func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T) {
 	runProbeScript(t, func(s *script) {
+		s.config.rotatesSlots = false // A first request that follows the reply of slot 0 would save a probe.
 		s.loseFragments(only(9))
 		v2 := s.interrupt(requestPut, allSlots, only(0))
 		s.wait(2 * time.Second)
