@@ -4,7 +4,6 @@
 
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
-| A failed change replaces a conditional write that has lost its fences | [The fence's design](bug-failed-change-above-conditional-write.md); in no seed | None |
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
 | A conditional change gets 503 after 64 others | [Reasoning](bug-conditional-race-gets-503.md) | None |
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |

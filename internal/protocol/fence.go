@@ -58,7 +58,8 @@ func (e *evidence) recordFence(id *StateID) {
 }
 
 // isFenced reports whether a reply has shown a fence against state, and fewer than CommitQuorum slots hold its version
-// or would store it. A slot with a newer version does not count, because that may have replaced a fence.
+// or would store it. A slot with a newer version does not count, because that may have replaced a fence. Nor does one
+// without a vote, whose disk may have lost one.
 func (e *evidence) isFenced(state *State) bool {
 	version := state.ID.Version
 	if e.confirmed.Version == version || !slices.ContainsFunc(e.fences, func(f fence) bool { return f.refusesState(state) }) {
@@ -66,7 +67,8 @@ func (e *evidence) isFenced(state *State) bool {
 	}
 	openCount := 0
 	for slot := range (e.replied &^ e.findFencing(state)).All() {
-		if e.latest[slot].Version.Compare(version) <= 0 {
+		isIntact := e.voters.Contains(slot) || mutation.IsDisabled("a server without a vote may have lost a fence")
+		if order := e.latest[slot].Version.Compare(version); order == 0 || order < 0 && isIntact {
 			openCount++
 		}
 	}

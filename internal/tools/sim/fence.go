@@ -47,7 +47,7 @@ func isFenced(views []slotView, version protocol.Version) bool {
 	for _, v := range views {
 		confirmed.Merge(&v.Confirmed)
 		hasFence = hasFence || isFencedBy(version, &v.State.ID) || isFencedBy(version, &v.Confirmed)
-		if v.State.ID.Version.Compare(version) <= 0 && !isFencedBy(version, &v.State.ID) {
+		if order := v.State.ID.Version.Compare(version); order == 0 || order < 0 && v.replicaState == protocol.ReplicaVoter && !isFencedBy(version, &v.State.ID) {
 			openCount++
 		}
 	}

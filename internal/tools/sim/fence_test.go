@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // runFenceScript calls body with the servers' clocks, once for a failed PUT and once for a failed DELETE.
@@ -153,6 +155,71 @@ func TestConditionalPutCommitsFailedChangeOnRestartedServers(t *testing.T) {
 		s.restart(span(0, 8))
 		expected := map[requestKind]outcome{requestPut: outcomeMismatch, requestDelete: outcomeNotFound}
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), expected[failed.kind])
+	})
+}
+
+// swapWithFiveFences returns an acknowledged conditional PUT whose commit has followed that of a failed change on slots 0 to 8.
+func (s *script) swapWithFiveFences(kind requestKind) *clientRequest {
+	lost := s.hold(s.via(0, commitsTo(span(9, 13))))
+	lateCommits := s.failWithCommitsInFlight(kind)
+	lost.discard()
+	ownCommits := s.hold(s.via(1, commitsTo(allSlots)))
+	swap := s.beginIf(1, requestPut, s.v1)
+	lateCommits.release()
+	ownCommits.release()
+	s.requireOutcome(swap, outcomeSuccess)
+	require.Equal(s.t, span(9, 13), s.findMarkers(swap))
+	return swap
+}
+
+//mutation:requires a server without a vote may have lost a fence
+func TestLostFenceDoesNotCommitFailedChange(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		for _, lost := range []protocol.SlotSet{only(9), span(9, 12)} {
+			runFenceScript(t, func(s *script, kind requestKind) {
+				withV1 := s.now
+				s.swapWithFiveFences(kind)
+				if isWiped {
+					s.wipeDisks(lost)
+				} else {
+					s.restoreDisks(lost, withV1)
+				}
+				s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+				s.enableRepair()
+				s.wait(10 * timing.Deadline)
+				s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+				later := s.put()
+				s.requireConvergence()
+				s.requireData(later)
+			})
+		}
+	}
+}
+
+func TestKnownIssueFailedChangePassesLostAndUnreachableFences(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.clients.usesServerClocks = true
+		confirms := s.hold(confirmsTo(allSlots))
+		swap := s.swapWithFiveFences(requestDelete)
+		confirms.discard()
+		s.stop(span(10, 13))
+		s.wipeDisks(only(9))
+		s.begin(0, requestHead)
+		s.wait(timing.Deadline)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, swap.version, s.key.committed) })
+	})
+}
+
+// The restarted server has its fence, but may have been rolled back from the failed version.
+func TestKnownIssueRestartBesideFencedChangeBlocksKey(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		s.swapWithFiveFences(kind)
+		s.restart(only(9))
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		read := s.begin(0, requestGet)
+		s.wait(timing.Deadline)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, read.outcome) })
 	})
 }
 
