@@ -107,17 +107,14 @@ func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount in
 	return keyCount
 }
 
-// acknowledgeWithoutStoring is an intercept that answers a land as a read, and refuses commits and repair.
-func (s *testServer) acknowledgeWithoutStoring(call rpc.Call, payload []byte) bool {
+// loseHandoffs is an intercept that acknowledges a handoff fragment without storing it.
+func (s *testServer) loseHandoffs(call rpc.Call, payload []byte) bool {
 	var request protocol.Request
-	if err := wire.DecodeRequest(payload, &request); call.Lane() == rpc.LaneRepair || err == nil && request.Kind == protocol.RequestCommit {
-		// StatusFailed would make the proxy hand the next fragments off.
-		call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusNoSpace})))
-		return false
-	} else if err != nil || request.Kind != protocol.RequestLand {
+	if wire.DecodeRequest(payload, &request) != nil || request.Kind != protocol.RequestLand || request.Fragment.Index == s.server.GetPartition(request.Partition).Slot {
 		return true
 	}
-	s.server.Handle(call, wire.AppendRequest(nil, &protocol.Request{Kind: protocol.RequestRead, Partition: request.Partition, Epoch: request.Epoch, Key: request.Key}))
+	request.Kind, request.Fragment = protocol.RequestRead, protocol.Upload{}
+	s.server.Handle(call, wire.AppendRequest(nil, &request))
 	return false
 }
 
@@ -125,14 +122,13 @@ func (s *testServer) acknowledgeWithoutStoring(call rpc.Call, payload []byte) bo
 func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+3, 1, testTiming)
 	holders := c.getHolders("b/tile")
-	// A PUT that takes a slot for slow hands its fragment off, and may leave 10 indexes on holders[5:].
+	c.stop(holders[:2]...)
+	// An object may have its whole copy on holders[5:].
 	keyCount := 0
 	for batch := 0; keyCount == 0; batch++ {
 		require.Less(t, batch, 100, "every object can be rebuilt without the servers that time out")
-		c.clearIntercepts()
-		for _, s := range holders[:2] {
-			s.faults.SetSettings(fault.Settings{BlockOutbound: []string{fault.AllPeers}})
-			s.setIntercept(s.acknowledgeWithoutStoring)
+		for _, s := range holders[2:] {
+			s.setIntercept(s.loseHandoffs)
 		}
 		c.putObjects(fmt.Sprint("tile-", batch), 10)
 		// An unconfirmed key with 9 markers would delay the joins until the servers return.
@@ -145,10 +141,7 @@ func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 		keyCount = c.countUnrebuildableKeys(holders[5:])
 	}
 	timedOut := holders[2:5]
-	c.stop(holders[:5]...)
-	for _, s := range holders[:2] {
-		s.faults.SetSettings(fault.Settings{})
-	}
+	c.stop(timedOut...)
 	c.start(holders[:2]...)
 	c.setNodeState(placement.StateDead, timedOut...)
 	c.waitForJoins()
