@@ -14,8 +14,7 @@ version 3, a member makes its directory unusable for the two older releases.
 
 **Cost.** An entry takes the rounds of a conditional PUT. Each read of lifecycle rules adds three metadata reads and three etcd reads, and expiry waits while those fail. One gRPC header.
 
-**Limit.** Two control planes that never meet a process of the other, or that meet before `control resume`, can still assign one epoch twice.
-Neither can learn of the other, so only the servers could prevent it: a quorum of a partition would have to accept each new assignment before it is published. That was not built.
+**Limit.** [Two control planes](bug-two-control-planes-assign-one-epoch.md) of one generation, and a [forced resume](bug-forced-resume-abandons-changes.md).
 
 **Tests.** `TestRolledBackControlPlane*`, `TestSecondControlPlaneOverwritesNoEntry`, `TestSecondForcedReplayKeepsTheChangesAfterTheFirst`, `TestMemberThatMissedARestoreStops`,
 `TestOlderReleaseCannotStartAnUpgradedMember`.

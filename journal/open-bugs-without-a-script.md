@@ -7,9 +7,7 @@
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
 | A conditional change gets 503 after 64 others | [Reasoning](bug-conditional-race-gets-503.md) | None |
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
-| A proxy that reaches only five resumed servers reads old versions | [Reasoning](identity.md) | None |
-| Two control planes assign one epoch; a forced resume abandons changes | [Reasoning](bug-outdated-control-plane-is-trusted.md) | The testers' scripts, in which the two meet a common process, no longer show it |
-| Tombstones wait for all 14 servers; objects of some deleted buckets stay | Reading the code | None |
+| Tombstones wait for all 14 servers | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |

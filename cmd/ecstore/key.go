@@ -147,13 +147,19 @@ func (s *operatorSession) useCatalogLog(ctx context.Context, use func(*mirror.Lo
 
 // useStore calls use with a store without a cache, for which it connects to the storage servers.
 func (s *operatorSession) useStore(ctx context.Context, use func(object.Store) error) error {
-	clusterMap, err := s.ReadMap(ctx)
+	mapCache, err := s.LoadMapCache(ctx)
 	if err != nil {
 		return err
 	}
-	client := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "operator", Credentials: s.credentials})
+	client := rpc.NewClient(rpc.ClientConfig{ClusterID: mapCache.GetMap().ClusterID, Name: "operator", Credentials: s.credentials})
 	defer client.Close()
-	return use(openStore(client, func() *placement.Map { return clusterMap }))
+	return use(operatorStore{openStore(client, mapCache.GetMap), mapCache})
+}
+
+// operatorStore is a store whose map a long scan can refresh.
+type operatorStore struct {
+	object.Store
+	control.MapRefresher
 }
 
 // openCatalogLog returns the catalog's log for a process that is not a proxy.

@@ -89,7 +89,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	p.setAdminHandlers(func() error {
-		return cmp.Or(ctx.Err(), server.CheckReady(), p.control.CheckCatalog(), cluster.CheckReady(ctx))
+		return cmp.Or(ctx.Err(), server.CheckReady(), cluster.CheckReady(ctx), p.control.CheckCatalog())
 	}, func() any { return struct{}{} })
 	select {
 	case err := <-served:

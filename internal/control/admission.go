@@ -23,6 +23,7 @@ const (
 	versionHeader    = "ecstore-version"
 	clusterIDHeader  = "ecstore-cluster-id"
 	mapVersionHeader = "ecstore-map-version"
+	proxyHeader      = "ecstore-proxy"
 )
 
 // addIdentityHeaders is a grpc.UnaryClientInterceptor.
@@ -33,6 +34,9 @@ func (a Access) addIdentityHeaders(ctx context.Context, method string, request, 
 	}
 	if a.getMapVersion != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, mapVersionHeader, strconv.FormatUint(a.getMapVersion(), 10))
+	}
+	if a.isProxy {
+		ctx = metadata.AppendToOutgoingContext(ctx, proxyHeader, "true")
 	}
 	return invoke(ctx, method, request, reply, connection, options...)
 }
@@ -67,7 +71,7 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 	err := f.checkVersion(ctx, isWrite)
 	if err == nil {
 		mapVersion, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)
-		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), mapVersion)
+		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), mapVersion, getHeader(ctx, proxyHeader) != "")
 	}
 	// A process of another cluster may read, which is how it finds that out.
 	if err == nil && isWrite {

@@ -13,7 +13,7 @@ import (
 
 // resumeVersionIncrement makes the map after a restore newer than any that an unreachable process
 // may have cached, so that the process replaces its map instead of uploading it.
-const resumeVersionIncrement = 1 << 24
+const resumeVersionIncrement = placement.VersionsPerGeneration
 
 // getGeneration returns the number of calls of ResumeMembership in the history of a map.
 func getGeneration(mapVersion uint64) uint64 { return mapVersion / resumeVersionIncrement }

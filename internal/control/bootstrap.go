@@ -6,9 +6,13 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +26,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+
+	"ecstore/internal/base/fsutil"
 )
 
 // etcd derives the IDs of a cluster and its members from their addresses and a token. With a fixed token,
@@ -29,6 +35,8 @@ import (
 // old log. Members with empty directories therefore elect a random token before they start etcd.
 
 const (
+	// ballotFileName is in etcd's directory. A member that restarts must not vote again in the same round.
+	ballotFileName        = "BALLOT"
 	ballotPath            = "/ecstore/ballot"
 	bootstrapPollInterval = 50 * time.Millisecond
 	bootstrapPollTimeout  = time.Second
@@ -87,7 +95,9 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 		return err
 	}
 	defer listener.Close()
-	e.ballot.Store(&ballot{Proposal: rand.Text()})
+	if err := e.loadBallot(); err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(ballotPath, func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(e.ballot.Load()) })
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
@@ -102,6 +112,31 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 			return ctx.Err()
 		}
 	}
+}
+
+func (e *tokenElection) loadBallot() error {
+	path := filepath.Join(e.config.Dir, ballotFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		e.ballot.Store(&ballot{Proposal: rand.Text()})
+		return os.MkdirAll(e.config.Dir, 0o700)
+	} else if err != nil {
+		return err
+	}
+	stored, err := decodeJSON[ballot]([]byte(path), data)
+	e.ballot.Store(stored)
+	return err
+}
+
+// publishBallot syncs a new step to disk before another member can read it.
+func (e *tokenElection) publishBallot(own *ballot) error {
+	if len(own.Steps) > len(e.ballot.Load().Steps) {
+		if err := fsutil.WriteFile(filepath.Join(e.config.Dir, ballotFileName), []byte(encodeJSON(own)), 0o600); err != nil {
+			return err
+		}
+	}
+	e.ballot.Store(own)
+	return nil
 }
 
 func (e *tokenElection) pollMembers(ctx context.Context) (isDecided bool, _ error) {
@@ -124,7 +159,9 @@ func (e *tokenElection) pollMembers(ctx context.Context) (isDecided bool, _ erro
 		}
 	}
 	own, token := advanceBallot(*e.ballot.Load(), ballots, len(e.members))
-	if e.ballot.Store(&own); token != "" {
+	if err := e.publishBallot(&own); err != nil {
+		return false, err
+	} else if token != "" {
 		e.config.InitialClusterToken = token
 	}
 	return token != "", nil

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -94,5 +96,32 @@ func TestEmptiedMemberJoinsOnlyAfterItsReplacement(t *testing.T) {
 	}
 	emptied.options.Join = false
 	emptied.start(t)
+	c.waitForQuorum()
+}
+
+func TestMemberThatRestartsDuringTheElectionKeepsItsVotes(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, 14)
+	for _, member := range c.members {
+		member.stop()
+		member.options.Directory = t.TempDir()
+	}
+	// The second member stops between its election and the start of etcd.
+	restarted, started := c.members[1], make(chan struct{})
+	config, err := newEtcdConfig(restarted.options)
+	require.NoError(t, err)
+	go func() {
+		defer close(started)
+		c.members[0].start(t)
+	}()
+	require.NoError(t, chooseInitialCluster(t.Context(), config))
+	electedToken := config.InitialClusterToken
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, chooseInitialCluster(ctx, config))
+	require.Equal(t, electedToken, config.InitialClusterToken)
+	restarted.start(t)
+	<-started
+	c.members = c.members[:2]
 	c.waitForQuorum()
 }

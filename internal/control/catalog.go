@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -168,22 +169,45 @@ func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error
 	if c.GetClusterVersion() >= format.Version2 {
 		deletedPrefix = marked.FormatKey("")
 	}
-	return c.changeBucket(ctx, marked, deletedPrefix, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+	err := c.changeBucket(ctx, marked, deletedPrefix, func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		if current.DeletionToken != marked.DeletionToken {
 			return nil, catalog.ErrDeletionCanceled
 		}
 		return nil, nil
 	})
+	if err == nil && c.GetClusterVersion() >= format.Version3 {
+		if err := c.log.StoreDeletion(marked.FormatKey("")); err != nil {
+			slog.Warn("cannot record the deletion of a bucket on the storage servers", "bucket", marked.Name, "error", err)
+		}
+	}
+	return err
 }
 
-// IsPrefixDeleted implements catalog.Catalog.
+// IsPrefixDeleted implements catalog.Catalog. A restore discards the record in etcd, but not that on the storage servers.
+func (c *Client) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
+	if isDeleted, err := c.database.IsPrefixDeleted(ctx, keyPrefix); isDeleted || err != nil {
+		return isDeleted, err
+	} else if isRecorded, err := c.log.HasDeletion(keyPrefix); !isRecorded {
+		return false, err
+	} else if _, err := c.checkLogEnd(ctx, c.log); err != nil {
+		return false, err
+	}
+	return c.isPrefixUnused(ctx, keyPrefix, hasRevision(restoredSequenceKey, 0))
+}
+
+// IsPrefixDeleted uses only the record in etcd.
 func (d database) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
+	return d.isPrefixUnused(ctx, keyPrefix, hasKey(deletedBucketPrefix+keyPrefix))
+}
+
+// isPrefixUnused reports whether condition holds, and no bucket has keyPrefix.
+func (d database) isPrefixUnused(ctx context.Context, keyPrefix string, condition clientv3.Cmp) (bool, error) {
 	name, _, _ := catalog.ParseKey(keyPrefix)
-	response, err := d.commit(ctx, []clientv3.Cmp{hasKey(deletedBucketPrefix + keyPrefix)}, clientv3.OpGet(bucketPrefix+name))
+	response, err := d.commit(ctx, []clientv3.Cmp{condition}, clientv3.OpGet(bucketPrefix+name))
 	if err != nil || !response.Succeeded {
 		return false, err
 	}
-	// A proxy that has not seen the upgrade yet can create a bucket without an ID, which reuses keyPrefix.
+	// A forced replay can revive the bucket. A proxy that has not seen the upgrade yet can create a bucket without an ID, which reuses keyPrefix.
 	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
 		bucket, err := decodeJSON[catalog.Bucket](entry.Key, entry.Value)
 		if err != nil || bucket.FormatKey("") == keyPrefix {

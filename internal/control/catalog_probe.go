@@ -67,13 +67,16 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 // probeLog applies the entries that the client's copy lacks, and advances logCheckEnd unless it fails.
 func (c *Client) probeLog() error {
 	for {
-		started := c.readClocks()
-		laterSequence, err := c.log.FindLaterSequence(c.state.Load().catalog.LogSequence)
+		started, sequence, seriesError := c.readClocks(), c.state.Load().catalog.LogSequence, make(chan error, 1)
+		go func() { seriesError <- c.log.CheckSeries(sequence) }()
+		laterSequence, err := c.log.FindLaterSequence(sequence)
 		if err != nil {
 			return err
 		} else if laterSequence == 0 {
-			c.advanceLogCheckEnd(started.addDuration(maxCatalogAge))
-			return nil
+			if err = <-seriesError; err == nil {
+				c.advanceLogCheckEnd(started.addDuration(maxCatalogAge))
+			}
+			return err
 		} else if err := c.applyLog(); err == errStateChanged {
 			continue
 		} else if err != nil {

@@ -72,7 +72,7 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	}
 	// The servers were probed before the read, so a newer map is not from this control plane's history.
 	if newest := findNewestMapVersion(latest.cluster.Nodes); newest > m.Version {
-		return m, c.fence.checkGeneration(ctx, c.database, m.ClusterID, newest)
+		return m, c.fence.checkGeneration(ctx, c.database, m.ClusterID, newest, false)
 	}
 	settings, err := c.readSettings(ctx)
 	if err != nil || settings.MembershipPaused {

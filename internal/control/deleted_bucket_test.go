@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func TestOnlyDeleteBucketMakesAPrefixDeleted(t *testing.T) {
@@ -50,4 +53,41 @@ func TestBucketIsCreatedASecondAfterItsPredecessorWasDeleted(t *testing.T) {
 		require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: first.Name, ID: "SECOND"}))
 		require.GreaterOrEqual(t, time.Since(deletedAt), time.Second)
 	}
+}
+
+func TestDeletedPrefixOutlastsARestore(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	proxy, backup, bucket := c.connect(t.TempDir(), true), c.takeBackup(), catalog.Bucket{Name: "tiles", ID: "FIRST"}
+	require.NoError(t, proxy.CreateBucket(ctx, bucket))
+	require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
+	require.NoError(t, proxy.Close())
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	proxy = c.connect(t.TempDir(), true)
+	requireDeleted := func(keyPrefix string, expected bool) {
+		isDeleted, err := proxy.IsPrefixDeleted(ctx, keyPrefix)
+		require.NoError(t, err)
+		require.Equal(t, expected, isDeleted, keyPrefix)
+	}
+	requireDeleted(bucket.FormatKey(""), true)
+	requireDeleted("tiles:MISSING/", false)
+	// A forced replay can revive the bucket.
+	require.NoError(t, c.InsertBucket(ctx, bucket))
+	requireDeleted(bucket.FormatKey(""), false)
+}
+
+func TestKnownIssueDeletionAtVersion1LeavesNoRecord(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	bucket := catalog.Bucket{Name: "tiles"}
+	require.NoError(t, c.InsertBucket(ctx, bucket))
+	oldProxy := c.connect(t.TempDir(), true)
+	oldProxy.updateState(func(s *state) bool {
+		s.clusterMap = s.clusterMap.Clone()
+		s.clusterMap.ClusterVersion = format.Version1
+		return true
+	})
+	require.NoError(t, oldProxy.DeleteBucket(ctx, &bucket))
+	isDeleted, err := c.connect(t.TempDir(), true).IsPrefixDeleted(ctx, bucket.FormatKey(""))
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDeleted) })
 }

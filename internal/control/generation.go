@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/fsutil"
 )
@@ -17,7 +20,7 @@ import (
 // supersededFileName is in etcd's directory, so that it lasts as long as the state that it describes.
 const supersededFileName = "SUPERSEDED"
 
-// generationFence stops a member for good once a process shows it a map of a later generation: the member has
+// generationFence stops a member for good once a storage server shows it a map of a later generation: the member has
 // missed a restore, and its control plane would act beside the restored one.
 type generationFence struct {
 	path string
@@ -26,11 +29,12 @@ type generationFence struct {
 	// superseded ends with the error of the member.
 	superseded context.Context
 	supersede  context.CancelCauseFunc
+	logLimiter rate.Sometimes
 }
 
 // openGenerationFence fails if the member in etcdDirectory is superseded.
 func openGenerationFence(etcdDirectory string) (*generationFence, error) {
-	fence := &generationFence{path: filepath.Join(etcdDirectory, supersededFileName)}
+	fence := &generationFence{path: filepath.Join(etcdDirectory, supersededFileName), logLimiter: rate.Sometimes{Interval: time.Minute}}
 	if _, err := os.Stat(fence.path); err == nil {
 		return nil, fence.newSupersededError()
 	}
@@ -43,7 +47,8 @@ func (f *generationFence) newSupersededError() error {
 }
 
 // checkGeneration takes the map of a process. Its error for a superseded member makes a client ask the next one.
-func (f *generationFence) checkGeneration(ctx context.Context, local database, clusterID string, mapVersion uint64) error {
+// A proxy of a later generation is only refused, because its directory may be from the rehearsal of a restore.
+func (f *generationFence) checkGeneration(ctx context.Context, local database, clusterID string, mapVersion uint64, isProxy bool) error {
 	if f.superseded.Err() != nil {
 		return rpctypes.ErrGRPCNoLeader
 	} else if getGeneration(mapVersion) <= f.confirmed.Load() {
@@ -61,6 +66,12 @@ func (f *generationFence) checkGeneration(ctx context.Context, local database, c
 	if generation := getGeneration(identity.Version); generation >= getGeneration(mapVersion) {
 		f.confirmed.Store(generation)
 		return nil
+	}
+	if isProxy {
+		f.logLimiter.Do(func() {
+			slog.Warn("refusing a proxy whose directory is from another restore of this cluster: empty it, unless this member has missed that restore", "map_version", mapVersion)
+		})
+		return rpctypes.ErrGRPCNoLeader
 	}
 	f.supersede(errors.Join(f.newSupersededError(), fsutil.WriteFile(f.path, nil, 0o600)))
 	return rpctypes.ErrGRPCNoLeader

@@ -84,6 +84,7 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
+	_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read while etcd has a log.
 	filter.local = database{etcd: v3client.New(etcd.Server)}
 	close(filter.started)
 	s.etcd, s.local = etcd, filter.local

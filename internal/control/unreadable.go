@@ -222,9 +222,20 @@ func (s *partitionScanner) queryPeers(ctx context.Context, keys []string) ([][]h
 	return reportsByKey, queries.Wait()
 }
 
+// MapRefresher is implemented by an object.Store that follows the cluster map only on request.
+type MapRefresher interface {
+	RefreshMap(ctx context.Context) error
+}
+
 // checkReadable reports whether a GET of key returns all its bytes, or finds it deleted. It repeats one that a timeout may have failed.
 func checkReadable(ctx context.Context, store object.Store, key string) (bool, error) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
+		// The fragments may have moved to servers that an older map lacks.
+		if refresher, isRefresher := store.(MapRefresher); isRefresher {
+			if err := refresher.RefreshMap(ctx); err != nil {
+				return false, err
+			}
+		}
 		result, err := store.Get(object.GetRequest{Key: key})
 		if err == nil {
 			if result.Body != nil {

@@ -63,3 +63,26 @@ func TestKeyThatIsOverwrittenDuringTheScanIsNotUnreadable(t *testing.T) {
 		})
 	}
 }
+
+// movedStore has its fragments on the server with node_id=15.
+type movedStore struct {
+	object.Store
+	*MapCache
+}
+
+func (s movedStore) Get(object.GetRequest) (object.Object, error) {
+	if s.GetMap().GetNode(protocol.SlotCount+1) == nil {
+		return object.Object{}, protocol.Refusal("too few fragments")
+	}
+	return object.Object{}, nil
+}
+
+func TestKeyThatMovesDuringTheScanIsNotUnreadable(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	mapCache, err := c.LoadMapCache(ctx)
+	require.NoError(t, err)
+	c.startServers(c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)}))
+	isReadable, err := checkReadable(ctx, movedStore{MapCache: mapCache}, "key")
+	require.NoError(t, err)
+	require.True(t, isReadable)
+}

@@ -57,6 +57,9 @@ func FormatRevocationKey(accessKeyID string) string {
 	return mirrorNamespace + "/revoked/" + accessKeyID
 }
 
+// FormatDeletionKey returns the store key of the record that the bucket whose keys start with keyPrefix has been deleted.
+func FormatDeletionKey(keyPrefix string) string { return mirrorNamespace + "/deleted/" + keyPrefix }
+
 // IsCatalogKey reports whether key is that of a copy of a catalog change.
 func IsCatalogKey(key string) bool { return strings.HasPrefix(key, mirrorNamespace) }
 

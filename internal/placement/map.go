@@ -228,3 +228,6 @@ func (m *Map) validateAssignment(assignment *protocol.Assignment) error {
 	}
 	return nil
 }
+
+// VersionsPerGeneration is what Map.Version increases by when membership resumes after a restore.
+const VersionsPerGeneration = 1 << 24

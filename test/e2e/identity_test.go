@@ -24,6 +24,7 @@ import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/fsutil"
+	"ecstore/internal/testutil/knownissue"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -198,42 +199,7 @@ func TestNewerBootFencesAResumedServer(t *testing.T) {
 	const keyCount = 40
 	h := startSmallHarness(t, 14)
 	all, originals := formatServerNames(0, 14), formatServerNames(0, 5)
-	basePort := testport.Reserve(t, 3*len(originals))
-	formatAddress := func(index, offset int) string { return fmt.Sprint("127.0.0.1:", basePort+3*index+offset) }
-	var targetOffset atomic.Int32
-	h.Kill(originals...)
-	for index, name := range originals {
-		process := h.GetProcess(name)
-		forwardConnections(t, process.Address, func() string { return formatAddress(index, int(targetOffset.Load())) })
-		process.Argv = replaceFlag(process.Argv, "--listen", formatAddress(index, 0))
-	}
-	h.Restart(originals...)
-	h.waitUntilSettled(all...)
-	for key := range keyCount / 2 {
-		h.putObject(fmt.Sprint(key), generateBody(1, 5000))
-	}
-
-	resume := h.pauseServers(originals...)
-	var copies []string
-	for index, name := range originals {
-		process := *h.GetProcess(name)
-		require.NoError(t, os.CopyFS(process.DataDirectory+"-copy", os.DirFS(process.DataDirectory)))
-		process.ID, process.DataDirectory, process.Address = name+"-copy", process.DataDirectory+"-copy", formatAddress(index, 1)
-		process.Argv = replaceFlag(replaceFlag(process.Argv, "--dir", process.DataDirectory), "--listen", process.Address)
-		process.Argv = replaceFlag(process.Argv, "--admin-address", formatAddress(index, 2))
-		h.Processes, copies = append(h.Processes, process), append(copies, process.ID)
-	}
-	targetOffset.Store(1)
-	// The restarts replace the timeouts that would end the connections to the paused servers.
-	reconnected := append(formatServerNames(5, 9), "proxy-0")
-	h.Kill(reconnected...)
-	h.Restart(append(reconnected, copies...)...)
-	h.waitUntilSettled(append(copies, all[5:]...)...)
-	for key := range keyCount {
-		h.putObject(fmt.Sprint(key), generateBody(2, 5000))
-	}
-	h.Kill(copies...)
-	targetOffset.Store(0)
+	resume := h.writeThroughCopies(originals, keyCount)
 	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 100}, all[5:]...)
 	resume()
 
@@ -302,4 +268,64 @@ func TestIdentitySurvivesTheLossOfTheIndex(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store", "index")))
 	h.startProcess("storage-1")
 	h.waitForExit("storage-1", `node_id=1, which is not the server named "storage-1"`)
+}
+
+// writeThroughCopies pauses originals, the first five servers, and writes keyCount objects, half of them new, while copies
+// of those servers run. It kills the copies and otherVictims, and then gives the addresses back to originals.
+func (h *harness) writeThroughCopies(originals []string, keyCount int, otherVictims ...string) (resume func()) {
+	t, all := h.t, formatServerNames(0, 14)
+	basePort := testport.Reserve(t, 3*len(originals))
+	formatAddress := func(index, offset int) string { return fmt.Sprint("127.0.0.1:", basePort+3*index+offset) }
+	var targetOffset atomic.Int32
+	h.Kill(originals...)
+	for index, name := range originals {
+		process := h.GetProcess(name)
+		forwardConnections(t, process.Address, func() string { return formatAddress(index, int(targetOffset.Load())) })
+		process.Argv = replaceFlag(process.Argv, "--listen", formatAddress(index, 0))
+	}
+	h.Restart(originals...)
+	h.waitUntilSettled(all...)
+	for key := range keyCount / 2 {
+		h.putObject(fmt.Sprint(key), generateBody(1, 5000))
+	}
+
+	resume = h.pauseServers(originals...)
+	var copies []string
+	for index, name := range originals {
+		process := *h.GetProcess(name)
+		require.NoError(t, os.CopyFS(process.DataDirectory+"-copy", os.DirFS(process.DataDirectory)))
+		process.ID, process.DataDirectory, process.Address = name+"-copy", process.DataDirectory+"-copy", formatAddress(index, 1)
+		process.Argv = replaceFlag(replaceFlag(process.Argv, "--dir", process.DataDirectory), "--listen", process.Address)
+		process.Argv = replaceFlag(process.Argv, "--admin-address", formatAddress(index, 2))
+		h.Processes, copies = append(h.Processes, process), append(copies, process.ID)
+	}
+	targetOffset.Store(1)
+	// The restarts replace the timeouts that would end the connections to the paused servers.
+	reconnected := append(formatServerNames(5, 9), "proxy-0")
+	h.Kill(reconnected...)
+	h.Restart(append(reconnected, copies...)...)
+	h.waitUntilSettled(append(copies, all[5:]...)...)
+	for key := range keyCount {
+		h.putObject(fmt.Sprint(key), generateBody(2, 5000))
+	}
+	h.Kill(append(copies, otherVictims...)...)
+	targetOffset.Store(0)
+	return resume
+}
+
+func TestKnownIssueIsolatedProxyReadsFromResumedServers(t *testing.T) {
+	h := startSmallHarness(t, 14)
+	h.Kill(controlName)
+	resumeProxy := h.pauseServers("proxy-1")
+	resumeServers := h.writeThroughCopies(formatServerNames(0, 5), 2, append(formatServerNames(5, 9), "proxy-0")...)
+	resumeServers()
+	resumeProxy()
+	var statusCode int
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		_, err := h.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: aws.String("1")})
+		if statusCode = getStatusCode(err); statusCode == http.StatusNotFound {
+			break
+		}
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusNotFound, statusCode) })
 }

@@ -39,6 +39,12 @@ func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 func (c *Cluster) AdvanceMap(m *placement.Map, liveness *Liveness, deadServerTimeout time.Duration) {
 	previousNodes := slices.Clone(m.Nodes)
 	down, full := liveness.UpdateNodeStates(m, deadServerTimeout), c.FindFullNodes()
+	// A server of an older generation may follow a control plane that has missed the restore, and assigns epochs too.
+	for index := range c.Nodes {
+		if n := &c.Nodes[index]; n.MapVersion/placement.VersionsPerGeneration < m.Version/placement.VersionsPerGeneration {
+			down[n.ID] = true
+		}
+	}
 	for index, previous := range previousNodes {
 		if previous.State == placement.StateDead && m.Nodes[index].State == placement.StateActive && !full[previous.ID] {
 			m.ReturnSlots(previous.ID, c.Nodes[index].lostSlots, down)

@@ -25,3 +25,14 @@ func IsFenced(store object.Store, bucket *catalog.Bucket) (bool, error) {
 	_, exists, err := readRecord(store, object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1))
 	return exists, err
 }
+
+// StoreDeletion records, from cluster version 3 on, that the log has the deletion of the bucket with keyPrefix.
+func (l *Log) StoreDeletion(keyPrefix string) error {
+	return storeRecord(l.store, object.FormatDeletionKey(keyPrefix), nil)
+}
+
+// HasDeletion reports whether the record of StoreDeletion exists.
+func (l *Log) HasDeletion(keyPrefix string) (bool, error) {
+	_, exists, err := readRecord(l.store, object.FormatDeletionKey(keyPrefix))
+	return exists, err
+}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,4 +92,18 @@ func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
 		return nil, err
 	}
 	return l.readChangeRecord(object.LogSnapshotKey, "the snapshot")
+}
+
+// CheckSeries fails unless the log has begun the series of sequence. A control plane that has never reached the
+// storage servers may have begun it, and the previous series then continues.
+func (l *Log) CheckSeries(sequence int64) error {
+	if sequence < seriesLength {
+		return nil
+	}
+	start := GetNextSeriesStart(sequence) - seriesLength
+	exists, entryError := l.hasEntry(start)
+	if exists || l.MayHaveTrimmed(start) {
+		return nil
+	}
+	return cmp.Or(entryError, fmt.Errorf("the catalog's log has no series with log_sequence=%d: the copy of the catalog is from another restore", sequence))
 }

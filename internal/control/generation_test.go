@@ -1,0 +1,100 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/health"
+	"ecstore/internal/object"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
+)
+
+func TestProxyOfARehearsalStopsNoMember(t *testing.T) {
+	c := startLoggingCluster(t)
+	m, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	access := c.access
+	access.getClusterID, access.getMapVersion = func() string { return m.ClusterID }, func() uint64 { return m.Version + resumeVersionIncrement }
+	access.isProxy = true
+	proxy, err := NewOperator(access)
+	require.NoError(t, err)
+	defer proxy.Close()
+	_, err = proxy.ReadMap(t.Context())
+	require.Error(t, err)
+	_, err = c.readMap(t.Context())
+	require.NoError(t, err)
+}
+
+func TestCatalogOfARehearsalIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	l, seriesStart := newTestLog(), mirror.GetNextSeriesStart(1)
+	client := newProbingClient(t, l)
+	l.storeRevocation(t, 2)
+	client.state.Load().catalog.LogSequence = seriesStart
+	_, err := client.GetAccessKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errCatalogUnconfirmed)
+
+	require.NoError(t, l.log.StoreChange(seriesStart, client.state.Load().catalog.BuildCheckpoint()))
+	_, err = client.GetAccessKey(t.Context(), "valid")
+	require.NoError(t, err)
+}
+
+func TestServersOfAnOlderGenerationAllowNoNewEpoch(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, protocol.SlotCount+1)
+	cluster, err := c.queryCluster(t.Context(), testCredentials)
+	require.NoError(t, err)
+	var liveness health.Liveness
+	liveness.Observe(cluster.Map, func(protocol.NodeID) bool { return true }, 0)
+	m := cluster.Map.Clone()
+	m.Version, m.Nodes[0].State = m.Version+resumeVersionIncrement, placement.StateRemoved
+	cluster.AdvanceMap(m, &liveness, 0)
+	require.Equal(t, cluster.Map.Partitions, m.Partitions)
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].MapVersion = m.Version
+	}
+	cluster.AdvanceMap(m, &liveness, 0)
+	require.Zero(t, m.CountSlots()[m.Nodes[0].ID])
+}
+
+func TestKnownIssueCopiesOfAControlPlaneAssignOneEpochTwice(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, protocol.SlotCount+1)
+	first, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	// No server that the other copy probes has received the new map yet.
+	replaceHolder := func(slot protocol.Slot) (assignment protocol.Assignment) {
+		_, err := c.ChangeNodes(t.Context(), NodeChanges{Remove: []string{first.GetNode(first.Partitions[0].Nodes[slot]).Name}})
+		require.NoError(t, err)
+		waitUntil(t, "the replacement", func() bool {
+			if m, err := c.readMap(t.Context()); err == nil {
+				assignment = m.Partitions[0]
+			}
+			return assignment.Epoch > first.Partitions[0].Epoch
+		})
+		return assignment
+	}
+	switchToCopy := c.copyMemberDirectory()
+	original := replaceHolder(0)
+	switchToCopy()
+	copied := replaceHolder(1)
+	require.NotEqual(t, original.Nodes, copied.Nodes)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, original.Epoch, copied.Epoch) })
+}
+
+func TestKnownIssueForcedReplayAbandonsARevocation(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	backup := c.takeBackup()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	c.lostKey.Store(object.FormatLogKey(c.readContents().LogSequence))
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+	keys := c.readContents().AccessKeys
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, map[string]*catalog.AccessKey{}, keys) })
+}
