@@ -13,8 +13,15 @@
 | A long key with much metadata got 502 | The default buffer of 4 KiB | 32 KiB |
 | A second tester: GetObjectAttributes got another request's answer, and a signed ETag condition 403 | Their headers were not in the key, or were removed | They pass the cache by |
 | The same: readers of an uncacheable tile stalled for seconds | They took the cache's lock one by one | It times out after 500 ms; 200 ms sent every viewer to a store that lagged by 300. Only the tester's script checks that |
+| By reading: an overwritten object with `Expires` was served until that date | nginx takes it as the lifetime | It is ignored, so such an object is cached for 1 s |
+| A third tester: GDAL returned 1,024 of 1,536 features, with status 0 | It had the length from a cached HEAD, and the ranges of the new version | Only GET uses the cache |
+| The same: a range of 1.1 GiB ended early at 1.7 MB/s | nginx buffered 1 GiB on disk, and then read nothing for longer than the proxy's timeout | No such buffer, so a slow viewer keeps a connection to a proxy |
+| The same: a download at 16 kB/s ended after 4 MB | The default send timeout of 60 s | 8 minutes, also in HAProxy |
 
 Cost: an expired entry is fetched whole instead of getting a 304, and ranges always reach a proxy. `proxy_cache_bypass` for ranges failed: the tester still saw the wrong checksum and date.
 Hiding `Last-Modified` was rejected, because clients lose the date.
 
-**Tests.** `TestGuides/cdn` and `TestGuides/cdn-silent`.
+**Open.** nginx has one timeout for the head and for each read of the body. At 12 s it ends downloads that pause on a proxy's saturated link, and any value that
+covers those pauses brings back the wait for a silent proxy. It also has no lifetime finer than a second, and removes `If-None-Match` before it knows that a tile is uncacheable.
+
+**Tests.** `TestGuides/cdn`, `TestGuides/cdn-silent` and `TestCDNReadsARangeAtTheRateOfItsClient`. Only the tester's script checks the send timeout.

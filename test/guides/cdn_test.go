@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -21,6 +22,10 @@ import (
 
 // startCDN runs deploy/nginx/cdn.conf in front of the first proxy and of otherAddress.
 func startCDN(t *testing.T, cluster *devclustertest.Cluster, otherAddress string) (endpoint string) {
+	return startNginx(t, strings.TrimPrefix(cluster.Endpoints[0], "http://"), otherAddress)
+}
+
+func startNginx(t *testing.T, firstAddress, otherAddress string) (endpoint string) {
 	directory, port := t.TempDir(), testport.Reserve(t, 1)
 	site, err := os.ReadFile("../../deploy/nginx/cdn.conf")
 	require.NoError(t, err)
@@ -29,7 +34,7 @@ func startCDN(t *testing.T, cluster *devclustertest.Cluster, otherAddress string
 		configuration += fmt.Sprintf("%s_temp_path %s;\n", kind, filepath.Join(directory, kind))
 	}
 	configuration += strings.NewReplacer("/var/cache/nginx", directory, "listen 8080", fmt.Sprint("listen 127.0.0.1:", port),
-		"127.0.0.1:9000", strings.TrimPrefix(cluster.Endpoints[0], "http://"), "127.0.0.1:9001", otherAddress).Replace(string(site)) + "}"
+		"127.0.0.1:9000", firstAddress, "127.0.0.1:9001", otherAddress).Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	endpoint = fmt.Sprint("http://127.0.0.1:", port)
 	startServer(t, endpoint, nil, "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
@@ -73,6 +78,11 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	origin.putObject("public/a//b+c.png", []byte("render 2"), s3.PutObjectInput{})
 	waitForTile("public/a//b%2Bc.png", "HIT", "render 2")
 
+	for _, content := range []string{"render 1", "render 2"} {
+		origin.putObject("public/expires.png", []byte(content), s3.PutObjectInput{Expires: new(time.Now().AddDate(1, 0, 0))})
+		waitForTile("public/expires.png", "HIT", content)
+	}
+
 	origin.putObject("public/layer.tif", []byte("0123456789"), s3.PutObjectInput{CacheControl: new("max-age=3600")})
 	response, body := sendRequest(http.MethodGet, "public/layer.tif", http.Header{"Range": {"bytes=0-3"}})
 	require.Equal(t, []any{http.StatusPartialContent, "0123"}, []any{response.StatusCode, body})
@@ -94,6 +104,12 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	response, _ = sendRequest(http.MethodGet, "public/layer.tif", nil)
 	response, _ = sendRequest(http.MethodGet, "public/layer.tif", http.Header{"If-None-Match": response.Header["Etag"], "If-Modified-Since": response.Header["Last-Modified"]})
 	require.Equal(t, []any{http.StatusNotModified, "HIT"}, []any{response.StatusCode, response.Header.Get("X-Cache-Status")})
+
+	for _, size := range []int64{1000, 2000} {
+		origin.putObject("public/growing.tif", make([]byte, size), s3.PutObjectInput{CacheControl: new("max-age=3600")})
+		response, _ = sendRequest(http.MethodHead, "public/growing.tif", nil)
+		require.Equal(t, size, response.ContentLength, "HEAD must describe the version that ranges return")
+	}
 
 	longKey := "public/" + strings.Repeat("図", 300)
 	for _, contentType := range []string{"image/png", "image/webp"} {
@@ -138,4 +154,25 @@ func testCDNWithSilentProxy(t *testing.T, cluster *devclustertest.Cluster) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
+}
+
+// The response is larger than the buffers of both connections.
+func TestCDNReadsARangeAtTheRateOfItsClient(t *testing.T) {
+	writeErrors := make(chan error, 1)
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") != "" {
+			http.NewResponseController(w).SetWriteDeadline(time.Now().Add(3 * time.Second))
+			_, err := w.Write(make([]byte, 256<<20))
+			writeErrors <- err
+		}
+	}))
+	defer origin.Close()
+	address := origin.Listener.Addr().String()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, startNginx(t, address, address), nil)
+	require.NoError(t, err)
+	request.Header.Set("Range", "bytes=0-")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.ErrorIs(t, <-writeErrors, os.ErrDeadlineExceeded)
 }
