@@ -20,9 +20,15 @@ const (
 	MaxHeadLength = 24 << 10
 	// maxHeaderCount keeps linear searches through Headers cheap. 8 KiB of stored headers are at most 500.
 	maxHeaderCount = 544
+	// A head is large above pooledReaderSize or usualHeaderCount. At most maxLargeHeadCount requests have one at a time.
+	usualHeaderCount  = 256
+	maxLargeHeadCount = 256
 )
 
-var errTooManyHeaders = errors.New("too many headers")
+var (
+	errTooManyHeaders    = errors.New("too many headers")
+	errTooManyLargeHeads = errors.New("too many requests with a large head are in progress")
+)
 
 // readHead fills w.exchange. It accepts only the strict syntax of RFC 9112, because a proxy in front of this
 // server may divide any other stream into different requests. FuzzReadHead compares it with net/http.
@@ -33,11 +39,17 @@ func (w *worker) readHead() error {
 	reader := w.input.getReader()
 	head, err := peekHead(reader)
 	if errors.Is(err, bufio.ErrBufferFull) && reader.Size() < MaxHeadLength {
+		if !w.acquireLargeHead() {
+			return errTooManyLargeHeads
+		}
 		reader = w.input.growReader()
 		head, err = peekHead(reader)
 	}
 	if err != nil {
 		return err
+	}
+	if bytes.Count(head, []byte("\n")) > 1+usualHeaderCount && !w.acquireLargeHead() {
+		return errTooManyLargeHeads
 	}
 	requestLine, headerLines := cutLine(w.copyHead(head))
 	reader.Discard(len(head) + len("\r\n"))
@@ -56,6 +68,23 @@ func (w *worker) readHead() error {
 		w.input.releaseEmptyReader()
 	}
 	return nil
+}
+
+// acquireLargeHead counts the current request toward maxLargeHeadCount, until releaseLargeHead.
+func (w *worker) acquireLargeHead() bool {
+	if !w.hasLargeHead {
+		if w.hasLargeHead = w.server.largeHeadCount.Add(1) <= maxLargeHeadCount; !w.hasLargeHead {
+			w.server.largeHeadCount.Add(-1)
+		}
+	}
+	return w.hasLargeHead
+}
+
+func (w *worker) releaseLargeHead() {
+	if w.hasLargeHead {
+		w.hasLargeHead, w.exchange.Headers = false, nil
+		w.server.largeHeadCount.Add(-1)
+	}
 }
 
 // copyHead returns a string that is immutable unless the handler calls ReleaseStrings.

@@ -52,6 +52,8 @@ func (w *worker) rejectHead(err error) {
 	if err == bufio.ErrBufferFull || err == errTooManyHeaders {
 		status = http.StatusRequestHeaderFieldsTooLarge
 		message = fmt.Sprintf("the request head exceeds %d bytes or %d headers\n", MaxHeadLength, maxHeaderCount)
+	} else if err == errTooManyLargeHeads {
+		status, message = http.StatusServiceUnavailable, err.Error()+"\n"
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		status, message = http.StatusRequestTimeout, fmt.Sprintf("the request head took more than %s\n", w.server.config.StallTimeout)
 	}

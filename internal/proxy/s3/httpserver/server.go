@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/base/admission"
@@ -47,6 +48,8 @@ type Server struct {
 	active sync.WaitGroup
 	// poller is nil until the first connection.
 	poller *poller.Poller[*connection]
+
+	largeHeadCount atomic.Int32
 }
 
 // NewServer returns a Server that is ready for Serve.

@@ -23,7 +23,8 @@ type worker struct {
 	// responseTime is the uptime before the head of the latest response was written.
 	responseTime time.Duration
 	// head backs the strings of exchange.
-	head []byte
+	head         []byte
+	hasLargeHead bool
 }
 
 // serveConnection serves the requests that c has sent, and then closes it or leaves it to the poller.
@@ -64,6 +65,7 @@ func (w *worker) serveRequests() (isWatched bool) {
 
 // serveRequest reports whether the connection is at the start of the next request.
 func (w *worker) serveRequest() bool {
+	defer w.releaseLargeHead()
 	w.sentPrefixLength = 0
 	w.socket.waitStart.Store(0)
 	w.socket.limitTotalRead(w.getHeadTimeout())
