@@ -210,9 +210,10 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *ListEntry, isDecid
 			known.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: State{ID: entry.ID}, Confirmed: entry.Confirmed})
 		}
 	})
-	floor := known.findFloor(RegisterHeaders, exhausted)
+	floors := known.findFloors(exhausted)
 	for _, entry := range entries {
-		if floor == nil || entry == nil || !entry.ID.Covers(&floor.ID) || !known.isCommitted(&entry.ID) {
+		isAboveEntry := func(floor *State) bool { return floor == nil || !entry.ID.Covers(&floor.ID) }
+		if entry == nil || slices.ContainsFunc(floors[:], isAboveEntry) || !known.isCommitted(&entry.ID) {
 			continue
 		}
 		if !entry.IsLive {

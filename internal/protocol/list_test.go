@@ -12,6 +12,8 @@ type listedRecord struct {
 	timestamp                uint64
 	isDeleted, isUnconfirmed bool
 	abstention               ReplicaState
+	// metadataNanos is by register. The size of the object is the sum of these and timestamp.
+	metadataNanos [TimestampCount]uint64
 }
 
 // listedGroup is count servers, in consecutive slots, that send the same reply.
@@ -29,6 +31,12 @@ func (g *listedGroup) buildReply() ListReply {
 		if record.timestamp != 0 {
 			state.State.ID.Version.Timestamp = NewDataTimestamp(record.timestamp)
 			state.State.Marker = &Marker{Deleted: record.isDeleted, Size: int64(record.timestamp)}
+		}
+		for register, nanos := range record.metadataNanos {
+			if nanos != 0 {
+				state.State.ID.Metadata[register].metadataNanos = nanos
+				state.State.Marker.Size += int64(nanos)
+			}
 		}
 		if !record.isUnconfirmed {
 			state.Confirmed = state.State.ID
@@ -50,12 +58,20 @@ func TestListRoundMerge(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups    []listedGroup
 		exhausted bool
-		// expected maps each item to its timestamp. It is nil if there is no quorum.
+		// expected maps each item to its size. It is nil if there is no quorum.
 		expected    map[string]int64
 		expectedEnd Bound
 	}{
 		"lagging voters do not hide an overwrite": {
 			groups: []listedGroup{{count: 4, records: older}, {count: 1, records: newer}}, expected: map[string]int64{"k": 2},
+		},
+		"lagging voters do not hide a date": {
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [...]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
+			expected: map[string]int64{"k": 11},
+		},
+		"lagging voters do not hide an annex": {
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterAnnex: 10}}}}, {count: 2, records: older}},
+			expected: map[string]int64{"k": 11},
 		},
 		"a confirmed tombstone outvotes lagging voters": {
 			groups:   []listedGroup{{count: 4, records: older}, {count: 5, records: []listedRecord{{key: "k", timestamp: 2, isDeleted: true}}}},
