@@ -17,5 +17,5 @@ and a commit that carries the fence's time. The position stays, so the change ca
 
 **Cost.** Two more synced rounds for a fenced change, and nothing otherwise. The time is in a field that every format has.
 
-**Tests:** `TestSlowChangePassesFenceOfConcurrentConditionalPut`, `TestChangePassesFenceThatHeaderUpdateHasRaised`, `TestAbandonedChangeIsNotRenewed` and `TestChangeThatFailsAfterItsRenewalIsFenced`.
+**Tests:** `TestSlowChangePassesFenceOfConcurrentConditionalPut`, `TestChangeSucceedsBesideHeaderUpdateAfterClockStep`, `TestAbandonedChangeIsNotRenewed` and `TestChangeThatFailsAfterItsRenewalIsFenced`.
 The simulator's refusal check no longer excuses a fenced PUT or DELETE that has a reservation.

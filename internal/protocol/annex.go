@@ -17,13 +17,19 @@ const datePrefix = "@"
 
 func (id *StateID) hasAnnex() bool { return id.Metadata[RegisterAnnex] != MetadataTimestamp{} }
 
-func (id *StateID) hasDate() bool { return id.Metadata[RegisterDate] != MetadataTimestamp{} }
+// hasDate ignores the writer, which belongs to getWriteTime.
+func (id *StateID) hasDate() bool { return id.Metadata[RegisterDate].metadataNanos != 0 }
+
+// hasValue requires RegisterAnnex or RegisterDate.
+func (id *StateID) hasValue(register Register) bool {
+	return register == RegisterAnnex && id.hasAnnex() || register == RegisterDate && id.hasDate()
+}
 
 // SplitValues returns the value of each register. That of an annex or a date which the state lacks is empty.
 func (s *State) SplitValues() (values [TimestampCount]string) {
 	values[RegisterHeaders], values[RegisterTags] = s.Values[RegisterHeaders], s.Values[RegisterTags]
 	for _, register := range [...]Register{RegisterDate, RegisterAnnex} {
-		if joined := values[RegisterHeaders]; s.ID.Metadata[register] != (MetadataTimestamp{}) {
+		if joined := values[RegisterHeaders]; s.ID.hasValue(register) {
 			if index := strings.LastIndex(joined, AnnexSeparator); index >= 0 {
 				values[RegisterHeaders], values[register] = joined[:index], joined[index+len(AnnexSeparator):]
 			}
@@ -36,7 +42,7 @@ func (s *State) SplitValues() (values [TimestampCount]string) {
 func (s *State) joinValues(values *[TimestampCount]string) {
 	s.Values[RegisterHeaders], s.Values[RegisterTags] = values[RegisterHeaders], values[RegisterTags]
 	for _, register := range [...]Register{RegisterAnnex, RegisterDate} {
-		if s.ID.Metadata[register] != (MetadataTimestamp{}) {
+		if s.ID.hasValue(register) {
 			s.Values[RegisterHeaders] += AnnexSeparator + values[register]
 		}
 	}

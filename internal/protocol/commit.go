@@ -110,7 +110,7 @@ func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usab
 			c.complete.Add(slot)
 		}
 	} else if isStored && c.renewal.isAllowed && reply.State.ID.getFence().refusesState(&c.state) {
-		c.renewal.fenceTime = c.renewal.fenceTime.Max(reply.State.ID.GetLatestTime())
+		c.renewal.fenceTime = c.renewal.fenceTime.Max(reply.State.ID.getWriteTime())
 	} else if usable && c.deltaSlots.Contains(slot) || c.claimResend(slot, reply) {
 		c.deltaSlots.Remove(slot)
 		c.sendCommits(1 << slot)

@@ -37,6 +37,9 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	if id.hasDate() {
 		input = binary.LittleEndian.AppendUint64(input, id.Metadata[RegisterDate].metadataNanos)
 	}
+	if writer := id.Metadata[RegisterDate].writer; writer != 0 {
+		input = binary.LittleEndian.AppendUint64(input, writer)
+	}
 	return siphash.Hash(k[0], k[1], input)
 }
 

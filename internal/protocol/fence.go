@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,11 +24,24 @@ type fence struct {
 	cutoff  DataTimestamp
 }
 
+// getWriteTime returns the header timestamp with which a conditional version was written.
+func (id *StateID) getWriteTime() DataTimestamp {
+	return cmp.Or(DataTimestamp{id.Metadata[RegisterDate].writer}, id.GetLatestTime())
+}
+
+// saveWriteTime precedes an update of the headers. It keeps getWriteTime in the writer of the date's timestamp, which breaks no ties.
+// Unlike a conditional write, an update commits no unfinished version first, so it must not fence one. It needs format 3.
+func (id *StateID) saveWriteTime() {
+	if id.Version.Rank != 0 && !mutation.IsDisabled("a header update moves no fence") {
+		id.Metadata[RegisterDate].writer = id.getWriteTime().dataNanos
+	}
+}
+
 func (id *StateID) getFence() fence {
 	if id.Version.Rank == 0 {
 		return fence{}
 	}
-	nanos := id.GetLatestTime().dataNanos
+	nanos := id.getWriteTime().dataNanos
 	return fence{id.Version, DataTimestamp{nanos - min(nanos, uint64(fenceMargin))}}
 }
 

@@ -8,7 +8,7 @@ import "ecstore/internal/base/mutation"
 // overtakes reports whether id is a conditional version that was written after the unconditional version, and sorts below it.
 func (id *StateID) overtakes(version Version) bool {
 	return id.Version.Rank != 0 && version.Rank == 0 && id.Version.Compare(version) < 0 &&
-		id.GetLatestTime().Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("an overtaken version is not written back")
+		id.getWriteTime().Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("an overtaken version is not written back")
 }
 
 // isOvertaken reports whether the votes prove that version was not committed, and show a possibly committed state that

@@ -13,6 +13,9 @@ import (
 // A conditional change reads a key with a reservation at intervals that grow by a factor of 4 between these bounds.
 const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisecond, 256 * time.Millisecond
 
+// minReservationWait applies to a reservation that looks old, since wrong clocks can cause that while its writer is running.
+const minReservationWait = 340 * time.Millisecond
+
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit. It needs format 3.
 type Reservation struct {
 	// Write has the newest version of a PUT or DELETE, and the latest header timestamp or renewal time of any.
@@ -154,6 +157,7 @@ type reservationWait struct {
 	// endNanos is the servers' time at which reserved is older than fenceMargin. It is 0 until awaitReservedVersion sets it.
 	endNanos     uint64
 	pollInterval time.Duration
+	hasElapsed   bool
 }
 
 // needsFence reports whether a successor of base must fence more than base does.
@@ -182,10 +186,16 @@ func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
 	if w.endNanos == 0 {
 		w.endNanos = min(w.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
 	}
-	// Wrong clocks can make a reservation look old while its writer is running, so each interval passes at least once.
-	hasElapsed := c.wallNanos >= w.endNanos && (w.pollInterval == maxReservationPollInterval || mutation.IsDisabled("a reservation that looks old is awaited too"))
-	if !c.writesVersion() || !w.needsFence(&c.base.ID) || hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
+	if !c.writesVersion() || !w.needsFence(&c.base.ID) || w.hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
 		return false
+	}
+	if w.hasElapsed = c.wallNanos >= w.endNanos; w.hasElapsed {
+		if w.pollInterval == maxReservationPollInterval || mutation.IsDisabled("a reservation that looks old is awaited too") {
+			return false
+		}
+		// The promises show a commit in this time, so no read has to follow.
+		c.sleep(minReservationWait, c.prepare)
+		return true
 	}
 	w.pollInterval = min(max(4*w.pollInterval, minReservationPollInterval), maxReservationPollInterval)
 	c.sleep(w.pollInterval, func() {

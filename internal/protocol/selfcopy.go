@@ -71,9 +71,8 @@ func buildDateUpdate(version Version, date MetadataTimestamp) UpdateOptions {
 			if current.ID.Version != version && !mutation.IsDisabled("self-copy dates only the version that it read") {
 				return "", ErrSuperseded
 			}
-			if present := current.ID.Metadata[RegisterDate]; present.Compare(date) > 0 {
-				date = present
-			}
+			present := current.ID.Metadata[RegisterDate]
+			date = MetadataTimestamp{max(date.metadataNanos, present.metadataNanos), present.writer}
 			return formatDate(date), nil
 		},
 		chooseTimestamp: func(MetadataTimestamp) (MetadataTimestamp, error) { return date, nil },

@@ -185,6 +185,9 @@ func (u *Update) buildState() (state State, err error) {
 	if options.chooseTimestamp != nil && err == nil {
 		timestamp, err = options.chooseTimestamp(timestamps[options.Register])
 	}
+	if options.Register == RegisterHeaders && u.origin.UsesFormat3 {
+		state.ID.saveWriteTime()
+	}
 	values := state.SplitValues()
 	values[options.Register], timestamps[options.Register] = value, timestamp
 	if options.tags != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,13 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 // isFencedBy reports whether id is a conditional state that was written over fenceMargin after the unconditional version, and sorts below it.
 func isFencedBy(version protocol.Version, id *protocol.StateID) bool {
 	return version.Rank == 0 && id.Version.Rank != 0 && id.Version.Compare(version) < 0 &&
-		version.Timestamp.Nanos()+uint64(fenceMargin) < id.GetLatestTime().Nanos()
+		version.Timestamp.Nanos()+uint64(fenceMargin) < getWriteNanos(id)
+}
+
+// getWriteNanos returns the first header timestamp of a conditional version.
+func getWriteNanos(id *protocol.StateID) uint64 {
+	_, savedNanos := id.Metadata[protocol.RegisterDate].Parts()
+	return cmp.Or(savedNanos, id.GetLatestTime().Nanos())
 }
 
 // isFenced reports whether views show a fence against version, and neither its confirm nor commitQuorum slots that hold or would store it.

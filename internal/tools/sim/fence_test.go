@@ -158,6 +158,22 @@ func TestConditionalPutCommitsFailedChangeOnRestartedServers(t *testing.T) {
 	})
 }
 
+//mutation:requires a header update moves no fence
+func TestHeaderUpdateFencesNoChange(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		failed := s.interrupt(kind, allSlots, span(0, 8))
+		s.wait(fenceWindow)
+		s.setLag(span(0, 8), 100*time.Millisecond)
+		update := s.change(1, requestUpdateHeaders)
+		require.NotEqual(s.t, failed.version, update.sentID.Version)
+		s.setLag(allSlots, 0)
+		s.restart(only(9))
+		s.requireConvergence()
+		s.requireOutcome(s.begin(0, requestGet), map[requestKind]outcome{requestPut: outcomeSuccess, requestDelete: outcomeNotFound}[kind])
+	})
+}
+
 // swapWithFiveFences returns an acknowledged conditional PUT whose commit has followed that of a failed change on slots 0 to 8.
 func (s *script) swapWithFiveFences(kind requestKind) *clientRequest {
 	lost := s.hold(s.via(0, commitsTo(span(9, 13))))

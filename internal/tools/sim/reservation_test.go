@@ -164,6 +164,16 @@ func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
 	})
 }
 
+func TestOldReservationCostsNoRoundTrip(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		s.change(1, requestUpdateTags) // The proxy samples the clock of each server.
+		s.interrupt(kind, allSlots, 0)
+		s.wait(2 * timing.Deadline)
+		s.setLag(allSlots, 350*time.Millisecond) // In each direction.
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+	})
+}
+
 //mutation:requires only an earlier reservation requires fences
 func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
 	runReservationScript(t, func(s *script, kind requestKind) {
@@ -209,7 +219,7 @@ func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
 	}
 }
 
-func TestChangePassesFenceThatHeaderUpdateHasRaised(t *testing.T) {
+func TestChangeSucceedsBesideHeaderUpdateAfterClockStep(t *testing.T) {
 	runReservationScript(t, func(s *script, kind requestKind) {
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
