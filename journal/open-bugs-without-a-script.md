@@ -11,5 +11,5 @@
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |
-| Memory under overload with many connections; [slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
+| [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
 | A write-back races with a drop of its fragments | Reasoning in [catch-up](catch-up.md); in no seed | None |

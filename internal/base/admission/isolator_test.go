@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 const idleLatency, maxQueueingDelay = time.Millisecond, 2 * time.Second
@@ -297,5 +299,17 @@ func TestClosedLoopOfLargeDownloadsIsNotRefused(t *testing.T) {
 		load := m.startClosedLoop(t.Context(), &modelLoad{request: otherRequest, addedCost: 127}, 100)
 		time.Sleep(20 * time.Second)
 		assert.Zero(t, load.refusalCount.Load())
+	})
+}
+
+func TestKnownIssueFloodOfTheBusiestTenantIsNotLimited(t *testing.T) {
+	runIsolationModel(t, 200*time.Microsecond, func(t *testing.T, m *isolationModel) {
+		m.startOpenLoop(t.Context(), viewerRequest, 500)
+		m.startOpenLoop(t.Context(), otherRequest, 1000)
+		time.Sleep(6 * time.Second)
+		usualLatency := m.getLatency()
+		m.startClosedLoop(t.Context(), &modelLoad{request: otherRequest}, 64)
+		time.Sleep(20 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, m.getLatency(), 2*usualLatency) })
 	})
 }

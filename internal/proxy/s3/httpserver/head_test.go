@@ -13,7 +13,7 @@ import (
 
 // parseHead also returns the input that follows the head.
 func parseHead(stream io.Reader) (w *worker, rest []byte, err error) {
-	w = &worker{connection: &connection{}, input: input{stream: stream}}
+	w = &worker{connection: &connection{server: new(Server)}, input: input{stream: stream}}
 	if err = w.readHead(); err == nil {
 		rest, err = io.ReadAll(w.input.getReader())
 	}
@@ -89,7 +89,7 @@ func TestMalformedHeadsAreRefused(t *testing.T) {
 }
 
 func TestStringsOutliveTheirRequestUnlessReleased(t *testing.T) {
-	w := &worker{connection: &connection{}, input: input{stream: strings.NewReader("GET /a HTTP/1.0\r\n\r\n" + strings.Repeat("GET /b HTTP/1.0\r\n\r\n", 2))}}
+	w := &worker{connection: &connection{server: new(Server)}, input: input{stream: strings.NewReader("GET /a HTTP/1.0\r\n\r\n" + strings.Repeat("GET /b HTTP/1.0\r\n\r\n", 2))}}
 	require.NoError(t, w.readHead())
 	path := w.exchange.RawPath
 	for range 2 {
@@ -97,4 +97,22 @@ func TestStringsOutliveTheirRequestUnlessReleased(t *testing.T) {
 		w.exchange.ReleaseStrings()
 	}
 	require.Equal(t, "/a", path)
+}
+
+func TestLargeHeadsInProgressAreBounded(t *testing.T) {
+	for _, lines := range []string{"a: " + strings.Repeat("a", pooledReaderSize) + "\r\n", strings.Repeat("a:\r\n", usualHeaderCount)} {
+		server := new(Server)
+		newWorker := func(lines string) *worker {
+			return &worker{connection: &connection{server: server}, input: input{stream: strings.NewReader("GET / HTTP/1.1\r\nHost: h\r\n" + lines + "\r\n")}}
+		}
+		var last *worker
+		for range maxLargeHeadCount {
+			last = newWorker(lines)
+			require.NoError(t, last.readHead())
+		}
+		require.Equal(t, errTooManyLargeHeads, newWorker(lines).readHead())
+		require.NoError(t, newWorker("").readHead())
+		last.releaseLargeHead()
+		require.NoError(t, newWorker(lines).readHead())
+	}
 }
