@@ -22,6 +22,6 @@ Cost: an expired entry is fetched whole instead of getting a 304, and ranges alw
 Hiding `Last-Modified` was rejected, because clients lose the date.
 
 **Open.** nginx has one timeout for the head and for each read of the body. At 12 s it ends downloads that pause on a proxy's saturated link, and any value that
-covers those pauses brings back the wait for a silent proxy. It also has no lifetime finer than a second, and removes `If-None-Match` before it knows that a tile is uncacheable.
+covers those pauses brings back the wait for a silent proxy.
 
-**Tests.** `TestGuides/cdn`, `TestGuides/cdn-silent` and `TestCDNReadsARangeAtTheRateOfItsClient`. Only the tester's script checks the send timeout.
+**Tests.** `TestGuides/cdn`, `TestGuides/cdn-silent` and `TestCDNReadsARangeAtTheRateOfItsClient`. `TestClientTimeoutsEqualTheLongestStallTimeout` only reads the send timeout from the files.

@@ -2,7 +2,6 @@ package guides
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -48,15 +47,7 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 		{"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectTagging"], "Resource": "arn:aws:s3:::cdn/public/*"}]}`)})
 	require.NoError(t, err)
 	sendRequest := func(method, path string, header http.Header) (*http.Response, string) {
-		request, err := http.NewRequestWithContext(t.Context(), method, endpoint+"/cdn/"+path, nil)
-		require.NoError(t, err)
-		request.Header, request.Host = header, header.Get("Host")
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return response, string(body)
+		return fetchURL(t, method, endpoint+"/cdn/"+path, header)
 	}
 	waitForTile := func(path, expectedCacheStatus, expectedBody string) {
 		t.Helper()

@@ -1,0 +1,72 @@
+package guides
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startCDNWithOrigin runs deploy/nginx/cdn.conf with handler in place of both proxies.
+func startCDNWithOrigin(t *testing.T, handler http.HandlerFunc) (objectURL string) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/{$}", func(http.ResponseWriter, *http.Request) {})
+	routes.Handle("/tiles/object", handler)
+	origin := httptest.NewServer(routes)
+	t.Cleanup(origin.Close)
+	return startNginx(t, origin.Listener.Addr().String(), origin.Listener.Addr().String()) + "/tiles/object"
+}
+
+func fetchURL(t *testing.T, method, url string, header http.Header) (_ *http.Response, body string) {
+	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	require.NoError(t, err)
+	request.Header, request.Host = header, header.Get("Host")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response, string(data)
+}
+
+func TestCDNAnswers304OnlyToAMatchingETag(t *testing.T) {
+	url := startCDNWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", r.URL.RawQuery)
+		w.Header().Set("Etag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("tile"))
+	})
+	for _, cacheControl := range []string{"no-cache", "max-age=0", "max-age=3600"} {
+		for range 2 {
+			response, _ := fetchURL(t, http.MethodGet, url+"?"+cacheControl, http.Header{"If-None-Match": {`"1"`}})
+			require.Equal(t, http.StatusNotModified, response.StatusCode, cacheControl)
+			_, body := fetchURL(t, http.MethodGet, url+"?"+cacheControl, nil)
+			require.Equal(t, "tile", body, cacheControl)
+		}
+	}
+}
+
+func TestCDNKeepsTheDateOfTheOrigin(t *testing.T) {
+	expected := time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat)
+	url := startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "max-age=3600")
+		w.Header().Set("Date", expected)
+	})
+	for range 2 {
+		response, _ := fetchURL(t, http.MethodGet, url, nil)
+		require.Equal(t, []string{expected}, response.Header["Date"])
+	}
+}
+
+// A download that shows a shorter timeout takes minutes, so this test reads the settings.
+func TestClientTimeoutsEqualTheLongestStallTimeout(t *testing.T) {
+	for path, expected := range map[string]string{"nginx/cdn.conf": "send_timeout 8m;", "haproxy/haproxy.cfg": "timeout client 8m\n"} {
+		configuration, err := os.ReadFile("../../deploy/" + path)
+		require.NoError(t, err)
+		require.Contains(t, string(configuration), expected)
+	}
+}
