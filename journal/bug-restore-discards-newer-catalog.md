@@ -23,7 +23,7 @@ Letting a proxy without a lease write its changes to the log was rejected: its c
 A change that only stopped proxies had was still lost, until [the log came first](bug-catalog-change-precedes-its-entry.md).
 
 A third tester (a model) found a remainder of (2): a replay that ended before the proxies started dropped the keys that it could not decrypt, and the proxies adopted that catalog.
-The replay now stays pending until a proxy supplies them, or until `resume --force`. The upload of a proxy that lacks those secrets too still ends the wait.
+The replay now stays pending until a proxy supplies them, or until `resume --force`. The [upload of a proxy](bug-upload-drops-an-undecrypted-key.md) that lacked those secrets too still ended the wait.
 
 **Tests.** `TestRestoreWaitsForASecretThatItCannotDecrypt`, `TestRestoreWaitsForTheProxiesUploads`, `TestLateProxy*`, `TestRestoredRulesApplyOnlyAfterTheResume`, `TestCopyWithoutOldSecretsDeletesNoKey`,
 `TestForcedResumeKeepsANewerMap`, `TestEmptyControlPlaneRefusesAnOlderRestore`, `TestBackupOfAnotherClusterStopsNoProcess`.

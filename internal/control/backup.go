@@ -72,22 +72,26 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 
 // ResumeMembership ends the pause after Restore. Every server that holds a slot must confirm that it uses
 // the map in etcd, which proves that none has a newer epoch. force excuses those that are down or have an older map.
-// It succeeds if there is no pause, so that it can be repeated after a lost reply.
+// Without a pause it changes nothing, and requires only that no server has a newer map, which would begin one.
 func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.Credentials, force bool) error {
-	settings, err := o.readSettings(ctx)
-	if err != nil || !settings.MembershipPaused {
-		return err
-	}
 	answer, err := o.QueryHealth(ctx, credentials, HealthQuery{})
 	if err != nil {
 		return err
 	}
+	// The upload of a map pauses membership, so the map is read first.
+	current, err := o.readMap(ctx)
+	if err != nil {
+		return err
+	}
+	settings, err := o.readSettings(ctx)
+	if err != nil {
+		return err
+	} else if !settings.MembershipPaused {
+		return checkMapVersions(answer.Nodes, current, 1, force)
+	}
 	settings.MembershipPaused = false
 	_, err = o.updateMap(ctx, func(m *placement.Map) error {
-		if newest := findNewestMapVersion(answer.Nodes); newest > m.Version {
-			return fmt.Errorf("a running server has map_version=%d and has not uploaded it yet: the control plane has map_version=%d", newest, m.Version)
-		}
-		if err := checkMapVersions(answer.Nodes, m); err != nil && !force {
+		if err := checkMapVersions(answer.Nodes, m, m.Version, force); err != nil {
 			return err
 		}
 		m.Version += resumeVersionIncrement
@@ -103,15 +107,19 @@ func findNewestMapVersion(nodes []health.Node) (version uint64) {
 	return version
 }
 
-func checkMapVersions(nodes []health.Node, m *placement.Map) error {
+// checkMapVersions requires that no server has a newer map than m and, without force, that each holder has minVersion.
+func checkMapVersions(nodes []health.Node, m *placement.Map, minVersion uint64, force bool) error {
+	if newest := findNewestMapVersion(nodes); newest > m.Version {
+		return fmt.Errorf("a running server has map_version=%d and has not uploaded it yet: the control plane has map_version=%d", newest, m.Version)
+	}
 	slotCounts := m.CountSlots()
 	var unconfirmed []string
 	for _, node := range m.Nodes {
-		if slotCounts[node.ID] > 0 && (int(node.ID) > len(nodes) || nodes[node.ID-1].MapVersion != m.Version) {
+		if slotCounts[node.ID] > 0 && (int(node.ID) > len(nodes) || nodes[node.ID-1].MapVersion < minVersion) {
 			unconfirmed = append(unconfirmed, node.Name)
 		}
 	}
-	if len(unconfirmed) > 0 {
+	if len(unconfirmed) > 0 && !force {
 		return fmt.Errorf("%d servers are down or do not use map version %d yet: %v", len(unconfirmed), m.Version, unconfirmed[:min(len(unconfirmed), 20)])
 	}
 	return nil

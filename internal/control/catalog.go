@@ -102,10 +102,10 @@ func (o *Operator) ReadBucket(ctx context.Context, name string) (*catalog.Bucket
 
 // CreateBucket implements catalog.Catalog. On return, every proxy with a lease knows the bucket.
 func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error {
-	if err := c.outlastDeletedBucket(ctx, bucket.Name); err != nil {
-		return err
+	err := errNameReused
+	for err == errNameReused {
+		err = c.insertAfterDeletions(ctx, bucket)
 	}
-	err := c.editCatalog(ctx, newInsertion(bucket))
 	if err != nil && err != catalog.ErrBucketExists {
 		return err
 	}
@@ -113,25 +113,38 @@ func (c *Client) CreateBucket(ctx context.Context, bucket catalog.Bucket) error 
 	return cmp.Or(c.WaitForReplicas(ctx), c.waitForCurrentCatalog(ctx), err)
 }
 
-// outlastDeletedBucket waits a second if name is free and a deleted bucket has had it. The objects of the two buckets
-// have different store keys, so the store cannot mark a Last-Modified that they share as ambiguous.
-func (d database) outlastDeletedBucket(ctx context.Context, name string) error {
-	response, err := d.commit(ctx, nil, clientv3.OpGet(bucketPrefix+name, clientv3.WithCountOnly()),
-		clientv3.OpGet(deletedBucketPrefix+name+"/", clientv3.WithCountOnly()),
-		clientv3.OpGet(deletedBucketPrefix+name+":", clientv3.WithPrefix(), clientv3.WithCountOnly()))
+var errNameReused = errors.New("another bucket with this name was deleted during its creation")
+
+// insertAfterDeletions first waits until no proxy can use a deleted bucket with the same name. The objects of the two buckets then
+// share no Last-Modified either, which the store could not mark as ambiguous.
+func (c *Client) insertAfterDeletions(ctx context.Context, bucket catalog.Bucket) error {
+	awaitedCount, err := c.countDeletions(ctx, bucket.Name)
+	if err == nil && awaitedCount > 0 {
+		if err = c.flushLog(ctx); err == nil {
+			err = c.WaitForAllProxies(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	getCount := func(index int) int64 { return response.Responses[index].GetResponseRange().Count }
-	if getCount(0) > 0 || getCount(1)+getCount(2) == 0 {
-		return nil
+	insertion := newInsertion(bucket)
+	return c.editCatalog(ctx, catalogEdit{key: insertion.key, apply: func(contents catalog.Contents) error {
+		if deletionCount, err := c.countDeletions(ctx, bucket.Name); err != nil || deletionCount > awaitedCount {
+			return cmp.Or(err, errNameReused)
+		}
+		return insertion.apply(contents)
+	}})
+}
+
+// countDeletions returns the number of deleted buckets that have had name, or 0 while it is in use.
+func (d database) countDeletions(ctx context.Context, name string) (int64, error) {
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(bucketPrefix+name, 0)},
+		clientv3.OpGet(deletedBucketPrefix+name+"/", clientv3.WithCountOnly()),
+		clientv3.OpGet(deletedBucketPrefix+name+":", clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	if err != nil || !response.Succeeded {
+		return 0, err
 	}
-	select {
-	case <-time.After(time.Second):
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("wait after the deletion of bucket %q: %w", name, ctx.Err())
-	}
+	return response.Responses[0].GetResponseRange().Count + response.Responses[1].GetResponseRange().Count, nil
 }
 
 // InsertBucket adds bucket to etcd, or returns catalog.ErrBucketExists. It waits for no proxy or storage server.

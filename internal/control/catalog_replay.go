@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -60,7 +61,7 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 		}
 		// An outbox holds the changes of an outdated control plane, which replica may have in place of the log's.
 		switch outbox := response.Responses[1].GetResponseRange().Kvs; {
-		case replica.LogSequence > restored.catalog.LogSequence && len(outbox) == 0:
+		case len(outbox) == 0 && canUploadReplica(log, replica, restored.catalog):
 			contents := restored.catalog.Clone()
 			contents.ApplyChange(new(replica.BuildCheckpoint()))
 			err = d.replaceContents(ctx, restored, contents, nil, clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
@@ -73,6 +74,16 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 			return err
 		}
 	}
+}
+
+// canUploadReplica reports whether replica is a later state of restored, and the two have the secrets of all its access keys.
+func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool {
+	if replica.LogSequence <= restored.LogSequence || slices.ContainsFunc(replica.ListUndecryptedKeys(), func(id string) bool { return restored.AccessKeys[id] == nil }) {
+		return false
+	}
+	// A rehearsal without the storage servers can begin a series, but can make no change in it.
+	err := log.CheckSeries(replica.LogSequence)
+	return err == nil || err != mirror.ErrUnknownSeries && !mirror.IsSeriesStart(replica.LogSequence)
 }
 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.

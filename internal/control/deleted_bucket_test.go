@@ -1,6 +1,7 @@
 package control
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -90,4 +91,31 @@ func TestKnownIssueDeletionAtVersion1LeavesNoRecord(t *testing.T) {
 	isDeleted, err := c.connect(t.TempDir(), true).IsPrefixDeleted(ctx, bucket.FormatKey(""))
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDeleted) })
+}
+
+func TestRecreationOutlastsEveryCopyOfTheDeletedBucket(t *testing.T) {
+	c, ctx, first := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "FIRST"}
+	proxy := c.connect(t.TempDir(), true)
+	require.NoError(t, proxy.CreateBucket(ctx, first))
+	disconnected := newProbingClient(t, c.testLog)
+	_, err := disconnected.GetBucket(ctx, first.Name)
+	require.NoError(t, err)
+	require.NoError(t, proxy.DeleteBucket(ctx, &first))
+	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: first.Name, ID: "SECOND"}))
+	bucket, err := disconnected.GetBucket(ctx, first.Name)
+	require.NoError(t, err)
+	require.Equal(t, "SECOND", bucket.ID)
+}
+
+func TestRecreationWaitsForADeletionDuringItsAttempt(t *testing.T) {
+	c, ctx, first := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "FIRST"}
+	proxy, otherProxy := c.connect(t.TempDir(), true), c.connect(t.TempDir(), true)
+	var deletedAt time.Time
+	require.NoError(t, proxy.CreateBucket(catalog.WithClient(ctx, sync.OnceValue(func() bool {
+		require.NoError(t, otherProxy.CreateBucket(ctx, first))
+		require.NoError(t, otherProxy.DeleteBucket(ctx, &first))
+		deletedAt = time.Now()
+		return false
+	})), catalog.Bucket{Name: first.Name, ID: "SECOND"}))
+	require.GreaterOrEqual(t, time.Since(deletedAt), maxCatalogAge)
 }

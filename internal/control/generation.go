@@ -54,8 +54,12 @@ func (f *generationFence) checkGeneration(ctx context.Context, local database, c
 	} else if getGeneration(mapVersion) <= f.confirmed.Load() {
 		return nil
 	}
-	// A backup may be of any generation, until the processes have uploaded their maps.
-	response, err := local.commit(ctx, []clientv3.Cmp{hasKey(mapVersionKey), hasRevision(restoreKey, 0)}, clientv3.OpGet(mapVersionKey))
+	conditions := []clientv3.Cmp{hasKey(mapVersionKey)}
+	if !isProxy {
+		// A backup may be of any generation, until the storage servers have uploaded their maps.
+		conditions = append(conditions, hasRevision(restoreKey, 0))
+	}
+	response, err := local.commit(ctx, conditions, clientv3.OpGet(mapVersionKey))
 	if err != nil || !response.Succeeded {
 		return err
 	}

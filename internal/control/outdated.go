@@ -71,7 +71,7 @@ func (d database) resolveConflict(ctx context.Context, conflict *mirror.Conflict
 }
 
 // offerCatalog reopens the replay for a proxy whose copy has replicaSequence, if the catalog is behind that. It reports
-// isDiverged instead if the catalog has had changes of its own since a restore that lacked the proxy's.
+// isDiverged instead if the catalog has had changes of its own since a restore that lacked the proxy's, or if the copy is from another restore.
 func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequence int64) (isDiverged bool, _ error) {
 	position, err := d.readLogPosition(ctx)
 	switch {
@@ -83,6 +83,9 @@ func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequ
 	case position.hasChangedSinceRestore:
 		_, err := d.checkLogEnd(ctx, log)
 		return err == nil, err
+	}
+	if err := log.CheckSeries(replicaSequence); err != nil {
+		return err == mirror.ErrUnknownSeries, err
 	}
 	return false, d.reopenReplay(ctx, position, position.sequence, clientv3.OpDelete(outboxPrefix, clientv3.WithPrefix()))
 }

@@ -94,6 +94,12 @@ func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
 	return l.readChangeRecord(object.LogSnapshotKey, "the snapshot")
 }
 
+// ErrUnknownSeries means that a copy of the catalog is from a restore that the log has no trace of.
+var ErrUnknownSeries = errors.New("the catalog's log lacks the series of this copy, which is from another restore")
+
+// IsSeriesStart reports whether sequence is the first of its series.
+func IsSeriesStart(sequence int64) bool { return sequence%seriesLength == 1 }
+
 // CheckSeries fails unless the log has begun the series of sequence. A control plane that has never reached the
 // storage servers may have begun it, and the previous series then continues.
 func (l *Log) CheckSeries(sequence int64) error {
@@ -102,8 +108,12 @@ func (l *Log) CheckSeries(sequence int64) error {
 	}
 	start := GetNextSeriesStart(sequence) - seriesLength
 	exists, entryError := l.hasEntry(start)
-	if exists || l.MayHaveTrimmed(start) {
+	if exists {
 		return nil
 	}
-	return cmp.Or(entryError, fmt.Errorf("the catalog's log has no series with log_sequence=%d: the copy of the catalog is from another restore", sequence))
+	snapshotSequence, snapshotError := l.readSnapshotSequence()
+	if snapshotSequence >= start {
+		return nil
+	}
+	return cmp.Or(entryError, snapshotError, ErrUnknownSeries)
 }

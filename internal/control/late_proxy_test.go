@@ -1,0 +1,57 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+func TestUploadWithoutASecretDoesNotEndTheWaitForIt(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	backup, key, staleContents := c.takeBackup(), GenerateAccessKey("newer"), c.readContents()
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, key))
+	expected := c.readContents()
+	c.log = mirror.NewLog(c.store, security.GenerateCredentials())
+	require.NoError(t, c.log.UpdateContents(&staleContents))
+	c.restoreBackup(backup)
+	require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), key.ID)
+	require.ErrorContains(t, c.replayCatalogLog(ctx, c.log, staleContents, false), key.ID)
+	require.NoError(t, c.replayCatalogLog(ctx, c.log, expected, false))
+	require.Equal(t, expected, c.readContents())
+}
+
+func TestRestoreAdoptsNothingFromTheProxyOfARehearsal(t *testing.T) {
+	c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+	proxy := c.connect(directory, true)
+	require.NoError(t, proxy.Close())
+	rehearsed := proxy.state.Load().clone()
+	rehearsed.clusterMap = rehearsed.clusterMap.Clone()
+	rehearsed.clusterMap.Version += resumeVersionIncrement
+	rehearsed.catalog.LogSequence = mirror.GetNextSeriesStart(rehearsed.catalog.LogSequence)
+	require.NoError(t, writeSnapshot(proxy.getCachePath(), rehearsed))
+
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	expected := c.readContents()
+	c.restoreBackup(c.takeBackup())
+	proxy = c.connect(directory, true)
+	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, rehearsed.catalog, false) == nil })
+	require.Equal(t, expected, c.readContents())
+	m, err := c.readMap(ctx)
+	require.NoError(t, err)
+	require.Zero(t, getGeneration(m.Version))
+	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
+	c.waitForContents(proxy, expected)
+}
+
+func TestResumeWithoutAPauseNeedsTheServers(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	require.NoError(t, c.ResumeMembership(ctx, testCredentials, false))
+	c.servers[0].stop()
+	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, false), "storage-0")
+	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
+	c.servers[1].client.Store(newClientWithMapVersion(7))
+	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, true), "map_version=7")
+}
