@@ -115,11 +115,14 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 		if c.Promise.Round.Compare(k.State.ID.GetLatestTime()) > 0 {
 			reply.Consensus = &Consensus{Promise: c.Promise}
 		}
-	case RequestCommit:
+	case RequestReserve, RequestCommit:
+		if request.Kind == RequestReserve && c.Guarded.IsZero() {
+			return
+		}
 		if !c.IsOpen() {
 			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted, Guarded: c.Guarded}
 		} else if !c.Guarded.IsZero() {
-			reply.Consensus = &Consensus{Guarded: c.Guarded}
+			reply.Consensus = &Consensus{Promise: c.Promise, Guarded: c.Guarded}
 		}
 	}
 }

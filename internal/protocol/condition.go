@@ -12,7 +12,7 @@ var ErrPreconditionFailed = errors.New("the current object does not satisfy the 
 const (
 	ErrContended Refusal = "concurrent requests outbid every ballot"
 	ErrUndecided Refusal = "the conditional change was proposed, and its outcome is unknown"
-	// ErrGuarded is the result of an Update that is committed, but may not be acknowledged before ResolveGuard.
+	// ErrGuarded is the result of an Update that may not be acknowledged before ResolveGuard.
 	ErrGuarded Refusal = "a concurrent conditional change depends on the replaced metadata"
 )
 
@@ -49,18 +49,4 @@ func NewWrite(route Route, options WriteOptions) Change {
 	write := new(Write)
 	write.Init(route, options)
 	return write
-}
-
-// ResolveGuard follows an Update that has committed updated and failed with ErrGuarded. It returns nil if no
-// change that was checked against the replaced metadata has taken effect or ever will.
-func ResolveGuard(executor Executor, key string, updated *State) error {
-	var resolution *ConditionalChange
-	err := executor.Execute(key, func(route Route) Operation {
-		resolution = NewResolution(route, ResolutionOptions{Origin: executor.GetOrigin(), Nonce: executor.GenerateNonce()})
-		return resolution
-	})
-	if err == nil && resolution.Result().ID.Version != updated.ID.Version {
-		return ErrGuarded
-	}
-	return err
 }

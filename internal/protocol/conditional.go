@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,6 +48,7 @@ type ConditionalChange struct {
 	// unrebuildable is the latest proposal of another writer whose survey has failed.
 	unrebuildable   Version
 	reservationWait reservationWait
+	guardWait       guardWait
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -149,7 +151,9 @@ func (c *ConditionalChange) queryTime(next func()) {
 }
 
 func (c *ConditionalChange) evaluateBase() {
-	if c.checkBase() && !c.awaitReservedVersion() {
+	if !c.guardWait.version.IsZero() && !mutation.IsDisabled("an update waits for the ballot of another") {
+		c.probeGuard()
+	} else if c.checkBase() && !c.awaitReservedVersion() {
 		c.prepare()
 	}
 }
@@ -332,7 +336,7 @@ func (c *ConditionalChange) selectProposal() {
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
 	default:
-		if c.verdict = c.checkClaim(c.buildDecisions(nil)); c.verdict != nil {
+		if c.verdict = cmp.Or(c.checkReservedUpdate(), c.checkClaim(c.buildDecisions(nil))); c.verdict != nil {
 			c.acceptEmpty()
 		} else {
 			c.proposeOwn()

@@ -100,7 +100,7 @@ func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, e
 		return update
 	})
 	if err == ErrGuarded {
-		err = ResolveGuard(executor, key, update.Result())
+		return ResolveGuard(executor, key, update)
 	}
 	return update, err
 }

@@ -24,6 +24,8 @@ type UpdateOptions struct {
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
 	// of from the time. Its error fails the Update.
 	chooseTimestamp func(present MetadataTimestamp) (MetadataTimestamp, error)
+	// resolvedVersion is the version whose guard was resolved after an earlier reservation of the request, or zero.
+	resolvedVersion Version
 }
 
 // Update replaces metadata of the current version. It moves no fragment bytes.
@@ -40,11 +42,18 @@ type Update struct {
 	closedBallot Ballot
 	// closedHolders is closed&holders when the Update ended. Later replies change holders while the caller reads Err.
 	closedHolders SlotSet
+	// promise is the highest in the replies to the commit.
+	promise Ballot
+	// isProbe makes the Update only commit state, which is already committed.
+	isProbe bool
 }
 
 func (u *Update) recordClosedBallot(slot Slot, reply *Reply) {
 	u.closed.Remove(slot)
 	c := reply.Consensus
+	if c != nil && c.Promise.Compare(u.promise) > 0 {
+		u.promise = c.Promise
+	}
 	if c == nil || c.IsOpen() || c.Accepted == (Ballot{}) || reply.State.ID.Version != u.state.ID.Version {
 		return
 	}
@@ -84,6 +93,10 @@ func (u *Update) Init(route Route, options UpdateOptions) {
 
 // Start implements Operation.
 func (u *Update) Start() {
+	if u.isProbe {
+		u.startCommit(u.state)
+		return
+	}
 	u.read.Start()
 	u.advanceResolve()
 }
@@ -91,6 +104,9 @@ func (u *Update) Start() {
 // HandleReply implements Operation.
 func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	switch {
+	case u.finished:
+	case u.reservation != nil && tag == tagReserve && reply.Status == StatusOK && u.meetsOpenGuard(reply):
+		u.end(ErrGuarded)
 	case u.committing:
 		wasDone := u.done
 		u.observeCommitReply(slot, tag, reply)

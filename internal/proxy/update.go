@@ -41,14 +41,14 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
 		UsesFormat2: p.usesFormat2(),
 	})
-	err := call.run.Execute(&call.update)
+	update, err := &call.update, call.run.Execute(&call.update)
 	if errors.Is(err, protocol.ErrGuarded) {
-		err = protocol.ResolveGuard(executor{p, client}, key, call.update.Result())
+		update, err = protocol.ResolveGuard(executor{p, client}, key, update)
 	}
 	if err != nil {
 		return classifyError(err)
 	}
-	p.cache.validate(key, entry, call.update.Result())
+	p.cache.validate(key, entry, update.Result())
 	return nil
 }
 

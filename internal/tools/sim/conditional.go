@@ -161,6 +161,9 @@ func (r *clientRequest) hasMetOtherBallot() bool {
 func (r *clientRequest) hasMetNewerMetadata() bool {
 	var first *protocol.StateID
 	return r.hasRecordSince(func(record *record) bool {
+		if c := record.Consensus; c != nil && !record.State.ID.Covers(&c.Reserved.Update) && errors.Is(r.err, protocol.ErrContended) {
+			return true
+		}
 		if id := &record.State.ID; getRequestID(id.Version.ID) != r.condition.data {
 			return getRequestID(id.Version.ID) != r.id && id.Version.Compare(r.key.committed) >= 0
 		} else if first == nil {
@@ -173,6 +176,15 @@ func (r *clientRequest) hasMetNewerMetadata() bool {
 // resolveGuard continues an update that has met a guard.
 func (p *proxy) resolveGuard(r *clientRequest, update result) {
 	p.cluster.startTask(func(t *task) {
-		p.endRequest(r, update, protocol.ResolveGuard(&executor{task: t, request: r}, r.key.name, update.Result()))
+		repeated, err := protocol.ResolveGuard(&executor{task: t, request: r}, r.key.name, update.(*protocol.Update))
+		p.endRequest(r, guardedUpdate{update, repeated.Result()}, err)
 	})
 }
+
+// guardedUpdate is an Update that has met a guard, with the state that its request has committed in the end.
+type guardedUpdate struct {
+	result
+	committed *protocol.State
+}
+
+func (u guardedUpdate) Result() *protocol.State { return u.committed }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,5 +39,54 @@ func TestOlderFinishedBallotEndsNoGuard(t *testing.T) {
 		s.setLag(span(10, 13), 2*s.config.fsyncDelay)
 		s.requireOutcome(s.begin(1, requestUpdateTags), outcomeRefused)
 		s.requireNotFound()
+	})
+}
+
+//mutation:requires an update waits for the ballot of another
+func TestOverlappingUpdatesAfterAnAbandonedExpiryShareABallot(t *testing.T) {
+	for _, usesReservations := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			s.clients.usesServerClocks, s.clients.usesReservations = true, usesReservations
+			accepts := s.hold(acceptsTo(allSlots))
+			s.beginExpiry(0)
+			s.crashProxy(0)
+			accepts.discard()
+			var updates []*clientRequest
+			for index := range 400 {
+				updates = append(updates, s.newRequest(requestUpdateTags, s.key))
+				s.proxies[index%2].startRequest(updates[index])
+				s.wait(time.Millisecond)
+			}
+			for _, update := range updates {
+				s.requireOutcome(update, outcomeSuccess)
+				require.Less(s.t, update.ended-update.started, 250*time.Millisecond)
+			}
+		})
+	}
+}
+
+//mutation:requires an update resolves an open guard before its commit
+func TestTagsThatLoseToAnExpiryAreNeverReadable(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.clients.usesServerClocks, s.clients.usesReservations = true, true
+		tombstones := s.hold(func(m *message) bool {
+			return commitsTo(allSlots)(m) && m.call.request.State.ID.Version != s.v1.version
+		})
+		expiry, update := s.beginExpiry(0), s.begin(1, requestUpdateTags)
+		s.requireData(s.v1)
+		tombstones.release()
+		s.requireOutcome(expiry, outcomeSuccess)
+		s.requireOutcome(update, outcomeNotFound)
+	})
+}
+
+//mutation:requires a condition on metadata yields to a reserved update
+func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.clients.usesServerClocks, s.clients.usesReservations = true, true
+		s.interrupt(requestUpdateTags, allSlots, 0)
+		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
+		s.wait(time.Minute)
+		s.requireOutcome(s.beginExpiry(1), outcomeSuccess)
 	})
 }

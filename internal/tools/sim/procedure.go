@@ -24,6 +24,8 @@ func (e *executor) Execute(keyName string, build func(protocol.Route) protocol.O
 	if observe := e.observeDriver; observe != nil {
 		e.observeDriver = nil
 		observe(d)
+	} else if e.request.kind.isUpdate() {
+		d.onReply = e.request.recordReportedVersion // An update that is repeated after a guard can find a tombstone.
 	}
 	operation, group := build(route), waitGroup{task: e.task, pendingCount: 1}
 	d.onDone = group.markDone
@@ -119,5 +121,9 @@ func (e *executor) runSelfCopy() {
 		e.runStep(rewrite)
 	}
 	r.cluster.counters.addIf(err == nil, "self-copy: succeeded")
-	r.proxy.endRequest(r, r.driver.operation.(result), err)
+	update := r.driver.operation.(result)
+	if err == nil && update.Err() == protocol.ErrGuarded {
+		update = guardedUpdate{update, state}
+	}
+	r.proxy.endRequest(r, update, err)
 }

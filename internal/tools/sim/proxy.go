@@ -256,8 +256,12 @@ func (r *clientRequest) observeReply(call *call, reply *protocol.Reply) {
 	if reply.Assignment != nil {
 		r.proxy.learnAssignment(reply.Assignment)
 	}
+	r.recordReportedVersion(call, reply)
+	r.checkTransfers(call.slot, reply)
+}
+
+func (r *clientRequest) recordReportedVersion(_ *call, reply *protocol.Reply) {
 	if version := reply.State.ID.Version; !version.IsZero() && !slices.Contains(r.reportedVersions, version.ID) {
 		r.reportedVersions = append(r.reportedVersions, version.ID)
 	}
-	r.checkTransfers(call.slot, reply)
 }
