@@ -17,6 +17,6 @@ two proposers can each see their own proposal in one promise, and would both suc
 **Cost.** A new field on disk and on the wire, from cluster version 3: 33 bytes on each server after a key's first conditional change, 202 after 8, and up to 1,546 after 64 within 5 s.
 An outbid proposer takes another prepare and accept, where it answered 503. After a conditional Complete has lost its proxy, an Abort waits 10.2 s where an overwrite had shortened that to 7.7 s.
 
-**What remains.** A proposer that misses more than 64 successes still gets 503.
+**What remained.** A proposer that missed more than 64 successes [still got 503](bug-outcome-unknown-after-64-successors.md).
 
 **Tests.** `internal/tools/sim/decisions_test.go`, with a mutant for each rule. The audit no longer exempts the race.

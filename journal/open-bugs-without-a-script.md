@@ -5,7 +5,6 @@
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
-| A conditional change gets 503 after 64 others | [Reasoning](bug-conditional-race-gets-503.md) | None |
 | Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
 | Tombstones wait for all 14 servers | Reading the code | None |
 | Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Besides its completions, a list keeps maxDecisionCount entries, of which minDecisionCount may be older than a deadline.
-	minDecisionCount, maxDecisionCount = 8, 64
+	minDecisionCount, maxDecisionCount = 8, 1024
 	// maxCompletionCount bounds the entries with decisionCompletion.
 	maxCompletionCount = 16
 	// MaxDecisionsLength bounds Consensus.Decisions.
@@ -30,12 +30,14 @@ type decisionKind uint8
 const (
 	// decisionUnclassified may be a completion whose record is unknown.
 	decisionUnclassified decisionKind = iota
-	// decisionChange is needed only by its proposer.
+	// decisionChange is needed only by its proposer, which may not know that it is chosen.
 	decisionChange
 	// decisionCompletion stays until the record of its upload is deleted, or shows the publication.
 	decisionCompletion
 	// decisionReleased is a completion after that.
 	decisionReleased
+	// decisionUnadopted is a decisionChange that only its proposer has proposed. Once it is committed, that knows its outcome.
+	decisionUnadopted
 )
 
 // decision is a conditional version, and the round in which it was first proposed.
@@ -49,7 +51,7 @@ type decision struct {
 
 // decisionList is the decoded form of Consensus.Decisions.
 type decisionList struct {
-	// entries lacks no version that was first proposed after omittedRound, and no completion after releasedRound.
+	// entries lacks no completion that was first proposed after releasedRound, and after omittedRound only versions that their proposers have committed.
 	omittedRound, releasedRound uint64
 	// After unrecordedRound, entries lacks a completion only if its record is deleted or shows the publication.
 	unrecordedRound uint64
@@ -114,12 +116,13 @@ func (l *decisionList) omitRounds(round uint64) {
 	l.omittedRound, l.releasedRound, l.unrecordedRound = max(l.omittedRound, round), max(l.releasedRound, round), max(l.unrecordedRound, round)
 }
 
-// coversRoundsAfter reports whether l, which may be nil, has every decided version that was first proposed after round.
+// coversRoundsAfter reports whether l, which may be nil, has every decided version that was first proposed after round,
+// and whose proposer does not know that.
 func (l *decisionList) coversRoundsAfter(round uint64) bool {
 	return l != nil && (l.omittedRound <= round || mutation.IsDisabled("a list of decisions says nothing about omitted rounds"))
 }
 
-// coversCompletionsAfter is coversRoundsAfter for the versions of completions.
+// coversCompletionsAfter reports whether l, which may be nil, has every decided completion that was first proposed after round.
 func (l *decisionList) coversCompletionsAfter(round uint64) bool {
 	return l != nil && (l.releasedRound <= round || mutation.IsDisabled("an attempt does not rely on a list that has released completions"))
 }
@@ -169,7 +172,23 @@ func (l *decisionList) addDecision(added decision) {
 func (l *decisionList) releaseCompletions(recorded []VersionID) {
 	for index, entry := range l.entries {
 		if slices.Contains(recorded, entry.ID) {
-			l.entries[index].kind = decisionReleased
+			l.entries[index] = decision{Round: entry.Round, ID: entry.ID, kind: decisionReleased}
+		}
+	}
+}
+
+// removeCommitted removes the entry of committed if its proposer has sent that commit.
+func (l *decisionList) removeCommitted(committed VersionID) {
+	l.entries = slices.DeleteFunc(l.entries, func(entry decision) bool {
+		return entry.ID == committed && entry.kind == decisionUnadopted && !mutation.IsDisabled("a version that its proposer has committed leaves the decisions")
+	})
+}
+
+// recordAdoption keeps the entry of adopted, which another than its proposer may commit, from removeCommitted.
+func (l *decisionList) recordAdoption(adopted VersionID) {
+	for index, entry := range l.entries {
+		if entry.ID == adopted && entry.kind == decisionUnadopted && !mutation.IsDisabled("an adopted version stays in the decisions") {
+			l.entries[index].kind = decisionChange
 		}
 	}
 }
@@ -184,6 +203,10 @@ func (c *ConditionalChange) buildDecisions(proposal *Proposal) *decisionList {
 	// Later lists may have been reclaimed with their records.
 	list.omitRounds(c.promises.reclaimed.dataNanos)
 	list.releaseCompletions(c.check.recordedCompletions)
+	list.removeCommitted(c.base.ID.Version.ID)
+	if proposal != nil && proposal != c.own {
+		list.recordAdoption(proposal.State.ID.Version.ID)
+	}
 	if pending := highest.Proposal; pending != nil && pending.isPendingOn(&c.base) && (proposal == nil || proposal.State.ID != pending.State.ID) &&
 		!mutation.IsDisabled("a cancelled proposal leaves the decisions") {
 		list.entries = slices.DeleteFunc(list.entries, func(entry decision) bool { return entry.ID == pending.State.ID.Version.ID })
@@ -201,7 +224,7 @@ func (c *ConditionalChange) buildDecision(proposal *Proposal) decision {
 	case c.check.claimed != nil:
 		entry.kind, entry.recordSuffix = decisionCompletion, c.check.recordSuffix
 	default:
-		entry.kind = decisionChange
+		entry.kind = decisionUnadopted
 	}
 	return entry
 }

@@ -4,7 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 func TestDecisionsWithoutKindsStayReadable(t *testing.T) {
@@ -20,4 +23,15 @@ func TestDecisionsWithoutKindsStayReadable(t *testing.T) {
 	require.False(t, list.coversClaimsAfter(1), "the evicted entry of round 2 may have been a completion")
 	require.True(t, list.coversCompletionsAfter(2))
 	require.Equal(t, list, decodeDecisions(&Consensus{Decisions: list.encode()}))
+}
+
+func TestKnownIssueDecisionIsEvictedWithinItsDeadline(t *testing.T) {
+	list := new(decisionList)
+	for index := range uint64(1025) {
+		require.True(t, list.coversRoundsAfter(0))
+		list.addDecision(decision{Round: 1 + index, kind: decisionChange})
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.True(t, list.coversRoundsAfter(0), "the proposer of round 1 cannot learn its outcome")
+	})
 }

@@ -159,8 +159,10 @@ func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []proto
 		}
 	}
 	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
-	if c := k.Consensus; c != nil && c.Proposal != nil {
-		p.size += estimateSize("", &c.Proposal.State)
+	if c := k.Consensus; c != nil {
+		if p.size += len(c.Decisions); c.Proposal != nil {
+			p.size += estimateSize("", &c.Proposal.State)
+		}
 	}
 }
 

@@ -114,6 +114,7 @@ func TestInterruptedCompletionOutlivesManyConditionalChanges(t *testing.T) {
 		for range 35 {
 			created := s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
 			s.requireOutcome(s.beginIf(1, requestDelete, created), outcomeSuccess)
+			s.wait(time.Second)
 		}
 		started := s.now
 		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
@@ -158,7 +159,8 @@ func TestReleasedCompletionIsNotPublishedAgain(t *testing.T) {
 			s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
 			version := u.conditionalWrites[0].version.ID
 			clear(version[:8])
-			s.requireOutcome(s.beginIf(1, requestDelete, u.conditionalWrites[0]), outcomeSuccess)
+			s.requireOutcome(s.beginIf(1, requestPut, u.conditionalWrites[0]), outcomeSuccess)
+			s.change(1, requestDelete)
 			s.completeOtherUploads(15)
 			s.wait(2 * timing.Deadline)
 			if joinsEarly {
@@ -188,4 +190,45 @@ func TestInterruptedCompletionOutlivesTheRepairOfItsBallot(t *testing.T) {
 		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
 		s.requireData(u.conditionalWrites[0])
 	})
+}
+
+// putSuccessors replaces base by successorCount conditional PUTs without a pause. With overwrites, a plain PUT follows each.
+func (s *script) putSuccessors(base *clientRequest, successorCount int, overwrites bool) {
+	put := func(expected *condition) {
+		base = s.newRequest(requestPut, s.key)
+		base.condition = expected
+		s.proxies[1].startRequest(base)
+		s.requireOutcome(base, outcomeSuccess)
+	}
+	for range successorCount {
+		if put(&condition{data: base.id}); overwrites {
+			put(nil)
+		}
+	}
+}
+
+//mutation:requires an adopted version stays in the decisions
+//mutation:requires a version that its proposer has committed leaves the decisions
+func TestOutbidProposerLearnsItsOutcomeAfter100Successors(t *testing.T) {
+	for _, isAdopted := range []bool{false, true} {
+		for _, overwrites := range []bool{false, true} {
+			runScript(t, func(s *script) {
+				unreached, outcomes := allSlots, [2]outcome{outcomeMismatch, outcomeSuccess}
+				if isAdopted {
+					unreached, outcomes = span(9, 13), [2]outcome{outcomeSuccess, outcomeMismatch}
+				}
+				accepts := s.hold(s.via(0, acceptsTo(unreached)))
+				outbid := s.beginIf(0, requestPut, s.v1)
+				winner := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomes[1])
+				if isAdopted {
+					winner = outbid
+				}
+				if s.putSuccessors(winner, 100, overwrites); !overwrites {
+					require.Less(s.t, len(s.getHolder(0).records[0].Consensus.Decisions), 100)
+				}
+				accepts.release()
+				s.requireOutcome(outbid, outcomes[0])
+			})
+		}
+	}
 }
