@@ -11,5 +11,16 @@ A lower threshold for the existing detection was not built: one false detection 
 
 **What remains.** A suspension shorter than the uncertainty of a server's last samples goes unnoticed: their round trip, and 1% of the time since. That concerns a commit to a server
 that has not replied to the operation before the suspension.
+Two scripts extend the deadlines of such commits:
 
-**Test:** `TestShortSuspensionExtendsNoDeadline` feeds clock readings to a `Node`.
+| Late commits arrive after | Result |
+|---|---|
+| The collection of their fragments | Fixed for suspensions of up to a deadline, because a drop now [needs a second query](bug-write-back-races-with-collection.md) that much later |
+| The catch-up of a server that had acknowledged the change, and then lost its disk | Open. The change succeeds with 9 markers, so 5 voters can report the previous version. |
+
+No rule on the samples removes the second: they are identical to those of a run without a suspension, in which that server's clock is faster or its earlier reply was slower.
+Refusing whenever they leave that doubt would fail the first commit to each server without a recent sample. A longer wait before catch-up only raises the
+length of the suspension that is needed, and delays the votes after every restart. Neither was built.
+
+**Tests:** `TestShortSuspensionExtendsNoDeadline` feeds clock readings to a `Node`. The scripts are `TestCommitAfterAnUndetectedSuspensionFindsItsFragments` and the expected failure
+`TestKnownIssueUndetectedSuspensionOutlastsACatchUp`.

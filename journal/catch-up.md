@@ -125,9 +125,7 @@ were collected, and the server came back. The key stayed in its backlog, and tha
 The server abstains as empty and not as stale, because an operator cannot count this loss among the five. The holders go one at a
 time: nine that abstain together would leave the key without any quorum after one restart.
 
-One window remains, by reasoning and in no seed. A read can verify and write back a returned marker while up to three servers that lack
-the new epoch are still dropping its fragments. That also needs the older version to be unreadable at that moment.
-One attempt counted no fragment as intact whose server had replied in an older epoch. It caused an avoidable refusal in 1 of 12,000 seeds, and was not kept, since no script shows the window.
+A read could still write back a returned marker while its fragments were being dropped. [A later fix](bug-write-back-races-with-collection.md) closed that window.
 
 ## Sequential code in place of state machines
 

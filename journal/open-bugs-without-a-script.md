@@ -5,10 +5,6 @@
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
 | A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
-| Eight old disks bring back a deleted object | [Their reports equal those of a live object](bug-six-old-disks-undo-a-delete.md) | None: a tombstone is reclaimed after an hour, and that has no flag |
-| Tombstones wait for all 14 servers | Reading the code | None |
-| Avoidable 503s with several faults | The simulator's directed searches | Only in the simulator |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | A long PUT loses five fragments | A tester restarted three servers during a PUT of 300 MiB, and then stopped two others | It showed in 3 of 3 runs |
 | [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
-| A write-back races with a drop of its fragments | Reasoning in [catch-up](catch-up.md); in no seed | None |

@@ -192,6 +192,8 @@ type Reply struct {
 	// Inventory lists the fragments that are not in Held. Without Describe, the reply to a land or
 	// to a commit with updated headers lists those of unfinished writes.
 	Inventory []InventoryEntry
+	// unlisted is what KeyState.Report omits from a described Inventory. It is not sent.
+	unlisted *UnlistedFragments
 	// IsRecent says that the marker is unconfirmed, and that a fragment of it has only just landed.
 	IsRecent bool
 	// IsVerified says that each fragment of an unconfirmed version in Held and Inventory has just

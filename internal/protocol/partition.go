@@ -33,6 +33,8 @@ type Partition struct {
 	HasRejoined bool
 	// IgnoresCursors says that the cursors of a stale server may have advanced while it lacked keys.
 	IgnoresCursors bool
+	// Unlisted is shared by the views of one boot, and is not stored. It is nil until the first collection.
+	Unlisted *UnlistedFragments
 }
 
 // Admit decides whether the server may execute request at the instant now. p is nil for a
@@ -74,6 +76,7 @@ func (p *Partition) BeginReply(reply *Reply, request *Request, status Status, no
 		return
 	}
 	reply.Epoch, reply.ReplicaState, reply.Reclaimed = p.Assignment.Epoch, p.ReplicaState, p.Reclaimed
+	reply.unlisted = p.Unlisted
 	switch {
 	case request.Kind == RequestBallot:
 		reply.Reclaimed, reply.CreateFloor = p.Reclaimed.Max(p.Floors.Reclaim), p.Floors.Create
@@ -98,6 +101,7 @@ func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {
 // Restart returns the view that a stored one becomes at a start. The disk may be an old one.
 func (p *Partition) Restart() *Partition {
 	restarted := *p
+	restarted.Unlisted = nil
 	if !mutation.IsDisabled("a restarted server catches up before it votes") {
 		restarted.ReplicaState = max(p.ReplicaState, ReplicaStale)
 	}

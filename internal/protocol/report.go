@@ -36,7 +36,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		if f := &k.Fragments[i]; (!k.isDurable(f) || !reply.Held.Contains(f.Index)) &&
+		if f := &k.Fragments[i]; (!k.isDurable(f) || !reply.Held.Contains(f.Index)) && (k.isDurable(f) || !reply.unlisted.Contains(f)) &&
 			!(len(reply.Inventory) == 8 && mutation.IsDisabled("the inventory lists many fragments")) {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}

@@ -55,6 +55,9 @@ type repairPass struct {
 	probeSequence uint64
 	skippedAged   bool
 
+	// hasUnlisted says that an abandoned fragment waits for its drop.
+	hasUnlisted bool
+
 	hasQueried, hasRebuilds          bool
 	deferredRebuilds, failedRebuilds bool
 	recent                           map[protocol.VersionID]time.Duration
@@ -189,6 +192,9 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 	}
 	if pass.failedRebuilds || pass.summary.AbstainingKeys > 0 {
 		s.nextRetry = min(s.nextRetry, now+r.timing.Deadline)
+	}
+	if pass.hasUnlisted {
+		s.nextRetry = min(s.nextRetry, now+r.timing.GetDeadlineWait())
 	}
 	if s.isWaiting = pass.hasProbed; !s.isWaiting {
 		if s.changing.incompleteCount == 0 {

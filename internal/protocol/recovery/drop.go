@@ -69,8 +69,15 @@ func (r *Recovery) dropPage(p *protocol.Partition, records []protocol.Record) (h
 	for i := range records {
 		record, inventory, isResolved := &records[i], query.getKeyInventory(i), true
 		for _, fragment := range record.Fragments {
-			if inventory.IsResolved(fragment.GetVersion(), isSettled && fragment.IsExpired(now, r.timing)) ||
-				mutation.IsDisabled("a former holder drops only resolved versions") {
+			mayDrop := inventory.IsResolved(fragment.GetVersion(), false)
+			if mayDrop || !inventory.IsResolved(fragment.GetVersion(), isSettled && fragment.IsExpired(now, r.timing)) {
+				p.Unlisted.Remove(&fragment)
+			} else if mayDrop, err = r.unlistAbandoned(&fragment, query); err != nil {
+				return false, err
+			} else {
+				r.drop.retryDelay = min(r.drop.retryDelay, r.timing.GetDeadlineWait()/2)
+			}
+			if mayDrop || mutation.IsDisabled("a former holder drops only resolved versions") {
 				changes = append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment, KeepsLaterLanding: true}})
 			} else {
 				isResolved, r.drop.hasUnresolved = false, true
@@ -87,7 +94,7 @@ func (r *Recovery) dropPage(p *protocol.Partition, records []protocol.Record) (h
 	r.progress.ExaminedKeys += len(records)
 	// If the server gets a slot again, an operation in flight may still count a state that it has dropped.
 	defer r.delayCatchUp()
-	return query.replied.slots == protocol.AllSlots, r.host.Apply(p.Assignment.Epoch, changes)
+	return query.replied.slots == protocol.AllSlots, r.applyDrops(p, changes)
 }
 
 func listKeys(records []protocol.Record) []string {

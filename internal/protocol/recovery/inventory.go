@@ -44,9 +44,10 @@ type inventoryQuery struct {
 	// replied holds the servers that have an entry for every key.
 	replied peerSet
 	// holders has the reports whose markers count. sources has those of former and joining holders.
-	holders  [protocol.SlotCount]*serverReport
-	sources  []*serverReport
-	duration time.Duration
+	holders [protocol.SlotCount]*serverReport
+	sources []*serverReport
+	// start is the uptime before the first request.
+	start, duration time.Duration
 }
 
 // slotChanges holds commits and confirms, by the slot that is to execute them.
@@ -113,7 +114,7 @@ func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []s
 			}
 		}
 	}
-	s.duration = r.host.Now().Uptime - start
+	s.start, s.duration = start, r.host.Now().Uptime-start
 	return s, nil
 }
 

@@ -62,13 +62,19 @@ func (r *Recovery) repairKeys(p *protocol.Partition, records, withAgedMarker []*
 // maxDropsPerKey bounds the time for which one pass occupies the store: a drop takes time in proportion to the key's fragments.
 const maxDropsPerKey = 256
 
-// dropAbandoned retires the abandoned ones among expired, which stay readable for the grace period.
+// dropAbandoned unlists the abandoned ones among expired, and retires them in a later pass.
 func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInventory, records []*protocol.Record, expired [][]protocol.Fragment) error {
 	var changes []Change
 	for i, f := range inventories {
 		lastCount := len(changes) + maxDropsPerKey
 		for _, fragment := range expired[i] {
-			if len(changes) < lastCount && f.IsAbandoned(fragment.Version) {
+			if !f.IsAbandoned(fragment.Version) {
+				p.Unlisted.Remove(&fragment)
+			} else if mayDrop, err := r.unlistAbandoned(&fragment, f.query); err != nil {
+				return err
+			} else if !mayDrop {
+				r.repair.pass.hasUnlisted = true
+			} else if len(changes) < lastCount {
 				// A commit or confirm from before the inventory query may be from a restored disk, and of a deleted version.
 				// A fragment that landed after the confirm has no timestamp.
 				wasCommitted := !fragment.Timestamp.IsZero() || records[i].Confirmed.Version.ID == fragment.Version
@@ -78,7 +84,7 @@ func (r *Recovery) dropAbandoned(p *protocol.Partition, inventories []*keyInvent
 		}
 	}
 	r.progress.AbandonedFragments += len(changes)
-	return r.host.Apply(p.Assignment.Epoch, changes)
+	return r.applyDrops(p, changes)
 }
 
 // forgetAbandoned removes this server's markers of versions that can no longer be committed. The server

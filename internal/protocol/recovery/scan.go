@@ -117,8 +117,9 @@ func (p *entryPage) addKeys(host LocalHost, keys []string, known []protocol.Stat
 		if err != nil {
 			return err
 		}
-		report := protocol.Reply{Clock: host.Now()}
-		state.Report(&protocol.Request{Describe: true}, &report)
+		request, report := protocol.Request{Describe: true}, protocol.Reply{}
+		host.GetPartition().BeginReply(&report, &request, protocol.StatusOK, host.Now())
+		state.Report(&request, &report)
 		p.addEntry(key, &state, report.Inventory)
 	}
 	return nil

@@ -538,15 +538,21 @@ func TestQueriesForLostVersionLeaveBudgetForItsSuccessor(t *testing.T) {
 	})
 }
 
+// leaveUnfinishedWriteBesideFormerHolders returns a PUT with one marker. The acknowledged version has 9 fragments.
+func (s *script) leaveUnfinishedWriteBesideFormerHolders() *clientRequest {
+	s.put()
+	s.loseFragments(only(5))
+	v2 := s.interrupt(requestPut, allSlots, only(0))
+	s.loseFragments(span(6, 9))
+	s.moveLastSlots(7)
+	s.wait(2 * time.Second)
+	return v2
+}
+
 // Until the last former holder replies, this run equals one in which that has the tenth fragment of V1.
 func TestSearchOnFormerHoldersLeavesPartOfWriteBackForRetry(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
-		s.put()
-		s.loseFragments(only(5))
-		v2 := s.interrupt(requestPut, allSlots, only(0))
-		s.loseFragments(span(6, 9))
-		s.moveLastSlots(7)
-		s.wait(2 * time.Second)
+		v2 := s.leaveUnfinishedWriteBesideFormerHolders()
 		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
 		require.Equal(s.t, 1, s.counters[reasonSearchBudget])
 		s.requireState(s.begin(1, requestGet), v2, v2)

@@ -130,8 +130,13 @@ func (c *cluster) findChangeTimes(r *clientRequest) []time.Duration {
 func (c *cluster) listSources(r *clientRequest, reachable protocol.SlotSet, at time.Duration) (sources []*protocol.KeyState) {
 	for source := range reachable.All() {
 		s := c.getServer(r.driver.getSourceNode(source))
-		if s.disk.findAt(at).partition != nil {
-			sources = append(sources, &s.records[r.key.index].findAt(at).KeyState)
+		if partition := s.disk.findAt(at).partition; partition != nil {
+			// A fragment that was proved abandoned counts as dropped, until the server gets its marker.
+			state := s.records[r.key.index].findAt(at).KeyState
+			state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
+				return f.Version != state.State.ID.Version.ID && partition.Unlisted.Contains(&f)
+			})
+			sources = append(sources, &state)
 		}
 	}
 	return sources

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
+)
+
+// restoreAfterReclaim deletes the key, and after the reclaim of its tombstone restarts all slots, restored with disks that have V1.
+func (s *script) restoreAfterReclaim(restored protocol.SlotSet) {
+	s.enableRepair()
+	withV1 := s.now
+	s.change(0, requestDelete)
+	s.waitForReclaim(allSlots)
+	s.restart(allSlots &^ restored)
+	s.restoreDisks(restored, withV1)
+}
+
+func (s *script) expectOtherOutcome(kind requestKind, promised, actual outcome) {
+	r := s.requireOutcome(s.begin(1, kind), actual)
+	knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, promised, r.outcome) })
+	r.outcome = outcomeRefused // This excludes the read from the linearizability check.
+}
+
+func TestKnownIssueOldDisksBringBackADeletedObject(t *testing.T) {
+	for name, slots := range map[string]struct{ restored, stopped protocol.SlotSet }{
+		"8 old disks":                    {span(0, 7), 0},
+		"6 old disks and 2 servers down": {span(0, 5), span(12, 13)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.restoreAfterReclaim(slots.restored)
+				s.stop(slots.stopped)
+				s.expectOtherOutcome(requestHead, outcomeNotFound, outcomeSuccess)
+			})
+		})
+	}
+}
+
+func TestKnownIssueFiveOldDisksBlockADeletedKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.restoreAfterReclaim(span(0, 4))
+		s.wait(timing.ReclaimAge)
+		s.expectOtherOutcome(requestGet, outcomeNotFound, outcomeRefused)
+	})
+}
+
+func TestKnownIssueTombstonesWaitForAStoppedServer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableRepair()
+		s.stop(only(13))
+		deletion := s.change(0, requestDelete)
+		s.wait(10 * timing.ReclaimAge)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Zero(t, s.findMarkers(deletion)) })
+		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
+		s.waitUntil("the new holder has the tombstone", func() bool { return s.findMarkers(deletion) == allSlots })
+		s.waitForReclaim(allSlots)
+	})
+}
+
+// Slots 10 to 13 have not replied before the suspension, so only their deadlines are extended.
+func TestKnownIssueUndetectedSuspensionOutlastsACatchUp(t *testing.T) {
+	const suspension = 900 * time.Millisecond
+	runScript(t, func(s *script) {
+		late := s.hold(commitsTo(span(10, 13)))
+		s.hold(commitsTo(span(6, 9)), confirmsTo(allSlots), s.via(0, requestsTo(protocol.RequestRead, span(10, 13))), requestsTo(protocol.RequestReserve, span(10, 13)))
+		deletion := s.begin(0, requestDelete)
+		s.waitUntil("six slots have the tombstone", func() bool { return s.findMarkers(deletion) == span(0, 5) })
+		s.wipeDisks(only(0))
+		s.wait(suspension)
+		s.proxies[0].bootedAt += suspension
+		late.extendDeadlines(suspension)
+		s.waitForVoters(only(0))
+		late.deliver()
+		s.runUntil(time.Second, nil)
+		require.Equal(s.t, outcomeSuccess, deletion.outcome)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Nil(t, s.violation) })
+		s.violation = nil
+	})
+}
+
+func TestKnownIssueSearchOnFormerHoldersExhaustsTheBudget(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+		s.leaveUnfinishedWriteBesideFormerHolders()
+		s.expectOtherOutcome(requestGet, outcomeSuccess, outcomeRefused)
+	})
+}
