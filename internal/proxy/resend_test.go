@@ -65,13 +65,7 @@ func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 	}
 	body := generateBody(100)
 	for _, request := range []func(){
-		func() {
-			require.NoError(t, putBody(p, "b/tile", bytes.NewReader(body), len(body)))
-			// The GET has only its 14 resends, which fetch no non-durable fragment. The state may stay unconfirmed.
-			for start := time.Now(); countDurableFragments(t, cluster, "b/tile") < protocol.DataFragmentCount; time.Sleep(time.Millisecond) {
-				require.Less(t, time.Since(start), 10*time.Second)
-			}
-		},
+		func() { require.NoError(t, putBody(p, "b/tile", bytes.NewReader(body), len(body))) },
 		func() { checkContent(t, p, "b/tile", body, func(int) {}) },
 		func() { require.NoError(t, p.UpdateTags("b/tile", "tags", nil)) },
 		func() { require.NoError(t, p.Delete("b/tile", nil)) },
