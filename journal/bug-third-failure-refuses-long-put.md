@@ -14,6 +14,16 @@ We rejected a spool of the whole body: up to 5 GiB of the proxy's disk per uploa
 
 **Cost.** The client waits while the bytes so far are read and sent again, at most five times per upload. Servers that hang delay it by 5 to 12 s first. Until then the servers hold those bytes twice.
 
-**Remains.** An upload that loses five different fragments between two pieces cannot be read back. A Complete that copies its parts still gets 503: other attempts share its version, so its fragments must not be truncated.
+**Three gaps** followed. Testers found the first and suspected the second, and the third was known.
 
-**Tests.** `TestUploadOutlastsTheFailureOfFourServers`, `TestUploadThatLosesFiveServersIsRefused`.
+| Gap | Cause | Fix |
+|---|---|---|
+| Three restarts and then two stops during a PUT of 300 MiB gave 503 | The upload carried up to two losses along, so later ones added up to five | It lands again after the first loss, as [four tolerated losses](bug-three-lost-disks-destroy-a-write.md) require anyway, up to 18 times |
+| Three moved slots gave 503 | The piece that ends the fragments had the upload's first epoch, and all servers refused it | A `Write` sends that piece, and follows epochs |
+| A Complete that copied its parts got 503 | Other attempts share its version, so its fragments must not be truncated | The completion starts again from the parts |
+
+**Remains.** An upload that loses five different fragments between two pieces, or during the read back, gets 503. A server forgets unfinished fragments when it restarts, and refuses their pieces once it has lost its slot.
+No rule in the proxy can then recover the bytes without the rejected spool. Servers that resume an upload after a restart were not tried.
+
+**Tests.** `TestUploadOutlastsTheFailureOfFourServers`, `TestUploadOutlastsMovedSlots`, `TestCopyOfPartsOutlastsTheFailureOfThreeServers`, `TestUploadThatLosesFiveServersIsRefused`,
+and the expected failure `TestKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces`.

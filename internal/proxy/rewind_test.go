@@ -3,16 +3,20 @@ package proxy
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // uploadFault is applied to count servers from firstSlot on, once the body has been read up to offset.
@@ -43,14 +47,13 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 	stallNode := func(node *storagetest.Node) {
 		node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}})
 	}
-	restartNode := func(node *storagetest.Node) {
-		node.Stop()
-		node.Start(protocol.ReplicaVoter)
-	}
 	for name, c := range map[string]struct {
 		faults    []uploadFault
 		condition *object.Condition
 	}{
+		"one stopped":                {faults: []uploadFault{{pieceLength + 5, 0, 1, stopNode}}},
+		"one stalled":                {faults: []uploadFault{{pieceLength + 5, 0, 1, stallNode}}},
+		"one stalled at the end":     {faults: []uploadFault{{lastPiece + 5, 0, 1, stallNode}}},
 		"stopped":                    {faults: []uploadFault{{pieceLength + 5, 0, 4, stopNode}}},
 		"stalled":                    {faults: []uploadFault{{pieceLength + 5, 3, 4, stallNode}}},
 		"stopped at the last piece":  {faults: []uploadFault{{lastPiece + 5, 0, 4, stopNode}}},
@@ -70,6 +73,7 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 				},
 			})
 			require.NoError(t, err)
+			requireFourToleratedLosses(t, p, cluster, key)
 			require.Equal(t, 1, finishCount)
 			require.Equal(t, "attributes", info.Attributes)
 			checkContent(t, p, key, body, func(int) {})
@@ -90,4 +94,88 @@ func TestUploadThatLosesFiveServersIsRefused(t *testing.T) {
 	require.ErrorIs(t, putBody(p, key, reader, len(body)), object.ErrUnavailable)
 	_, err := p.Get(object.GetRequest{Key: key})
 	require.ErrorIs(t, err, object.ErrNotFound)
+}
+
+func TestKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces(t *testing.T) {
+	t.Parallel()
+	const key = "b/layer"
+	p, cluster := newSmallProxy(t, t.TempDir())
+	body := generateBody(3 * pieceLength)
+	// Handoffs of the first piece can make up for some restarts, so all servers restart, one at a time.
+	err := putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{pieceLength + 5, 0, protocol.SlotCount, restartNode}), len(body))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+}
+
+func restartNode(node *storagetest.Node) {
+	node.Stop()
+	node.Start(protocol.ReplicaVoter)
+}
+
+// requireFourToleratedLosses checks the fragments that the running servers have of the current version of key.
+func requireFourToleratedLosses(t *testing.T, p *Proxy, cluster *storagetest.Cluster, key string) {
+	current, err := p.Get(object.GetRequest{Key: key, MetadataOnly: true})
+	require.NoError(t, err)
+	var placements protocol.Placements
+	for slot := range protocol.AllSlots.All() {
+		if node := cluster.GetHolder(key, slot); node.Server != nil {
+			state, err := node.GetStore().GetState(key)
+			require.NoError(t, err)
+			placements[slot] = state.GetHeld(current.Version)
+		}
+	}
+	require.True(t, placements.SurvivesFourLosses(), "placements=%v", placements)
+}
+
+func TestUploadOutlastsMovedSlots(t *testing.T) {
+	t.Parallel()
+	const key, moveCount = "b/layer", 3
+	cluster := storagetest.StartCluster(t, protocol.SlotCount+moveCount, 1)
+	p := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
+	next, slot := cluster.GetMap().Clone(), 0
+	for _, node := range cluster.Nodes {
+		if _, isHolder := cluster.GetMap().Partitions[0].FindSlot(node.ID); !isHolder {
+			next.Partitions[0].Nodes[slot] = node.ID
+			next.Partitions[0].Epoch++
+			slot++
+		}
+	}
+	moveSlots := func(*storagetest.Node) {
+		for _, node := range cluster.Nodes {
+			node.PublishMap(next, protocol.ReplicaVoter)
+		}
+	}
+	body := generateBody(8 * pieceLength)
+	require.NoError(t, putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{pieceLength + 5, 0, 1, moveSlots}), len(body)))
+	checkContent(t, p, key, body, func(int) {})
+}
+
+func TestCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
+	t.Parallel()
+	p, cluster := newSmallProxy(t, t.TempDir())
+	request, whole := putParts(t, p, 2*pieceLength, 2*pieceLength)
+	cluster.GetHolder(request.Key, protocol.SlotCount-1).Stop() // Links need all slots.
+	joiner, err := p.newPartJoiner(&request)
+	require.NoError(t, err)
+	stopServers := sync.OnceFunc(func() {
+		for slot := range protocol.Slot(3) {
+			cluster.GetHolder(request.Key, slot).Stop()
+		}
+	})
+	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, nil, func() {}), Joiner: faultingJoiner{joiner, stopServers}, Version: generateVersionID()}
+	require.NoError(t, completion.Run())
+	requireFourToleratedLosses(t, p, cluster, request.Key)
+	checkContent(t, p, request.Key, whole, func(int) {})
+}
+
+// faultingJoiner calls applyFault before the last piece of a copy.
+type faultingJoiner struct {
+	*partJoiner
+	applyFault func()
+}
+
+func (j faultingJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
+	return j.partJoiner.CopyParts(version, func(options protocol.WriteOptions) (protocol.WriteOptions, error) {
+		j.applyFault()
+		return completeOptions(options)
+	})
 }

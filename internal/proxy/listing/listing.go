@@ -5,7 +5,6 @@ package listing
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -56,7 +55,7 @@ func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) 
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
-// truncated page has fewer entries than request.Limit only if the deadline passed, and at least one.
+// truncated page has fewer entries than request.Limit only if the deadline passed or the next key is unreadable, and at least one.
 func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), l.cluster.GetTiming().Deadline)
 	defer cancel()
@@ -68,10 +67,10 @@ func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 
 	// One entry beyond the limit proves that the page is truncated.
 	entries, err := l.collectEntries(ctx, request, request.Limit+1)
-	switch {
+	switch _, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); {
 	case len(entries) > request.Limit:
 		return object.ListPage{Entries: entries[:request.Limit], Truncated: true}, nil
-	case errors.Is(err, protocol.ErrDeadline) && len(entries) > 0:
+	case (isUnresolved || errors.Is(err, protocol.ErrDeadline)) && len(entries) > 0:
 		return object.ListPage{Entries: entries, Truncated: true}, nil
 	case err != nil:
 		return object.ListPage{}, err
@@ -107,8 +106,13 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 		present, end, err := l.runRound(ctx, keys, examples, count-len(entries), &options)
 		if errors.Is(err, errStaleAssignment) {
 			continue
-		} else if err != nil {
+		} else if _, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); isUnresolved && len(examples) > 0 {
+			examples = nil // The round has skipped their prefixes, so its entries may have gaps.
+			continue
+		} else if err != nil && len(examples) > 0 {
 			return entries, err
+		} else if err != nil {
+			return appendFolded(entries, present, &keys), err
 		}
 		entries, examples, end = checkExamples(appendFolded(entries, present, &keys), examples, end)
 		hasKeys = keys.Advance(end) && (len(entries) == 0 || keys.SkipEntry(entries[len(entries)-1].Key))
@@ -117,11 +121,17 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 }
 
 // resolveItems returns the entry of each item, or nil if the item is absent. The entries share no memory with items.
-func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
+// With an error it returns those before the first item that it cannot resolve.
+func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, items []protocol.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
 	present := make([]*object.ListEntry, len(items))
-	reads, ctx := errgroup.WithContext(ctx)
+	failures := make([]error, len(items))
+	var reads errgroup.Group
+	var hasFailed atomic.Bool
 	reads.SetLimit(maxConcurrentResolutions)
 	for i, item := range items {
+		if hasFailed.Load() {
+			break
+		}
 		key := strings.Clone(item.Key)
 		if entry := item.Entry; entry != nil {
 			present[i] = &object.ListEntry{Key: key, Info: object.Info{
@@ -130,17 +140,42 @@ func (l *Lister) resolveItems(ctx context.Context, items []protocol.ListItem, re
 			}}
 			continue
 		}
-		reads.Go(func() (err error) {
+		reads.Go(func() error {
 			if ctx.Err() != nil {
-				return protocol.ErrDeadline
-			}
-			if present[i], err = l.readEntry(key); present[i] != nil {
+				failures[i] = protocol.ErrDeadline
+			} else if present[i], failures[i] = l.readEntry(key); present[i] != nil {
 				present[i].Info.Headers = reduceHeaders(present[i].Info.Headers)
+			} else if _, isFolded := keys.FindCommonPrefix(key); failures[i] != nil && !isFolded {
+				hasFailed.Store(true)
 			}
-			return err
+			return nil
 		})
 	}
-	return present, reads.Wait()
+	_ = reads.Wait() // The errors are in failures.
+	foundPrefix := ""
+	for i, err := range failures {
+		if err == nil {
+			continue
+		}
+		prefix, isFolded := keys.FindCommonPrefix(items[i].Key)
+		if !isFolded || prefix != foundPrefix && !l.hasReadableKey(ctx, strings.Clone(prefix)) {
+			return present[:i], err
+		}
+		foundPrefix, present[i] = prefix, &object.ListEntry{Key: strings.Clone(items[i].Key)}
+	}
+	return present, nil
+}
+
+// hasReadableKey reports whether a key with prefix is known to be present.
+func (l *Lister) hasReadableKey(ctx context.Context, prefix string) bool {
+	for request := (object.ListRequest{Prefix: prefix}); ; {
+		entries, err := l.collectEntries(ctx, request, 1)
+		unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err)
+		if len(entries) > 0 || !isUnresolved {
+			return len(entries) > 0
+		}
+		request.StartAfter = unresolved.Key
+	}
 }
 
 // readEntry returns nil for an absent key.
@@ -149,7 +184,7 @@ func (l *Lister) readEntry(key string) (*object.ListEntry, error) {
 	if errors.Is(err, object.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("resolving key %q of a listing: %w", key, err)
+		return nil, &object.UnresolvedKeyError{Key: key, Err: err}
 	}
 	result.Tags = ""
 	return &object.ListEntry{Key: key, Info: result.Info}, nil

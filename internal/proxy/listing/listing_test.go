@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
 	"ecstore/internal/proxy/listing"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // generateKey draws from a small alphabet, so that keys share prefixes and hit both ends of the byte range.
@@ -351,4 +352,47 @@ func TestTruncatedRepliesHideNoEntry(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 	require.Zero(t, lister.SwapSpareBytes(0))
+}
+
+// blockKey leaves nine markers without a fragment, and too few voters that lack them.
+func (f *fixture) blockKey(key string) {
+	f.writeSettled(key, true)
+	f.commitState(key, f.newState(true), 0b11111111100000, 0)
+	f.submitMutation(key, 0b111, protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaEmpty})
+	f.flushStores()
+	_, err := f.proxy.Get(object.GetRequest{Key: key, MetadataOnly: true})
+	require.ErrorIs(f.t, err, object.ErrUnavailable)
+}
+
+func TestUnreadableKeyFailsOnlyThePageThatBeginsWithIt(t *testing.T) {
+	f := newFixture(t, 14, 1)
+	for _, key := range []string{"a", "b", "c/3", "d"} {
+		f.writeSettled(key, true)
+	}
+	f.blockKey("c/1")
+	f.blockKey("c/2")
+	before := f.requireModelPage(object.ListRequest{Limit: 2})
+	f.requireModelPage(object.ListRequest{Delimiter: "/", Limit: 10})
+	f.requireModelPage(object.ListRequest{StartAfter: "c/2", Limit: 10})
+	page, err := f.proxy.List(object.ListRequest{Limit: 10})
+	require.NoError(t, err)
+	require.Equal(t, before, page)
+	_, err = f.proxy.List(object.ListRequest{StartAfter: "b", Limit: 10})
+	require.ErrorIs(t, err, object.ErrUnavailable)
+	var unresolved *object.UnresolvedKeyError
+	require.ErrorAs(t, err, &unresolved)
+	require.Equal(t, "c/1", unresolved.Key)
+
+	f.writeSettled("c/3", false)
+	f.flushStores()
+	_, err = f.proxy.List(object.ListRequest{Delimiter: "/", StartAfter: "b", Limit: 10})
+	require.ErrorIs(t, err, object.ErrUnavailable)
+}
+
+func TestKnownIssueListingStopsAtAnUnreadableKey(t *testing.T) {
+	f := newFixture(t, 14, 1)
+	f.writeSettled("b", true)
+	f.blockKey("a")
+	_, err := f.proxy.List(object.ListRequest{Limit: 10})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }

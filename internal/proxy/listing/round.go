@@ -114,7 +114,7 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
 	switch options.maxServerLimit = r.getNextServerLimit(); {
 	case err == nil:
-		entries, err := l.resolveItems(ctx, items, options.reduceHeaders)
+		entries, err := l.resolveItems(ctx, &keys, items, options.reduceHeaders)
 		return entries, end, err
 	case ctx.Err() != nil:
 		err = protocol.ErrDeadline

@@ -3,6 +3,8 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -144,7 +146,10 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		if stored, err = s.config.Store.List(request); err == nil && hasMetadata {
 			isDeleted, err = s.readTags(stored.Entries)
 		}
-		if err != nil {
+		if unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); isUnresolved && errors.Is(err, object.ErrUnavailable) {
+			key := unresolved.Key[len(l.bucketPrefix):]
+			return page, fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("key %q is unavailable; retry with backoff, or start the listing after it", key), err)
+		} else if err != nil {
 			return page, err
 		}
 	}
