@@ -9,4 +9,6 @@
 **Fix.** `copy` saves the header before the SDK parses it. A proxy accepts the SDK's form of the signature for `x-amz-meta-*`, and for no other header, where an unsigned
 space could select another key or content type. A destination that does not accept it fails the key with 403. Cost: one copy of each response's header.
 
+A second tester found that such a space in a standard header still failed every run. `copy` now adds that header after signing.
+
 **Test.** `TestGuides/spaces`.

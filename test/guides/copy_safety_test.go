@@ -59,6 +59,7 @@ func testCopyBetweenEndpointsOfOneStore(t *testing.T, cluster *devclustertest.Cl
 	other := bucket{t, cluster.NewS3Client(1), b.name}
 	b.putObject("monday/tile", []byte("tile"), s3.PutObjectInput{})
 	b.putObject("tuesday/", nil, s3.PutObjectInput{})
+	b.putObject("tuesday/ecstore-copy-probe-A", nil, s3.PutObjectInput{})
 	expected := b.readObjects()
 	for _, locations := range [][2]string{{"/monday/", ""}, {"", "/monday/"}, {"", ""}} {
 		output, err := runCopy(t, formatCopyCredentials(b, other), "--delete", b.formatLocation()+locations[0], other.formatLocation()+locations[1])
@@ -135,6 +136,7 @@ func testCopyKeepsUnicodeSpaces(t *testing.T, cluster *devclustertest.Cluster) {
 		require.NoError(t, err)
 		httpRequest, err := http.NewRequestWithContext(t.Context(), request.Method, request.URL, nil)
 		require.NoError(t, err)
+		httpRequest.Header = http.Header{"Content-Disposition": {expected}, "Content-Type": {expected}}
 		response, err := http.DefaultClient.Do(httpRequest)
 		require.NoError(t, err)
 		defer response.Body.Close()
@@ -151,7 +153,9 @@ func testCopyKeepsUnicodeSpaces(t *testing.T, cluster *devclustertest.Cluster) {
 	requireCopy(t, source, destination, `^1 copied`)
 	requireCopy(t, source, destination, `^0 copied .* 1 unchanged`)
 	header := sendRequest(s3.NewPresignClient(destination.client).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &destination.name, Key: new("tile")}))
-	require.Equal(t, expected, header.Get(name))
+	for _, name := range []string{name, "Content-Disposition", "Content-Type"} {
+		require.Equal(t, expected, header.Get(name), name)
+	}
 }
 
 func testCopyBindsTheSourceETag(t *testing.T, cluster *devclustertest.Cluster) {
@@ -372,4 +376,7 @@ func testRestoreBesideOtherKeys(t *testing.T, cluster *devclustertest.Cluster) {
 	destination.putObject(strings.Repeat("k", 1020), nil, s3.PutObjectInput{})
 	output, err = runCopy(t, formatCopyCredentials(source, destination), source.formatLocation()+"/monday/", destination.formatLocation())
 	require.NoError(t, err, output)
+	output, err = runCopy(t, formatCopyCredentials(source, destination), "--delete", source.formatLocation()+"/monday/", destination.formatLocation())
+	require.NoError(t, err, output)
+	require.Len(t, destination.readObjects(), 1)
 }

@@ -28,7 +28,9 @@ func TestGuides(t *testing.T) {
 		"spaces": testCopyKeepsUnicodeSpaces, "other-keys": testRestoreBesideOtherKeys, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
 		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
 		"damage": testRestoreOfDamagedObjects, "delayed-writes": testCopyWithSeveralDelayedWrites, "changing": testCopyOfAConstantlyChangingKey,
-		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
+		"swift-no-segments": testCopyFromSwiftReplicaWithoutSegments,
+		"entries":           testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
+		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

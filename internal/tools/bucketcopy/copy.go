@@ -176,7 +176,7 @@ func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) it
 // keyOperation is one attempt. It resets timer, which cancels ctx, if it needs more than requestTimeout.
 type keyOperation func(ctx context.Context, key string, timer *time.Timer) (Summary, error)
 
-// processKeys counts the keys that are no directory markers.
+// processKeys counts the keys that are neither directory markers nor probes of a killed run.
 func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], operation keyOperation) (keyCount int64, _ error) {
 	var workers errgroup.Group
 	workers.SetLimit(j.Concurrency)
@@ -185,7 +185,7 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return keyCount, err
 		}
-		if key != "" && !strings.HasSuffix(key, "/") {
+		if key != "" && !strings.HasSuffix(key, "/") && !strings.Contains(key, probeName) {
 			keyCount++
 		}
 		workers.Go(func() error {

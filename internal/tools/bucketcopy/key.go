@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"time"
 )
 
@@ -95,10 +96,15 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 			defer body.Close()
 		}
 	}
-	isAbsent := errors.Is(err, errNotFound)
+	// A key of the destination can exceed the source's limit under the source's prefix.
+	isTooLong := len(u.Source.getPrefix())+len(u.key) > maxKeyLength && getStatusCode(err) == http.StatusBadRequest
+	isAbsent := isTooLong || errors.Is(err, errNotFound)
 	switch {
 	case isAbsent:
-		if err = u.requireUnlisted(ctx, u.key); err != nil || !exists || !u.mayDelete {
+		if err = nil; !isTooLong {
+			err = u.requireUnlisted(ctx, u.key)
+		}
+		if err != nil || !exists || !u.mayDelete {
 			return result, err
 		}
 	case err != nil:

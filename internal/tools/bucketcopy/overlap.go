@@ -12,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
+const probeName = "ecstore-copy-probe-"
+
 // checkOverlap refuses locations to both of which a key can belong. One store has many endpoints, so for equal or nested
 // prefixes of one bucket name it writes an empty object to the destination, and looks for it in the source.
 func checkOverlap(ctx context.Context, source, destination *Bucket) error {
@@ -21,7 +23,7 @@ func checkOverlap(ctx context.Context, source, destination *Bucket) error {
 	}
 	overlaps := *source.client.Options().BaseEndpoint == *destination.client.Options().BaseEndpoint
 	if !overlaps {
-		key := innerPrefix + "ecstore-copy-probe-" + rand.Text()
+		key := innerPrefix + probeName + rand.Text()
 		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 			overlaps, err = probeOverlap(ctx, source, destination, key)
 			// A full destination takes no probe, and only a run can free its space. With equal prefixes that deletes no source key.

@@ -3,9 +3,11 @@ package bucketcopy
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -13,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/encoding/httpbinding"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -39,8 +42,28 @@ var streamBody = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayload
 func setHeaders(headers map[string]string) func(*s3.Options) {
 	return func(options *s3.Options) {
 		for name, value := range headers {
-			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(name, value))
+			setHeader := smithyhttp.SetHeaderValue
+			// The SDK would sign the value without its Unicode spaces. Only x-amz-* has to be signed.
+			if strings.TrimSpace(value) != value && slices.Contains(standardHeaders, name) {
+				setHeader = setUnsignedHeader
+			}
+			options.APIOptions = append(options.APIOptions, setHeader(name, value))
 		}
+	}
+}
+
+func setUnsignedHeader(name, value string) func(*middleware.Stack) error {
+	editHeader := func(id string, edit func(http.Header)) middleware.FinalizeMiddleware {
+		return middleware.FinalizeMiddlewareFunc(id+name,
+			func(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+				edit(input.Request.(*smithyhttp.Request).Header)
+				return next.HandleFinalize(ctx, input)
+			})
+	}
+	return func(stack *middleware.Stack) error {
+		return errors.Join(
+			stack.Finalize.Add(editHeader("Remove", func(header http.Header) { header.Del(name) }), middleware.Before),
+			stack.Finalize.Add(editHeader("Set", func(header http.Header) { header.Set(name, value) }), middleware.After))
 	}
 }
 

@@ -1,0 +1,80 @@
+package bucketcopy
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/ncw/swift/v2"
+)
+
+// listSegments returns the non-empty segments of the dynamic large object with the header X-Object-Manifest and etag.
+func (c *container) listSegments(ctx context.Context, manifest, etag string) (segments []swift.Object, _ error) {
+	if decoded, err := url.PathUnescape(manifest); err == nil {
+		manifest = decoded
+	}
+	segmentContainer, err := c.openSegmentContainer(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	digest := md5.New()
+	for page, err := range segmentContainer.listPages(ctx, "", listingPageSize, quorumSampleCount) {
+		if err != nil {
+			return nil, fmt.Errorf("list the segments %q: %w", manifest, err)
+		}
+		for _, segment := range page {
+			if io.WriteString(digest, segment.Hash); segment.Bytes > 0 {
+				segments = append(segments, segment)
+			}
+		}
+	}
+	if hex.EncodeToString(digest.Sum(nil)) != etag {
+		return nil, errStaleReplica
+	}
+	return segments, nil
+}
+
+// openSegmentContainer takes CONTAINER/PREFIX. Swift assembles a dynamic large object from any replica of that
+// container, and answers with an empty object if that replica is empty.
+func (c *container) openSegmentContainer(ctx context.Context, location string) (*container, error) {
+	opened := &container{connection: c.connection}
+	opened.name, opened.prefix, _ = strings.Cut(location, "/")
+	if creationTime, found := c.segmentCreationTimes.Load(opened.name); found {
+		opened.maxCreationTime = creationTime.(string)
+	} else if err := opened.sampleCreationTime(ctx); err != nil {
+		return nil, err
+	}
+	c.segmentCreationTimes.Store(opened.name, opened.maxCreationTime)
+	return opened, nil
+}
+
+// segmentVerifier fails instead of returning the last bytes of a segment that differs from its listing. Swift derives
+// the ETag of a dynamic large object from that listing, but reads each segment from any replica, despite X-Newest.
+type segmentVerifier struct {
+	io.ReadCloser
+	// segments starts with the current one, whose Bytes counts those that are unread.
+	segments []swift.Object
+	digest   hash.Hash
+}
+
+func (v *segmentVerifier) Read(buffer []byte) (int, error) {
+	if len(v.segments) == 0 {
+		return 0, io.EOF
+	}
+	segment := &v.segments[0]
+	count, err := v.ReadCloser.Read(buffer[:min(int64(len(buffer)), segment.Bytes)])
+	v.digest.Write(buffer[:count])
+	if segment.Bytes -= int64(count); segment.Bytes == 0 {
+		if hex.EncodeToString(v.digest.Sum(nil)) != segment.Hash {
+			return 0, fmt.Errorf("segment %q: %w", segment.Name, errStaleReplica)
+		}
+		v.segments = v.segments[1:]
+		v.digest.Reset()
+	}
+	return count, err
+}
