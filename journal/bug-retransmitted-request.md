@@ -22,5 +22,6 @@ against 5 of 5 without the header. Cost: those 100 ms.
 | Acknowledging at once and waiting for a FIN | The absence of a FIN proves nothing if the network fails again |
 
 **What remains.** Behind a load balancer, a FIN that takes over 100 ms. And a client may leave unseen after the probe, while its change waits for the servers.
+Behind a load balancer the proxy cannot tell that client from one that waits. Without one, a second probe after the reservation could, but no protocol step can wait for a client. That was not built.
 
 **Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`, `TestChangeOfAnUnconfirmedClientWaitsForItsFIN`, `TestHAProxyMarksChangesOnIdleConnections`.

@@ -4,6 +4,5 @@
 
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
-| A FIN is lost after the probe, or is late at a load balancer | [Reasoning](bug-retransmitted-request.md) | An outage on loopback undid 0 of 5 writes, directly and through HAProxy. A longer round trip was not tried |
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
 | [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |

@@ -214,19 +214,21 @@ func (c *checker) mayBeUndecided(r *Request) bool {
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.
 func (r *Request) mayFailWithOneServer() bool {
-	if r.isConditionalChange() {
-		// It contains reads.
+	hasTimedOutRead := r.End-r.Start >= replyTimeout
+	switch {
+	case r.Status != http.StatusServiceUnavailable:
+		return false
+	case r.Kind == KindWrite && r.Content.Size > maxHandoffSize:
+		return true
+	case (r.Kind == KindWrite || r.Kind == KindDelete) && !r.isConditionalChange():
+		return false
+	case r.Kind == KindGet, r.Kind == KindHead, r.Kind == KindGetTags:
+		return hasTimedOutRead || r.BackendRequests > MaxBackendRequests-dataFragmentCount
+	case r.Kind == KindCopy, r.Kind == KindUploadStep, r.Content.IsMultipart:
+		// The size and the requests of a copy or a part are not recorded, and a claim can wait for all servers.
 		return true
 	}
-	switch r.Kind {
-	case KindWrite:
-		return r.Content.Size > maxHandoffSize
-	case KindGet, KindHead, KindGetTags:
-		return r.Status == http.StatusServiceUnavailable &&
-			(r.BackendRequests > MaxBackendRequests-dataFragmentCount || r.End-r.Start >= replyTimeout)
-	}
-	// The other calls but a delete contain reads whose requests are not reported.
-	return r.Kind != KindDelete
+	return hasTimedOutRead
 }
 
 func (c *checker) checkDates(r *Request) {

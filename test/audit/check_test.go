@@ -356,6 +356,15 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			s.answerNext(newStatus(503))
 			s.Recorder.RecordToleratedFault("test", s.putKey)
 		}},
+		{"early 503 of a tag update during a tolerated fault", RuleAvailability, func(s script) {
+			s.answerNext(newStatus(503))
+			s.Recorder.RecordToleratedFault("test", func() { s.UpdateTag("k") })
+		}},
+		{"early 503 of a conditional write during a tolerated fault", RuleAvailability, func(s script) {
+			current := s.getKey().getCondition()
+			s.answerNext(newStatus(503))
+			s.Recorder.RecordToleratedFault("test", func() { s.putKeyIf(current) })
+		}},
 		{"500 during a fault", RuleStatus, func(s script) {
 			s.Recorder.PermitRefusals("test", AllProxies, func() { s.answerNext(newStatus(500)); s.getKey() })
 		}},

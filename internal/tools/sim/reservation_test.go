@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func reservationsTo(slots protocol.SlotSet) matcher {
@@ -109,6 +111,18 @@ func TestClientDisconnectsDuringReservation(t *testing.T) {
 	})
 }
 
+// The client of the first change leaves while that waits for the servers. Its FIN is lost, so the proxy sees no disconnection.
+func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
+		s.begin(0, kind)
+		later := s.change(1, requestPut)
+		firstRequests.release()
+		s.wait(timing.Deadline)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, later.version, s.key.committed) })
+	})
+}
+
 //mutation:requires a conditional version fences the reserved ones
 func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
 	for _, skew := range []time.Duration{0, time.Minute} {
@@ -158,9 +172,12 @@ func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
-		s.beginIf(1, requestPut, s.v1)
+		ownCommits := s.hold(s.via(1, commitsTo(allSlots)))
+		swap := s.beginIf(1, requestPut, s.v1)
 		commits.release()
+		ownCommits.release()
 		s.requireOutcome(change, outcomeSuccess)
+		s.requireOutcome(swap, map[requestKind]outcome{requestPut: outcomeMismatch, requestDelete: outcomeNotFound}[kind])
 	})
 }
 
