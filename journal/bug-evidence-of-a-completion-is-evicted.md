@@ -3,6 +3,7 @@
 **Found by** reading the code, as the remainder of [an earlier fix](bug-interrupted-completion-loses-its-upload.md).
 
 **How it showed.** In the simulator, the retry of an interrupted Complete got the error that becomes `NoSuchUpload` and deletes the parts, although nothing had been published.
+On real processes, a proxy was killed during 40 conditional Completes, and each key then got 28 others. Of the 30 retries whose object had not been visible, 8 published nothing. Now all do, in one run of each build.
 
 **Cause.** Only the object's key shows whether a claim has taken effect, and it could lose that evidence while the claim existed.
 

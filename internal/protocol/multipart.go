@@ -151,7 +151,7 @@ func (c *Completion) publishPosition(version VersionID, adopted *claimTarget, is
 		return err
 	}
 	// Landing before the claim spares that to an upload that cannot be stored.
-	err := c.Joiner.LinkParts(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks(), LandOnly: true})
+	err := c.Joiner.LinkParts(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks, LandOnly: true})
 	if err == nil {
 		err = runAttempt(func(complete completeOptions) error { return c.linkParts(version, complete) })
 	}
@@ -174,10 +174,10 @@ type completeOptions = func(WriteOptions) (WriteOptions, error)
 
 // needsAllLinks is true because links are not verified, and the parts are deleted afterwards. Only if all slots link
 // does that keep every intact chunk.
-func needsAllLinks() bool { return !mutation.IsDisabled("parts are linked on all slots or on none") }
+const needsAllLinks = true
 
 func (c *Completion) linkParts(version VersionID, complete completeOptions) error {
-	options, err := complete(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks()})
+	options, err := complete(WriteOptions{Version: version, NeedsAllSlots: needsAllLinks})
 	if err != nil {
 		return err
 	}

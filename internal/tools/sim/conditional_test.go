@@ -213,6 +213,13 @@ func TestPromisesOutliveRestoredDisks(t *testing.T) {
 
 //mutation:requires a tombstone and no record are the same base
 func TestTwoCreatesDuringReclaim(t *testing.T) {
+	// After two reply timeouts, the second create has failed to write the tombstone back, and keeps the absent key as its base.
+	for _, readDelay := range []time.Duration{200 * time.Millisecond, 2*replyTimeout + 200*time.Millisecond} {
+		runTwoCreatesDuringReclaim(t, readDelay)
+	}
+}
+
+func runTwoCreatesDuringReclaim(t *testing.T, readDelay time.Duration) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
 		s.change(0, requestDelete)
@@ -226,7 +233,7 @@ func TestTwoCreatesDuringReclaim(t *testing.T) {
 		first := s.beginIf(0, requestPut, nil)
 		s.wait(200 * time.Millisecond)
 		second := s.beginIf(1, requestPut, nil)
-		s.wait(200 * time.Millisecond)
+		s.wait(readDelay)
 		reads.release()
 		commits.release()
 		s.requireOutcome(first, outcomeSuccess)

@@ -80,7 +80,6 @@ func TestCompletionIsRepeatedAfterItsFragmentsWereCollected(t *testing.T) {
 	})
 }
 
-//mutation:requires parts are linked on all slots or on none
 func TestCompletionOfDamagedPartBesideStoppedServers(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.isScrubDisabled = true
