@@ -9,3 +9,6 @@
 **Fix.** A proxy uploads only if it, or the restored catalog, has every secret. The replay then needs the log, or another proxy, for that proxy's changes.
 
 **Test.** `TestUploadWithoutASecretDoesNotEndTheWaitForIt`.
+
+The tester found two related faults by reading. `control restore` of such a proxy's cache dropped the key too, and now refuses the file. The cache held the key with an empty secret,
+which a proxy that is rolled back to the second release would accept; it now has a random placeholder. `TestCacheWithoutASecretGrantsAndRestoresNothing` shows both.

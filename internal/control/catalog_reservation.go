@@ -100,11 +100,11 @@ func (d database) completeReservation(ctx context.Context, log *mirror.Log, r re
 	} else if err != nil {
 		return err
 	}
-	return d.applyReservation(ctx, r, change)
+	return d.applyReservation(ctx, log, r, change)
 }
 
 // applyReservation ends r, whose entry holds stored. It reopens the replay if another control plane has written that.
-func (d database) applyReservation(ctx context.Context, r reservation, stored catalog.Change) error {
+func (d database) applyReservation(ctx context.Context, log *mirror.Log, r reservation, stored catalog.Change) error {
 	operations := []clientv3.Op{clientv3.OpDelete(reservationKey), incrementLogSequence(), touchCatalog()}
 	if mirror.IsSameChange(stored, r.Change) {
 		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix)...)
@@ -117,7 +117,15 @@ func (d database) applyReservation(ctx context.Context, r reservation, stored ca
 		}
 		return d.reopenReplay(ctx, position, position.sequence)
 	}
-	_, err := d.commit(ctx, []clientv3.Cmp{r.isPending()}, operations...)
+	response, err := d.commit(ctx, []clientv3.Cmp{r.isPending()}, operations...)
+	if err != nil || response.Succeeded {
+		return err
+	}
+	// Another process has applied the entry, or a restore has discarded r.
+	position, err := d.readLogPosition(ctx)
+	if err == nil && position.sequence < r.Change.LogSequence {
+		_, err = d.checkLogEnd(ctx, log)
+	}
 	return err
 }
 

@@ -195,3 +195,12 @@ func TestTrimEndsWithItsContext(t *testing.T) {
 		return contents, nil
 	}), context.Canceled)
 }
+
+func TestAuthorThatIsPausedAcrossARestoreReportsNoSuccess(t *testing.T) {
+	c := startLoggingCluster(t)
+	require.ErrorIs(t, c.insertWithInterceptor("paused", func(put func() error) error {
+		c.restoreBackup(c.takeBackup())
+		require.NoError(t, c.ReplayCatalogLog(t.Context(), c.log, false))
+		return put()
+	}), errReplayPending)
+}

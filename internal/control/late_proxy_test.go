@@ -1,11 +1,15 @@
 package control
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 )
 
@@ -54,4 +58,15 @@ func TestResumeWithoutAPauseNeedsTheServers(t *testing.T) {
 	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
 	c.servers[1].client.Store(newClientWithMapVersion(7))
 	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, true), "map_version=7")
+}
+
+func TestCacheWithoutASecretGrantsAndRestoresNothing(t *testing.T) {
+	c, path := startLoggingCluster(t), filepath.Join(t.TempDir(), CacheFileName)
+	cached := c.connect(t.TempDir(), true).state.Load().clone()
+	cached.catalog.ApplyChange(&catalog.Change{Contents: catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"undecrypted": {}}}})
+	require.NoError(t, writeSnapshot(path, cached))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.NotContains(t, string(data), `"secret":""`, "an older release would accept signatures with that secret")
+	assert.ErrorContains(t, c.Restore(t.Context(), path), "[undecrypted]")
 }

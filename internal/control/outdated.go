@@ -39,7 +39,7 @@ func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequ
 	} else if stored == nil {
 		return laterSequence, d.reopenReplay(ctx, position, position.sequence) // Only the snapshot has the change.
 	}
-	if err := d.applyReservation(ctx, *position.reservation, *stored); err != nil && err != errReservationChanged {
+	if err := d.applyReservation(ctx, log, *position.reservation, *stored); err != nil && err != errReservationChanged {
 		return laterSequence, err
 	}
 	return d.checkLogEnd(ctx, log)

@@ -386,3 +386,27 @@ func TestRestoreWaitsForASecretThatItCannotDecrypt(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandsOnARolledBackControlPlaneUndoNoEpoch(t *testing.T) {
+	for name, extraVersions := range map[string]uint64{"equal version": 0, "higher version": 3} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+			rollBack := c.copyMemberDirectory()
+			expected, err := c.updateMap(ctx, func(m *placement.Map) error { m.Partitions[3].Epoch++; return nil })
+			require.NoError(t, err)
+			require.NoError(t, c.connect(directory, false).Close())
+			rollBack()
+			_, err = c.updateMap(ctx, func(m *placement.Map) error {
+				m.Version, m.Nodes[0].Rack = m.Version+extraVersions, "other"
+				return nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, expected.Partitions, c.connect(directory, false).GetMap().Partitions)
+			uploaded, err := c.readMap(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expected.Partitions, uploaded.Partitions)
+			_, err = c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})
+			require.ErrorIs(t, err, errMembershipPaused)
+		})
+	}
+}

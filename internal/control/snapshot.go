@@ -1,9 +1,11 @@
 package control
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"os"
+	"strings"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/fsutil"
@@ -14,12 +16,15 @@ import (
 
 const snapshotFormat = 1
 
+// unknownSecretPrefix starts the random placeholder of an unknown secret. An older release would accept signatures with an empty one.
+const unknownSecretPrefix = "unknown:"
+
 // snapshot is a state on disk: the cache file of a Client, and a backup. It holds secret keys.
 type snapshot struct {
 	Format   int      `json:"format"`
 	Map      []byte   `json:"map"`
 	Settings Settings `json:"settings"`
-	// Contents includes the keys whose secrets are unknown, with an empty one.
+	// Contents includes the keys whose secrets are unknown, with a placeholder.
 	catalog.Contents
 	// Incarnations needs cluster version 3.
 	Incarnations map[protocol.NodeID]uint64 `json:"incarnations,omitempty"`
@@ -27,6 +32,11 @@ type snapshot struct {
 
 func writeSnapshot(path string, s *state) error {
 	stored := snapshot{Format: snapshotFormat, Map: s.clusterMap.Encode(), Settings: s.settings, Contents: s.catalog.BuildCheckpoint().Contents}
+	for _, id := range s.catalog.ListUndecryptedKeys() {
+		key := *stored.AccessKeys[id]
+		key.Secret = unknownSecretPrefix + rand.Text()
+		stored.AccessKeys[id] = &key
+	}
 	if s.clusterMap.ClusterVersion >= format.Version3 {
 		stored.Incarnations = s.incarnations
 	}
@@ -51,6 +61,11 @@ func readSnapshot(path string) (*state, error) {
 	}
 	s.settings = stored.Settings
 	maps.Copy(s.incarnations, stored.Incarnations)
+	for _, key := range stored.AccessKeys {
+		if key != nil && strings.HasPrefix(key.Secret, unknownSecretPrefix) {
+			key.Secret = ""
+		}
+	}
 	s.catalog.ApplyChange(&catalog.Change{Contents: stored.Contents})
 	return s, nil
 }

@@ -119,25 +119,41 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 		return c.readMap(c.lifetime)
 	}
 	local := current.clusterMap
-	switch {
-	case local.ClusterID != remote.ClusterID:
+	if local.ClusterID != remote.ClusterID {
 		return nil, fmt.Errorf("%w: %s has cluster ID %q and the control plane has %q",
 			errClusterMismatch, c.options.Directory, local.ClusterID, remote.ClusterID)
-	case local.Version < remote.Version:
-		return c.readMap(c.lifetime)
-	case local.Version > remote.Version:
-		_, err := c.updateValue(c.lifetime, mapVersionKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
-			latest, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
-			if err != nil || latest.Version >= local.Version {
-				return nil, err
-			}
-			slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", latest.Version)
-			pause, err := c.pauseMembership(c.lifetime)
-			return append(putMap(local, local), pause), err
-		})
-		return local, err
+	} else if local.Version == remote.Version && c.hasReconciledMap {
+		return local, nil
 	}
-	return local, nil
+	var newest *placement.Map
+	_, err := c.updateValue(c.lifetime, mapKey, ErrNotInitialized, func(value []byte) (_ []clientv3.Op, err error) {
+		if newest, err = placement.Decode(value); err != nil || !isNewerMap(local, newest) {
+			return nil, err
+		}
+		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", newest.Version)
+		stored := newest
+		newest = local.Clone()
+		newest.Version, newest.ClusterVersion = max(local.Version, stored.Version+1), max(local.ClusterVersion, stored.ClusterVersion)
+		pause, err := c.pauseMembership(c.lifetime)
+		return append(putMap(newest, newest), pause), err
+	})
+	c.hasReconciledMap = err == nil
+	return newest, err
+}
+
+// isNewerMap reports whether m is later than other. Within a generation later epochs suffice, because commands can
+// raise the version of an outdated control plane's map.
+func isNewerMap(m, other *placement.Map) bool {
+	return m.Version > other.Version || getGeneration(m.Version) == getGeneration(other.Version) && hasHigherEpoch(m, other) && !hasHigherEpoch(other, m)
+}
+
+func hasHigherEpoch(m, other *placement.Map) bool {
+	for index := range min(len(m.Partitions), len(other.Partitions)) {
+		if m.Partitions[index].Epoch > other.Partitions[index].Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // watchState applies the changes after revision. It returns when the state must be loaded again.
