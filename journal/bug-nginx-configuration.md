@@ -21,7 +21,4 @@
 Cost: an expired entry is fetched whole instead of getting a 304, and ranges always reach a proxy. `proxy_cache_bypass` for ranges failed: the tester still saw the wrong checksum and date.
 Hiding `Last-Modified` was rejected, because clients lose the date.
 
-**Open.** nginx has one timeout for the head and for each read of the body. At 12 s it ends downloads that pause on a proxy's saturated link, and any value that
-covers those pauses brings back the wait for a silent proxy.
-
 **Tests.** `TestGuides/cdn`, `TestGuides/cdn-silent` and `TestCDNReadsARangeAtTheRateOfItsClient`. `TestClientTimeoutsEqualTheLongestStallTimeout` only reads the send timeout from the files.

@@ -70,3 +70,13 @@ func TestClientTimeoutsEqualTheLongestStallTimeout(t *testing.T) {
 		require.Contains(t, string(configuration), expected)
 	}
 }
+
+func TestCDNWaitsForASlowResponseHead(t *testing.T) {
+	t.Parallel()
+	url := startCDNWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(13 * time.Second)
+		io.WriteString(w, r.RequestURI+"|"+r.Header.Get("X-Ecstore-Heartbeat")+"|"+r.Header.Get("Authorization"))
+	})
+	response, body := fetchURL(t, http.MethodGet, strings.Replace(url, "object", "%6fbject?a=%2B", 1), http.Header{"Authorization": {"signature"}})
+	require.Equal(t, []any{http.StatusOK, "/tiles/%6fbject?a=%2B|1|"}, []any{response.StatusCode, body})
+}

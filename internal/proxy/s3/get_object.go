@@ -191,7 +191,7 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 	case selected.length == 0:
 		r.Send(status, nil)
 	case result.Body != nil:
-		return result.Body.WriteRange(r.Stream(status, selected.length), selected.offset, selected.length)
+		return r.streamRange(status, result.Body, selected)
 	case int64(len(result.Bytes.GetBytes())) != v.size:
 		return fmt.Errorf("the store returned %d bytes of an object of %d", len(result.Bytes.GetBytes()), v.size)
 	default:
