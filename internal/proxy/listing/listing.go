@@ -37,6 +37,9 @@ type Lister struct {
 	cluster    *coordinator.Cluster
 	readObject func(object.GetRequest) (object.Object, error)
 	running    *admission.Semaphore
+	// targetDuration and receivedBytes, which counts all replies, determine the capacity of running.
+	targetDuration time.Duration
+	receivedBytes  atomic.Int64
 	// meanQuorumTime is the moving average of the time.Duration that a round takes to reach its quorums.
 	meanQuorumTime atomic.Int64
 	// spareBytes is the unused part of spareReplyBytes.
@@ -51,19 +54,25 @@ func (l *Lister) recordQuorumTime(duration time.Duration) {
 // NewLister returns a Lister that resolves undecided keys with readObject, an object.Store's Get.
 func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
 	policy := admission.Policy{Target: cluster.GetTiming().Deadline, MaxLength: maxWaitingListings}
-	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: admission.NewSemaphore(admission.Config{Policy: policy, Capacity: maxRunningListings})}
+	running := admission.NewSemaphore(admission.Config{Policy: policy, Capacity: initialRunningListings})
+	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: running, targetDuration: cluster.GetTiming().Deadline / 4}
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
 // truncated page has fewer entries than request.Limit only if the deadline passed or the next key is unreadable, and at least one.
 func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), l.cluster.GetTiming().Deadline)
-	defer cancel()
-	permit := admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing}
-	if permit.Deadline, _ = ctx.Deadline(); l.running.Acquire(permit) != nil {
+	deadline := l.cluster.GetTiming().Deadline
+	permit := admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing, Deadline: time.Now().Add(deadline)}
+	if l.running.Acquire(permit) != nil {
 		return object.ListPage{}, object.ErrOverloaded
 	}
-	defer l.running.Release(permit)
+	start, startLimit, startBytes := time.Now(), l.running.GetCapacity(), l.receivedBytes.Load()
+	defer func() {
+		l.running.SetCapacity(l.chooseRunningLimit(startLimit, time.Since(start), l.receivedBytes.Load()-startBytes))
+		l.running.Release(permit)
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), deadline)
+	defer cancel()
 
 	// One entry beyond the limit proves that the page is truncated.
 	entries, err := l.collectEntries(ctx, request, request.Limit+1)

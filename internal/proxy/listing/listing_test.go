@@ -396,3 +396,34 @@ func TestKnownIssueListingStopsAtAnUnreadableKey(t *testing.T) {
 	_, err := f.proxy.List(object.ListRequest{Limit: 10})
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
+
+func TestConcurrentListingsShareSlowLinks(t *testing.T) {
+	const keyCount, clientCount = 100, 16
+	f := newFixture(t, protocol.SlotCount, 1)
+	for index := range keyCount {
+		state := f.newState(true)
+		state.Values[protocol.RegisterHeaders] = strings.Repeat("h", 1000)
+		f.commitState(fmt.Sprint(index), state, protocol.AllSlots, protocol.AllSlots)
+	}
+	f.flushStores()
+	f.proxy = proxy.New(proxy.Config{Cluster: f.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
+	// Every listing needs all five servers, and each of their replies takes 0.4 s.
+	for index, node := range f.Nodes {
+		if node.Faults.SetSettings(fault.Settings{LinkMegabitsPerSecond: 2}); index >= protocol.VoteQuorum {
+			node.Stop()
+		}
+	}
+	failures := make(chan error, clientCount)
+	for range clientCount {
+		go func() {
+			_, err := f.proxy.List(object.ListRequest{Limit: keyCount})
+			failures <- err
+		}()
+	}
+	require.NoError(t, <-failures)
+	for range clientCount - 1 {
+		if err := <-failures; err != nil {
+			require.ErrorIs(t, err, object.ErrOverloaded)
+		}
+	}
+}

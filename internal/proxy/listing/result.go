@@ -30,6 +30,7 @@ func (r *round) Receive(token uint32, payload []byte, err error) {
 	if err != nil {
 		payload = nil
 	}
+	r.lister.receivedBytes.Add(int64(len(payload)))
 	node := protocol.NodeID(token)
 	share := roundReplyBytes * len(r.holdings[node]) / (protocol.SlotCount * len(r.partitions))
 	fitsBudget, isAwaited := r.chargeSpareBytes(max(len(payload)-share, 0))
