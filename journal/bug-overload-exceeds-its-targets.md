@@ -6,5 +6,5 @@
 and five GETs directly after the load took 10 ms together. No budget counts a connection's head, stack and input buffer, so only the limit of 16,384 connections bounds them.
 No fix was attempted: charging them would lower that documented limit. The expected failure is `issue_connections_exceed_memory_limit.py`.
 
-**A flood of the busiest bucket** is not limited, because a proxy cannot tell it from the usual load on slow servers. [Admission](admission.md) has the limit that was built and removed.
+**A flood of the busiest bucket** is not limited, because a proxy cannot tell it from the usual load on slow servers. [Admission](admission.md) has the options that were tried.
 The other buckets keep their share of the fair queue. The expected failure is `TestKnownIssueFloodOfTheBusiestTenantIsNotLimited`.

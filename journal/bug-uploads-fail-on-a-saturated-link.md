@@ -40,3 +40,21 @@ With all replies over 0.5 s late, an upload of one piece holds the window for tw
 **Remains:** Uploads of one piece, and commits, whose deadline recovery relies on. The second case still fails 60 of 561.
 
 **Test:** `TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge`.
+
+## Last pieces
+
+**Found:** by the expected-failure script, in which 40 of 316 PUTs of 1.5 MB failed when the link fell to 20 Mbit/s.
+
+**Cause:** A fragment counts as landed with its last piece, and recovery bounds the time from there to the commit. That piece carried up to 2.5 MiB, and its commit queued behind the pieces of other uploads.
+
+**Fix:** On a slow link the last piece is [empty](../docs/overload.md#uploads-on-a-slow-link), and commits pass the queue. An upload of one piece learns that only by missing 3 s, and is then sent again under a new version.
+The script then had no failure in 115 PUTs. Ending every upload that way was rejected: it adds a round trip and a disk record to each layer.
+The repetition alone left 2 and 3 failures: the tenth acknowledgement started 20 handoffs, and commits waited behind them. Timers now suspect no server while acknowledgements are arriving.
+
+**Cost:** A piece that takes over 3 s is sent twice, also when 5 servers have just stopped, which delays that 503. PUTs of the same tile that shared its first attempt get 503.
+With all replies over 0.5 s late, handoffs start half of that latency later.
+
+**Remains:** The last of several pieces, if the link slows after it was sent: the proxy no longer has the earlier ones, and too few servers have acknowledged to read them back.
+At a constant 7 Mbit/s, 1 of 4 PUTs of 7.8 MB failed; the cause is not known.
+
+**Tests:** `TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth`, `TestRepeatedPieceIsReadableAtEverySize`.

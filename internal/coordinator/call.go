@@ -27,6 +27,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return false
 	}
 	if request.NeedsDeadline() {
+		r.schedule.landingEnd = 0
 		var isValid bool
 		if request.Deadline, isValid = node.translateDeadline(r.schedule.deadline); !isValid {
 			return false
@@ -37,8 +38,9 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	}
 	e, size := r.event, wire.EstimateRequestSize(request)
 	e.cluster, e.scheduling = r.cluster, wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}
+	lane := r.chooseConnection(slot, request)
 	if e.request = request; request.Kind.IsOneWay() {
-		return e.batch.Send(node.Peer, r.lane, e, size, nil, 0) == nil
+		return e.batch.Send(node.Peer, lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)
 	var receiver rpc.Receiver = r
@@ -48,7 +50,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		}
 		receiver = r.permit.TrackCall(slot, node, r)
 	}
-	if err := e.batch.Send(node.Peer, r.lane, e, size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := e.batch.Send(node.Peer, lane, e, size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		if call, isTracked := receiver.(*PieceCall); isTracked {
 			call.Cancel()
 		}

@@ -50,6 +50,8 @@ type Cluster struct {
 	lagEnd atomic.Int64
 	_      [prefetch.LineBytes]byte
 	pieces pieceQueue
+	// fetchBacklogEnd is the uptime until which fetched fragments count as queued on LaneInteractive.
+	fetchBacklogEnd atomic.Int64
 }
 
 // view pairs a map with its nodes, which are created on first use and indexed by ID.

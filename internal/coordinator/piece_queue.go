@@ -32,6 +32,8 @@ type pieceQueue struct {
 	// waiting is sorted by finishTag. virtualTime is what each would have sent if they all sent at once.
 	waiting     []*PiecePermit
 	virtualTime int64
+	// slowEnd is the uptime until which HasSlowPieces is true.
+	slowEnd time.Duration
 }
 
 // PiecePermit allows one piece of each fragment to be sent. Its calls pass through TrackCall, and Finish follows the last.
@@ -225,6 +227,9 @@ func (c *PieceCall) endCall(isAcknowledged bool) {
 				p.drainTimeout = (now - p.shared.start) / 2
 				time.AfterFunc(p.drainTimeout, p.checkDrain)
 			}
+			if latency := 2 * p.drainTimeout; latency > timing.Deadline/5 {
+				p.cluster.pieces.slowEnd = now + latency + timing.Deadline
+			}
 		}
 		p.drainEnd = now + p.drainTimeout
 	}
@@ -262,6 +267,20 @@ func (p *PiecePermit) admitOthers(now time.Duration) {
 		p.shared.releaseCharge()
 	}
 	p.cluster.admitPieces(now, nil)
+}
+
+// isInTransit reports whether the outstanding calls may all be waiting for this process's link.
+func (p *PiecePermit) isInTransit() bool {
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	return p.callCount > 0 && (p.acknowledgementCount < protocol.VoteQuorum || getUptime() < p.drainEnd)
+}
+
+// HasSlowPieces reports whether even the quickest servers have recently taken a fifth of the deadline for a piece.
+func (c *Cluster) HasSlowPieces() bool {
+	c.pieces.mutex.Lock()
+	defer c.pieces.mutex.Unlock()
+	return getUptime() < c.pieces.slowEnd
 }
 
 // isProgressing reports whether a commit quorum of servers has acknowledged the piece or works off a queue.

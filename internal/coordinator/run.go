@@ -50,9 +50,11 @@ type Run struct {
 	// described is the last state of a reply with a marker or a value. Later replies share its memory.
 	described protocol.State
 
-	cluster   *Cluster
-	permit    *PiecePermit
-	lane      rpc.Lane
+	cluster *Cluster
+	permit  *PiecePermit
+	lane    rpc.Lane
+	// shortLane is the connection of LaneInteractive that the Run uses.
+	shortLane rpc.Lane
 	priority  admission.Priority
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
@@ -70,6 +72,10 @@ type Run struct {
 	// ExtendsDeadline lets an Operation with a permit continue while its servers acknowledge pieces. It must send no
 	// marker, because recovery relies on the deadline of those.
 	ExtendsDeadline bool
+	// LimitsLanding ends an Operation with a permit once its lands have left too little time for a commit. See CanLandAgain.
+	LimitsLanding bool
+	// FetchesFragments says that the replies may carry the bytes of an object.
+	FetchesFragments bool
 }
 
 // event is the working memory of one call into an Operation. It is pooled, because the one that a
@@ -106,10 +112,13 @@ func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermi
 	r.mutex.Lock()
 	timing := r.cluster.config.Timing
 	r.beginEvent()
-	r.permit = permit
+	r.permit, r.shortLane = permit, rpc.LaneInteractive
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
+	if r.LimitsLanding && permit != nil {
+		r.schedule.landingEnd = r.now + timing.Deadline*3/5
+	}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
 	r.endEvent()
@@ -119,6 +128,9 @@ func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermi
 	}
 	return operation.Err()
 }
+
+// CanLandAgain reports whether LimitsLanding has ended the Operation, which has then sent no marker.
+func (r *Run) CanLandAgain() bool { return r.schedule.isLandingLate }
 
 // GetContacted returns the slots that a finished Operation sent requests to.
 func (r *Run) GetContacted() protocol.SlotSet { return r.contacted }

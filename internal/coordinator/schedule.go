@@ -16,6 +16,9 @@ type schedule struct {
 	latestHedge time.Duration
 	// wake is 0 unless the Operation has called WakeAfter.
 	wake time.Duration
+	// landingEnd is 0 unless Run.LimitsLanding still applies. isLandingLate says that it has ended the Operation.
+	landingEnd    time.Duration
+	isLandingLate bool
 	// armed is when the timer fires, or 0.
 	armed time.Duration
 	// hasTimedOut says that the first reply timeout has fired.
@@ -26,7 +29,7 @@ type schedule struct {
 }
 
 func (s *schedule) getNextEvent() time.Duration {
-	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline))
+	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline), cmp.Or(s.landingEnd, s.deadline))
 }
 
 // WakeAfter implements protocol.Sender.
@@ -59,6 +62,11 @@ func (r *Run) postponeHedge(delay time.Duration) {
 
 // checkDeadline reports whether the deadline has passed and cannot be extended. The transport ends every call, and so the extensions.
 func (r *Run) checkDeadline() (isExpired bool) {
+	if s := &r.schedule; s.landingEnd != 0 && r.now >= s.landingEnd {
+		if s.landingEnd = 0; !r.resultSent && r.permit.isProgressing() {
+			s.deadline, s.isLandingLate = r.now, true
+		}
+	}
 	if r.now >= r.schedule.deadline && r.ExtendsDeadline && r.permit.isProgressing() {
 		r.schedule.deadline = r.now + r.cluster.config.Timing.GetReplyTimeout()
 	}
@@ -78,6 +86,11 @@ func (r *Run) handleTimer() {
 	r.beginEvent()
 	s.armed = 0
 	isExpired := r.checkDeadline()
+	if r.permit != nil && r.permit.isInTransit() {
+		// The Write would suspect every server, and its handoffs would more than double the load of the link.
+		nextCheck := r.now + r.cluster.config.Timing.Deadline/200
+		s.hedge, s.replyTimeout = max(s.hedge, nextCheck), max(s.replyTimeout, nextCheck)
+	}
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
 		r.hasSlowSlots = true

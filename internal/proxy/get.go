@@ -117,6 +117,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		options.SpareVotes = max(options.SpareVotes, chooseJitterSpareVotes(options.KnownBytes))
 	}
 	defer call.release()
+	call.run.FetchesFragments = options.Sink != nil
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
 	err := call.run.Execute(&call.read)
 	p.observeRead(call, result)

@@ -29,6 +29,8 @@ type writeCall struct {
 	isExecuted bool
 	// isAccepted says that PutRequest.Finish has accepted the body.
 	isAccepted bool
+	// mayRepeatPiece allows a second attempt for a body of one piece, and needsRepeatedPiece asks for it.
+	mayRepeatPiece, needsRepeatedPiece bool
 }
 
 var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
@@ -93,7 +95,14 @@ func (p *Proxy) writeVersion(
 	options.DateHeaders, options.AwaitsAllSlots = request.DateHeaders, request.Part.Number > 0
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	for rewindCount := 0; ; rewindCount++ {
+		call.mayRepeatPiece, call.needsRepeatedPiece = rewindCount == 0 && completeOptions == nil, false
 		info, err := p.attemptWrite(call, request, options, completeOptions)
+		if err != nil && call.needsRepeatedPiece {
+			// A whole copy has to arrive in one piece.
+			call.encoder.RepeatPiece(!marker.AllowsCopy())
+			options.Version = generateVersionID()
+			continue
+		}
 		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == maxRewindCount ||
 			!call.encoder.HasLeadingPieces() || errors.Is(err, protocol.ErrAbandoned) {
 			return info, classifyError(err)
@@ -185,7 +194,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 	} else {
 		run.Recycler = call
 	}
-	run.Attacher = &call.encoder
+	run.Attacher, run.LimitsLanding = &call.encoder, call.mayRepeatPiece && options.Placements == nil
 	route := run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
 	// The backlog of a server that lags says nothing about the network.
 	if node := run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
@@ -220,6 +229,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		plainWrite.Init(route, options)
 	}
 	if err := run.ExecuteWithPermit(write, permit); err != nil {
+		call.needsRepeatedPiece = run.CanLandAgain()
 		if landed := write.GetInsufficientLanding(); options.Placements != nil && landed.FindServers() != 0 {
 			call.findLanded = write.GetInsufficientLanding
 			call.encoder.AddSlowSlots(options.Placements.FindServers() &^ landed.FindServers())

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/erasure"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
 )
@@ -119,4 +121,83 @@ func TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 	})
 	require.NoError(t, putBody(p, "b/layer", io.MultiReader(bytes.NewReader(body[:pieceLength]), endDelay, bytes.NewReader(body[pieceLength:])), len(body)))
 	checkContent(t, p, "b/layer", body, func(int) {})
+}
+
+func TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength/2)
+	putConcurrently := func() {
+		var uploads sync.WaitGroup
+		for index := range 16 {
+			uploads.Go(func() { assert.NoError(t, putBody(p, "b/"+strconv.Itoa(index), bytes.NewReader(body), len(body))) })
+		}
+		uploads.Wait()
+	}
+	// The windows grow until they admit all uploads at once, for which the slow links need 8 s.
+	for range 4 {
+		putConcurrently()
+	}
+	limitLinks(cluster, 2)
+	body = body[1:]
+	putConcurrently()
+	limitLinks(cluster, 0)
+	require.False(t, t.Failed())
+	for index := range 16 {
+		checkContent(t, p, "b/"+strconv.Itoa(index), body, func(int) {})
+	}
+}
+
+func TestRepeatedPieceIsReadableAtEverySize(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength)
+	p.lanes.saturationEnd.Store(new(time.Now().Add(time.Hour)))
+	for range 4 {
+		require.NoError(t, putBody(p, "b/first", bytes.NewReader(body), len(body)))
+	}
+	for _, node := range cluster.Nodes {
+		node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 3500})
+	}
+	time.AfterFunc(2*time.Second, func() { limitLinks(cluster, 0) })
+	var uploads sync.WaitGroup
+	for _, size := range []int{0, 1000, maxInteractiveUpload + 1, erasure.MaxStripeLength, erasure.MaxStripeLength + 1} {
+		uploads.Go(func() {
+			key := "b/" + strconv.Itoa(size)
+			assert.NoError(t, putBody(p, key, bytes.NewReader(body[:size]), size))
+			if size > erasure.MaxStripeLength {
+				checkContent(t, p, key, body[:size], func(int) {})
+			} else if result, err := p.Get(object.GetRequest{Key: key}); assert.NoError(t, err) {
+				assert.True(t, bytes.Equal(body[:size], result.Bytes.GetBytes()), "size=%d", size)
+				result.Close()
+			}
+		})
+	}
+	uploads.Wait()
+}
+
+func TestChangeDoesNotWaitBehindTheRepliesOfTileReads(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	p, tile := newCachingProxy(cluster, 0), generateBody(erasure.MaxStripeLength)
+	const readerCount = 20
+	for index := range readerCount {
+		require.NoError(t, putBody(p, "b/"+strconv.Itoa(index), bytes.NewReader(tile), len(tile)))
+	}
+	// The links need 2.6 s for one read of every reader.
+	limitLinks(cluster, 4)
+	var readers sync.WaitGroup
+	var isStopped atomic.Bool
+	for index := range readerCount {
+		readers.Go(func() {
+			for !isStopped.Load() {
+				result, _ := p.Get(object.GetRequest{Key: "b/" + strconv.Itoa(index)})
+				result.Close()
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	assert.NoError(t, putBody(p, "b/tile", bytes.NewReader(tile), 1000))
+	assert.NoError(t, p.UpdateTags("b/tile", "a=b", nil))
+	assert.NoError(t, p.Delete("b/tile", nil))
+	isStopped.Store(true)
+	limitLinks(cluster, 0)
+	readers.Wait()
 }

@@ -22,7 +22,7 @@ func (c *clientConnection) getQueueShare() int {
 // getQueueLimit returns the unsent bytes per peer at which a call gets ErrQueueFull. The senders on other lanes than
 // LaneInteractive can wait, and so ask HasBacklog instead.
 func (c *clientConnection) getQueueLimit() int {
-	if c.lane != LaneInteractive {
+	if c.lane.getWireLane() != LaneInteractive {
 		return c.config.MaxQueuedBytes
 	}
 	return c.getQueueShare()

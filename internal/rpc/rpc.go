@@ -28,6 +28,8 @@ const (
 	// LaneDownload is a second connection of LaneBulk, which is what a server sees. Its long replies therefore delay
 	// neither the acknowledgements of uploads nor listings.
 	LaneDownload
+	// LaneChange is such a second connection of LaneInteractive, for requests that must not wait behind fetched fragments.
+	LaneChange
 	laneCount
 )
 
@@ -35,6 +37,8 @@ const (
 func (l Lane) getWireLane() Lane {
 	if l == LaneDownload {
 		return LaneBulk
+	} else if l == LaneChange {
+		return LaneInteractive
 	}
 	return l
 }
@@ -44,7 +48,7 @@ func (l Lane) String() string {
 	if l >= laneCount {
 		return fmt.Sprintf("lane(%d)", uint8(l))
 	}
-	return [...]string{"interactive", "bulk", "repair", "download"}[l]
+	return [...]string{"interactive", "bulk", "repair", "download", "change"}[l]
 }
 
 // Encoder produces a payload. AppendTo runs at most once, synchronously and

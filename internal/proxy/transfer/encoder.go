@@ -23,6 +23,8 @@ type Encoder struct {
 	// next is the first stripe of the next piece, if more.
 	next erasure.Stripe
 	more bool
+	// repeatsPiece and endsWithEmptyPiece are the effects of RepeatPiece that EncodePiece has yet to apply.
+	repeatsPiece, endsWithEmptyPiece bool
 
 	// Checksum is the CRC64NVME of the bytes read so far.
 	Checksum      uint64
@@ -92,8 +94,21 @@ func (e *Encoder) GetPieceLength() int { return len(e.fragments[0]) }
 // GetLastStripe returns the bytes read last, which are the whole of an inline object.
 func (e *Encoder) GetLastStripe() []byte { return e.data }
 
+// RepeatPiece returns e to the start of a body of one piece. With endsWithEmptyPiece, that becomes a leading piece,
+// which has no deadline while the servers make progress.
+func (e *Encoder) RepeatPiece(endsWithEmptyPiece bool) {
+	e.repeatsPiece, e.endsWithEmptyPiece, e.more = true, endsWithEmptyPiece, endsWithEmptyPiece
+}
+
 // EncodePiece reads and encodes the next piece. It returns the body's own error, wrapped.
 func (e *Encoder) EncodePiece() error {
+	if e.repeatsPiece {
+		e.repeatsPiece = false
+		return nil
+	} else if e.endsWithEmptyPiece {
+		e.offset, e.endsWithEmptyPiece, e.more = e.layout.GetFragmentSize(), false, false
+		return e.encodeFrom(nil)
+	}
 	e.offset = e.next.FragmentOffset
 	if e.memory == nil {
 		if err := e.reserveMemory(false); err != nil {

@@ -31,6 +31,8 @@ type pipeline struct {
 	keepAliveInterval time.Duration
 	delays            [protocol.SlotCount]time.Duration
 	wake              chan struct{}
+	// isDraining makes a slot ready only once it has acknowledged every piece.
+	isDraining bool
 
 	mutex        sync.Mutex
 	placements   protocol.Placements
@@ -70,7 +72,12 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			e.pipeline = nil
 			return nil, protocol.Placements{}, err
 		}
+		// The deadline of the last piece must also cover the commit, so on a slow link that piece is empty and follows all acknowledgements.
+		p.isDraining = e.GetPieceLength() == 0
 		placements, err := p.awaitCapacity(e, cluster.GetTiming().Deadline)
+		if err == nil && !e.more && !p.isDraining && cluster.HasSlowPieces() {
+			e.more, e.endsWithEmptyPiece = true, true
+		}
 		if err != nil || !e.more {
 			return &p.nodes, placements, err
 		}
@@ -202,7 +209,7 @@ func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot, indexes := range p.placements {
-		if p.inFlight[slot] < maxPiecesInFlight*indexes.Count() && !p.nodes[slot].HasPieceBacklog() {
+		if p.inFlight[slot] < maxPiecesInFlight*indexes.Count() && !(p.isDraining && p.inFlight[slot] > 0) && !p.nodes[slot].HasPieceBacklog() {
 			ready[slot] = indexes
 		}
 	}

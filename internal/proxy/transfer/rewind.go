@@ -77,6 +77,7 @@ func (e *Encoder) Rewind(landed protocol.Placements, shouldDiscard bool) bool {
 		writer.CloseWithError(err)
 	}()
 	e.body, e.rewoundBodies = io.MultiReader(reader, e.body), append(e.rewoundBodies, reader)
+	e.endsWithEmptyPiece = false
 	e.pipeline, e.next, e.more, e.Checksum, e.encodedLength = nil, e.layout.GetFirstStripe(), true, 0, 0
 	return true
 }

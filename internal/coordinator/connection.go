@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"time"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
+
+// A change needs several round trips within one deadline, so its short messages avoid the connections on which fragments queue.
+
+// observeReplyQueue follows each reply. A slow disk also triggers it, which costs only a connection.
+func (c *Cluster) observeReplyQueue(class trafficClass, latency, now time.Duration) {
+	if deadline := c.config.Timing.Deadline; class == classFetch && latency > deadline/20 {
+		c.fetchBacklogEnd.Store(int64(now + deadline))
+	}
+}
+
+// chooseConnection prefers the connection of reads, whose batches all requests then share. It keeps the commit
+// of a bulk write behind the first land to its slot, whose fragment the reply must list.
+func (r *Run) chooseConnection(slot protocol.Slot, request *protocol.Request) rpc.Lane {
+	if !r.FetchesFragments && int64(r.now) < r.cluster.fetchBacklogEnd.Load() {
+		r.shortLane = rpc.LaneChange
+	}
+	if r.lane == rpc.LaneInteractive ||
+		r.permit != nil && request.NeedsDeadline() && r.answered[classBulk].Contains(slot) {
+		return r.shortLane
+	}
+	return r.lane
+}
