@@ -15,6 +15,7 @@ Reading the old index instead was not built, because it helps only if that is in
 **Cost.** One small file and two syncs per checkpoint, from cluster version 3.
 
 **What remains.** A server with an invalid state record, or a damaged marker in its log tail, may have lost an acknowledged change of an unknown key, and still counts as empty. Five of those in
-a partition without five voters need `accept-loss`, as five lost disks do.
+a partition without five voters need `accept-loss`, as five lost disks do (`TestKnownIssueFiveCorruptStateLogsStopARestartedPartition`).
+Counting them as stale would serve an old version once six have lost the same marker.
 
 **Tests:** `TestAllServersRebuildTheirIndexesInOneRestart`, `TestRebuildWithoutTheIndexLosesNoChange`, `TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords`.

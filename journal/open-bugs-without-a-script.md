@@ -5,4 +5,4 @@
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
 | Refusals outlast a burst | [Sweeps](hedge-budget.md) | `scripts/sweep-bursts` shows it, and needs an otherwise idle machine |
-| [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | None: they need an otherwise idle machine |
+| [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | Three hosts with 4 disks of 512 slots voted after 10.4 to 10.6 s, at 400 operations/s. Hosts with 10 disks and a higher load were not tried |

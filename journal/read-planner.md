@@ -124,6 +124,7 @@ Unanimous votes are no longer sorted: `BenchmarkHealthyRead` took 2.2 to 3.1 µs
 Those 7 had spent 2 or 3 requests on digests and 5 on refused write-backs. First requests beside a tombstone now fetch, and a late write-back yields to a committed target.
 No seed could show this, because the check counts a server that refuses a write-back as unreachable. A stricter check was tried. With full disks in most rounds it failed one of about
 40,000 seeds, in which a live version was written back while the last votes were late. Waiting for them is what a write-back exists to avoid, so the check was not kept.
+A later one counts such a server as a voter and a source, and its refusal as a fault during the read, which excuses only a read with fewer than 10 requests left or past its first 2 s. 20,000 seeds passed it.
 
 **Two checks changed.** A request for a vote that verifies does not count as a probe, so it excuses no refusal. The redundancy check now remembers that ten slots have held a
 newer version: after 4 wipes and 2 replacements it had required the fragments of a version that all 14 had superseded.

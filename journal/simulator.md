@@ -105,8 +105,8 @@ checks were nevertheless weaker than the promises in these ways:
 | The budget check ignored what a download may still send | It counts the spare slots |
 | Multipart parts and unverified streams were not simulated | Both are |
 
-Two remain. A run with more than four empty disks is not required to converge. And corruption of any key removes a
-server from the reachable set of the requests in progress.
+One remains. A run with more than four empty disks is not required to converge. Corruption of any key also removed a
+server from the reachable set of all requests in progress, and now does so only for that key.
 
 The two "states that need an overwrite" were documented as needing restarts of all but four servers. The first needs
 fewer: with 8 markers of an unrebuildable version, two restarted servers abstain for good. That cannot be told from an

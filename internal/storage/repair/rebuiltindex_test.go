@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func TestServerWithARebuiltIndexDropsThePartitionsThatItHasLost(t *testing.T) {
@@ -42,4 +44,20 @@ func TestAllServersRebuildTheirIndexesInOneRestart(t *testing.T) {
 	}
 	c.waitForRepair()
 	c.checkObjects()
+}
+
+func TestKnownIssueFiveCorruptStateLogsStopARestartedPartition(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	c.putObject("b/damaged", 100)
+	c.putObject("b/intact", 100)
+	c.waitForRepair()
+	c.stop(c.servers...)
+	for _, s := range c.servers[:protocol.MaxStaleServers] {
+		require.True(t, flipBit(t, s.disk, storePath+"/states", []byte("b/damaged")))
+	}
+	c.start(c.servers...)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		_, _, err := c.getObject("b/intact")
+		assert.NoError(t, err)
+	})
 }

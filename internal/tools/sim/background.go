@@ -24,7 +24,7 @@ func (s *server) runRecovery(t *task) {
 		s.stepStarted = c.now
 		progress := steps.Step()
 		s.recordProgress(&progress)
-		if immediateCount++; progress.Wait > 0 || progress.Idle || s.faultAt >= s.stepStarted {
+		if immediateCount++; progress.Wait > 0 || progress.Idle || max(s.faultAt, slices.Max(s.damagedAt[:])) >= s.stepStarted {
 			immediateCount = 0
 		}
 		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied && !progress.Clean {

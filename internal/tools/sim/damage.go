@@ -42,7 +42,7 @@ func (s *server) corruptStripes(k *key, stripes stripeSet, matches func(*protoco
 			}
 		}
 	})
-	if s.faultAt = c.now; s.isUp && !c.isScrubDisabled {
+	if s.damagedAt[k.index] = c.now; s.isUp && !c.isScrubDisabled {
 		s.startScrub()
 	}
 }
@@ -80,7 +80,7 @@ func (s *server) markDamaged(k *key, f protocol.Fragment) {
 	s.appendToLog(logEntry{apply: func() {
 		s.cluster.counters.add("server: marked a fragment as damaged")
 		s.applyMutation(k, &protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: f})
-		s.faultAt = s.cluster.now
+		s.damagedAt[k.index] = s.cluster.now
 		// A link that renews the landing in between cancels the mark, until the next scrub.
 		if slices.ContainsFunc(s.records[k.index].Fragments, func(other protocol.Fragment) bool { return other.Location == f.Location && !other.IsDamaged }) {
 			s.startScrub()

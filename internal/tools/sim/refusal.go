@@ -42,9 +42,15 @@ type slotView struct {
 // every instant of it.
 func (c *cluster) checkRefusal(r *clientRequest) {
 	reachable, hasFailedMidway := c.findReachable(r)
+	// A slot that refuses a write-back still votes and has fragments.
+	readOnly := reachable & r.findRefusedWriteBacks()
+	reachable &^= readOnly
 	reason := ""
 	for _, at := range c.findChangeTimes(r) {
-		if reason = c.findReason(r, c.buildViews(r, reachable, at), c.listSources(r, reachable, at)); reason != "" {
+		if r.kind.isRead() && readOnly != 0 && c.canReadConfirmed(r, c.buildViews(r, reachable|readOnly, at), c.listSources(r, reachable|readOnly, at)) {
+			continue
+		}
+		if reason = c.findReason(r, c.buildViews(r, reachable, at), c.listSources(r, reachable|readOnly, at)); reason != "" {
 			break
 		}
 	}
@@ -68,7 +74,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	c.counters.add(reason)
 }
 
-// findReachable returns the sources that ran throughout r and promptly executed all that it asked.
+// findReachable returns the sources that ran throughout r and promptly executed all that it asked, except the write-backs of a read.
 // hasFailedMidway says that a connection was lost, or a slot failed after it had answered.
 func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, hasFailedMidway bool) {
 	var answered, failed, disconnected protocol.SlotSet
@@ -83,6 +89,10 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		if call.isDisconnected && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
 			// One lost connection does not make a server unreachable, but it does cost a request.
 			disconnected.Add(call.slot)
+			hasFailedMidway = true
+			continue
+		}
+		if r.kind.isRead() && call.isRefusedCommit() && latency <= maxPromptLatency {
 			hasFailedMidway = true
 			continue
 		}
@@ -101,7 +111,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		}
 		s := c.getServer(node)
 		switch slot := protocol.Slot(slot); {
-		case s.faultAt >= r.started:
+		case s.faultAt >= r.started || s.damagedAt[r.key.index] >= max(r.started, 1):
 			hasFailedMidway = hasFailedMidway || answered.Contains(slot)
 		case slot >= protocol.SlotCount && !answered.Contains(slot) && slices.Contains(r.driver.assignment.Nodes[:], node):
 			// The calls to its slot show whether this server is reachable.
@@ -110,6 +120,19 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		}
 	}
 	return reachable, hasFailedMidway
+}
+
+func (call *call) isRefusedCommit() bool {
+	return call.request.Kind == protocol.RequestCommit && call.status == protocol.StatusFailed && !call.isDisconnected && !call.isUnsent && !call.isRerouted
+}
+
+func (r *clientRequest) findRefusedWriteBacks() (slots protocol.SlotSet) {
+	for _, call := range r.driver.calls {
+		if call.isRefusedCommit() {
+			slots.Add(call.slot)
+		}
+	}
+	return slots
 }
 
 // findChangeTimes returns the start of r, and each later time at which a server's state changed.

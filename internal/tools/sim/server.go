@@ -24,8 +24,10 @@ type server struct {
 	// isDestroyed says that the server never starts again.
 	isDestroyed bool
 
-	// faultAt is the last time at which the server stopped, started or lost a fragment.
+	// faultAt is the last time at which the server stopped, started or had a read error.
 	faultAt time.Duration
+	// damagedAt is the last time at which a fragment of each key was corrupted or marked as damaged, or 0.
+	damagedAt [keyCapacity]time.Duration
 	// hasLostData is set from the loss of a disk, in lossEpoch, until nothing relies on what it had.
 	hasLostData bool
 	lossEpoch   protocol.Epoch
