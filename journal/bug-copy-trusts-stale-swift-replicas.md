@@ -6,7 +6,8 @@
 |---|---|---|---|
 | The final run reverted the metadata of 12 of 100 objects, and exited with 0 | `X-Newest` does not distinguish replicas that differ only by a POST | The listing has the time of the last POST, and an older answer is requested again. A key outside the latest two pages, as in the second pass of `--delete`, costs one listing request | `swift-metadata` |
 | A dynamic large object had 10 old segments of 30, and later runs counted it as unchanged | Swift takes its ETag from the listing of the segments, and reads each from any replica | Each segment is verified against that listing before its last bytes are sent. Such an object can fail until the replicator has run | `swift-segments` |
-| By reading Swift's source: a dynamic large object is copied as empty | Swift lists its segments from any replica, also from an empty one | The container of the segments is sampled like that of the objects, and the ETag of every response must match its listing | `swift-no-segments` |
+| By reading Swift's source: a dynamic large object is copied as empty | Swift lists its segments from any replica, also from an empty one | The container of the segments is sampled like that of the objects, and the ETag of a download must match its listing | `swift-no-segments` |
+| The same: one whose segments fill a page of Swift's listing fails every run | Swift then sends no length | The length and the ETag come from the command's own listing | `swift-no-length` |
 
 A first version took the time from one replica of the container, and still reverted 1 of 100 objects. Swift guarantees a container update only on a quorum:
 the three databases lacked 2, 6 and 74 of the 100 POSTs. Each page is now requested 16 times concurrently, and the latest entry counts. That misses such an update

@@ -28,8 +28,8 @@ func TestGuides(t *testing.T) {
 		"spaces": testCopyKeepsUnicodeSpaces, "other-keys": testRestoreBesideOtherKeys, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
 		"etags": testCopyBindsTheSourceETag, "races": testCopyBesideChanges, "full": testCopyToAFullDestination, "retry": testCopyRetriesAStalledUpload, "swift-replicas": testCopyFromDivergentSwiftReplicas,
 		"damage": testRestoreOfDamagedObjects, "delayed-writes": testCopyWithSeveralDelayedWrites, "changing": testCopyOfAConstantlyChangingKey,
-		"swift-no-segments": testCopyFromSwiftReplicaWithoutSegments,
-		"entries":           testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
+		"swift-no-segments": testCopyFromSwiftReplicaWithoutSegments, "swift-no-length": testCopyFromSwiftWithoutContentLength,
+		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
 	} {
 		t.Run(name, func(t *testing.T) {

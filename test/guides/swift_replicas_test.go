@@ -99,3 +99,17 @@ func testCopyFromSwiftReplicaWithoutSegments(t *testing.T, cluster *devclusterte
 	})
 	require.Equal(t, "layer", copied.content)
 }
+
+// If the segments fill a page of its listing, Swift sends no length, and the ETag of the manifest itself.
+func testCopyFromSwiftWithoutContentLength(t *testing.T, cluster *devclustertest.Cluster) {
+	copied := copyFromSwiftMock(t, createBucket(t, cluster.NewS3Client(0), "swift-no-length"), map[string][]string{
+		"tiles":    {`[{"name": "tile"}]`},
+		"segments": {fmt.Sprintf(`[{"name": "tile/1", "bytes": 5, "hash": "%x"}]`, md5.Sum([]byte("layer")))},
+	}, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Etag", fmt.Sprintf("%x", md5.Sum(nil)))
+		w.Header().Set("X-Object-Manifest", "segments/tile/")
+		http.NewResponseController(w).Flush()
+		io.WriteString(w, "layer")
+	})
+	require.Equal(t, "layer", copied.content)
+}

@@ -3,7 +3,6 @@ package bucketcopy
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -267,13 +266,14 @@ func (c *container) requestReplica(ctx context.Context, method, key string, list
 	if deleteAt := headers["X-Delete-At"]; deleteAt != "" {
 		response.Header.Set("X-Object-Meta-Swift-Delete-At", deleteAt)
 	}
-	d, err := parseDescription(response.Header, "X-Object-Meta-")
 	if manifest := headers["X-Object-Manifest"]; isOlderThan(headers, listedTime) {
 		err = errStaleReplica
-	} else if err == nil && manifest != "" {
-		verifier := &segmentVerifier{ReadCloser: response.Body, digest: md5.New()}
-		verifier.segments, err = c.listSegments(ctx, manifest, d.etag)
-		response.Body = verifier
+	} else if manifest != "" {
+		err = c.applySegmentListing(ctx, manifest, response)
+	}
+	var d description
+	if err == nil {
+		d, err = parseDescription(response.Header, "X-Object-Meta-")
 	}
 	if err != nil {
 		response.Body.Close()

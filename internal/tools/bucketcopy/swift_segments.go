@@ -7,36 +7,43 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/ncw/swift/v2"
 )
 
-// listSegments returns the non-empty segments of the dynamic large object with the header X-Object-Manifest and etag.
-func (c *container) listSegments(ctx context.Context, manifest, etag string) (segments []swift.Object, _ error) {
+// applySegmentListing gives the response for a dynamic large object the length and the ETag of its listed segments, and a
+// body that verifies them. Swift itself computes neither if the segments fill a page of its listing.
+func (c *container) applySegmentListing(ctx context.Context, manifest string, response *http.Response) error {
 	if decoded, err := url.PathUnescape(manifest); err == nil {
 		manifest = decoded
 	}
 	segmentContainer, err := c.openSegmentContainer(ctx, manifest)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	digest := md5.New()
+	verifier, digest, size := &segmentVerifier{ReadCloser: response.Body, digest: md5.New()}, md5.New(), int64(0)
 	for page, err := range segmentContainer.listPages(ctx, "", listingPageSize, quorumSampleCount) {
 		if err != nil {
-			return nil, fmt.Errorf("list the segments %q: %w", manifest, err)
+			return fmt.Errorf("list the segments %q: %w", manifest, err)
 		}
 		for _, segment := range page {
 			if io.WriteString(digest, segment.Hash); segment.Bytes > 0 {
-				segments = append(segments, segment)
+				verifier.segments, size = append(verifier.segments, segment), size+segment.Bytes
 			}
 		}
 	}
-	if hex.EncodeToString(digest.Sum(nil)) != etag {
-		return nil, errStaleReplica
+	etag := hex.EncodeToString(digest.Sum(nil))
+	if response.Request.Method == http.MethodGet && response.ContentLength >= 0 && strings.Trim(response.Header.Get("Etag"), `"`) != etag {
+		return errStaleReplica
 	}
-	return segments, nil
+	response.Header.Set("Etag", etag)
+	response.Header.Set("Content-Length", strconv.FormatInt(size, 10))
+	response.Body = verifier
+	return nil
 }
 
 // openSegmentContainer takes CONTAINER/PREFIX. Swift assembles a dynamic large object from any replica of that
