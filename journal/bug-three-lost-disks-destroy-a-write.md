@@ -19,6 +19,9 @@ Rejected, without building them:
 **Cost.** A write waits for the slowest of 14 servers instead of the twelfth, for at most a hedge delay and one more round. With 1, 2, 3 or 4 servers down it stores 18, 22, 26 or 30 fragments until they
 have caught up, where it stored 13, 12, 14 or 14. A long upload sends its bytes so far again after one failed server instead of three.
 
+At first a hedge marked every late slot, as before. If all servers were late, the last four to reply then got 20 handoffs, which add to the delay. A hedge now marks none while more than four are late.
+Before that change the servers counted 14.1 to 14.4 lands per healthy PUT of 200 KiB and 15.7 per piece of one of 16 MiB; 29 with three servers lagging, 18 with one down and 30 with four down.
+
 Median PUT latency in ms, in three alternating runs of the commit before 489e793 and of that one. The 14 servers shared one disk, and a machine of 32 cores with a load average near 100, so the runs vary more than the versions differ.
 
 | Servers | PUT | Before | After |

@@ -263,7 +263,11 @@ func (w *Write) HandleTimer(timer Timer) {
 		return
 	}
 	w.timedOut = w.timedOut || timer == TimerReplyTimeout
-	w.Slow |= w.findWaiting() | w.commitPending
+	// While most slots are late, the last four to reply would get 20 handoff fragments that add to the delay.
+	if waiting := w.findWaiting(); w.timedOut || (waiting|w.failed).Count() <= MaxUnavailableSlots {
+		w.Slow |= waiting
+	}
+	w.Slow |= w.commitPending
 	w.advanceLanding()
 }
 

@@ -126,3 +126,17 @@ func TestWriteThatNeedsAllSlotsHandsNothingOff(t *testing.T) {
 	require.ErrorIs(t, write.Err(), ErrNotLanded)
 	require.Len(t, queue, SlotCount)
 }
+
+func TestClusterThatIsSlowAsAWholeGetsNoHandoffs(t *testing.T) {
+	var queue landQueue
+	var write Write
+	write.Init(Route{Sender: &queue}, WriteOptions{Version: VersionID{1}, LandOnly: true})
+	write.Start()
+	write.HandleTimer(TimerHedge)
+	for slot := range Slot(CommitQuorum) {
+		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+	}
+	require.Len(t, queue, SlotCount)
+	write.HandleTimer(TimerHedge)
+	require.Len(t, queue, SlotCount+MaxUnavailableSlots*(ParityFragmentCount+1))
+}

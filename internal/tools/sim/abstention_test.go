@@ -34,6 +34,7 @@ func TestCatchUpEndsBesideAReadThatTakesItsWholeDeadline(t *testing.T) {
 		lost := s.hold(func(m *message) bool { return m.call != nil && m.call.driver.key == s.keys[1] })
 		s.restart(only(0))
 		s.waitForVoters(only(0))
+		require.Less(s.t, s.now, 3*timing.Deadline, "the wait after the restart and the failed read take one deadline each")
 		require.True(s.t, s.getHolder(0).records[0].State.IsLive())
 		require.Equal(s.t, protocol.ReplicaStale, s.getHolder(0).records[1].Abstention)
 		lost.discard()

@@ -48,6 +48,19 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 }
 
 //mutation:requires a late write-back yields to a committed target
+func TestReadDoesNotAwaitALateWriteBackOnceTheOlderVersionIsCurrent(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.isDiskFull = true })
+		s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
+		s.hold(s.via(1, commitsTo(only(0))))
+		fifthVote := s.hold(s.via(1, repliesFrom(only(4))))
+		get := s.begin(1, requestConditionalGet)
+		fifthVote.release()
+		s.requireState(get, s.v1, s.v1)
+		require.Less(s.t, get.ended-get.started, replyTimeout/2)
+	})
+}
+
 //mutation:requires first requests fetch beside a tombstone
 func TestReadsAfterDeleteThatFailedOnFullDisksWithLateReplies(t *testing.T) {
 	configure := func(c *config) { c.usesFormat2, c.copyRefusalRate, c.spareVotes, c.noCopyHintRate = true, 1, 1, 0.3 }
