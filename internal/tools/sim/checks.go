@@ -63,7 +63,7 @@ func (c *cluster) recordCommitted(k *key, version protocol.Version) {
 		c.counters.add("conditional: replaced by a change that had failed long before")
 	}
 	k.committed = version
-	c.upload.checkRevoked(version)
+	c.upload.checkCommitted(version)
 	c.checkRedundancy(k, "the commit")
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -161,7 +162,7 @@ func (r *clientRequest) hasMetOtherBallot() bool {
 func (r *clientRequest) hasMetNewerMetadata() bool {
 	var first *protocol.StateID
 	return r.hasRecordSince(func(record *record) bool {
-		if c := record.Consensus; c != nil && !record.State.ID.Covers(&c.Reserved.Update) && errors.Is(r.err, protocol.ErrContended) {
+		if c := record.Consensus; c != nil && !record.State.ID.Covers(&c.Reserved.Update) && r.mayYieldTo(&c.Reserved.Update) {
 			return true
 		}
 		if id := &record.State.ID; getRequestID(id.Version.ID) != r.condition.data {
@@ -171,6 +172,20 @@ func (r *clientRequest) hasMetNewerMetadata() bool {
 		}
 		return *first != record.State.ID
 	})
+}
+
+// mayYieldTo reports whether r was refused as contended, and reserved is a recent update of the version in its condition.
+func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
+	const maxReservationAge = time.Minute
+	c, reservedNanos := r.cluster, uint64(0)
+	for _, timestamp := range reserved.Metadata {
+		nanos, _ := timestamp.Parts()
+		reservedNanos = max(reservedNanos, nanos)
+	}
+	return errors.Is(r.err, protocol.ErrContended) && getRequestID(reserved.Version.ID) == r.condition.data &&
+		(c.clients.clockStepRate > 0 || slices.ContainsFunc(c.servers, func(s *server) bool {
+			return wallEpoch+r.started+s.wallSkew-time.Duration(reservedNanos) < maxReservationAge
+		}))
 }
 
 // resolveGuard continues an update that has met a guard.

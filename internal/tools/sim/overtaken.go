@@ -67,15 +67,17 @@ func isOvertaken(views []slotView, version protocol.Version) bool {
 }
 
 // hasSeenOvertaken is isOvertaken or isFenced for the slots that have answered r, including those that were late or have failed since.
-func (r *clientRequest) hasSeenOvertaken(version protocol.Version) bool {
+// The reachable slots that have not answered still count against a fence, because r could have waited for them.
+func (r *clientRequest) hasSeenOvertaken(reachable []slotView, version protocol.Version) bool {
 	var answered protocol.SlotSet
 	for _, call := range r.driver.calls {
 		if call.isResolved && !call.isRerouted && call.status == protocol.StatusOK {
 			answered.Add(call.slot)
 		}
 	}
+	unanswered := slices.DeleteFunc(slices.Clone(reachable), func(v slotView) bool { return answered.Contains(v.slot) })
 	return slices.ContainsFunc(r.cluster.findChangeTimes(r), func(at time.Duration) bool {
 		views := r.cluster.buildViews(r, answered, at)
-		return isOvertaken(views, version) || isFenced(views, version)
+		return isOvertaken(views, version) || isFenced(append(views, unanswered...), version)
 	})
 }

@@ -154,10 +154,10 @@ func (c *cluster) listSources(r *clientRequest, reachable protocol.SlotSet, at t
 	for source := range reachable.All() {
 		s := c.getServer(r.driver.getSourceNode(source))
 		if partition := s.disk.findAt(at).partition; partition != nil {
-			// A fragment that was proved abandoned counts as dropped, until the server gets its marker.
+			// A fragment that was proved abandoned counts as dropped, until the server gets its marker. The committed version has no such proof.
 			state := s.records[r.key.index].findAt(at).KeyState
 			state.Fragments = slices.DeleteFunc(slices.Clone(state.Fragments), func(f protocol.Fragment) bool {
-				return f.Version != state.State.ID.Version.ID && partition.Unlisted.Contains(&f)
+				return f.Version != state.State.ID.Version.ID && f.Version != r.key.committed.ID && partition.Unlisted.Contains(&f)
 			})
 			sources = append(sources, &state)
 		}
@@ -222,7 +222,7 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
-	if isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(version) {
+	if isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(views, version) {
 		return false
 	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {

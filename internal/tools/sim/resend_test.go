@@ -93,7 +93,8 @@ func TestPutReplacesFragmentsOfServersReplacedDuringCommit(t *testing.T) {
 		s.settle()
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
-		s.loseFragments(span(2, 5))
+		s.wipeDisks(span(2, 3))
+		s.loseFragments(span(4, 5))
 		s.requireData(v2)
 	})
 }
@@ -107,7 +108,8 @@ func TestPutReplacesFragmentsOfDisksWipedDuringCommit(t *testing.T) {
 		commits.release()
 		s.requireOutcome(v2, outcomeSuccess)
 		late.release()
-		s.loseFragments(span(2, 5))
+		s.wipeDisks(span(2, 3))
+		s.loseFragments(span(4, 5))
 		s.requireData(v2)
 	})
 }

@@ -36,6 +36,8 @@ type upload struct {
 	unresolvedCount int
 	// publications holds the versions whose marker or proposal an attempt has sent, in that order.
 	publications []*publication
+	// committed is the publication that a coordinator has taken as committed.
+	committed protocol.Version
 	// conditionalWrites holds the conditional attempts. Each stands for another list of parts.
 	conditionalWrites []*clientRequest
 }
@@ -241,6 +243,9 @@ func (u *upload) checkOutcome() {
 		isFollowed := u.isAborted || len(acknowledged) > 0 && acknowledged[0] != getRequestID(p.version.ID) ||
 			slices.ContainsFunc(u.publications[index+1:], func(later *publication) bool { return !later.isRivalOf(p) })
 		if isFollowed && !p.isRevoked {
+			if u.cluster.now < u.upgradedAt {
+				u.cluster.fail(CheckLinearizability, "another outcome follows the publication of v%d, which only cluster version 3 can revoke", getRequestID(p.version.ID))
+			}
 			p.isRevoked = true
 			u.cluster.counters.add("upload: revoked the publication of a failed attempt")
 			u.checkRevoked(p.version)
@@ -254,9 +259,21 @@ func (p *publication) isRivalOf(other *publication) bool {
 		getRequestID(p.version.ID) == getRequestID(other.version.ID)
 }
 
-// checkRevoked requires that version, unless it is still permitted, has not been committed. u may be nil.
+// checkCommitted requires that the committed version, if it is a publication, is the only committed one. u may be nil.
+func (u *upload) checkCommitted(version protocol.Version) {
+	if u == nil || !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.version == version }) {
+		return
+	}
+	if !u.committed.IsZero() && u.committed != version {
+		u.cluster.fail(CheckLinearizability, "the upload is committed twice, as v%d and v%d", getRequestID(u.committed.ID), getRequestID(version.ID))
+	}
+	u.committed = version
+	u.checkRevoked(version)
+}
+
+// checkRevoked requires that version, unless it is still permitted, has not been committed.
 func (u *upload) checkRevoked(version protocol.Version) {
-	if u == nil || !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.isRevoked && p.version == version }) {
+	if !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.isRevoked && p.version == version }) {
 		return
 	}
 	holderCount := 0
