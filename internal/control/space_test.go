@@ -32,7 +32,12 @@ func TestSpaceAlarmIsReportedAndEndsByItself(t *testing.T) {
 		}
 		// A defragmentation can end the first alarm before the query, while few values are live.
 		answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{WithControlPlane: true, WithProxies: true})
-		return assert.NoError(t, err) && slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" })
+		if !assert.NoError(t, err) || slices.ContainsFunc(answer.Status.Problems, func(problem health.Problem) bool { return problem.Code == "control-alarm" }) {
+			return true
+		}
+		active, err := c.etcd.AlarmList(ctx)
+		hasEnded := assert.NoError(t, err) && assert.Empty(t, active.Alarms, "problems=%v omits an active alarm", answer.Status.Problems)
+		return !hasEnded
 	})
 
 	// The values stay in the history, as those of a map that changes often do.
