@@ -21,7 +21,7 @@ const (
 	// failedChangeWindow after its end, a change without a response is ordered before every change that starts. After a 503 it is at once.
 	failedChangeWindow = time.Second
 	// maxDecisionCount is the number of recent conditional versions that the servers list.
-	maxDecisionCount = 64
+	maxDecisionCount = 1024
 	// maxHandoffSize is the largest upload whose fragments can all be handed off.
 	maxHandoffSize = 2560 << 10
 )
