@@ -16,3 +16,7 @@ That flood is shed by the queue of operations. Hundreds of concurrent large tran
 
 **Tests.** `TestBusiestTenantOfANewIsolatorIsNotLimitedByAConstantLatency`, `TestClosedLoopOfLargeDownloadsIsNotRefused` and `TestOpenLoopThatFitsHasABoundedDelayForEveryKindOfCost`.
 The test of the removed limit became `TestFloodOfTheBusiestBucketCausesNoRefusalInAnother`.
+
+**Still open.** A model that compared the tests with those of the previous release found that the flood which begins with the proxy was no longer tested.
+The other bucket then has 91 ms against the old test's bound of 4 (`TestKnownIssueFloodOfANewProxyIsNotLimited`). A flood that begins 5 s after viewers with 200 reads a second
+is not limited either: 167 ms instead of 10, throughout 10 simulated minutes (`TestKnownIssueFloodSoonAfterTheViewersIsNotLimited`). No fix was tried.

@@ -24,6 +24,7 @@ type modelCluster struct {
 
 	mutex                     sync.Mutex
 	busyEnd                   time.Time
+	extraLatency              atomic.Int64
 	replyLatency              atomic.Int64
 	answerCount, refusalCount atomic.Int64
 }
@@ -40,8 +41,9 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	delay := max(time.Until(c.busyEnd), 0) + c.serviceTime
 	c.busyEnd = time.Now().Add(delay)
 	c.mutex.Unlock()
-	time.Sleep(delay + c.latency)
-	c.replyLatency.Store(int64(delay + c.latency))
+	delay += c.latency + time.Duration(c.extraLatency.Load())
+	time.Sleep(delay)
+	c.replyLatency.Store(int64(delay))
 	c.answerCount.Add(1)
 	permit.ticket.AddCost(c.tileSize / bytesPerCost)
 	permit.ticket.CountViewer()
