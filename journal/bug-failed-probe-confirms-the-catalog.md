@@ -10,7 +10,7 @@ Only a replay looked beyond a missing entry, so a proxy or an outdated control p
 **Fix.** A probe consists of ordinary quorum reads, and only a successful one confirms the catalog. `Log.FindLaterSequence`, which all readers use, searches past a gap.
 
 **Cost.** Without the control plane, a proxy answers 503 to every request while one of three partitions has no read quorum. It makes 6 metadata reads per second meanwhile.
-A reader that has not seen the end of the log for 5 s makes 64 more, once. A change is abandoned if the confirmation has expired at its last check, which takes probes that last over 1.5 s.
+A reader that has not seen the end of the log for 5 s makes 64 more, once. The fix made an expired confirmation [fail changes](bug-expired-confirmation-fails-changes.md).
 
 **Tests.** That one, `TestFailedProbeConfirmsNoCatalog`, `TestProbeDoesNotEndAtALostEntry`, `TestRolledBackControlPlaneIsDetectedAfterALostEntry`.
 `TestWritesContinueWithLaggingServersAndNoControlPlane` guards the availability.

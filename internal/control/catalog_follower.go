@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -139,8 +140,8 @@ func cancelWithoutProgress(ctx context.Context, cancel func(), timeout time.Dura
 }
 
 func (c *Client) pollLog() {
-	// A probe neither reads the records of cluster version 1 nor refutes knownSequence.
-	if current := c.state.Load(); current.catalog.LogSequence == 0 || current.knownSequence > current.catalog.LogSequence {
+	// A probe does not refute knownSequence.
+	if current := c.state.Load(); current.knownSequence > current.catalog.LogSequence {
 		if err := c.applyLog(); err != nil {
 			slog.Debug("cannot update the catalog from the storage servers", "error", err)
 		}
@@ -177,10 +178,13 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 }
 
 // applyLog changes only the client's copy of the catalog, and yields to a concurrent change with errStateChanged.
-func (c *Client) applyLog() error {
+func (c *Client) applyLog() error { return c.applyLogUntil(math.MaxInt64) }
+
+// applyLogUntil is applyLog that reads no further once the copy has lastSequence.
+func (c *Client) applyLogUntil(lastSequence int64) error {
 	current := c.state.Load()
 	next := current.clone()
-	err := c.log.UpdateContents(&next.catalog)
+	err := c.log.UpdateContentsUntil(&next.catalog, lastSequence)
 	if err != nil && len(current.catalog.AccessKeys)+len(current.catalog.Buckets) == 0 {
 		return err // A part of the log would give a new proxy a catalog of any age.
 	}
@@ -190,12 +194,12 @@ func (c *Client) applyLog() error {
 		for _, bucket := range fencedBuckets {
 			delete(next.catalog.Buckets, bucket.Name)
 		}
-		err = recordError
+		err = cmp.Or(err, recordError)
 	}
 	isUnchanged := next.catalog.LogSequence == current.catalog.LogSequence &&
 		maps.Equal(next.catalog.Buckets, current.catalog.Buckets) && maps.Equal(next.catalog.AccessKeys, current.catalog.AccessKeys)
 	// A log that ends before knownSequence refutes it.
-	isRefuted := err == nil && !current.isReplayPending && current.knownSequence > next.catalog.LogSequence
+	isRefuted := err == nil && next.catalog.LogSequence < lastSequence && !current.isReplayPending && current.knownSequence > next.catalog.LogSequence
 	if isRefuted {
 		next.knownSequence = 0
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,14 @@ func (c *Client) confirmCatalog(ctx context.Context) error {
 	return c.checkKnownChanges()
 }
 
+// confirmationMargin covers the time from a call of IsConfirmationPending to the lookup that relies on it.
+const confirmationMargin = 250 * time.Millisecond
+
+// IsConfirmationPending implements catalog.Catalog. It is false while lookups fail.
+func (c *Client) IsConfirmationPending() bool {
+	return c.servers != nil && !c.hasLeaseFor(confirmationMargin) && !c.logCheckEnd.Load().isAfter(c.readClocks(), confirmationMargin) && c.CheckCatalog() == nil
+}
+
 // runProbes starts a probe once per probeInterval while the lease is not being renewed, until Close.
 func (c *Client) runProbes() {
 	for sleep(c.lifetime, probeInterval) {
@@ -48,7 +57,7 @@ func (c *Client) runProbes() {
 }
 
 // startProbe joins a running probe of the same probeInterval. Slower probes overlap, so that logCheckEnd does not pass
-// between them: the last check of a change cannot wait for one.
+// between them.
 func (c *Client) startProbe() <-chan singleflight.Result {
 	return c.probes.DoChan(c.readClocks().monotonic.Truncate(probeInterval).String(), func() (any, error) {
 		deadline := time.Now().Add(probeInterval)
@@ -64,28 +73,47 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 	})
 }
 
-// probeLog applies the entries that the client's copy lacks, and advances logCheckEnd unless it fails.
+// maxProbeSteps is the number of entries after which a probe reads the rest of the log without a search for its end after each.
+const maxProbeSteps = 4
+
+// probeLog applies the changes that the client's copy lacks, and advances logCheckEnd unless it fails. It reads an entry
+// concurrently with the search for the next, so it takes one round trip, and one more for each change.
 func (c *Client) probeLog() error {
-	for {
-		started, sequence, seriesError := c.readClocks(), c.state.Load().catalog.LogSequence, make(chan error, 1)
-		go func() { seriesError <- c.log.CheckSeries(sequence) }()
+	sequence := c.state.Load().catalog.LogSequence
+	for stepCount := 1; ; stepCount++ {
+		started, seriesError, applyError := c.readClocks(), make(chan error, 1), make(chan error, 1)
+		go func(sequence int64) { seriesError <- c.log.CheckSeries(sequence) }(sequence)
+		go func() { applyError <- c.advanceCopy(sequence) }()
 		laterSequence, err := c.log.FindLaterSequence(sequence)
-		if err != nil {
+		if err = cmp.Or(<-applyError, err); err != nil {
 			return err
 		} else if laterSequence == 0 {
 			if err = <-seriesError; err == nil {
 				c.advanceLogCheckEnd(started.addDuration(maxCatalogAge))
 			}
 			return err
-		} else if err := c.applyLog(); err == errStateChanged {
-			continue
-		} else if err != nil {
-			return err
+		} else if sequence == 0 || stepCount > maxProbeSteps {
+			if err := c.applyLog(); err != nil && err != errStateChanged {
+				return err
+			}
 		}
-		if sequence := c.state.Load().catalog.LogSequence; sequence < laterSequence {
-			return fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: run `ecstore repair accept-loss`", sequence+1, laterSequence)
-		}
+		sequence = max(laterSequence, c.state.Load().catalog.LogSequence)
 	}
+}
+
+// advanceCopy applies the entries up to sequence, which exists. With sequence=0 it applies the records of cluster version 1.
+func (c *Client) advanceCopy(sequence int64) error {
+	if sequence > 0 && c.state.Load().catalog.LogSequence >= sequence {
+		return nil
+	}
+	err := errStateChanged
+	for err == errStateChanged {
+		err = c.applyLogUntil(sequence)
+	}
+	if reached := c.state.Load().catalog.LogSequence; err == nil && reached < sequence {
+		return fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: run `ecstore repair accept-loss`", reached+1, sequence)
+	}
+	return err
 }
 
 func (c *Client) advanceLogCheckEnd(end *clockPair) {

@@ -2,6 +2,8 @@ package control
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +76,42 @@ func TestRolledBackControlPlaneIsDetectedAfterALostEntry(t *testing.T) {
 	}
 	_, err := c.checkLogEnd(ctx, c.log)
 	require.ErrorIs(t, err, errReplayPending)
+}
+
+// measureProbe returns the number of sequential reads in one probe. It requires a synctest bubble.
+func (l *testLog) measureProbe(t *testing.T, client *Client) (roundCount int) {
+	const latency = 100 * time.Millisecond
+	l.store.InjectError = func(method, _ string) error {
+		if method == "Get" {
+			time.Sleep(latency)
+		}
+		return nil
+	}
+	start := time.Now()
+	require.NoError(t, client.probeLog())
+	return int(time.Since(start) / latency)
+}
+
+func TestProbeAppliesAChangeInTwoRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		client := newProbingClient(t, l)
+		l.storeRevocation(t, 2)
+		require.Equal(t, 2, l.measureProbe(t, client))
+		require.NotContains(t, client.state.Load().catalog.AccessKeys, "revoked")
+	})
+}
+
+func TestProbeAppliesVersion1RevocationsInOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		client := newProbingClient(t, l)
+		contents := &client.state.Load().catalog
+		contents.LogSequence, contents.Buckets["tiles"] = 0, &catalog.Bucket{Name: "tiles"}
+		require.NoError(t, l.log.StoreRevocation("revoked"))
+		l.lostKey.Store(object.FormatRevocationKey("revoked"))
+		require.ErrorIs(t, client.probeLog(), object.ErrUnavailable)
+		require.Equal(t, 1, l.measureProbe(t, client))
+		require.NotContains(t, client.state.Load().catalog.AccessKeys, "revoked")
+	})
 }

@@ -76,7 +76,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 func (r *Run) Receive(token uint32, payload []byte, err error) {
 	r.mutex.Lock()
 	isEarly := err == nil && r.hold.countReply(callToken(token))
-	if isEarly && r.holdReply(callToken(token), payload) {
+	if isEarly && r.holdReply(callToken(token), payload) || r.postponeOutcome(callToken(token), payload, err) {
 		r.mutex.Unlock()
 		return
 	}

@@ -85,7 +85,7 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 		select {
 		case <-p.admitted:
 		case <-time.After(deadline / checksPerDeadline):
-			isAbandoned = client != nil && client.IsDisconnected()
+			isAbandoned = QueuedClient{client}.IsDisconnected()
 		}
 		q.mutex.Lock()
 	}

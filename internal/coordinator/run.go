@@ -49,6 +49,8 @@ type Run struct {
 	answered slotsByClass
 	// described is the last state of a reply with a marker or a value. Later replies share its memory.
 	described protocol.State
+	// postponed is nil unless outcomes wait for the client's authorization. The next event is then that of the timer.
+	postponed []postponedOutcome
 
 	cluster *Cluster
 	permit  *PiecePermit

@@ -76,7 +76,7 @@ func (r *Run) checkDeadline() (isExpired bool) {
 // handleTimer goes by the schedule alone, so a call left over from an earlier use does no harm.
 func (r *Run) handleTimer() {
 	r.mutex.Lock()
-	if r.operation == nil {
+	if r.operation == nil || r.postponeEvents() {
 		r.mutex.Unlock()
 		return
 	}
@@ -85,6 +85,11 @@ func (r *Run) handleTimer() {
 	s := &r.schedule
 	r.beginEvent()
 	s.armed = 0
+	if r.postponed != nil {
+		r.deliverPostponedOutcomes()
+		r.endEvent()
+		return
+	}
 	isExpired := r.checkDeadline()
 	if r.permit != nil && r.permit.isInTransit() {
 		// The Write would suspect every server, and its handoffs would more than double the load of the link.

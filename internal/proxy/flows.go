@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"ecstore/internal/base/admission"
+	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 )
 
@@ -35,7 +36,7 @@ func (l *operationLimiter) enterInteractiveFlow(tenant admission.Tenant, cost in
 // paceFlow charges cost to the flow that priority selects in the bucket of key, and waits for its limit. It fails only if
 // client, which may be nil, leaves meanwhile.
 func (l *operationLimiter) paceFlow(key string, priority admission.Priority, cost int64, client object.Client) error {
-	ticket, err := l.flows.AdmitWhileConnected(admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost, HasStarted: true}, client)
+	ticket, err := l.flows.AdmitWhileConnected(admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost, HasStarted: true}, coordinator.QueuedClient{Client: client})
 	if err != nil {
 		return object.ErrAbandoned
 	}

@@ -132,4 +132,6 @@ type Catalog interface {
 	// HasLease reports whether GetBucket has every change for which WaitForReplicas has returned on
 	// any proxy. It is false a few seconds after the last contact with the control plane.
 	HasLease() bool
+	// IsConfirmationPending reports whether a lookup would wait now, or soon, for a confirmation of the local copy. It does not block.
+	IsConfirmationPending() bool
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 )
 
@@ -27,15 +28,36 @@ var canceledContext = func() context.Context {
 	return ctx
 }()
 
+var errKeyUnconfirmed = errors.New("the access key was not confirmed at the last check of the change")
+
+var _ coordinator.AuthorizedClient = (*request)(nil)
+
 // IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
-// is also true once the access key has been revoked or has expired.
+// is also true once the access key has been revoked or has expired, and while the catalog is unconfirmed.
 func (r *request) IsDisconnected() bool {
-	return r.Exchange.IsDisconnected() || r.recheckAccessKey(canceledContext) != nil
+	if r.Exchange.IsDisconnected() {
+		return true
+	} else if r.recheckAccessKey(canceledContext) == nil {
+		return false
+	}
+	r.hasFailedKeyCheck.Store(true)
+	return true
+}
+
+// IsAuthorizationPending implements coordinator.AuthorizedClient.
+func (r *request) IsAuthorizationPending() bool {
+	return r.accessKey != nil && r.config.Catalog.IsConfirmationPending()
+}
+
+// isAbandoned is IsDisconnected for a caller that may block.
+func (r *request) isAbandoned() bool {
+	coordinator.AwaitAuthorization(r)
+	return r.IsDisconnected()
 }
 
 // newChangeContext returns the context of a change of the catalog, which checks the client before each attempt.
 func (r *request) newChangeContext() context.Context {
-	return catalog.WithClient(context.Background(), r.IsDisconnected)
+	return catalog.WithClient(context.Background(), r.isAbandoned)
 }
 
 func (r *request) recheckAccessKey(ctx context.Context) error {
@@ -54,6 +76,8 @@ func (r *request) explainAbandonment(err error) error {
 	if errors.Is(err, object.ErrAbandoned) {
 		if keyError := r.recheckAccessKey(context.Background()); keyError != nil {
 			return keyError
+		} else if r.hasFailedKeyCheck.Load() {
+			return convertCatalogError(errKeyUnconfirmed)
 		}
 	}
 	return err

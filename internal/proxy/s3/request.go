@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -56,6 +57,8 @@ type request struct {
 	// memory is the part of budget that the request holds.
 	budget *transfer.Budget
 	memory transfer.Reservation
+	// hasFailedKeyCheck says that IsDisconnected has returned true for a connected client.
+	hasFailedKeyCheck atomic.Bool
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

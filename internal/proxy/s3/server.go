@@ -176,7 +176,7 @@ func (s *Server) dispatch(r *request) error {
 			}
 		}
 		// The store checks the client again before each commit, which suffices for the frequent operations.
-		if !r.operation.isFrequent && r.IsDisconnected() {
+		if !r.operation.isFrequent && r.isAbandoned() {
 			return object.ErrAbandoned
 		}
 	}

@@ -137,3 +137,6 @@ func (c *Catalog) GetClusterVersion() format.Version {
 	}
 	return format.Latest
 }
+
+// IsConfirmationPending implements catalog.Catalog.
+func (c *Catalog) IsConfirmationPending() bool { return false }

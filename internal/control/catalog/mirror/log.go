@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -160,7 +161,12 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 // UpdateContents applies the changes after contents.LogSequence, with one read for each and three more.
 // After an error, contents has the changes that preceded it.
 func (l *Log) UpdateContents(contents *catalog.Contents) error {
-	for {
+	return l.UpdateContentsUntil(contents, math.MaxInt64)
+}
+
+// UpdateContentsUntil is UpdateContents that reads no further once contents has lastSequence.
+func (l *Log) UpdateContentsUntil(contents *catalog.Contents, lastSequence int64) error {
+	for contents.LogSequence < lastSequence {
 		change, err := l.ReadChange(contents.LogSequence + 1)
 		var seriesError, snapshotError error
 		if change == nil {
@@ -176,6 +182,7 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 		l.decryptSecrets(change)
 		contents.ApplyChange(change)
 	}
+	return nil
 }
 
 // FindLaterSequence returns the number of a change after sequence that the log has, or 0 if it ends there.

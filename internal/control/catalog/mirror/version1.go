@@ -1,8 +1,11 @@
 package mirror
 
 import (
-	"cmp"
 	"encoding/json"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
@@ -30,22 +33,42 @@ func (l *Log) StoreConfiguration(getBucket func() *catalog.Bucket) error {
 	return nil
 }
 
+// maxRecordReads bounds the concurrent reads of ApplyVersion1Records.
+const maxRecordReads = 1024
+
 // ApplyVersion1Records applies the revocations and configurations that it can read to contents, and
 // returns the buckets that are fenced.
 func (l *Log) ApplyVersion1Records(contents *catalog.Contents) (fencedBuckets []*catalog.Bucket, err error) {
-	for id := range contents.AccessKeys {
-		_, isRevoked, readError := readRecord(l.store, object.FormatRevocationKey(id))
-		if err = cmp.Or(err, readError); isRevoked {
+	ids, buckets := slices.Collect(maps.Keys(contents.AccessKeys)), contents.ListBuckets()
+	isRevoked, isFenced := make([]bool, len(ids)), make([]bool, len(buckets))
+	var reads errgroup.Group
+	reads.SetLimit(maxRecordReads)
+	for index, id := range ids {
+		reads.Go(func() (err error) {
+			_, isRevoked[index], err = readRecord(l.store, object.FormatRevocationKey(id))
+			return err
+		})
+	}
+	for index, bucket := range buckets {
+		reads.Go(func() (err error) {
+			buckets[index], err = l.readConfiguration(bucket)
+			return err
+		})
+		reads.Go(func() (err error) {
+			isFenced[index], err = IsFenced(l.store, bucket)
+			return err
+		})
+	}
+	err = reads.Wait()
+	for index, id := range ids {
+		if isRevoked[index] {
 			delete(contents.AccessKeys, id)
 		}
 	}
-	for name, bucket := range contents.Buckets {
-		bucket, configurationError := l.readConfiguration(bucket)
-		isFenced, fenceError := IsFenced(l.store, bucket)
-		if contents.Buckets[name] = bucket; isFenced {
+	for index, bucket := range buckets {
+		if contents.Buckets[bucket.Name] = bucket; isFenced[index] {
 			fencedBuckets = append(fencedBuckets, bucket)
 		}
-		err = cmp.Or(err, configurationError, fenceError)
 	}
 	return fencedBuckets, err
 }
