@@ -179,3 +179,29 @@ func (j faultingJoiner) CopyParts(version protocol.VersionID, completeOptions fu
 		return completeOptions(options)
 	})
 }
+
+func TestHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
+	t.Parallel()
+	const key, pieceCount = "b/layer", 24
+	p, cluster := newSmallProxy(t, t.TempDir())
+	for slot := range protocol.Slot(protocol.MaxUnavailableSlots) {
+		cluster.GetHolder(key, slot).Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 500})
+	}
+	// The lag ends after the first piece, and every server then has time for each piece.
+	faults := []uploadFault{{pieceLength + 5, 0, protocol.MaxUnavailableSlots, func(node *storagetest.Node) { node.Faults.SetSettings(fault.Settings{}) }}}
+	for index := 2; index < pieceCount; index++ {
+		faults = append(faults, uploadFault{index * pieceLength, 0, protocol.SlotCount, func(node *storagetest.Node) {
+			assert.NoError(t, node.Barrier())
+			time.Sleep(10 * time.Millisecond)
+		}})
+	}
+	body := generateBody(pieceCount * pieceLength)
+	require.NoError(t, putBody(p, key, newFaultingReader(cluster, key, body, faults...), len(body)))
+	var requestCount uint64
+	for _, node := range cluster.Nodes {
+		requestCount += node.GetClientRequestCount()
+	}
+	require.Less(t, requestCount, uint64(2*protocol.SlotCount*pieceCount), "20 handoffs for the whole body take 34 requests per piece")
+	requireFourToleratedLosses(t, p, cluster, key)
+	checkContent(t, p, key, body, func(int) {})
+}

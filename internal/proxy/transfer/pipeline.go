@@ -17,6 +17,8 @@ const (
 	// A slot that the upload can spare is given up once it has delayed the upload by minDropDelay,
 	// and by half of the upload's duration. Unless its fragment was handed off, the upload then has to Rewind.
 	minDropDelay = 500 * time.Millisecond
+	// minHandoffSaving is the least remaining length for which a handoff is ended. Its server keeps the unfinished fragment until that expires.
+	minHandoffSaving = 2 << 20
 )
 
 // pipeline sends the pieces between the first and the last. Its acknowledgements are flow control
@@ -38,6 +40,8 @@ type pipeline struct {
 	placements   protocol.Placements
 	failed, full protocol.SlotSet
 	inFlight     [protocol.SlotCount]int
+	// acknowledged holds the slots that have stored a piece.
+	acknowledged protocol.SlotSet
 }
 
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
@@ -67,10 +71,14 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			Fragment: protocol.Upload{Version: version},
 		},
 	}
+	p.acknowledged = new(first.GetLanded()).FindServers()
 	for e.pipeline = p; ; {
 		if err := p.encodeNextPiece(e); err != nil {
 			e.pipeline = nil
 			return nil, protocol.Placements{}, err
+		}
+		if e.layout.GetFragmentSize()-e.offset >= minHandoffSaving {
+			p.endHandoffs(protocol.AllSlots &^ e.slowSlots)
 		}
 		// The deadline of the last piece must also cover the commit, so on a slow link that piece is empty and follows all acknowledgements.
 		p.isDraining = e.GetPieceLength() == 0
@@ -149,7 +157,9 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 	isStored := err == nil && wire.DecodeReply(payload, &reply) == nil && reply.Status == protocol.StatusOK
 	p.mutex.Lock()
 	p.inFlight[slot]--
-	if !isStored {
+	if isStored {
+		p.acknowledged.Add(protocol.Slot(slot))
+	} else {
 		p.placements[slot] = 0
 		if p.failed.Add(protocol.Slot(slot)); reply.Status == protocol.StatusNoSpace {
 			p.full.Add(protocol.Slot(slot))
@@ -214,6 +224,24 @@ func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
 		}
 	}
 	return p.placements, ready
+}
+
+// endHandoffs ends the handoffs of those indexes whose home slot is no further behind than one of their hosts.
+func (p *pipeline) endHandoffs(indexes protocol.SlotSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for home := range (indexes & p.acknowledged).All() {
+		remaining, keepsUp := p.placements, false
+		for host := range (protocol.AllSlots &^ (1 << home)).All() {
+			if held := p.placements[host]; held.Contains(home) {
+				remaining[host].Remove(home)
+				keepsUp = keepsUp || p.inFlight[home]*held.Count() <= p.inFlight[host]*p.placements[home].Count()
+			}
+		}
+		if keepsUp && remaining.SurvivesFourLosses() {
+			p.placements = remaining
+		}
+	}
 }
 
 // addSlotDelays adds delay to the slots that alone held up the upload.
