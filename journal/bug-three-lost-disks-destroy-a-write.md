@@ -34,5 +34,8 @@ Median PUT latency in ms, in three alternating runs of the commit before 489e793
 | 4 down | 200 KiB, 1 client | 22, 24, 25 | 35, 19, 36 |
 | 4 down | 16 MiB, 4 clients | 140, 359, 188 | 300, 208, 633 |
 
+On an idle machine, a later commit with this and other fixes had unchanged latency and CPU under `tiles` at 20,000 operations/s. Its closed-loop preload of 20,000 keys took 3.8 s (2.9 to 5.9) instead of 2.2 s.
+Handoffs for servers that are merely busy are the probable cause, which was not isolated.
+
 **Tests.** `TestPutSurvivesFourLossesBeforeItsCommit`, `TestWriteLandsOnAnyTenServersDespiteFalseSuspicions`, `TestUploadOutlastsTheFailureOfFourServers`, and the simulator's `durability` check.
 `TestRequestsSurviveTheLossOfAllConnections` no longer waits for 10 durable fragments, and passed 600 runs. Scripts that need a version with 12 fragments, as an earlier release leaves it, now acknowledge two fragments without storing them.
