@@ -41,6 +41,7 @@ func (g *generator) writeConditionally(prefix string) {
 	g.putObject(created, 1000, func(input *s3.PutObjectInput) { input.IfNoneMatch = aws.String("*") })
 	g.putObject(replaced, 1100)
 	g.putObject(replaced, 1200, func(input *s3.PutObjectInput) { input.IfMatch = &g.Objects[replaced].ETag })
+	g.replaceHeaders(replaced)
 	g.putObject(deleted, 1300)
 	g.deleteObject(deleted, func(input *s3.DeleteObjectInput) { input.IfMatch = &g.Objects[deleted].ETag })
 	g.ConditionalKeys = append(g.ConditionalKeys, created, replaced)
