@@ -25,6 +25,8 @@ const (
 	backlogFactor = 2
 	// A checkpoint is also due when it may take half the spare bytes, and 1/dueMarginDivisor of diskSpace.marginBytes.
 	dueMarginDivisor = 8
+	// minRebuildMemoryBytes is the least such threshold in a rebuild, where a checkpoint frees no segment and adds padding and an index file.
+	minRebuildMemoryBytes = 4 << 20
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
 	entriesPerLock = 32
 )
@@ -113,6 +115,9 @@ func (s *Store) scheduleCheckpoint() {
 	}
 	s.updateCheckpointBytes()
 	dueDiskBytes := max(s.spareBytes.Load()/2, s.disk.Load().marginBytes/dueMarginDivisor)
+	if s.isRebuilding {
+		dueDiskBytes = max(dueDiskBytes, minRebuildMemoryBytes)
+	}
 	if d.memoryBytes < min(d.dueMemoryBytes, dueDiskBytes) && d.logBytes < d.dueLogBytes {
 		return
 	}

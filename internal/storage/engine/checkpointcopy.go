@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,8 +29,17 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 	if version == 0 {
 		version = s.options.InitialFormat
 	}
-	if version < format.Version3 || s.isRebuilding {
+	if version < format.Version3 {
 		return nil
+	}
+	// After a crash, the state log of this rebuild may be the only one.
+	if s.isRebuilding {
+		if s.recovery.MayLackMarkers {
+			return s.states.log.removeCheckpointCopy()
+		}
+		if applied, salvaged := c.header.position, *s.salvagedPosition; cmp.Or(cmp.Compare(applied.segment, salvaged.segment), cmp.Compare(applied.offset, salvaged.offset)) <= 0 {
+			c.header.position = salvaged
+		}
 	}
 	data := codec.AppendString(make([]byte, crc32.Size), string(c.header.encode()))
 	data = codec.AppendUvarint(data, uint64(len(c.named)))
@@ -42,7 +52,11 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 		return nil
 	}
 	s.logFailure("cannot write the copy of the checkpoint record", err)
-	if err := s.states.log.removeFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
+	return s.states.log.removeCheckpointCopy()
+}
+
+func (l *stateLog) removeCheckpointCopy() error {
+	if err := l.removeFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

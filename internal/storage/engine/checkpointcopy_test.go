@@ -120,3 +120,53 @@ func TestCheckpointCopyNeedsFormat3AndIsRemovedAfterAFailedWrite(t *testing.T) {
 	requestCheckpoint(t, s)
 	require.False(t, hasCopy())
 }
+
+func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
+	t.Parallel()
+	random, fileSystem := rand.New(rand.NewPCG(6, 6)), vfs.NewCrashableMem()
+	s, expected := openStore(t, newTestOptions(fileSystem)), newModel()
+	var clock uint64
+	for stepIndex := 0; stepIndex < 400 || len(s.states.log.getFiles()) < 2; stepIndex++ {
+		if s.isClosed.Load() {
+			s = openStore(t, newManualOptions(fileSystem))
+		}
+		next := expected.generateStep(random, &clock)
+		expected.apply(next)
+		require.NoError(t, runStep(s, next))
+		// Each boot begins a file of the state log.
+		if waitForBarrier(t, s); stepIndex >= 396 {
+			require.NoError(t, s.Close())
+		}
+	}
+	require.NoError(t, s.root.requestRebuild(ErrCorrupt))
+	fullDisk, recorder := vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30}, &crashRecorder{random: random}
+	fileSystem.TestingSetDiskUsage(fullDisk)
+	// A crash image omits a removed file only after a sync of its directory.
+	syncingRemovals := errorfs.Wrap(recorder.wrap(fileSystem), errorfs.InjectorFunc(func(errorfs.Op) error {
+		_ = syncDirectory(fileSystem, s.root.getPath(salvagedStateDirectoryName))
+		return syncDirectory(fileSystem, testDirectory)
+	}))
+	require.NoError(t, openStoppedStore(t, newManualOptions(syncingRemovals)).Close())
+	hasResumed := false
+	for _, image := range recorder.acknowledge() {
+		image.fileSystem.TestingSetDiskUsage(fullDisk)
+		if _, err := image.fileSystem.Stat(s.root.getPath(rebuildFileName)); err != nil {
+			continue
+		}
+		rebuilt := openStoppedStore(t, newManualOptions(image.fileSystem))
+		requireRebuiltModel(t, rebuilt, expected)
+		hasResumed = hasResumed || rebuilt.rebuildProgress != 0
+		require.NoError(t, rebuilt.Close())
+	}
+	require.True(t, hasResumed, "no crash point followed the removal of a state file")
+}
+
+func TestRebuildOfASmallFullDiskWritesFewCheckpoints(t *testing.T) {
+	d := newSmallDisk(t)
+	d.fill()
+	require.NoError(t, errors.Join(d.Close(), d.root.requestRebuild(ErrCorrupt)))
+	options := d.options
+	options.Boot = 0
+	// One checkpoint frees each replaced state file, and one ends the rebuild.
+	require.LessOrEqual(t, int(openStoppedStore(t, options).getDurableGeneration()), len(d.states.log.getFiles())+1)
+}

@@ -25,6 +25,8 @@ const (
 	damagedStateDirectoryName = "states.damaged"
 	// salvagedStateDirectoryName holds the replaced state log while a rebuild still needs it.
 	salvagedStateDirectoryName = "states.salvaged"
+	// progressFileName, in that directory, has the position up to which the new state log has replaced that one.
+	progressFileName = "PROGRESS"
 )
 
 // directory is one directory of a store.
@@ -86,8 +88,23 @@ func (d directory) removeFile(name string) error {
 	return syncDirectory(d.fs, d.path)
 }
 
+func (d directory) getSalvagedDirectory() directory {
+	return directory{d.fs, d.getPath(salvagedStateDirectoryName)}
+}
+
+// readRebuildProgress returns the position in the replaced state log at which an interrupted rebuild continues, or 0.
+func (d directory) readRebuildProgress() (position int64, _ error) {
+	content, _, err := d.getSalvagedDirectory().readFile(progressFileName)
+	position, _ = strconv.ParseInt(content, 10, 64)
+	return position, err
+}
+
 // requestRebuild makes the next recovery rebuild the index.
 func (d directory) requestRebuild(cause error) error {
+	// An interrupted rebuild cannot continue with a damaged index.
+	if err := d.getSalvagedDirectory().removeFile(progressFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if _, isRequested, err := d.readFile(rebuildFileName); isRequested || err != nil {
 		return err
 	}
@@ -97,12 +114,16 @@ func (d directory) requestRebuild(cause error) error {
 	return d.writeFile(rebuildFileName, cause.Error())
 }
 
-// finishRebuild renames the replaced state log first, so that no later rebuild takes its stale markers.
-func (d directory) finishRebuild() error {
+// retireSalvagedStates atomically renames the replaced state log, so that no later rebuild takes its stale markers.
+func (d directory) retireSalvagedStates() error {
 	if err := d.fs.RemoveAll(d.getPath(damagedStateDirectoryName)); err != nil {
 		return err
 	}
-	if err := errors.Join(d.moveDirectory(salvagedStateDirectoryName, damagedStateDirectoryName), syncDirectory(d.fs, d.path)); err != nil {
+	return errors.Join(d.moveDirectory(salvagedStateDirectoryName, damagedStateDirectoryName), syncDirectory(d.fs, d.path))
+}
+
+func (d directory) finishRebuild() error {
+	if err := d.retireSalvagedStates(); err != nil {
 		return err
 	}
 	return d.removeFile(rebuildFileName)

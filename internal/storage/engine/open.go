@@ -94,6 +94,9 @@ func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Sto
 	}
 	if s.isRebuilding {
 		s.noteFragmentDamage("rebuilt from the segments: %s", rebuildCause)
+		if s.rebuildProgress, err = root.readRebuildProgress(); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.prepareDirectories(); err != nil {
 		return nil, err
@@ -114,13 +117,14 @@ func isDiskFailure(err error) bool {
 }
 
 func (s *Store) prepareDirectories() error {
-	if s.isRebuilding {
+	beginsRebuild := s.isRebuilding && s.rebuildProgress == 0
+	if beginsRebuild {
 		err := errors.Join(s.root.moveDirectory(indexDirectoryName, damagedIndexDirectoryName), s.root.moveDirectory(stateDirectoryName, salvagedStateDirectoryName))
 		if err != nil {
 			return err
 		}
 	}
-	if s.recovery.IsNew || s.isRebuilding {
+	if s.recovery.IsNew || beginsRebuild {
 		if err := errors.Join(s.fs.RemoveAll(s.index.directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
 			return err
 		}
@@ -154,6 +158,10 @@ func (s *Store) loadState() error {
 		return err
 	}
 	switch {
+	case s.isRebuilding && header.states != nil:
+		if err = s.states.load(*header.states, s.keyCounts[FilterAll]); err == nil {
+			err = s.salvageMarkers()
+		}
 	case s.isRebuilding:
 		err = s.salvageMarkers()
 	case header.states != nil:

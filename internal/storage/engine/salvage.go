@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ecstore/internal/protocol"
@@ -15,13 +16,13 @@ import (
 // takes no fragment from there, because the scan of the segments finds where those are now.
 func (s *Store) salvageMarkers() error {
 	var replaced stateLog
-	replaced.initialize(directory{s.fs, s.root.getPath(salvagedStateDirectoryName)}, 0)
+	replaced.initialize(s.root.getSalvagedDirectory(), 0)
 	defer replaced.close()
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
 	}
 	committed := s.salvageCheckpoint(&replaced)
-	lacksSpace := s.lacksRebuildSpace(&replaced)
+	lacksSpace := s.rebuildProgress != 0 || s.lacksRebuildSpace(&replaced)
 	if lacksSpace {
 		if err := s.RemoveReplacedIndex(); err != nil {
 			return err
@@ -33,13 +34,9 @@ func (s *Store) salvageMarkers() error {
 		reader.position, reader.window = max(reader.position, file.start), nil
 		for hasMore := true; hasMore && reader.position < committed.end; {
 			if lacksSpace && findFile(replaced.getFiles(), reader.position) > 0 {
-				if err := s.writeCheckpoint(); err != nil {
+				if err := s.removeSalvagedFiles(&replaced, reader.position); err != nil {
 					return err
 				}
-				if err := replaced.removeCompactedFiles(reader.position); err != nil {
-					return err
-				}
-				s.checkFreeSpace()
 			}
 			switch err := reader.readRecord(&r); {
 			case errors.Is(err, ErrUnknownFormat):
@@ -65,7 +62,28 @@ func (s *Store) salvageMarkers() error {
 	}
 	replaced.close()
 	defer s.checkFreeSpace()
-	return s.fs.RemoveAll(replaced.path)
+	if err := s.root.retireSalvagedStates(); err != nil {
+		return err
+	}
+	return s.RemoveReplacedIndex()
+}
+
+// removeSalvagedFiles deletes the files of replaced that end at or before position, once a restart would continue from there.
+func (s *Store) removeSalvagedFiles(replaced *stateLog, position int64) error {
+	if err := s.writeCheckpoint(); err != nil {
+		return err
+	}
+	// A restart would not find the damage in these files again.
+	if s.recovery.MayLackMarkers {
+		if err := replaced.removeCheckpointCopy(); err != nil {
+			return err
+		}
+	}
+	if err := replaced.writeFile(progressFileName, strconv.FormatInt(position, 10)); err != nil {
+		return err
+	}
+	defer s.checkFreeSpace()
+	return replaced.removeCompactedFiles(position)
 }
 
 // salvageCheckpoint takes the named records and the log position from the checkpointCopy of replaced, and returns the
@@ -73,11 +91,12 @@ func (s *Store) salvageMarkers() error {
 func (s *Store) salvageCheckpoint(replaced *stateLog) stateLogRange {
 	c, err := replaced.readCheckpointCopy()
 	if err == nil {
+		c.header.states.start = max(c.header.states.start, s.rebuildProgress)
 		err = replaced.checkCoverage(*c.header.states)
 	}
 	if err != nil {
 		s.noteDamage("cannot verify that the state log is complete: %v", err)
-		return stateLogRange{end: math.MaxInt64}
+		return stateLogRange{start: s.rebuildProgress, end: math.MaxInt64}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
