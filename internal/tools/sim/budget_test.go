@@ -66,14 +66,14 @@ func TestSpareProbeReplacesLostOne(t *testing.T) {
 
 func TestSpareFetchesLeaveBudgetForDeferredWriteBack(t *testing.T) {
 	runProbeScript(t, func(s *script) {
-		s.config.rotatesSlots = false
 		v2 := s.interrupt(requestPut, allSlots, span(0, 5))
 		s.wait(2 * time.Second)
 		s.restart(span(0, 1) | only(10))
 		s.hold(s.via(1, repliesFrom(span(11, 13))), s.via(1, commitsTo(only(6))))
 		lateProbe := s.hold(s.via(1, func(m *message) bool { return repliesFrom(only(9))(m) && m.call.isProbe() }))
 		get := s.begin(1, requestConditionalGet)
-		s.waitUntil("nine slots have V2", func() bool { return s.findMarkers(v2).Count() == 9 })
+		// With some rotations, the read has ended before begin returns.
+		s.waitUntil("at least nine slots have V2", func() bool { return s.findMarkers(v2).Count() >= 9 })
 		lateProbe.release()
 		s.requireState(get, v2, v2)
 	})

@@ -26,6 +26,7 @@ func TestInterruptedCompletionExcludesAbortAtVersion2(t *testing.T) {
 	})
 }
 
+//mutation:requires a conditional completion takes effect once
 func TestRepeatedConditionalCompletionUndoesNoDeleteAtVersion2(t *testing.T) {
 	for _, isReclaimed := range []bool{false, true} {
 		runVersion2UploadScript(t, func(s *script, _ *upload) {

@@ -156,13 +156,19 @@ func TestRecentSlotListDoesNotCountWipedDisks(t *testing.T) {
 // Ten probes and nine write-backs exceed the budget. V1 is not rebuildable, so promise 4 applies.
 func TestReadsCommitUnfinishedVersionInStepsBesideUnrebuildableOne(t *testing.T) {
 	runProbeScript(t, func(s *script) {
-		s.config.rotatesSlots = false // A first request that follows the reply of slot 0 would save a probe.
 		s.loseFragments(only(9))
 		v2 := s.interrupt(requestPut, allSlots, only(0))
 		s.wait(2 * time.Second)
 		s.hold(s.via(1, repliesFrom(span(10, 13))))
-		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
-		require.Equal(s.t, 1, s.counters[reasonVerifyBudget])
+		first := s.begin(1, requestGet)
+		s.waitUntil("the first read ends", func() bool { return first.outcome != outcomePending })
+		// With a rotation, a first request can follow the reply of slot 0, which saves a probe.
+		if s.config.rotatesSlots && first.outcome == outcomeSuccess {
+			s.requireState(first, v2, v2)
+		} else {
+			s.requireOutcome(first, outcomeRefused)
+			require.Equal(s.t, 1, s.counters[reasonVerifyBudget])
+		}
 		s.requireState(s.begin(1, requestGet), v2, v2)
 	})
 }
