@@ -59,7 +59,7 @@ func (c *Completion) Run() error {
 				err = c.restoreFences()
 			}
 		} else if errors.Is(err, errReplaced) {
-			return nil
+			return c.reportReplaced(true)
 		}
 		if !errors.Is(err, errRestart) {
 			return err
@@ -75,12 +75,21 @@ func (c *Completion) resolveConflict(claim *uploadClaim) error {
 	case err == errPublished:
 		return ErrOtherCompletion
 	case err == errReplaced && claim.Version.hasSameSuffix(c.Version):
-		return nil
+		return c.reportReplaced(claim.IsConditional)
 	case err == errReplaced:
 		return ErrSuperseded
 	default:
 		return err
 	}
+}
+
+// reportReplaced returns the result of a request whose object an earlier attempt has published before the current state. It
+// succeeds only as the retry of an unconditional one. A condition that holds now was not that of the attempt, and has replaced nothing.
+func (c *Completion) reportReplaced(isClaimConditional bool) error {
+	if (isClaimConditional || c.Condition != nil) && !mutation.IsDisabled("only an unconditional retry succeeds after a later change") {
+		return ErrSuperseded
+	}
+	return nil
 }
 
 // checkUnpublished returns errPublished if current is a version of this completion.

@@ -29,7 +29,7 @@ func TestRepeatedConditionalCompletionUndoesNoChange(t *testing.T) {
 		require.Less(t, change.send(f, key).StatusCode, 300)
 
 		u.fixture = f
-		assert.NoError(t, u.completeIf(part, condition[0], condition[1]), key)
+		requireCode(t, "NoSuchUpload", u.completeIf(part, condition[0], condition[1]))
 		assert.Error(t, u.completeIf(part, nil, nil), key)
 		assert.True(t, change.isVisible(f.sendSigned("GET", "/tiles/"+key, "")), key)
 	}

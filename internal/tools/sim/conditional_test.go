@@ -462,12 +462,7 @@ func TestRepeatedConditionalCompletionUndoesNoDelete(t *testing.T) {
 			if s.change(0, requestDelete); isReclaimed {
 				s.requireConvergence()
 			}
-			if retry := s.beginCreatingCompletion(); isReclaimed {
-				s.requireFailure(retry, protocol.ErrSuperseded)
-			} else {
-				s.requireOutcome(retry, outcomeSuccess)
-				s.upload.conditionalWrites[1].outcome = outcomeRefused // It has only repeated the first.
-			}
+			s.requireFailure(s.beginCreatingCompletion(), protocol.ErrSuperseded)
 			s.requireNotFound()
 		})
 	}

@@ -172,8 +172,7 @@ func TestReleasedCompletionIsNotPublishedAgain(t *testing.T) {
 			write.condition, write.version.ID = new(condition), version
 			repeated := s.sendRequest(0, u.newConditionalCompletion(write, version))
 			s.completeOtherUploads(1)
-			s.requireOutcome(repeated, outcomeSuccess)
-			write.outcome = outcomeRefused // It has only repeated the first.
+			s.requireFailure(repeated, protocol.ErrSuperseded)
 			s.requireNotFound()
 			s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
 		})
@@ -189,6 +188,19 @@ func TestInterruptedCompletionOutlivesTheRepairOfItsBallot(t *testing.T) {
 		s.change(0, requestDelete)
 		s.requireOutcome(s.retryCreatingCompletion(), outcomeSuccess)
 		s.requireData(u.conditionalWrites[0])
+	})
+}
+
+//mutation:requires only an unconditional retry succeeds after a later change
+func TestPublishedUploadDoesNotSucceedWithAConditionOnItsSuccessor(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
+		version, successor := u.conditionalWrites[0].version.ID, s.put()
+		clear(version[:8])
+		write := s.newRequest(requestPut, s.key)
+		write.condition, write.version.ID = &condition{data: successor.id}, version
+		s.requireFailure(s.sendRequest(0, u.newConditionalCompletion(write, version)), protocol.ErrSuperseded)
+		s.requireData(successor)
 	})
 }
 
