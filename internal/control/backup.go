@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -59,7 +60,7 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 		return err
 	}
 	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for _, batch := range splitOperations(append(putEntries(s.catalog), putIncarnations(s.incarnations, nil)...)) {
+	for _, batch := range splitOperations(slices.Concat(putEntries(s.catalog), putUnloggedRevocations(s), putIncarnations(s.incarnations, nil))) {
 		if err := o.commitIfUninitialized(ctx, batch); err != nil {
 			return err
 		}

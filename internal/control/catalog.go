@@ -57,7 +57,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, e
 // lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
 // proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
-	if err := c.confirmCatalog(ctx); err != nil {
+	if err := c.confirmCatalog(ctx, maxCatalogAge); err != nil {
 		return nil, err
 	}
 	if entry := find(c.state.Load()); entry != nil {
@@ -77,13 +77,13 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 	return nil, errMissing
 }
 
-// ListBuckets implements catalog.Catalog. While the control plane is down it lists the last known
-// buckets, which are the ones that GetBucket serves.
+// ListBuckets implements catalog.Catalog. Without a lease it needs a new probe, because CreateBucket
+// does not wait for such a proxy.
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if err := c.confirmCatalog(ctx); err != nil {
+	if err := c.confirmCatalog(ctx, 0); err != nil {
 		return nil, err
 	}
 	return c.state.Load().catalog.ListBuckets(), nil

@@ -149,7 +149,7 @@ func (c *Client) pollLog() {
 	var err error
 	switch current := c.state.Load(); {
 	case current.isReplayPending:
-		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, false)
+		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, false, putUnloggedRevocations(current)...)
 	case current.isAhead:
 		err = c.reconcileCatalog(current.catalog.LogSequence)
 	default:
@@ -171,6 +171,7 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 		slog.Error("discarding changes of the catalog that a restore has missed and replaced", "log_sequence", sequence, "restored_sequence", restored.catalog.LogSequence)
 		c.updateState(func(s *state) bool {
 			s.catalog, s.catalogRevision, s.knownSequence, s.isAhead = restored.catalog, 0, 0, false
+			s.unloggedRevocations = restored.unloggedRevocations
 			return true
 		})
 	}

@@ -15,14 +15,14 @@ import (
 
 var errCatalogUnconfirmed = errors.New("this proxy can confirm its copy of the catalog neither with the control plane nor with the catalog's log")
 
-// confirmCatalog returns nil if the client has a lease, or once a probe has succeeded that began at most maxCatalogAge
-// before the call. It waits only after a pause of the process, or while the probes of runProbes are slow or fail.
-func (c *Client) confirmCatalog(ctx context.Context) error {
+// confirmCatalog returns nil if the client has a lease, or once a probe has succeeded that began at most maxAge before the
+// call. With maxCatalogAge, it waits only after a pause of the process, or while the probes of runProbes are slow or fail.
+func (c *Client) confirmCatalog(ctx context.Context, maxAge time.Duration) error {
 	if err := c.checkKnownChanges(); err != nil || c.servers == nil || c.HasLease() {
 		return err
 	}
 	arrival := c.readClocks()
-	for failureCount := 0; !c.logCheckEnd.Load().isAfter(arrival, 0) && !c.HasLease(); {
+	for probeCount, failureCount := 0, 0; !c.logCheckEnd.Load().isAfter(arrival, maxCatalogAge-maxAge) && !c.HasLease(); probeCount++ {
 		// The first probe may have failed for a fault that had ended before arrival.
 		if failureCount > 1 {
 			return errCatalogUnconfirmed
@@ -31,7 +31,10 @@ func (c *Client) confirmCatalog(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case result := <-c.startProbe():
-			if result.Err != nil {
+			// Only the first probe may have begun before arrival.
+			if probeCount > 0 && result.Err == nil {
+				return c.checkKnownChanges()
+			} else if result.Err != nil {
 				failureCount++
 			}
 		}

@@ -5,12 +5,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // newProbingClient returns a proxy without a lease, whose copy has log_sequence=1 and the access keys "revoked" and "valid".
@@ -114,4 +118,29 @@ func TestProbeAppliesVersion1RevocationsInOneRoundTrip(t *testing.T) {
 		require.Equal(t, 1, l.measureProbe(t, client))
 		require.NotContains(t, client.state.Load().catalog.AccessKeys, "revoked")
 	})
+}
+
+func TestListBucketsWithoutALeaseHasANewBucket(t *testing.T) {
+	t.Parallel()
+	l := newTestLog()
+	client := newProbingClient(t, l)
+	require.NoError(t, client.probeLog())
+	creation := catalog.Contents{Buckets: map[string]*catalog.Bucket{"new": {Name: "new"}}, LogSequence: 2}
+	require.NoError(t, l.log.StoreChange(2, catalog.Change{Contents: creation}))
+	buckets, err := client.ListBuckets(t.Context())
+	require.NoError(t, err)
+	require.Len(t, buckets, 1)
+}
+
+func TestKnownIssueListBucketsAtVersion1OmitsANewBucket(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, protocol.SlotCount)
+	client := newProbingClient(t, c.testLog)
+	client.state.Load().catalog.LogSequence = 0
+	_, err := c.changeCatalog(t.Context(), c.log, format.Version1, newInsertion(catalog.Bucket{Name: "new"}))
+	require.NoError(t, err)
+	require.NoError(t, c.flushChanges(t.Context(), c.log, format.Version1))
+	buckets, err := client.ListBuckets(t.Context())
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, buckets) })
 }

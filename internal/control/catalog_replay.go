@@ -45,8 +45,9 @@ func (d database) beginReplay(ctx context.Context, sequence int64) ([]clientv3.O
 	return []clientv3.Op{clientv3.OpPut(restoredSequenceKey, encodeJSON(sequence)), clientv3.OpPut(uploadPeriodKey, "", clientv3.WithLease(lease.ID))}, nil
 }
 
-// replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes.
-func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, force bool) error {
+// replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes. It commits
+// uploadOperations if it uploads replica.
+func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, force bool, uploadOperations ...clientv3.Op) error {
 	for {
 		if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
 			return err
@@ -64,7 +65,7 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 		case len(outbox) == 0 && canUploadReplica(log, replica, restored.catalog):
 			contents := restored.catalog.Clone()
 			contents.ApplyChange(new(replica.BuildCheckpoint()))
-			err = d.replaceContents(ctx, restored, contents, nil, clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
+			err = d.replaceContents(ctx, restored, contents, uploadOperations, clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
 		case response.Responses[0].GetResponseRange().Count > 0:
 			err = errUploadPeriod
 		default:

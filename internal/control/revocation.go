@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"unicode/utf8"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -21,19 +22,32 @@ func getUnloggedRevocations() clientv3.Op {
 	return clientv3.OpGet(revocationPrefix, clientv3.WithPrefix(), clientv3.WithLimit(catalogBatchSize))
 }
 
-// commitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation.
+func putUnloggedRevocation(id string) clientv3.Op { return clientv3.OpPut(revocationPrefix+id, "{}") }
+
+// putUnloggedRevocations must accompany each upload of the catalog of s, whose LogSequence does not cover them.
+func putUnloggedRevocations(s *state) (operations []clientv3.Op) {
+	for id := range s.unloggedRevocations {
+		operations = append(operations, putUnloggedRevocation(id))
+	}
+	return operations
+}
+
+// commitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation. It records
+// an unknown id too, because the log may still have that key.
 func (d database) commitRevocation(ctx context.Context, id string) error {
+	unknownKeyError := fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
+	if !utf8.ValidString(id) {
+		return unknownKeyError // No entry of the log, which is JSON, could include id.
+	}
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(restoredSequenceKey, 0)},
-		clientv3.OpTxn([]clientv3.Cmp{hasKey(accessKeyPrefix + id)},
-			[]clientv3.Op{clientv3.OpDelete(accessKeyPrefix + id), clientv3.OpPut(revocationPrefix+id, "{}"), touchCatalog()}, nil),
-		clientv3.OpGet(revocationPrefix+id))
+		clientv3.OpDelete(accessKeyPrefix+id), clientv3.OpGet(revocationPrefix+id), putUnloggedRevocation(id), touchCatalog())
 	switch {
 	case err != nil:
 		return err
 	case !response.Succeeded:
 		return errReplayPending
-	case response.Responses[1].GetResponseRange().Count == 0:
-		return fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
+	case response.Responses[0].GetResponseDeleteRange().Deleted+response.Responses[1].GetResponseRange().Count == 0:
+		return unknownKeyError
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
@@ -53,4 +55,42 @@ func TestRevocationDuringTheFlushOfACheckpointIsNoConflict(t *testing.T) {
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
 	c.requireNoReplay()
+}
+
+func (c *testCluster) requireLoggedRevocation() {
+	require.NoError(c.t, c.flushChanges(c.t.Context(), c.log, format.Latest))
+	logged := catalog.NewContents()
+	require.NoError(c.t, c.log.UpdateContents(&logged))
+	require.NotContains(c.t, logged.AccessKeys, c.accessKey.ID)
+}
+
+func TestRestoreKeepsAnUnloggedRevocation(t *testing.T) {
+	for _, source := range []string{"backup", "cache", "upload"} {
+		t.Run(source, func(t *testing.T) {
+			c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+			proxy, backupPath := c.connect(directory, true), c.takeBackup()
+			require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "newer"}))
+			c.isUnavailable.Store(true)
+			require.ErrorIs(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID), object.ErrUnavailable)
+			require.NoError(t, proxy.Close())
+			c.restoreBackup(map[string]string{"backup": c.takeBackup(), "cache": filepath.Join(directory, CacheFileName), "upload": backupPath}[source])
+			if source == "upload" {
+				c.connect(directory, true)
+				waitUntil(t, "the upload", func() bool { return c.readContents().Buckets["newer"] != nil })
+			}
+			c.isUnavailable.Store(false)
+			require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+			c.requireLoggedRevocation()
+		})
+	}
+}
+
+func TestRevocationOfAnUnknownKeyReachesTheLog(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	_, err := c.commit(ctx, nil, clientv3.OpDelete(accessKeyPrefix+c.accessKey.ID))
+	require.NoError(t, err)
+	for _, id := range []string{c.accessKey.ID, "", "\xff"} {
+		require.ErrorIs(t, c.RevokeAccessKey(ctx, c.log, id), catalog.ErrNoSuchAccessKey)
+	}
+	c.requireLoggedRevocation()
 }

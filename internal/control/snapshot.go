@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"ecstore/internal/base/format"
@@ -28,6 +29,8 @@ type snapshot struct {
 	catalog.Contents
 	// Incarnations needs cluster version 3.
 	Incarnations map[protocol.NodeID]uint64 `json:"incarnations,omitempty"`
+	// UnloggedRevocations is empty below cluster version 3.
+	UnloggedRevocations []string `json:"unlogged_revocations,omitempty"`
 }
 
 func writeSnapshot(path string, s *state) error {
@@ -40,6 +43,7 @@ func writeSnapshot(path string, s *state) error {
 	if s.clusterMap.ClusterVersion >= format.Version3 {
 		stored.Incarnations = s.incarnations
 	}
+	stored.UnloggedRevocations = slices.Sorted(maps.Keys(s.unloggedRevocations))
 	return fsutil.WriteFile(path, []byte(encodeJSON(stored)), 0o600)
 }
 
@@ -61,6 +65,9 @@ func readSnapshot(path string) (*state, error) {
 	}
 	s.settings = stored.Settings
 	maps.Copy(s.incarnations, stored.Incarnations)
+	for _, id := range stored.UnloggedRevocations {
+		s.unloggedRevocations[id] = new(struct{})
+	}
 	for _, key := range stored.AccessKeys {
 		if key != nil && strings.HasPrefix(key.Secret, unknownSecretPrefix) {
 			key.Secret = ""

@@ -96,7 +96,7 @@ func (c *Client) loadState() (int64, error) {
 	// The catalog in etcd may grant access that has been withdrawn since.
 	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
 		next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
-		next.catalog, next.catalogRevision = local.catalog, 0
+		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
 		c.leaseEnd.Store(nil)
 	}
 	defer notify(c.logChecks)
