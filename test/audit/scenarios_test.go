@@ -243,12 +243,14 @@ func rebuildIndexes(c *cluster) {
 		c.killServers(group...)
 		for _, name := range group {
 			require.NoError(c.t, os.WriteFile(filepath.Join(c.GetProcess(name).DataDirectory, "store", "REBUILD"), nil, 0o600))
+			require.NoError(c.t, os.WriteFile(filepath.Join(c.GetProcess(name).DataDirectory, "store", "index", "sentinel"), nil, 0o600))
 		}
 		c.Restart(group...)
 		c.waitUntilRepaired()
 		for _, name := range group {
 			// Only a finished rebuild removes the file.
 			require.NoFileExists(c.t, filepath.Join(c.GetProcess(name).DataDirectory, "store", "REBUILD"))
+			require.NoFileExists(c.t, filepath.Join(c.GetProcess(name).DataDirectory, "store", "index", "sentinel"), "the index was not replaced")
 		}
 	}
 }
