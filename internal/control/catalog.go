@@ -14,6 +14,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
 )
 
 // barrierInterval bounds the etcd reads of waitForCurrentCatalog to 200 per second and proxy.
@@ -246,6 +247,9 @@ func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, delet
 func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
 	clusterVersion, revision := c.GetClusterVersion(), int64(0)
 	change := func() (err error) {
+		if err := c.checkLogSpace(ctx); err != nil {
+			return err
+		}
 		revision, err = c.changeCatalog(ctx, c.log, clusterVersion, edit)
 		return err
 	}
@@ -261,6 +265,16 @@ func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
 	}
 	// After the wait, the cluster version is at least that at the time of the change.
 	return cmp.Or(c.waitForCatalogRevision(ctx, revision), c.flushLog(ctx), err)
+}
+
+// checkLogSpace fails while full servers refuse the trimming of the log, whose entries would then exhaust their reserve.
+func (c *Client) checkLogSpace(ctx context.Context) error {
+	if !c.log.LacksSnapshotSpace() {
+		return nil
+	} else if c.trimLog(ctx, c.log, c.state.Load().catalog.LogSequence); c.log.LacksSnapshotSpace() {
+		return fmt.Errorf("trim the catalog's log: %w", object.ErrNoSpace)
+	}
+	return nil
 }
 
 func (c *Client) waitForCatalogRevision(ctx context.Context, revision int64) error {

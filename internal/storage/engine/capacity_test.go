@@ -114,6 +114,16 @@ func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }
 
+func TestLargeEntriesOfTheCatalogLeaveTheReserveOfUpdates(t *testing.T) {
+	for _, key := range []string{object.FormatLogKey(1), object.LogSnapshotKey} {
+		o := new(operation)
+		o.kind, o.key, o.encoded = recordFragment, key, make([]byte, 6000)
+		require.Less(t, o.getSpaceClass(), classUpdate)
+		o.encoded = o.encoded[:300]
+		require.Equal(t, classRequired, o.getSpaceClass())
+	}
+}
+
 func TestOnlyReservationOfDeletionUsesReleaseSpace(t *testing.T) {
 	existing := new(entry)
 	existing.summary.matches[FilterAll] = true

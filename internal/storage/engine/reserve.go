@@ -15,9 +15,11 @@ import (
 type spaceClass int64
 
 const (
+	// classLargeEntry is that of the catalog's records above maxRequiredEntryBytes.
+	classLargeEntry spaceClass = iota + 1
 	// classUpdate is that of the changes that can enlarge the store for good.
-	classUpdate spaceClass = iota + 2
-	// classRequired is that of catch-up, of the records of the catalog, and of the changes that end a multipart upload.
+	classUpdate
+	// classRequired is that of catch-up, of the other records of the catalog, and of the changes that end a multipart upload.
 	classRequired
 	// classRelease is that of deletes and of the other changes that add only garbage.
 	classRelease
@@ -28,6 +30,8 @@ const (
 	spaceTimeout = time.Second
 	// With nothing to compact, a group of classRelease may use 1/overdraftDivisor of a segment beyond its floor.
 	overdraftDivisor = 4
+	// maxRequiredEntryBytes exceeds the fragment record of a revocation, and is less than a tag update can add.
+	maxRequiredEntryBytes = 1024
 )
 
 // getFloor returns the least Store.getUnclaimedBytes that a change of class may leave.
@@ -59,6 +63,9 @@ func (o *operation) getSpaceClass() spaceClass {
 	}
 	growthClass := classUpdate
 	if object.IsCatalogKey(o.key) {
+		if o.hasFragmentBytes() && len(o.encoded) > maxRequiredEntryBytes {
+			return classLargeEntry
+		}
 		growthClass = classRequired
 	}
 	if o.kind != recordMutation {

@@ -29,8 +29,9 @@ import (
 type Log struct {
 	store object.Store
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
-	secretCipher cipher.AEAD
-	storedCount  atomic.Int64
+	secretCipher       cipher.AEAD
+	storedCount        atomic.Int64
+	lacksSnapshotSpace atomic.Bool
 	// lastEnd is nil until FindLaterSequence has found the end of the log, and after each of its errors.
 	lastEnd atomic.Pointer[logEnd]
 }

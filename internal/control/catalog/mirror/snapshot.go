@@ -19,7 +19,8 @@ const RetainedEntryCount = 256
 
 // Trim deletes the entries that precede the RetainedEntryCount up to lastSequence, which must be stored. It calls
 // readCatalog if the snapshot lacks one of them. It deletes the oldest first, so the next call continues a failed one.
-func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (catalog.Contents, error)) error {
+func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (catalog.Contents, error)) (err error) {
+	defer func() { l.lacksSnapshotSpace.Store(errors.Is(err, object.ErrNoSpace)) }()
 	if lastSequence%seriesLength <= RetainedEntryCount {
 		return nil
 	}
@@ -42,6 +43,9 @@ func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (
 	}
 	return err
 }
+
+// LacksSnapshotSpace reports whether the latest Trim has failed with object.ErrNoSpace.
+func (l *Log) LacksSnapshotSpace() bool { return l.lacksSnapshotSpace.Load() }
 
 // advanceSnapshot replaces the snapshot if it still has previousSequence, which is 0 if it does not exist.
 func (l *Log) advanceSnapshot(previousSequence, minSequence int64, readCatalog func() (catalog.Contents, error)) error {
