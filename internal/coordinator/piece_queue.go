@@ -73,7 +73,7 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 	index, _ := slices.BinarySearchFunc(q.waiting, p.finishTag+1, func(other *PiecePermit, tag int64) int { return cmp.Compare(other.finishTag, tag) })
 	q.waiting = slices.Insert(q.waiting, index, p)
 	start, deadline, isAbandoned := p.start, c.config.Timing.Deadline, false
-	for c.admitPieces(start, p); !p.isAdmitted; c.admitPieces(getUptime(), p) {
+	for p.tryAdmission(start); !p.isAdmitted; p.tryAdmission(getUptime()) {
 		if now := getUptime(); isAbandoned || now-start > deadline && !p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || !n.window.isSilent }) {
 			q.waiting = slices.DeleteFunc(q.waiting, func(other *PiecePermit) bool { return other == p })
 			if isAbandoned {
@@ -92,6 +92,29 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 	return p, nil
 }
 
+// tryAdmission scans the queue only if p has room. With a scan per timer of every waiting piece, acknowledgements would
+// wait so long for the mutex that admitted pieces miss their deadline.
+func (p *PiecePermit) tryAdmission(now time.Duration) {
+	c := p.cluster
+	if !c.pieces.shared.hasRoom(initialSharedWindow, maxSharedWindow, now, c.config.Timing) {
+		return
+	}
+	if hasRoom, _ := p.checkServerWindows(now); hasRoom {
+		c.admitPieces(now, p)
+	}
+}
+
+// checkServerWindows reports whether enough servers have room for p, and whether that needs their overdraft.
+func (p *PiecePermit) checkServerWindows(now time.Duration) (hasRoom, usesOverdraft bool) {
+	if p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) }) {
+		return true, false
+	}
+	// Pieces that can do without a server fill it beyond its window, which would starve one that needs it.
+	usesOverdraft = now-p.start > p.cluster.config.Timing.Deadline/checksPerDeadline &&
+		p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || n.overdraft >= p.size && !n.hasBacklog(now) })
+	return usesOverdraft, usesOverdraft
+}
+
 // admitPieces admits the first waiting pieces that have room. It always considers own, which may be nil.
 func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 	q := &c.pieces
@@ -103,11 +126,8 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 			own = nil
 		}
 		p := q.waiting[index]
-		hasRoom := p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) })
-		// Pieces that can do without a server fill it beyond its window, which would starve one that needs it.
-		usesOverdraft := !hasRoom && now-p.start > c.config.Timing.Deadline/checksPerDeadline &&
-			p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || n.overdraft >= p.size && !n.hasBacklog(now) })
-		if hasRoom = hasRoom || usesOverdraft; hasRoom {
+		hasRoom, usesOverdraft := p.checkServerWindows(now)
+		if hasRoom {
 			q.virtualTime += 1 + p.size/int64(len(q.waiting))
 			q.waiting = slices.Delete(q.waiting, index, index+1)
 			p.reserveWindows(now, usesOverdraft)

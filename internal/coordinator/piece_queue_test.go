@@ -304,3 +304,26 @@ func TestNextPieceWaitsForTheCommitOnASlowLink(t *testing.T) {
 		require.Equal(t, commitLatency, time.Since(start))
 	})
 }
+
+func TestBlockedPieceDoesNotScanTheQueue(t *testing.T) {
+	runWithNetwork(t, protocol.SlotCount+1, func(t *testing.T, m *modelNetwork) {
+		var charges []windowCharge
+		for _, node := range m.nodes[:protocol.SlotCount] {
+			charges = append(charges, node.window.addCharge(maxServerWindow, getUptime()))
+		}
+		// This piece has no timer, and it alone uses the last server, whose idle window a scan would reset.
+		q := &m.cluster.pieces
+		q.waiting = []*PiecePermit{{cluster: m.cluster, nodes: [protocol.SlotCount]*Node(m.nodes[1:]), size: pieceSize}}
+		var uploads sync.WaitGroup
+		uploads.Go(func() { assert.NoError(t, m.sendPiece(0, pieceSize)) })
+		time.Sleep(time.Second)
+		q.mutex.Lock()
+		assert.Zero(t, m.nodes[protocol.SlotCount].window.generation)
+		q.waiting = q.waiting[1:]
+		for index := range charges {
+			charges[index].releaseCharge()
+		}
+		q.mutex.Unlock()
+		uploads.Wait()
+	})
+}
