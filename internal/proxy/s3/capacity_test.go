@@ -19,7 +19,7 @@ func TestFullDisksRefuseOnlyPuts(t *testing.T) {
 	f, data := newClusterFixture(t, cluster, time.Now), generateBytes(1, 1000)
 	f.putObject("tile", data)
 	for _, node := range cluster.Nodes {
-		node.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30})
+		node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30})
 		require.ErrorIs(t, node.GetStore().CheckWrites(), engine.ErrNoSpace)
 	}
 	const target = "/tiles/tile"
