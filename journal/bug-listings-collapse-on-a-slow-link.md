@@ -6,9 +6,9 @@
 
 **Cause.** 16 listings ran at any bandwidth, so all missed their deadline together. A listing's wait for its turn also counted against that deadline.
 
-**Fix.** The limit starts at 4, and rises to 16 while listings wait and finish quickly. It falls in proportion when one takes over 1.25 s while at least 1 MiB of replies arrives. The deadline starts after the wait, which ends in `SlowDown`.
-The same load then had 26 successes, 74 `SlowDown` and no `ServiceUnavailable`; with 1 byte of metadata at 20 Mbit/s, 48, 52 and none.
+**Fix.** The limit starts at 4, and rises to 16 while listings wait. If at least 1 MiB of replies arrives during one, the limit is at most that at which it would have taken 1.7 s. The deadline starts after the wait, which ends in `SlowDown`.
+A first rule let the limit rise only below 625 ms, and a second tester showed that a lag of 800 ms then refused 80 of 109 listings. With that rule, the load above had 26 successes, 74 `SlowDown` and no `ServiceUnavailable`; with 1 byte of metadata at 20 Mbit/s, 48, 52 and none.
 
-**Cost.** A listing can take 10 s instead of 5. The limit follows finished listings, so those that are running when a link suddenly slows can still fail.
+**Cost.** A listing can take 10 s instead of 5. Under a lag, the first burst on a new proxy can get `SlowDown` while the limit rises. The limit follows finished listings, so those that are running when a link suddenly slows can still fail.
 
-**Test.** `TestConcurrentListingsShareSlowLinks`.
+**Test.** `TestConcurrentListingsShareSlowLinks`, `TestRunningLimitRisesUnderAConstantLag`.

@@ -55,7 +55,7 @@ func (l *Lister) recordQuorumTime(duration time.Duration) {
 func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
 	policy := admission.Policy{Target: cluster.GetTiming().Deadline, MaxLength: maxWaitingListings}
 	running := admission.NewSemaphore(admission.Config{Policy: policy, Capacity: initialRunningListings})
-	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: running, targetDuration: cluster.GetTiming().Deadline / 4}
+	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: running, targetDuration: cluster.GetTiming().Deadline / targetsPerDeadline}
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
