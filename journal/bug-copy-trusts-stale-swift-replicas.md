@@ -14,4 +14,4 @@ the three databases lacked 2, 6 and 74 of the 100 POSTs. Each page is now reques
 with a probability of 2e-8 if Swift selects replicas at random, as it does by default. With read affinity, only the replicators' passes that the guide requires help.
 
 Sampling several HEADs was rejected: it multiplies the requests for every key.
-The listing has no time for the target of a symbolic link, so its metadata relies on the pass of the object replicator that the guide now requires.
+The listing has no time for the target of a symbolic link, so [only links are sampled](bug-copy-reverts-swift-link-metadata-and-content-type.md).

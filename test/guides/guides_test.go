@@ -31,6 +31,7 @@ func TestGuides(t *testing.T) {
 		"swift-no-segments": testCopyFromSwiftReplicaWithoutSegments, "swift-no-length": testCopyFromSwiftWithoutContentLength,
 		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
+		"swift-names": testCopyFromSwiftReplicaWithOldNames, "swift-headers": testCopyFromSwiftReplicaWithOldHeaders, "swift-type-conflict": testCopyFromSwiftWithContentTypeConflict,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,13 +1,13 @@
 package bucketcopy
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -32,8 +32,16 @@ type container struct {
 	segmentCreationTimes sync.Map
 
 	mutex sync.Mutex
-	// listedTimes has the last_modified of each name in the latest two pages of the whole listing.
-	listedTimes [2]map[string]string
+	// listedVersions has the version of each name in the latest two pages of the whole listing.
+	listedVersions [2]map[string]headerVersion
+}
+
+// sampledEntry is the latest entry of a name in the samples of a page.
+type sampledEntry struct {
+	swift.Object
+	version headerVersion
+	// sampleCount is the number of samples that have the name.
+	sampleCount int
 }
 
 // OpenContainer takes CONTAINER[/PREFIX], and authenticates with the OS_* or ST_* variables of the environment.
@@ -101,7 +109,7 @@ func (c *container) listKeys(ctx context.Context, keyPrefix string, pageSize int
 				yield("", err)
 				return
 			} else if keyPrefix == "" {
-				c.saveListedTimes(page)
+				c.saveListedVersions(page)
 			}
 			for _, entry := range page {
 				if !yield(strings.TrimPrefix(entry.Name, c.prefix), nil) {
@@ -112,40 +120,42 @@ func (c *container) listKeys(ctx context.Context, keyPrefix string, pageSize int
 	}
 }
 
-func (c *container) saveListedTimes(page []swift.Object) {
-	times := make(map[string]string, len(page))
+func (c *container) saveListedVersions(page []sampledEntry) {
+	versions := make(map[string]headerVersion, len(page))
 	for _, entry := range page {
-		times[entry.Name] = entry.ServerLastModified
+		versions[entry.Name] = entry.version
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.listedTimes[0], c.listedTimes[1] = times, c.listedTimes[0]
+	c.listedVersions[0], c.listedVersions[1] = versions, c.listedVersions[0]
 }
 
-// getListedTime returns the time of the last PUT or POST of key by the listing, or the zero time if that has none.
-func (c *container) getListedTime(ctx context.Context, key string, sampleCount int) (time.Time, error) {
+// getListedVersion returns the version of key by the listing, or the zero value if that has none.
+func (c *container) getListedVersion(ctx context.Context, key string, sampleCount int) (headerVersion, error) {
 	c.mutex.Lock()
-	text := cmp.Or(c.listedTimes[0][c.prefix+key], c.listedTimes[1][c.prefix+key])
+	pages := c.listedVersions
 	c.mutex.Unlock()
-	if text == "" {
-		for page, err := range c.listPages(ctx, key, 1, sampleCount) {
-			if err != nil {
-				return time.Time{}, err
-			} else if page[0].Name == c.prefix+key {
-				text = page[0].ServerLastModified
-			}
-			break
+	for _, versions := range pages {
+		if version, found := versions[c.prefix+key]; found {
+			return version, nil
 		}
 	}
-	listedTime, _ := time.Parse("2006-01-02T15:04:05", text)
-	return listedTime, nil
+	for page, err := range c.listPages(ctx, key, 1, sampleCount) {
+		if err != nil {
+			return headerVersion{}, err
+		} else if page[0].Name == c.prefix+key {
+			return page[0].version, nil
+		}
+		break
+	}
+	return headerVersion{}, nil
 }
 
 // listPages ends at an empty page only: a server may return fewer names than the limit before the end.
-func (c *container) listPages(ctx context.Context, keyPrefix string, pageSize, sampleCount int) iter.Seq2[[]swift.Object, error] {
-	return func(yield func([]swift.Object, error) bool) {
+func (c *container) listPages(ctx context.Context, keyPrefix string, pageSize, sampleCount int) iter.Seq2[[]sampledEntry, error] {
+	return func(yield func([]sampledEntry, error) bool) {
 		for query := (url.Values{"format": {"json"}, "prefix": {c.prefix + keyPrefix}, "limit": {strconv.Itoa(pageSize)}}); ; {
-			var page []swift.Object
+			var page []sampledEntry
 			if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 				page, err = c.samplePage(ctx, query, sampleCount)
 				return err
@@ -161,9 +171,8 @@ func (c *container) listPages(ctx context.Context, keyPrefix string, pageSize, s
 	}
 }
 
-// samplePage requests one page sampleCount times. It returns the names of the first response, each with its latest
-// entry in any response, because Swift sends the update of an entry to a quorum of the container's replicas only.
-func (c *container) samplePage(ctx context.Context, query url.Values, sampleCount int) ([]swift.Object, error) {
+// samplePage requests one page sampleCount times, because Swift sends the update of an entry to a quorum of the container's replicas only.
+func (c *container) samplePage(ctx context.Context, query url.Values, sampleCount int) ([]sampledEntry, error) {
 	samples := make([][]swift.Object, sampleCount)
 	var requests errgroup.Group
 	for index := range samples {
@@ -179,17 +188,30 @@ func (c *container) samplePage(ctx context.Context, query url.Values, sampleCoun
 	if err := requests.Wait(); err != nil {
 		return nil, err
 	}
-	latestEntries := map[string]swift.Object{}
-	for _, entry := range slices.Concat(samples...) {
+	return mergeSamples(samples), nil
+}
+
+// mergeSamples returns the union of samples in name order. It ends with the non-empty sample that ends first, since
+// the replica of that sample can have later names that the others lack.
+func mergeSamples(samples [][]swift.Object) []sampledEntry {
+	entries := map[string]sampledEntry{}
+	for _, object := range slices.Concat(samples...) {
+		entry := entries[object.Name]
 		// Times have a fixed width.
-		if entry.ServerLastModified >= latestEntries[entry.Name].ServerLastModified {
-			latestEntries[entry.Name] = entry
+		if object.ServerLastModified >= entry.ServerLastModified {
+			entry.Object = object
+		}
+		entry.version.mergeSample(parseListedVersion(object))
+		entry.sampleCount++
+		entries[object.Name] = entry
+	}
+	page := slices.SortedFunc(maps.Values(entries), func(a, b sampledEntry) int { return strings.Compare(a.Name, b.Name) })
+	for _, sample := range samples {
+		if len(sample) > 0 {
+			page = slices.DeleteFunc(page, func(entry sampledEntry) bool { return entry.Name > sample[len(sample)-1].Name })
 		}
 	}
-	for index, entry := range samples[0] {
-		samples[0][index] = latestEntries[entry.Name]
-	}
-	return samples[0], nil
+	return page
 }
 
 // listPage does not use Connection.Objects, which returns no headers.
@@ -230,45 +252,54 @@ func (c *container) requestObject(ctx context.Context, method, key string) (desc
 	if method == http.MethodGet {
 		sampleCount = quorumSampleCount
 	}
-	listedTime, err := c.getListedTime(ctx, key, sampleCount)
+	expected, err := c.getListedVersion(ctx, key, sampleCount)
 	if err != nil {
 		return description{}, nil, err
 	}
-	for range replicaSampleCount {
-		if d, body, err := c.requestReplica(ctx, method, key, listedTime); err != errStaleReplica {
+	for attempt := range replicaSampleCount {
+		if attempt == replicaSampleCount-1 {
+			expected.contentType = "" // No replica serves the listed type, as when middleware rewrites Content-Type.
+		}
+		if d, body, err := c.requestReplica(ctx, method, key, expected); err != errStaleReplica {
 			return d, body, err
 		}
 	}
 	return description{}, nil, errStaleReplica
 }
 
-// isOlderThan is false for a symbolic link, whose response has the time of its target.
-func isOlderThan(headers swift.Headers, listedTime time.Time) bool {
-	sinceEpoch, err := time.ParseDuration(headers["X-Timestamp"] + "s")
-	const resolution = 10 * time.Microsecond
-	return err == nil && headers["Content-Location"] == "" && time.Unix(0, int64(sinceEpoch)).Before(listedTime.Round(resolution))
-}
-
-func (c *container) requestReplica(ctx context.Context, method, key string, listedTime time.Time) (description, io.ReadCloser, error) {
+// sendObjectRequest takes the whole name of an object, and returns errNotFound for status 404.
+func (c *container) sendObjectRequest(ctx context.Context, method, name string) (*http.Response, swift.Headers, error) {
 	storageURL, err := c.connection.GetStorageUrl(ctx)
 	if err != nil {
-		return description{}, nil, err
+		return nil, nil, err
 	}
 	response, headers, err := c.connection.Call(ctx, storageURL, swift.RequestOpts{
-		Operation: method, Container: c.name, ObjectName: c.prefix + key, Headers: newestReplica,
+		Operation: method, Container: c.name, ObjectName: name, Headers: newestReplica,
 	})
 	if refusal, ok := errors.AsType[*swift.Error](err); ok && refusal.StatusCode == http.StatusNotFound {
 		err = errNotFound
 	}
+	return response, headers, err
+}
+
+func (c *container) readHeaders(ctx context.Context, name string) (swift.Headers, error) {
+	response, headers, err := c.sendObjectRequest(ctx, http.MethodHead, name)
+	if err == nil {
+		response.Body.Close()
+	}
+	return headers, err
+}
+
+func (c *container) requestReplica(ctx context.Context, method, key string, expected headerVersion) (description, io.ReadCloser, error) {
+	response, headers, err := c.sendObjectRequest(ctx, method, c.prefix+key)
 	if err != nil {
 		return description{}, nil, err
 	}
 	if deleteAt := headers["X-Delete-At"]; deleteAt != "" {
 		response.Header.Set("X-Object-Meta-Swift-Delete-At", deleteAt)
 	}
-	if manifest := headers["X-Object-Manifest"]; isOlderThan(headers, listedTime) {
-		err = errStaleReplica
-	} else if manifest != "" {
+	err = c.checkHeaderVersion(ctx, key, headers, expected)
+	if manifest := headers["X-Object-Manifest"]; err == nil && manifest != "" {
 		err = c.applySegmentListing(ctx, manifest, response)
 	}
 	var d description

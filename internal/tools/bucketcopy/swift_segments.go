@@ -31,8 +31,16 @@ func (c *container) applySegmentListing(ctx context.Context, manifest string, re
 			return fmt.Errorf("list the segments %q: %w", manifest, err)
 		}
 		for _, segment := range page {
+			// A replica of the container has missed either the PUT or the DELETE of a segment that only some samples have.
+			if segment.sampleCount < quorumSampleCount {
+				if _, err := segmentContainer.readHeaders(ctx, segment.Name); err == errNotFound {
+					continue
+				} else if err != nil {
+					return fmt.Errorf("segment %q: %w", segment.Name, err)
+				}
+			}
 			if io.WriteString(digest, segment.Hash); segment.Bytes > 0 {
-				verifier.segments, size = append(verifier.segments, segment), size+segment.Bytes
+				verifier.segments, size = append(verifier.segments, segment.Object), size+segment.Bytes
 			}
 		}
 	}
