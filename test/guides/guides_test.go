@@ -32,6 +32,7 @@ func TestGuides(t *testing.T) {
 		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
 		"swift-names": testCopyFromSwiftReplicaWithOldNames, "swift-headers": testCopyFromSwiftReplicaWithOldHeaders, "swift-type-conflict": testCopyFromSwiftWithContentTypeConflict,
+		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -193,3 +193,15 @@ func testCopyFromSwiftWithContentTypeConflict(t *testing.T, cluster *devclustert
 	require.Contains(t, output, "differ in Content-Type")
 	require.Empty(t, destination.readObjects())
 }
+
+func testCopyFromSwiftManifestWithBarePercentSign(t *testing.T, cluster *devclustertest.Cluster) {
+	copied := copyFromSwiftMock(t, createBucket(t, cluster.NewS3Client(0), "swift-percent"), map[string][]string{
+		"tiles": {`[{"name": "tile"}]`},
+		"50% a": {fmt.Sprintf(`[{"name": "tile/1", "bytes": 5, "hash": "%x"}]`, md5.Sum([]byte("layer")))},
+	}, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Object-Manifest", "50%%20a/tile/")
+		http.NewResponseController(w).Flush()
+		io.WriteString(w, "layer")
+	})
+	require.Equal(t, "layer", copied.content)
+}

@@ -9,18 +9,23 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/ncw/swift/v2"
 )
 
+// percentEscape matches what Swift decodes in X-Object-Manifest. It keeps any other percent sign, which url.PathUnescape rejects.
+var percentEscape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+
 // applySegmentListing gives the response for a dynamic large object the length and the ETag of its listed segments, and a
 // body that verifies them. Swift itself computes neither if the segments fill a page of its listing.
 func (c *container) applySegmentListing(ctx context.Context, manifest string, response *http.Response) error {
-	if decoded, err := url.PathUnescape(manifest); err == nil {
-		manifest = decoded
-	}
+	manifest = percentEscape.ReplaceAllStringFunc(manifest, func(escape string) string {
+		decoded, _ := url.PathUnescape(escape)
+		return decoded
+	})
 	segmentContainer, err := c.openSegmentContainer(ctx, manifest)
 	if err != nil {
 		return err
