@@ -8,7 +8,7 @@
 | 7 of 50 objects got their old `Content-Type`, after a later POST had reached all replicas | The type has its own timestamp, so `X-Timestamp` was current | A response with another type than the listing's is requested again | `swift-headers/content-type` |
 
 The stale object server also sends its old type to one replica of the container, with the current time. Clients cannot read the type's timestamp, so a key whose
-samples differ in that way fails until the replicators have run (`swift-type-conflict`).
+samples differ in that way fails until the replicators have run (`swift-type-conflict`). The tester's case thus ends with status 1 and no stale header.
 
 If 31 responses lack the listed type, the next one is accepted, because a middleware that rewrites the header would otherwise fail every run (`swift-headers/rewritten-type`).
 All of this assumes that Swift selects replicas at random. With read affinity, only the replicators' passes that the guide requires help.

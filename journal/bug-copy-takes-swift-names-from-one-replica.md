@@ -2,8 +2,8 @@
 
 **Found by** a tester (a model), by reading the code.
 
-**How it showed.** With a mock of Swift, a dynamic large object without `Content-Length` lost its last segment, and the run exited with 0.
-A key that the same replica lacked was not copied at all.
+**How it showed.** One container replica of a real Swift missed the last of 1,001 segments. The run exited with 0, and had truncated 1 of 6 dynamic large objects (0 of 6 with the fix).
+With a mock of Swift, a key that one replica lacked was not copied at all.
 
 **Cause.** Each page was requested 16 times, but only for the times of its entries: the names came from the first response.
 
