@@ -27,7 +27,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return false
 	}
 	if request.NeedsDeadline() {
-		r.schedule.landingEnd = 0
+		r.schedule.landingEnd, r.schedule.hasSentDeadline = 0, true
 		var isValid bool
 		if request.Deadline, isValid = node.translateDeadline(r.schedule.deadline); !isValid {
 			return false

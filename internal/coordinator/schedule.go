@@ -19,6 +19,8 @@ type schedule struct {
 	// landingEnd is 0 unless Run.LimitsLanding still applies. isLandingLate says that it has ended the Operation.
 	landingEnd    time.Duration
 	isLandingLate bool
+	// hasSentDeadline says that a request with NeedsDeadline was sent, after which the Operation is neither extended nor repeated.
+	hasSentDeadline bool
 	// armed is when the timer fires, or 0.
 	armed time.Duration
 	// hasTimedOut says that the first reply timeout has fired.
@@ -94,7 +96,11 @@ func (r *Run) handleTimer() {
 	if r.permit != nil && r.permit.isInTransit() {
 		// The Write would suspect every server, and its handoffs would more than double the load of the link.
 		nextCheck := r.now + r.cluster.config.Timing.Deadline/200
-		s.hedge, s.replyTimeout = max(s.hedge, nextCheck), max(s.replyTimeout, nextCheck)
+		s.hedge = max(s.hedge, nextCheck)
+		// A conditional change needs the time after the first reply timeout for three rounds: handoffs, ballot and commit.
+		if !s.hasSentDeadline || s.hasTimedOut {
+			s.replyTimeout = max(s.replyTimeout, nextCheck)
+		}
 	}
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+func TestPieceInTransitPostponesAllButTheFirstReplyTimeoutAfterADeadlineWasSent(t *testing.T) {
+	for kind, expectedTimers := range map[protocol.RequestKind][]protocol.Timer{
+		protocol.RequestRead:   nil,
+		protocol.RequestCommit: {protocol.TimerReplyTimeout},
+	} {
+		f := newFixture(t, 0)
+		f.startOperation(protocol.RequestRead, 1, 1, 1)
+		f.run.mutex.Lock()
+		f.run.beginEvent()
+		f.run.permit = &PiecePermit{cluster: f.cluster, callCount: 1}
+		f.run.Send(1, 0, &protocol.Request{Kind: kind, Key: "key"})
+		f.run.endEvent()
+		f.run.mutex.Unlock()
+		for range 2 {
+			f.run.mutex.Lock()
+			f.run.schedule.hedge, f.run.schedule.replyTimeout = getUptime(), getUptime()
+			f.run.mutex.Unlock()
+			f.run.handleTimer()
+		}
+		f.run.mutex.Lock()
+		timers := f.operation.timers
+		f.run.mutex.Unlock()
+		require.Equal(t, expectedTimers, timers, "kind=%v", kind)
+	}
+}
