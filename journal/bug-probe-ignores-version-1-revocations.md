@@ -7,7 +7,8 @@
 **Cause.** The probe read only the log, which is empty at that version. A separate poll read the records of the keys and buckets, sequentially.
 
 **Fix.** Before the log has started, each probe reads those records concurrently, and confirms the catalog only if it could read them all.
+These probes do not overlap: a second tester showed that overlapping ones overloaded a proxy with 950 buckets at a lag of 500 ms.
 
 **Cost.** At version 1, a proxy without the control plane makes 2 reads per key and 4 per bucket each second, and answers 503 while one of those records has no read quorum.
 
-**Test.** `TestProbeAppliesVersion1RevocationsInOneRoundTrip`.
+**Test.** `TestProbeAppliesVersion1RevocationsInOneRoundTrip`, `TestVersion1ProbesDoNotOverlap`.

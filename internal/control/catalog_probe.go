@@ -60,9 +60,13 @@ func (c *Client) runProbes() {
 }
 
 // startProbe joins a running probe of the same probeInterval. Slower probes overlap, so that logCheckEnd does not pass
-// between them.
+// between them. Those of cluster version 1 do not, because each reads the records of all buckets and keys.
 func (c *Client) startProbe() <-chan singleflight.Result {
-	return c.probes.DoChan(c.readClocks().monotonic.Truncate(probeInterval).String(), func() (any, error) {
+	var intervalStart time.Duration
+	if c.state.Load().catalog.LogSequence > 0 {
+		intervalStart = c.readClocks().monotonic.Truncate(probeInterval)
+	}
+	return c.probes.DoChan(intervalStart.String(), func() (any, error) {
 		deadline := time.Now().Add(probeInterval)
 		err := c.probeLog()
 		// After a pause of the process, its connections fail at first.

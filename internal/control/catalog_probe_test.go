@@ -1,6 +1,7 @@
 package control
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,6 +118,21 @@ func TestProbeAppliesVersion1RevocationsInOneRoundTrip(t *testing.T) {
 		require.ErrorIs(t, client.probeLog(), object.ErrUnavailable)
 		require.Equal(t, 1, l.measureProbe(t, client))
 		require.NotContains(t, client.state.Load().catalog.AccessKeys, "revoked")
+	})
+}
+
+func TestVersion1ProbesDoNotOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		client := newProbingClient(t, l)
+		client.state.Load().catalog.LogSequence = 0
+		l.lostKey.Store(object.FormatRevocationKey("revoked")) // A failing probe runs for probeInterval.
+		var elapsed atomic.Int64
+		client.readClocks = func() clockPair { return clockPair{monotonic: time.Duration(elapsed.Load())} }
+		first := client.startProbe()
+		elapsed.Store(int64(probeInterval))
+		assert.True(t, (<-client.startProbe()).Shared)
+		<-first
 	})
 }
 

@@ -109,7 +109,16 @@ func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 	for d.writeKey(len(d.versions)) == nil {
 	}
 	for sequence := range int64(20) {
-		writeVersion(t, d.Store, object.FormatLogKey(sequence), 1, 100)
+		var err error
+		waitUntil(t, "compaction", func() bool {
+			key := object.FormatLogKey(sequence)
+			if err = landInPieces(d.Store, key, 1, 100, MaxPieceBytes); err == nil {
+				err = d.Apply(key, testPartition, newCommit(1), nil)
+			}
+			return !errors.Is(err, ErrOverloaded)
+		})
+		require.NoError(t, err)
+		require.NoError(t, d.Apply(object.FormatLogKey(sequence), testPartition, newConfirm(1), nil))
 	}
 	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }

@@ -161,6 +161,20 @@ func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
 	require.True(t, hasResumed, "no crash point followed the removal of a state file")
 }
 
+// A resumed rebuild has loaded a sequence above that of the replaced checkpoint.
+func TestSalvagedCheckpointDoesNotLowerTheSequence(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	writeVersion(t, s, "checkpointed", 1, 100)
+	require.NoError(t, s.Close())
+	s = openStoppedStore(t, newManualOptions(fileSystem))
+	s.sequence += 1000
+	resumedSequence := s.sequence
+	s.salvageCheckpoint(&s.states.log)
+	require.NotNil(t, s.salvagedPosition)
+	require.Equal(t, resumedSequence, s.sequence)
+}
+
 func TestRebuildOfASmallFullDiskWritesFewCheckpoints(t *testing.T) {
 	d := newSmallDisk(t)
 	d.fill()

@@ -100,8 +100,8 @@ func (s *Store) salvageCheckpoint(replaced *stateLog) stateLogRange {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// Named records contain sequences. The boots are not kept, because the keys get new ones.
-	s.salvagedPosition, s.sequence = &c.header.position, c.header.boots[len(c.header.boots)-1].Sequence
+	// Named records contain sequences, and so do the keys of a resumed rebuild. The boots are not kept, because the keys get new ones.
+	s.salvagedPosition, s.sequence = &c.header.position, max(s.sequence, c.header.boots[len(c.header.boots)-1].Sequence)
 	for name, value := range c.named {
 		s.setNamedRecord(name, value)
 	}
