@@ -44,6 +44,13 @@ func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return fencedFile{file, f.instance}, nil
 }
 
+func (f fencedFS) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") && f.instance.getFailure() == nil && f.instance.owner.obsolete.deferRemoval(name) {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
 func (f fencedFS) OpenDir(name string) (vfs.File, error) {
 	directory, err := f.FS.OpenDir(name)
 	if err != nil {

@@ -26,6 +26,7 @@ type index struct {
 	current *indexInstance
 	// replaced waits for the instances that are being closed.
 	replaced sync.WaitGroup
+	obsolete obsoleteTables
 }
 
 func (x *index) acquire() (*indexInstance, error) {
@@ -43,7 +44,10 @@ func (x *index) replace(next *indexInstance) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if previous := x.current; previous != nil {
-		x.replaced.Go(previous.close)
+		x.replaced.Go(func() {
+			previous.close()
+			x.obsolete.removeInstance(x.fs)
+		})
 	}
 	x.current = next
 }

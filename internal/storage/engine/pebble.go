@@ -58,7 +58,9 @@ func openIndexInstance(owner *index, isReadOnly bool) (_ *indexInstance, err err
 	instance.scheduler.fenced, instance.scheduler.shouldPostpone = instance.fenced, instance.shouldPostponeCompactions
 	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
 	instance.scheduler.isRunning.Store(true)
+	owner.obsolete.addInstance()
 	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
+		owner.obsolete.cancelInstance()
 		// Pebble has no sentinel error for a database of a newer version.
 		if strings.Contains(err.Error(), "format major version") {
 			err = fmt.Errorf("%w: %w", ErrUnknownFormat, err)
@@ -67,6 +69,7 @@ func openIndexInstance(owner *index, isReadOnly bool) (_ *indexInstance, err err
 	}
 	if err := instance.getFailure(); err != nil {
 		instance.close()
+		owner.obsolete.cancelInstance()
 		return nil, err
 	}
 	if !isReadOnly {
