@@ -157,6 +157,8 @@ func TestStoreOpensWithoutFreeSpace(t *testing.T) {
 		require.Error(t, d.Apply("key0", testPartition, newDelete(100), nil))
 	}
 	require.True(t, d.GetStats().AreWritesFailing)
+	// The first checkpoint runs in the background, and CheckWrites knows only of a finished one.
+	waitUntil(t, "a failed checkpoint", d.isCheckpointFailing.Load)
 	require.Equal(t, segments, listFiles(t, d.fileSystem, segmentDirectoryName))
 
 	d.fileSystem.CapacityBytes.Store(smallDiskBytes)
