@@ -157,3 +157,12 @@ func TestListingWithMetadataOmitsAKeyThatIsDeletedMeanwhile(t *testing.T) {
 	require.NotContains(t, listing, "<Key>")
 	require.Contains(t, listing, "<NextMarker>a</NextMarker>")
 }
+
+func TestListingWithMetadataEncodesBytesThatXMLCannotHold(t *testing.T) {
+	f := newFixture(t)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "tile", "x-amz-meta-latin: caf\xe9", "x-amz-meta-unicode: café", "x-amz-meta-reserved: \uffff"))
+	listing := f.requireStatus(200, f.sendSigned("GET", "/tiles?metadata=true", "")).body
+	for _, expected := range []string{"Latin>=?ISO-8859-1?b?Y2Fm6Q==?=<", "Unicode>café<", "Reserved>=?ISO-8859-1?b?77+/?=<"} {
+		require.Contains(t, listing, expected)
+	}
+}

@@ -3,9 +3,11 @@ package s3
 import (
 	"encoding/xml"
 	"errors"
+	"mime"
 	"net/http"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +62,15 @@ func (s *Server) addListedMetadata(r *request, element *objectElement, key strin
 	element.UserMetadata = new(metadataElement)
 	for line := range strings.Lines(v.headers.Lines) {
 		if name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": "); elementNamePattern.MatchString(name) {
-			element.UserMetadata.Headers = append(element.UserMetadata.Headers, namedElement{xml.Name{Local: http.CanonicalHeaderKey(name)}, value})
+			element.UserMetadata.Headers = append(element.UserMetadata.Headers, namedElement{xml.Name{Local: http.CanonicalHeaderKey(name)}, encodeListedValue(value)})
 		}
 	}
+}
+
+// encodeListedValue returns value, or its bytes as an RFC 2047 encoded word if encoding/xml would replace some by U+FFFD.
+func encodeListedValue(value string) string {
+	if utf8.ValidString(value) && !strings.ContainsFunc(value, func(c rune) bool { return c < ' ' && c != '\t' || c == 0xfffe || c == 0xffff }) {
+		return value
+	}
+	return mime.BEncoding.Encode("ISO-8859-1", value)
 }
