@@ -25,7 +25,7 @@ func startCDN(t *testing.T, cluster *devclustertest.Cluster, otherAddress string
 }
 
 func startNginx(t *testing.T, firstAddress, otherAddress string) (endpoint string) {
-	directory, port := t.TempDir(), testport.Reserve(t, 1)
+	directory, port := t.TempDir(), testport.Reserve(t, 2)
 	site, err := os.ReadFile("../../deploy/nginx/cdn.conf")
 	require.NoError(t, err)
 	configuration := "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
@@ -33,7 +33,7 @@ func startNginx(t *testing.T, firstAddress, otherAddress string) (endpoint strin
 		configuration += fmt.Sprintf("%s_temp_path %s;\n", kind, filepath.Join(directory, kind))
 	}
 	configuration += strings.NewReplacer("/var/cache/nginx", directory, "listen 8080", fmt.Sprint("listen 127.0.0.1:", port),
-		"127.0.0.1:9000", firstAddress, "127.0.0.1:9001", otherAddress).Replace(string(site)) + "}"
+		"127.0.0.1:8079", fmt.Sprint("127.0.0.1:", port+1), "127.0.0.1:9000", firstAddress, "127.0.0.1:9001", otherAddress).Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	endpoint = fmt.Sprint("http://127.0.0.1:", port)
 	startServer(t, endpoint, nil, "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
