@@ -7,4 +7,7 @@
 **Why no fix exists.** Version 2 can no longer be read, and the run may not delete. It cannot fail either: the source answers exactly as if the key had been deleted
 long before the start, when keeping version 1 is the purpose of the run. Failing only the keys that the listing still had would report a part of the cases, and a repeated run would change nothing.
 
+**Failed attempt.** A prototype failed a key that had disappeared after the run had seen it. With the deletion directly before the first listing, the run still exited with 0 and kept the old tags.
+That request is the run's first to the source, so no earlier one can tell the two histories apart. It would take a source that keeps versions.
+
 **Test.** The expected failure `TestKnownIssueCopyIsOlderThanItsRun`.
