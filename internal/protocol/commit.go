@@ -12,6 +12,9 @@ type committer struct {
 	// reservation is not nil while the round before the commit stores it.
 	reservation *Consensus
 	renewal     renewal
+	// probe follows that round. isWakeScheduled says that the TimerWake for its next poll has yet to fire.
+	probe           clientProbe
+	isWakeScheduled bool
 	// onMarker, if not nil, is called before the first marker is sent.
 	onMarker func()
 	// complete is the subset of holders that have the version itself and their home fragment.
@@ -138,12 +141,18 @@ func (c *committer) handleCommitError(slot Slot, tag Tag) {
 }
 
 func (c *committer) handleCommitTimer(timer Timer) {
-	if timer == TimerDeadline {
+	switch {
+	case timer == TimerDeadline && c.probe.isPending() && !c.hasSentMarker():
+		c.end(ErrAbandoned)
+	case timer == TimerDeadline:
 		c.end(ErrDeadline)
-		return
+	case timer == TimerWake:
+		c.isWakeScheduled = false
+		c.advanceCommit()
+	default:
+		c.Slow |= c.commitPending
+		c.advanceCommit()
 	}
-	c.Slow |= c.commitPending
-	c.advanceCommit()
 }
 
 func (c *committer) advanceCommit() {

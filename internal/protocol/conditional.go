@@ -369,6 +369,9 @@ func (c *ConditionalChange) proposeOwn() {
 		if c.own == nil && c.write.origin.isAbandoned() {
 			c.write.end(ErrAbandoned)
 			return
+		} else if c.own == nil && !c.write.probe.pollClient(c.write.origin.Client) {
+			c.sleep(c.write.probe.pollInterval, c.proposeOwn)
+			return
 		}
 		if c.own == nil {
 			c.own, c.ownRound, c.decisions = c.buildProposal(), c.ballot.Round, nil

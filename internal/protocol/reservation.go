@@ -136,12 +136,18 @@ func (c *committer) advanceReservation() {
 	case (c.holders | c.commitPending).Count() < requiredCount:
 		c.end(ErrUncommitted)
 	case c.holders.Count() < requiredCount || c.lacksFragments:
+		c.probe = clientProbe{}
 	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
 		// A change that has followed the disconnection may have missed the reservation.
 		if c.hasSentMarker() {
 			c.end(ErrUncommitted)
 		} else {
 			c.end(ErrAbandoned)
+		}
+	case !c.probe.pollClient(c.origin.Client):
+		if !c.isWakeScheduled {
+			c.isWakeScheduled = true
+			c.Sender.WakeAfter(c.probe.pollInterval)
 		}
 	default:
 		c.reservation = nil

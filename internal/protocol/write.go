@@ -253,7 +253,7 @@ func (w *Write) recordLandError(slot, index Slot) {
 
 // HandleTimer implements Operation.
 func (w *Write) HandleTimer(timer Timer) {
-	if w.done || timer == TimerDeadline {
+	if w.done || timer == TimerDeadline || timer == TimerWake {
 		w.handleCommitTimer(timer)
 		w.discardIfFailed()
 		return

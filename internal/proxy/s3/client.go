@@ -3,11 +3,13 @@ package s3
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -30,7 +32,13 @@ var canceledContext = func() context.Context {
 
 var errKeyUnconfirmed = errors.New("the access key was not confirmed at the last check of the change")
 
-var _ coordinator.AuthorizedClient = (*request)(nil)
+// errProbeUnanswered is a 503, because slow servers may have left the client no time.
+var errProbeUnanswered = fmt.Errorf("%w: the deadline passed before the client acknowledged a probe", object.ErrUnavailable)
+
+var (
+	_ coordinator.AuthorizedClient = (*request)(nil)
+	_ protocol.ProbedClient        = (*request)(nil)
+)
 
 // IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
 // is also true once the access key has been revoked or has expired, and while the catalog is unconfirmed.
@@ -42,6 +50,30 @@ func (r *request) IsDisconnected() bool {
 	}
 	r.hasFailedKeyCheck.Store(true)
 	return true
+}
+
+// PollProbe implements protocol.ProbedClient. Once the probes have used up the start of the status line, a response with
+// heartbeats begins early. Any other request then relies on IsDisconnected alone.
+func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
+	r.probeMutex.Lock()
+	defer r.probeMutex.Unlock()
+	if r.HasProof(startTime) {
+		return true
+	}
+	r.hasAwaitedProbe.Store(true)
+	if h := r.heartbeat; h != nil {
+		if !h.mutex.TryLock() {
+			return false
+		}
+		defer h.mutex.Unlock()
+		if !r.CanProbe() {
+			r.sendHeartbeat() // It does not block, because the last probe has been acknowledged.
+		}
+	} else if !r.CanProbe() {
+		return true
+	}
+	r.Exchange.PollProbe()
+	return r.HasProof(startTime)
 }
 
 // IsAuthorizationPending implements coordinator.AuthorizedClient.
@@ -71,13 +103,15 @@ func (r *request) recheckAccessKey(ctx context.Context) error {
 	return checkExpiry(accessKey, r.config.Now())
 }
 
-// explainAbandonment replaces object.ErrAbandoned if the access key has caused it.
+// explainAbandonment replaces object.ErrAbandoned if the access key or the deadline has caused it.
 func (r *request) explainAbandonment(err error) error {
 	if errors.Is(err, object.ErrAbandoned) {
 		if keyError := r.recheckAccessKey(context.Background()); keyError != nil {
 			return keyError
 		} else if r.hasFailedKeyCheck.Load() {
 			return convertCatalogError(errKeyUnconfirmed)
+		} else if r.hasAwaitedProbe.Load() && !r.Exchange.IsDisconnected() {
+			return errProbeUnanswered
 		}
 	}
 	return err

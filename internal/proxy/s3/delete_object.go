@@ -81,6 +81,7 @@ func (s *Server) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.startHeartbeat(s.config.HeartbeatInterval) // Its spaces are the probes of a long request.
 	failures := make([]error, len(document.Object))
 	var group errgroup.Group
 	group.SetLimit(maxDeleteConcurrency)
@@ -104,7 +105,12 @@ func (s *Server) deleteObjects(r *request) error {
 			response.Deleted = append(response.Deleted, result)
 		}
 	}
-	return r.sendDocument("DeleteResult", response)
+	if err = r.sendDocument("DeleteResult", response); err != nil && r.Status != 0 {
+		// The server aborts the incomplete response. A client would take an error document for a result without errors.
+		s.recordError(r, err)
+		return nil
+	}
+	return err
 }
 
 func (s *Server) deleteTarget(r *request, target deleteTarget) error {

@@ -32,15 +32,20 @@ func (r *request) startHeartbeat(interval time.Duration) {
 		if h.isStopped {
 			return
 		}
-		data := " "
-		if r.Status == 0 {
-			r.AddHeaderLines(xmlContentType)
-			data = xml.Header
-		}
-		if r.SendChunk(http.StatusOK, []byte(data)); r.IsSendingChunks() {
+		if r.sendHeartbeat(); r.IsSendingChunks() {
 			h.timer.Reset(interval)
 		}
 	})
+}
+
+// sendHeartbeat requires the mutex of r.heartbeat.
+func (r *request) sendHeartbeat() {
+	data := " "
+	if r.Status == 0 {
+		r.AddHeaderLines(xmlContentType)
+		data = xml.Header
+	}
+	r.SendChunk(http.StatusOK, []byte(data))
 }
 
 // stopHeartbeat returns the response to the handler. It does nothing without a running heartbeat.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -59,6 +60,9 @@ type request struct {
 	memory transfer.Reservation
 	// hasFailedKeyCheck says that IsDisconnected has returned true for a connected client.
 	hasFailedKeyCheck atomic.Bool
+	// probeMutex serializes PollProbe for the concurrent changes of DeleteObjects. hasAwaitedProbe says that one has lacked a proof.
+	probeMutex      sync.Mutex
+	hasAwaitedProbe atomic.Bool
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

@@ -68,6 +68,8 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 	}
 	if c.drawChance(c.clients.timeoutRate) {
 		r.disconnectsAt = c.now + c.drawScale(time.Millisecond, 4*time.Second)
+		// These take no random number, which would change the schedule of every seed.
+		r.losesFIN, r.probeDelay = c.clients.usesReservations && r.disconnectsAt%2 == 0, r.disconnectsAt%(100*time.Millisecond)
 	}
 	return r
 }

@@ -87,6 +87,9 @@ type clientRequest struct {
 	condition *condition
 	// disconnectsAt, unless 0, is when the client stops waiting.
 	disconnectsAt time.Duration
+	// losesFIN hides that from the proxy, unless it probes the client. probeDelay is the round trip of a probe.
+	losesFIN   bool
+	probeDelay time.Duration
 	// interruption, if set, stops the proxy in the middle of a commit.
 	interruption  *interruption
 	isInterrupted bool

@@ -111,7 +111,55 @@ func TestClientDisconnectsDuringReservation(t *testing.T) {
 	})
 }
 
-// The client of the first change leaves while that waits for the servers. Its FIN is lost, so the proxy sees no disconnection.
+//mutation:requires a change waits for the probe of its client
+func TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
+		abandoned := s.begin(0, kind)
+		abandoned.disconnectsAt, abandoned.losesFIN = s.now, true
+		later := s.change(1, requestPut)
+		firstRequests.release()
+		s.wait(timing.Deadline)
+		s.requireData(later)
+		require.ErrorIs(s.t, abandoned.err, protocol.ErrAbandoned, "the changes that share its round need this error for their retry")
+	})
+}
+
+//mutation:requires a change waits for the probe of its client
+func TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		reads := s.hold(s.via(0, requestsTo(protocol.RequestRead, allSlots)))
+		abandoned := s.beginIf(0, requestPut, nil)
+		abandoned.disconnectsAt, abandoned.losesFIN = s.now, true
+		s.change(1, requestDelete)
+		reads.release()
+		s.wait(timing.Deadline)
+		s.requireNotFound()
+	})
+}
+
+func TestChangeWaitsForDistantClient(t *testing.T) {
+	for _, begin := range []func(*script) *clientRequest{
+		func(s *script) *clientRequest { return s.begin(0, requestPut) },
+		func(s *script) *clientRequest { return s.begin(0, requestDelete) },
+		func(s *script) *clientRequest { return s.begin(0, requestUpdateTags) },
+		func(s *script) *clientRequest { return s.beginIf(0, requestPut, s.v1) },
+	} {
+		runScript(t, func(s *script) {
+			s.enableReservations()
+			firstRequests := s.hold(landsTo(allSlots), requestsTo(protocol.RequestRead, allSlots))
+			change := begin(s)
+			change.losesFIN, change.probeDelay = true, 3*time.Second
+			firstRequests.release()
+			s.wait(change.probeDelay)
+			s.requireOutcome(change, outcomeSuccess)
+			require.Greater(s.t, change.ended-change.started, change.probeDelay)
+		})
+	}
+}
+
+// The client of the first change leaves while that waits for the servers. Its FIN is lost, and a load balancer answers the probe.
 func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
 	runReservationScript(t, func(s *script, kind requestKind) {
 		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))

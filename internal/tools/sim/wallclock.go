@@ -47,8 +47,18 @@ func (r *clientRequest) getOrigin() protocol.Origin {
 }
 
 // IsDisconnected implements protocol.Client.
-func (r *clientRequest) IsDisconnected() bool {
-	return r.disconnectsAt != 0 && r.cluster.now >= r.disconnectsAt
+func (r *clientRequest) IsDisconnected() bool { return !r.losesFIN && r.hasLeftBy(r.cluster.now) }
+
+// PollProbe implements protocol.ProbedClient.
+func (r *clientRequest) PollProbe(startTime *time.Duration) (isAnswered bool) {
+	if *startTime == 0 {
+		*startTime = r.cluster.now
+	}
+	return !r.losesFIN || !r.hasLeftBy(*startTime) && r.cluster.now >= *startTime+r.probeDelay
+}
+
+func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
+	return r.disconnectsAt != 0 && instant >= r.disconnectsAt
 }
 
 // checkFailedChanges requires that the first commit of r, of the state id, sorts after every change of its

@@ -20,9 +20,47 @@ const (
 // trip, or for the stall timeout. The handler must not read the request body afterwards.
 func (e *Exchange) ConfirmClient() bool {
 	w := e.worker
-	if w.proofTime != 0 && getUptime()-w.proofTime <= maxProofAge {
+	if e.HasProof(new(time.Duration)) {
 		return true
+	} else if !e.sendProbe() || !w.socket.waitForAcknowledgement() {
+		return false
 	}
+	w.recordProbeAnswer()
+	return true
+}
+
+// HasProof reports whether the client had the connection open within maxProofAge before the uptime *startTime, or later.
+// It first replaces a *startTime of 0 by the present uptime.
+func (e *Exchange) HasProof(startTime *time.Duration) bool {
+	if *startTime == 0 {
+		*startTime = getUptime()
+	}
+	return e.worker.proofTime != 0 && *startTime-e.worker.proofTime <= maxProofAge
+}
+
+// CanProbe reports whether the response has bytes left for PollProbe, or needs none because a probe is outstanding.
+func (e *Exchange) CanProbe() bool {
+	return e.Status != 0 || e.worker.probeTime != 0 || e.worker.sentPrefixLength+probeSegmentCount <= len(statusLinePrefix)
+}
+
+// PollProbe records the answer to the outstanding probe, or sends one if there is none. It does not block, because it
+// writes only to an empty send buffer. The handler must not read the request body afterwards.
+func (e *Exchange) PollProbe() {
+	w := e.worker
+	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > 0 || e.IsDisconnected() {
+		return
+	} else if w.probeTime != 0 {
+		w.recordProbeAnswer()
+	} else {
+		e.sendProbe()
+	}
+}
+
+// recordProbeAnswer dates the proof at the probe, because a closed socket still acknowledges what it had received before.
+func (w *worker) recordProbeAnswer() { w.proofTime, w.probeTime = w.probeTime, 0 }
+
+func (e *Exchange) sendProbe() (isSent bool) {
+	w, now := e.worker, getUptime()
 	if w.body.isConsumed() {
 		w.body.Read(nil) // It sends the interim response of an empty body.
 	}
@@ -31,10 +69,7 @@ func (e *Exchange) ConfirmClient() bool {
 			return false
 		}
 	}
-	if !w.socket.waitForAcknowledgement() {
-		return false
-	}
-	w.proofTime = getUptime()
+	w.probeTime = now
 	return true
 }
 

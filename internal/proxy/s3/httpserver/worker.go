@@ -20,6 +20,8 @@ type worker struct {
 	input     input
 	// sentPrefixLength bytes of statusLinePrefix have been sent as probes.
 	sentPrefixLength int
+	// probeTime, if not 0, is the uptime before a probe whose answer has yet to be recorded.
+	probeTime time.Duration
 	// responseTime is the uptime before the head of the latest response was written.
 	responseTime time.Duration
 	// head backs the strings of exchange.
@@ -66,7 +68,7 @@ func (w *worker) serveRequests() (isWatched bool) {
 // serveRequest reports whether the connection is at the start of the next request.
 func (w *worker) serveRequest() bool {
 	defer w.releaseLargeHead()
-	w.sentPrefixLength = 0
+	w.sentPrefixLength, w.probeTime = 0, 0
 	w.socket.waitStart.Store(0)
 	w.socket.limitTotalRead(w.getHeadTimeout())
 	if err := w.readHead(); err != nil {
