@@ -89,6 +89,20 @@ func (e *evidence) isFenced(state *State) bool {
 	return openCount < CommitQuorum
 }
 
+// mayBeFenced is isFenced for replies that can omit a fence, as those of a listing omit confirmed tombstones.
+func (e *evidence) mayBeFenced(version Version) bool {
+	if version.Rank != 0 || e.confirmed.Version == version {
+		return false
+	}
+	holderCount := 0
+	for slot := range e.replied.All() {
+		if e.latest[slot].Version == version {
+			holderCount++
+		}
+	}
+	return holderCount < CommitQuorum
+}
+
 // findFencing returns the slots whose latest marker fences state.
 func (e *evidence) findFencing(state *State) (slots SlotSet) {
 	for slot := range e.replied.All() {

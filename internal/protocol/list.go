@@ -213,7 +213,7 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *ListEntry, isDecid
 	floors := known.findFloors(exhausted)
 	for _, entry := range entries {
 		isAboveEntry := func(floor *State) bool { return floor == nil || !entry.ID.Covers(&floor.ID) }
-		if entry == nil || slices.ContainsFunc(floors[:], isAboveEntry) || !known.isCommitted(&entry.ID) {
+		if entry == nil || slices.ContainsFunc(floors[:], isAboveEntry) || !known.isCommitted(&entry.ID) || known.mayBeFenced(entry.ID.Version) {
 			continue
 		}
 		if !entry.IsLive {

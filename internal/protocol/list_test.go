@@ -55,6 +55,7 @@ func TestListRoundMerge(t *testing.T) {
 	moved.Epoch, moved.Nodes[0] = 2, 15
 	stale := []ListException{{Epoch: 1, ReplicaState: ReplicaStale}}
 	older, newer := []listedRecord{{key: "k", timestamp: 1}}, []listedRecord{{key: "k", timestamp: 2}}
+	unfinished := []listedRecord{{key: "k", timestamp: 3, isUnconfirmed: true}}
 	for name, c := range map[string]struct {
 		groups    []listedGroup
 		exhausted bool
@@ -87,6 +88,18 @@ func TestListRoundMerge(t *testing.T) {
 		"ten holders commit an unconfirmed version": {
 			groups:   []listedGroup{{count: 10, records: []listedRecord{{key: "k", timestamp: 2, isUnconfirmed: true}}}},
 			expected: map[string]int64{"k": 2},
+		},
+		"newer markers do not commit a PUT that may be fenced": {
+			groups:   []listedGroup{{count: 4, records: older}, {count: 4, records: []listedRecord{{key: "k", timestamp: 2, isUnconfirmed: true}}}, {count: 6, records: unfinished}},
+			expected: map[string]int64{"k": undecided},
+		},
+		"newer markers do not commit a DELETE that may be fenced": {
+			groups:   []listedGroup{{count: 4, records: older}, {count: 4, records: []listedRecord{{key: "k", timestamp: 2, isDeleted: true, isUnconfirmed: true}}}, {count: 6, records: unfinished}},
+			expected: map[string]int64{"k": undecided},
+		},
+		"a newer confirm does not commit a PUT that may be fenced": {
+			groups:   []listedGroup{{count: 1, records: []listedRecord{{key: "k", timestamp: 2, isUnconfirmed: true}}}, {count: 4, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 3}}}},
+			expected: map[string]int64{"k": 3},
 		},
 		"an abstention without a marker is no vote for absence": {
 			groups:   []listedGroup{{count: 4}, {count: 1, records: []listedRecord{{key: "k", abstention: ReplicaStale}}}},
