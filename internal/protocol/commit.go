@@ -27,6 +27,8 @@ type committer struct {
 	// needsFence is set for the own version of a conditional change. fencedHolders have a version that state fences.
 	needsFence    bool
 	fencedHolders SlotSet
+	// spreadsFence is set for the second round of such a commit; see spreadFence.
+	spreadsFence bool
 }
 
 // Result returns the state that a successful change committed.
@@ -58,7 +60,7 @@ func (c *committer) getRoundTag() Tag {
 		reserveTag -= 2 * Tag(c.renewal.count)
 		commitTag = reserveTag + 1
 	}
-	if c.reservation != nil {
+	if c.reservation != nil || c.spreadsFence {
 		return reserveTag
 	}
 	return commitTag
@@ -80,6 +82,9 @@ func (c *committer) sendCommits(slots SlotSet) {
 		return
 	}
 	request := c.prepareRequest(RequestCommit)
+	if c.spreadsFence {
+		request.Confirmed = c.state.ID
+	}
 	for slot := range slots.All() {
 		if request.State = c.state; c.deltaSlots.Contains(slot) {
 			request.State.Marker, request.State.Values[RegisterHeaders] = nil, ""
@@ -161,6 +166,9 @@ func (c *committer) advanceCommit() {
 		return
 	}
 	if !c.lacksFragments && c.isFenceComplete(c.holders) && (c.holders.Count() >= CommitQuorum || mutation.IsDisabled("commit needs 10 slots") && c.holders.Count() == CommitQuorum-1) {
+		if c.spreadFence() {
+			return
+		}
 		c.finish(nil)
 	}
 	if !c.done {

@@ -212,18 +212,26 @@ func TestLostFenceDoesNotCommitFailedChange(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFailedChangePassesLostAndUnreachableFences(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.clients.usesServerClocks = true
-		confirms := s.hold(confirmsTo(allSlots))
-		swap := s.swapWithFiveFences(requestDelete)
-		confirms.discard()
-		s.stop(span(10, 13))
-		s.wipeDisks(only(9))
-		s.begin(0, requestHead)
-		s.wait(timing.Deadline)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, swap.version, s.key.committed) })
-	})
+// All confirms are lost, and no reachable slot has the marker of the conditional PUT.
+//
+//mutation:requires 10 servers store a fence before the success
+func TestFailedChangePassesNoLostOrUnreachableFence(t *testing.T) {
+	for _, lost := range []protocol.SlotSet{only(9), span(9, 12)} {
+		for _, restarted := range []protocol.SlotSet{0, span(0, 3)} {
+			runFenceScript(t, func(s *script, kind requestKind) {
+				confirms := s.hold(confirmsTo(allSlots))
+				swap := s.swapWithFiveFences(kind)
+				confirms.discard()
+				s.stop(span(9, 13) &^ lost)
+				s.wipeDisks(lost)
+				s.restart(restarted)
+				s.begin(0, requestHead)
+				s.enableRepair()
+				s.wait(10 * timing.Deadline)
+				require.Equal(s.t, swap.version, s.key.committed)
+			})
+		}
+	}
 }
 
 // The restarted server has its fence, but may have been rolled back from the failed version.
