@@ -76,7 +76,7 @@ func (s *versionSurvey) advance() {
 }
 
 // isSafe reports whether the version is superseded, or has the fragments that a successful Write has.
-func (s *versionSurvey) isSafe() bool { return s.isSuperseded || s.stored.SurvivesTwoLosses() }
+func (s *versionSurvey) isSafe() bool { return s.isSuperseded || s.stored.SurvivesFourLosses() }
 
 // provesAbandoned reports whether no slot has, or has lately lost, a marker or a fragment of the version.
 func (s *versionSurvey) provesAbandoned(minUptime time.Duration) bool {

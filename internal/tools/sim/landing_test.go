@@ -31,3 +31,14 @@ func TestPutSurvivesFourLossesBeforeItsCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedCompletionSurvivesFourLaterLosses(t *testing.T) {
+	for _, lost := range []protocol.SlotSet{only(0), span(0, 1)} {
+		runUploadScript(t, func(s *script, u *upload) {
+			s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+			s.dropFragments(u.write, lost)
+			s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+			require.Equal(s.t, allSlots, s.findFragments(u.write))
+		})
+	}
+}
