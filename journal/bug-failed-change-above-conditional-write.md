@@ -49,11 +49,10 @@ which led to [renewals](bug-fence-refuses-running-change.md).
 
 A script in the simulator showed that one lost disk sufficed: with F on 9 slots and C on 5, the emptied or rolled-back slot counted as the tenth that would store F, and a read committed F.
 A slot without a vote now counts only if it holds F. The key then answers 503 until it is overwritten, since F may equally have been acknowledged by that disk.
+A read that saw no fence at all was [a further bug](bug-read-misses-every-fence.md).
 
 ## What remains
 
-- A read that sees neither a remaining fence nor C's confirm still commits F. That takes a lost disk, a lost confirm and unreachable or slow fences together.
-  The accepted proposal on F's holders would show the fence, but reads would then depend on ballots, and 4 of the acceptors need not hold F.
 - With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
   A flag that it stored the fence as a voter might make that a proof. Nobody has modelled it.
 

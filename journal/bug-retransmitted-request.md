@@ -21,7 +21,6 @@ against 5 of 5 without the header. Cost: those 100 ms.
 | An unsolicited `100 Continue` | Not every client or load balancer expects one |
 | Acknowledging at once and waiting for a FIN | The absence of a FIN proves nothing if the network fails again |
 
-**What remains.** Behind a load balancer, a FIN that takes over 100 ms. And a client may leave unseen after the probe, while its change waits for the servers.
-Behind a load balancer the proxy cannot tell that client from one that waits. Without one, a second probe after the reservation could, but no protocol step can wait for a client. That was not built.
+**What remains.** Behind a load balancer, a FIN that takes over 100 ms. A client that leaves after the probe needs [a second one](bug-client-leaves-unseen.md).
 
 **Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`, `TestChangeOfAnUnconfirmedClientWaitsForItsFIN`, `TestHAProxyMarksChangesOnIdleConnections`.

@@ -73,7 +73,7 @@ deadline. That is wrong if it is an acknowledged one, and the true cause is a fa
 
 The base of a conditional change is stored in the existing `DataID`, so the history file and its 40 bytes per operation are unchanged.
 
-Both checkers count a conditional change as a later change for the rule about failed ones. They cannot see the [two exceptions](overtaken-versions.md), and would report them.
+Both checkers count a conditional change as a later change for the rule about failed ones. They cannot see the [exceptions](overtaken-versions.md), and would report them.
 
 ## Results on other systems
 

@@ -1,0 +1,27 @@
+# A client left unseen while its change waited for the servers
+
+**Found by** reasoning on the [first probe](bug-retransmitted-request.md), and then shown on real processes.
+
+**How it showed.** A PUT of 300 KB waited for a proxy's link of 2 Mbit/s. Its client's packets were dropped from 150 ms on, and the key was written through another proxy.
+The abandoned bytes replaced that write on 4 of 4 keys. With the fix they replaced none.
+
+**Cause.** The proxy probed the client only after its last input. The check before the commit looked for a FIN, which the network had lost.
+That probe was also dated at its acknowledgement, which a closed socket still sends for bytes that it had received before.
+
+**Fix.** Once 10 slots have the reservation, or before a conditional change sends its proposal, the change [probes again](../docs/design/protocol.md#probes-of-the-client) unless the last proof is under 250 ms old.
+It polls the socket from the operation's timer, so no goroutine blocks. A proof is dated at its probe. No format changes.
+
+**Cost.** One round trip to the client, within the deadline, for a change that has taken over 250 ms. A client with a longer round trip than that always pays it.
+A PUT whose client has vanished delays those that share its round by up to a deadline. A DeleteObjects that needs more than four probes gets a chunked response.
+
+**What remains.**
+
+| Case | Why |
+|---|---|
+| Behind a load balancer | The balancer acknowledges the probe. The proxy receives the same bytes as for a client that waits, whose change it must commit |
+| The client leaves, its FIN is lost and the later write begins, all within 250 ms of a proof | Only a probe in every change would show that |
+| A fifth probe of a request without heartbeats, such as a long DeleteObjects over HTTP/1.0 | No further byte of the response is known before its status |
+| A change of a bucket that waits for the control plane; an unconditional change below cluster version 3 | They get only the first probe |
+
+**Tests.** `TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut`, `TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete`, `TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted`,
+and the seeds with reservations, in which half of the clients that leave lose their FIN. `TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut` is the expected failure for a probe that is answered or skipped.
