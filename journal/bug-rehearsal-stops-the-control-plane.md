@@ -17,5 +17,4 @@
 Another tester (a model) showed this on real processes, and that the next restore adopted the rehearsal's catalog, because its number was higher: a revoked key worked, and a bucket was lost.
 A member now refuses such a proxy during a restore too, and a copy whose series the log lacks is discarded instead of uploaded. `TestRestoreAdoptsNothingFromTheProxyOfARehearsal` shows it.
 
-By reasoning, such a proxy can still upload its map once the real cluster has reached its generation, if the rehearsal has changed the map more often than the real cluster since the backup. That is a case of
-[two control planes](bug-two-control-planes-assign-one-epoch.md).
+Such a proxy could also [upload its map](bug-diverged-map-replaces-the-real-one.md).

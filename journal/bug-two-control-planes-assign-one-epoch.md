@@ -6,14 +6,20 @@
 
 **Fix.** A controller counts only servers of its own generation, and the older one stops at the first such server. After `control resume`, a server that does not reach the control plane counts as down for moves.
 
-**Open.** Two control planes of one generation, such as running copies of the members' directories, notice each other only through a higher map version in a probe. Both can assign an epoch before that.
-So can one of an older generation, until its next probe, which is 15 s away in an idle cluster.
+**Second fix.** Two control planes of one generation, such as running copies of the members' directories, noticed each other only through a higher map version in a probe, and could both assign an epoch before that.
+From cluster version 3, the [holders choose each epoch](../docs/design/membership.md#choosing-an-epoch) before it is published. Smaller rules do not suffice:
 
-| Option | Assessment; none was built |
+| Rule | Fault |
 |---|---|
 | A random ID per restore | A copy of a directory has the same ID |
 | A probe directly before each step | Both can probe before either publishes |
-| A join counts only servers with the same holders in that epoch | The losing control plane's next epoch is higher, so the servers adopt it, although it lacks the winner's holders |
-| The holders choose each assignment by consensus, and check its ancestry | Sufficient. It needs the history of assignments on disk and on the wire, and a controller that adopts the servers' choice |
+| A join counts only servers with the same holders in that epoch | Requests carry only the epoch, so a proxy with the losing assignment still commits |
+| A reservation that cannot be outbid | A leader that fails after it blocks the partition for good |
 
-**Tests.** `TestServersOfAnOlderGenerationAllowNoNewEpoch`, and the expected failure `TestKnownIssueCopiesOfAControlPlaneAssignOneEpochTwice`.
+**Cost.** A step with new epochs takes two more synced round trips, and a server keeps one small record per partition that has changed. A proposal of a failed leader can be completed much later; if its server is down by then, that slot is replaced again.
+
+**Open.** The formats of version 2 have no votes. And two copies that each add a server give both one node ID, so by reasoning both can serve one slot. Votes on an ID would need a quorum that
+`node add` must do without, because `repair accept-loss` needs new servers when any number are lost. IDs are indexes of the map's list, so they cannot be random.
+
+**Tests.** `TestServersOfAnOlderGenerationAllowNoNewEpoch`, `TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders`, those of `internal/control/succession`, and the expected failure `TestKnownIssueCopiesOfAControlPlaneAssignOneNodeIDTwice`.
+The simulator has one control plane, and does not execute the votes.

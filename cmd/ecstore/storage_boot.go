@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/succession"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -126,6 +127,11 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	s.metrics.MustRegister(service)
 	defer s.metrics.Unregister(service)
 	server.RegisterHandler(wire.MessageMap, rpc.HandlerFunc(s.control.HandleMapRequest))
+	store := server.GetStore()
+	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: func(name string, value []byte) error {
+		waiter := engine.NewWaiter()
+		return waiter.Wait(store.PutRecord(name, value, waiter))
+	}})
 	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(client, s.control.GetMap, s.credentials)})
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)
@@ -135,7 +141,6 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	if err != nil {
 		return err
 	}
-	store := server.GetStore()
 	transport := rpc.NewServer(rpc.ServerConfig{
 		Host: s.host, ClusterID: s.identity.ClusterID, NodeID: uint32(node), Name: s.name, Incarnation: incarnation, OnSuperseded: observeIncarnation,
 		MinVersion: max(store.GetFormat(), s.control.GetRequiredVersion()), Credentials: s.credentials, Faults: s.faults,

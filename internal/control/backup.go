@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -16,8 +17,18 @@ import (
 // may have cached, so that the process replaces its map instead of uploading it.
 const resumeVersionIncrement = placement.VersionsPerGeneration
 
-// getGeneration returns the number of calls of ResumeMembership in the history of a map.
+// getGeneration returns a number that identifies the latest call of ResumeMembership in the history of a map, or 0.
 func getGeneration(mapVersion uint64) uint64 { return mapVersion / resumeVersionIncrement }
+
+// generationOriginSeconds is the Unix time of 2026-01-01. It keeps map versions exact as float64 values until 2043.
+const generationOriginSeconds = 1_767_225_600
+
+// advanceGeneration returns mapVersion in a later generation. That is the time in seconds unless the clock is behind,
+// so that two restores of one backup, such as a rehearsal and the real one, share no generation.
+func advanceGeneration(mapVersion uint64, now time.Time) uint64 {
+	increment := max(1, now.Unix()-generationOriginSeconds-int64(getGeneration(mapVersion)))
+	return mapVersion + uint64(increment)*resumeVersionIncrement
+}
 
 // Backup writes the map, the settings and the catalog of one revision to a file with mode 0600.
 func (o *Operator) Backup(ctx context.Context, path string) error {
@@ -97,7 +108,7 @@ func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.C
 		if err := checkMapVersions(answer.Nodes, m, m.Version, force); err != nil {
 			return err
 		}
-		m.Version += resumeVersionIncrement
+		m.Version = advanceGeneration(m.Version, time.Now())
 		return nil
 	}, clientv3.OpPut(settingsKey, encodeJSON(settings)), clientv3.OpDelete(restoreKey))
 	return err

@@ -54,8 +54,6 @@ type Client struct {
 	instanceID string
 	// mismatches receives errClusterMismatch.
 	mismatches chan error
-	// hasReconciledMap belongs to the goroutine of synchronize. Until it is set, an equal version does not imply an equal map.
-	hasReconciledMap bool
 	// state is nil only inside Connect. After that, only replaceState stores it.
 	state           atomic.Pointer[state]
 	refreshRequests chan struct{}

@@ -84,7 +84,11 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	}
 	m, err = c.updateMap(ctx, func(m *placement.Map) error {
 		applyReports(m, reports)
+		base := m.Clone()
 		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)
+		if revertedCount := c.monitor.prober.newProposer(ctx, base, latest.cluster).ChooseAssignments(base, m); revertedCount > 0 {
+			slog.Warn("postponing new epochs that the holders have not chosen", "partition_count", revertedCount)
+		}
 		m.ExpireMaintenance(time.Now())
 		return nil
 	}, deletions...)

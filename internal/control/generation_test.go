@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -63,18 +64,23 @@ func TestServersOfAnOlderGenerationAllowNoNewEpoch(t *testing.T) {
 	require.Zero(t, m.CountSlots()[m.Nodes[0].ID])
 }
 
-func TestKnownIssueCopiesOfAControlPlaneAssignOneEpochTwice(t *testing.T) {
+func TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount+1)
 	first, err := c.readMap(t.Context())
 	require.NoError(t, err)
 	// No server that the other copy probes has received the new map yet.
 	replaceHolder := func(slot protocol.Slot) (assignment protocol.Assignment) {
-		_, err := c.ChangeNodes(t.Context(), NodeChanges{Remove: []string{first.GetNode(first.Partitions[0].Nodes[slot]).Name}})
+		_, revision, err := c.readValue(t.Context(), mapKey, ErrNotInitialized)
 		require.NoError(t, err)
+		_, err = c.ChangeNodes(t.Context(), NodeChanges{Remove: []string{first.GetNode(first.Partitions[0].Nodes[slot]).Name}})
+		require.NoError(t, err)
+		// Every revision is read, because the next epoch can follow at once.
 		waitUntil(t, "the replacement", func() bool {
-			if m, err := c.readMap(t.Context()); err == nil {
-				assignment = m.Partitions[0]
+			if response, err := c.readKeys(t.Context(), mapKey, clientv3.WithRev(revision)); err == nil {
+				if m, err := placement.Decode(response.Kvs[0].Value); err == nil {
+					assignment, revision = m.Partitions[0], revision+1
+				}
 			}
 			return assignment.Epoch > first.Partitions[0].Epoch
 		})
@@ -84,8 +90,22 @@ func TestKnownIssueCopiesOfAControlPlaneAssignOneEpochTwice(t *testing.T) {
 	original := replaceHolder(0)
 	switchToCopy()
 	copied := replaceHolder(1)
-	require.NotEqual(t, original.Nodes, copied.Nodes)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, original.Epoch, copied.Epoch) })
+	require.Equal(t, original, copied)
+}
+
+func TestKnownIssueCopiesOfAControlPlaneAssignOneNodeIDTwice(t *testing.T) {
+	c := startLoggingCluster(t)
+	addNode := func() protocol.NodeID {
+		nodes := c.createServers(1)
+		m, err := c.ChangeNodes(t.Context(), NodeChanges{Add: nodes})
+		require.NoError(t, err)
+		return m.FindNode(nodes[0].Name).ID
+	}
+	switchToCopy := c.copyMemberDirectory()
+	original := addNode()
+	switchToCopy()
+	copied := addNode()
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, original, copied) })
 }
 
 func TestKnownIssueForcedReplayAbandonsARevocation(t *testing.T) {

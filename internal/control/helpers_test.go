@@ -15,9 +15,11 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 	"ecstore/internal/testutil/testport"
 )
 
@@ -48,9 +50,10 @@ type testMember struct {
 
 // fakeServer answers probes and reports every copy and join as finished at once.
 type fakeServer struct {
-	node   placement.Node
-	client atomic.Pointer[Client]
-	stop   func()
+	node     placement.Node
+	client   atomic.Pointer[Client]
+	acceptor *succession.Acceptor
+	stop     func()
 }
 
 func (c *testCluster) allocateAddress() string {
@@ -122,7 +125,23 @@ func (c *testCluster) createServers(count int) (nodes []placement.Node) {
 	return nodes
 }
 
+// newMemoryAcceptor returns the acceptor of a server that receives no map after m.
+func newMemoryAcceptor(m *placement.Map) *succession.Acceptor {
+	var records sync.Map
+	return &succession.Acceptor{
+		GetMap: func() *placement.Map { return m },
+		GetRecord: func(name string) []byte {
+			value, _ := records.LoadOrStore(name, []byte(nil))
+			return value.([]byte)
+		},
+		PutRecord: func(name string, value []byte) error { records.Store(name, value); return nil },
+	}
+}
+
 func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
+	if s.acceptor == nil {
+		s.acceptor = newMemoryAcceptor(m)
+	}
 	listener, err := net.Listen("tcp", s.node.Address)
 	require.NoError(t, err)
 	transport := rpc.NewServer(rpc.ServerConfig{ClusterID: m.ClusterID, NodeID: uint32(m.FindNode(s.node.Name).ID), Credentials: testCredentials}, s)
@@ -135,7 +154,11 @@ func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 }
 
 // Handle implements rpc.Handler.
-func (s *fakeServer) Handle(call rpc.Call, _ []byte) {
+func (s *fakeServer) Handle(call rpc.Call, payload []byte) {
+	if wire.GetMessageType(payload) == wire.MessageVote {
+		s.acceptor.Handle(call, payload)
+		return
+	}
 	call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getMapVersion()})
 }
 

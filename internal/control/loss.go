@@ -90,8 +90,10 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%d partitions still refuse writes after %s", len(blocked), lossTimeout)
 		}
-		m, err := o.abandonRemovedHolders(ctx, cluster, blocked)
-		if err == nil && m.Version == cluster.Map.Version {
+		m, err := o.abandonRemovedHolders(ctx, prober, cluster, blocked)
+		if err == errNotChosen {
+			continue
+		} else if err == nil && m.Version == cluster.Map.Version {
 			err = prober.promoteWitnesses(ctx, cluster, blocked, (*health.Partition).SelectNewWitnesses)
 		}
 		if err != nil {
@@ -135,17 +137,24 @@ func (o *Operator) replaceLostRecord(ctx context.Context, log *mirror.Log, key s
 	return current, log.ReplaceLostRecord(key, current.catalog)
 }
 
+var errNotChosen = errors.New("the remaining holders have not chosen the next assignment")
+
 // abandonRemovedHolders changes the map only if it is still that of cluster.
-func (o *Operator) abandonRemovedHolders(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID) (*placement.Map, error) {
-	down := map[protocol.NodeID]bool{}
+func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *prober, cluster *health.Cluster, partitions []protocol.PartitionID) (*placement.Map, error) {
+	down, proposer := map[protocol.NodeID]bool{}, prober.newProposer(ctx, cluster.Map, cluster)
+	proposer.Abandoned = map[protocol.NodeID]bool{}
 	for _, node := range cluster.Nodes {
-		down[node.ID] = !node.IsWorking()
+		down[node.ID], proposer.Abandoned[node.ID] = !node.IsWorking(), !node.IsWorking() && node.State == placement.StateRemoved
 	}
 	return o.updateNodes(ctx, func(m *placement.Map) error {
 		if m.Version != cluster.Map.Version {
 			return nil
 		}
-		return m.AbandonRemovedHolders(partitions, down, cluster.FindFullNodes())
+		err := m.AbandonRemovedHolders(partitions, down, cluster.FindFullNodes())
+		if err == nil && proposer.ChooseAssignments(cluster.Map, m) > 0 {
+			return errNotChosen
+		}
+		return err
 	})
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -67,6 +69,18 @@ func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.
 	}
 	pending.Wait()
 	return probes
+}
+
+// newProposer returns a proposer that sends nothing to the servers that cluster, which may be older than m, shows as down.
+func (p *prober) newProposer(ctx context.Context, m *placement.Map, cluster *health.Cluster) succession.Proposer {
+	return succession.Proposer{Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
+		if int(node) <= len(cluster.Nodes) && !cluster.Nodes[node-1].IsWorking() {
+			return nil, fmt.Errorf("node %d has failed its latest probe", node)
+		}
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return p.getClient(m.ClusterID).GetPeer(uint32(node), m.GetNode(node).Address).Exchange(ctx, rpc.LaneRepair, rpc.Bytes(message))
+	}}
 }
 
 func fetchReport(ctx context.Context, client *rpc.Client, m *placement.Map, node *placement.Node) (*health.Report, error) {

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 )
 
@@ -111,8 +112,8 @@ func (c *Client) getCatalogEnd() string {
 	return catalogPrefix
 }
 
-// reconcileMap returns the newer of the local map and the one in etcd. The local one is newer only if the control plane
-// is restored or outdated; uploading it brings back the epochs that the servers have adopted, and pauses membership.
+// reconcileMap returns the map in etcd, after it has uploaded the changes that only the local one has, which pauses
+// membership. Those exist only if the control plane is restored or outdated, and then also at an equal version.
 func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 	current := c.state.Load()
 	if current == nil {
@@ -122,23 +123,41 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 	if local.ClusterID != remote.ClusterID {
 		return nil, fmt.Errorf("%w: %s has cluster ID %q and the control plane has %q",
 			errClusterMismatch, c.options.Directory, local.ClusterID, remote.ClusterID)
-	} else if local.Version == remote.Version && c.hasReconciledMap {
-		return local, nil
 	}
 	var newest *placement.Map
 	_, err := c.updateValue(c.lifetime, mapKey, ErrNotInitialized, func(value []byte) (_ []clientv3.Op, err error) {
-		if newest, err = placement.Decode(value); err != nil || !isNewerMap(local, newest) {
+		stored, err := placement.Decode(value)
+		if err != nil {
 			return nil, err
+		} else if newest = c.mergeMaps(local, stored); newest.Version == stored.Version && newest.HasSameContent(stored) {
+			return nil, nil
 		}
-		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", newest.Version)
-		stored := newest
-		newest = local.Clone()
-		newest.Version, newest.ClusterVersion = max(local.Version, stored.Version+1), max(local.ClusterVersion, stored.ClusterVersion)
+		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", stored.Version)
+		if newest.Version = max(local.Version, stored.Version+1); newest.Version == local.Version && !newest.HasSameContent(local) {
+			newest.Version++
+		}
 		pause, err := c.pauseMembership(c.lifetime)
 		return append(putMap(newest, newest), pause), err
 	})
-	c.hasReconciledMap = err == nil
+	if err == nil && newest.Version == local.Version && newest.HasSameContent(local) {
+		return local, nil // Subscribers compare maps by pointer.
+	}
 	return newest, err
+}
+
+// mergeMaps returns a copy of the newer map with the progress of the other. Across generations, an epoch is known to be real only
+// if the holders have chosen it, from cluster version 3 on, and not in a proxy, whose map may be from a rehearsal.
+func (c *Client) mergeMaps(local, stored *placement.Map) *placement.Map {
+	newer, older := stored, local
+	if isNewerMap(local, stored) {
+		newer, older = local, stored
+	}
+	merged := newer.Clone()
+	merged.ClusterVersion = max(merged.ClusterVersion, stored.ClusterVersion)
+	if getGeneration(older.Version) == getGeneration(newer.Version) || !c.options.WithCatalog && older.ClusterVersion >= format.Version3 {
+		merged.MergeProgress(older)
+	}
+	return merged
 }
 
 // isNewerMap reports whether m is later than other. Within a generation later epochs suffice, because commands can

@@ -229,5 +229,5 @@ func (m *Map) validateAssignment(assignment *protocol.Assignment) error {
 	return nil
 }
 
-// VersionsPerGeneration is what Map.Version increases by when membership resumes after a restore.
+// VersionsPerGeneration is the unit by which Map.Version increases when membership resumes after a restore.
 const VersionsPerGeneration = 1 << 24

@@ -19,6 +19,9 @@ const (
 	MessageUsageReply
 	MessageMap
 	MessageMapReply
+	// Package control/succession encodes these two, which need version 3.
+	MessageVote
+	MessageVoteReply
 )
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.

@@ -1,0 +1,164 @@
+package succession
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc/wire"
+)
+
+const firstSpareNode = protocol.SlotCount + 1
+
+var errInjected = errors.New("injected failure")
+
+// testCluster has one partition, whose holders are the nodes 1 to 14.
+type testCluster struct {
+	base      *placement.Map
+	acceptors map[protocol.NodeID]*Acceptor
+}
+
+func newTestCluster() *testCluster {
+	c := &testCluster{&placement.Map{ClusterVersion: format.Version3, Partitions: []protocol.Assignment{{Epoch: 1}}}, map[protocol.NodeID]*Acceptor{}}
+	for index := range protocol.SlotCount + 6 {
+		node := protocol.NodeID(index + 1)
+		c.base.Nodes = append(c.base.Nodes, placement.Node{ID: node, Weight: 1})
+		if c.wipeDisk(node); index < protocol.SlotCount {
+			c.base.Partitions[0].Nodes[index] = node
+		}
+	}
+	return c
+}
+
+func (c *testCluster) wipeDisk(node protocol.NodeID) {
+	var record []byte
+	c.acceptors[node] = &Acceptor{
+		GetMap: func() *placement.Map { return c.base }, GetRecord: func(string) []byte { return record },
+		PutRecord: func(_ string, value []byte) error { record = value; return nil },
+	}
+}
+
+func (c *testCluster) deliverMessage(node protocol.NodeID, message []byte) ([]byte, error) {
+	requests, err := decodeVotes(wire.MessageVote, message)
+	return encodeVotes(wire.MessageVoteReply, c.acceptors[node].castVotes(requests)...), err
+}
+
+// newProposer returns a proposer that reaches the nodes from first to last.
+func (c *testCluster) newProposer(first, last protocol.NodeID) Proposer {
+	return Proposer{Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
+		if node < first || node > last {
+			return nil, errInjected
+		}
+		return c.deliverMessage(node, message)
+	}}
+}
+
+// replaceHolder returns the map that p may publish after it has proposed a spare node for slot.
+func replaceHolder(p Proposer, base *placement.Map, slot protocol.Slot) *placement.Map {
+	next := base.Clone()
+	next.Moves = nil
+	next.Partitions[0].ChangeHolder(slot, firstSpareNode+protocol.NodeID(slot))
+	p.ChooseAssignments(base, next)
+	return next
+}
+
+func TestChoiceSurvivesFiveWipedDisks(t *testing.T) {
+	c := newTestCluster()
+	expected := replaceHolder(c.newProposer(1, 10), c.base, 0)
+	require.EqualValues(t, 2, expected.Partitions[0].Epoch)
+	for node := protocol.NodeID(5); node < 10; node++ {
+		c.wipeDisk(node)
+	}
+	require.Equal(t, expected, replaceHolder(c.newProposer(5, 14), c.base, 1))
+}
+
+func TestPartitionWithNineDurableVotesKeepsItsEpochAndMove(t *testing.T) {
+	c := newTestCluster()
+	c.base.Moves = []placement.Move{{Destination: firstSpareNode, Copied: true}}
+	c.acceptors[10].PutRecord = func(string, []byte) error { return errInjected }
+	require.Equal(t, c.base, replaceHolder(c.newProposer(1, 10), c.base, 0))
+}
+
+func TestProposerOfASupersededEpochIsRefused(t *testing.T) {
+	c := newTestCluster()
+	p := c.newProposer(1, 14)
+	require.EqualValues(t, 3, replaceHolder(p, replaceHolder(p, c.base, 0), 1).Partitions[0].Epoch)
+	require.Equal(t, c.base, replaceHolder(p, c.base, 2))
+}
+
+func TestEpochOfVersion2NeedsNoVoteAndIsNotReassigned(t *testing.T) {
+	c := newTestCluster()
+	outdated := c.base.Clone()
+	c.base.ClusterVersion = format.Version2
+	c.base = replaceHolder(Proposer{}, c.base, 0)
+	require.EqualValues(t, 2, c.base.Partitions[0].Epoch)
+	require.Equal(t, outdated, replaceHolder(c.newProposer(1, 14), outdated, 1))
+}
+
+func TestChoiceOfAnUnknownNodeIsNotPublished(t *testing.T) {
+	c := newTestCluster()
+	replaceHolder(c.newProposer(1, 10), c.base, 1)
+	outdated := c.base.Clone()
+	outdated.Nodes = outdated.Nodes[:firstSpareNode]
+	require.Equal(t, outdated, replaceHolder(c.newProposer(1, 10), outdated, 0))
+}
+
+func TestAcceptedLossNeedsAllRemainingHolders(t *testing.T) {
+	c := newTestCluster()
+	abandonHolder := func(lastReachable protocol.NodeID, slot protocol.Slot) protocol.Assignment {
+		p := c.newProposer(6, lastReachable)
+		p.Abandoned = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}
+		return replaceHolder(p, c.base, slot).Partitions[0]
+	}
+	require.EqualValues(t, 1, abandonHolder(13, 0).Epoch)
+	first, repeated := abandonHolder(14, 0), abandonHolder(14, 1)
+	require.EqualValues(t, 2, repeated.Epoch)
+	require.Equal(t, first.Nodes, repeated.Nodes)
+	require.Zero(t, repeated.Joining)
+}
+
+func TestConcurrentProposersPublishOneSuccessor(t *testing.T) {
+	for seed := range uint64(200) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster()
+			var published [3]protocol.Assignment
+			var proposers sync.WaitGroup
+			for index := range published {
+				proposers.Go(func() {
+					for published[index].Epoch < 2 {
+						published[index] = replaceHolder(c.newLossyProposer(seed<<8|uint64(index)), c.base, protocol.Slot(index)).Partitions[0]
+					}
+				})
+			}
+			proposers.Wait()
+			time.Sleep(time.Minute) // The bubble's clock ends the outstanding exchanges.
+			require.Equal(t, [...]protocol.Assignment{published[0], published[0], published[0]}, published, fmt.Sprint("seed=", seed))
+		})
+	}
+}
+
+// newLossyProposer returns a proposer whose requests and replies are delayed or lost. It requires a synctest bubble.
+func (c *testCluster) newLossyProposer(seed uint64) Proposer {
+	return Proposer{Exchange: func(node protocol.NodeID, message []byte) (reply []byte, err error) {
+		random := rand.New(rand.NewPCG(seed<<8|uint64(node), uint64(time.Now().UnixNano())))
+		transmitMessage := func() (isDelivered bool) {
+			time.Sleep(time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(10))))
+			return random.IntN(10) > 0
+		}
+		if transmitMessage() {
+			if reply, err = c.deliverMessage(node, message); transmitMessage() {
+				return reply, err
+			}
+		}
+		return nil, errInjected
+	}}
+}
