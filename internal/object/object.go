@@ -234,6 +234,9 @@ type Store interface {
 	// ResolveCompose decides whether an interrupted Compose with recordKey has taken effect. Until then, its partition
 	// reclaims no later tombstone. A repeated Compose still succeeds.
 	ResolveCompose(recordKey string) error
+	// ConfirmCompose gives the current object, which a Compose with recordKey has written, the guarantees of a Compose that
+	// succeeds now. The record need not exist.
+	ConfirmCompose(recordKey string) error
 	// UpdateTags replaces the tags of the current version and moves no bytes.
 	UpdateTags(key, tags string, client Client) error
 	UpdateMetadata(request MetadataRequest) (Info, error)

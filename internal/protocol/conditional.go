@@ -77,6 +77,9 @@ type ResolutionOptions struct {
 	// cancelled if it lacks fragments, and all slots are voters that have run for MinUptime.
 	Expired   Ballot
 	MinUptime time.Duration
+
+	// fencing, if not nil, has the suffix of a version that the resolution makes a fence.
+	fencing *VersionID
 }
 
 // NewResolution returns a change that commits the pending proposal of its key. If there is none, it keeps all earlier
@@ -108,6 +111,8 @@ func (c *ConditionalChange) readsMetadata() bool {
 }
 
 func (c *ConditionalChange) writesVersion() bool { return c.computeTags == nil && c.resolution == nil }
+
+func (c *ConditionalChange) commitsFence() bool { return c.writesVersion() || c.raisesFence() }
 
 func (c *ConditionalChange) readBase(next func()) {
 	var read *clockedRead
@@ -160,6 +165,11 @@ func (c *ConditionalChange) evaluateBase() {
 
 // checkBase sets the verdict, and reports whether a ballot is needed. Otherwise it has taken the last step.
 func (c *ConditionalChange) checkBase() (needsBallot bool) {
+	if c.raisesFence() && !c.isFenceRequired() {
+		c.write.state = c.base
+		c.write.end(nil)
+		return false
+	}
 	if own := c.own; own != nil && !own.isPendingOn(&c.base) {
 		switch isChosen, isKnown := c.findOwnOutcome(); {
 		case c.computeTags != nil, mutation.IsDisabled("a proposer looks its proposal up among the ancestors"):
@@ -240,7 +250,7 @@ func (c *ConditionalChange) prepare() {
 		switch unfinished, exists := promises.findUnfinished(&c.base.ID); {
 		case mutation.IsDisabled("the base is read after the promises"):
 			c.selectProposal()
-		case exists && c.writesVersion() && !mutation.IsDisabled("a proposer commits an unfinished version that the promises show"):
+		case exists && c.yieldsToUnfinished() && !mutation.IsDisabled("a proposer commits an unfinished version that the promises show"):
 			c.commitUnfinished(unfinished, c.rereadBase)
 		case promises.confirmsBase(&c.base.ID, c.readsMetadata()):
 			c.selectProposal()
@@ -278,7 +288,7 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 	var round *ballotRound
 	c.startStep(func(route Route) Operation {
 		round = &ballotRound{consensus: request, required: required, landing: c.write.options.Version}
-		round.Route, round.replaced, round.awaitsHealthySlots = route, c.write.replaced, round.isPrepare() && c.writesVersion()
+		round.Route, round.replaced, round.awaitsHealthySlots = route, c.write.replaced, round.isPrepare() && c.commitsFence()
 		return round
 	}, func(err error) {
 		switch c.highest = c.highest.Max(round.highest).Max(c.ballot.Round); err {
@@ -333,6 +343,8 @@ func (c *ConditionalChange) selectProposal() {
 		c.evaluateBase()
 	case c.needsDecisions():
 		c.accept(nil, c.evaluateBase)
+	case c.raisesFence():
+		c.accept(nil, c.commitFence)
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
 	default:
@@ -471,8 +483,12 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 	}
 	// The data timestamp is that of the base, so the headers carry the time of the change.
 	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
+	fenceTime := c.reservationWait.getFenceTime(&base.ID)
+	if !mutation.IsDisabled("a successor keeps the fence of its base") {
+		fenceTime = fenceTime.Max(base.ID.getWriteTime())
+	}
 	proposal.State = State{ID: StateID{Version: version}, Marker: &marker, Values: w.options.Values}
-	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(c.reservationWait.getFenceTime(&base.ID)).dataNanos
+	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(fenceTime).dataNanos
 	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(version, latest))
 	}

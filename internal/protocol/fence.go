@@ -24,7 +24,7 @@ type fence struct {
 	cutoff  DataTimestamp
 }
 
-// getWriteTime returns the header timestamp with which a conditional version was written.
+// getWriteTime returns the header timestamp with which a conditional version was written, unless a repeated completion has raised it.
 func (id *StateID) getWriteTime() DataTimestamp {
 	return cmp.Or(DataTimestamp{id.Metadata[RegisterDate].writer}, id.GetLatestTime())
 }
@@ -37,8 +37,30 @@ func (id *StateID) saveWriteTime() {
 	}
 }
 
+// raiseWriteTime reports whether nanos exceeds the saved write time of id, which it then replaces.
+func (id *StateID) raiseWriteTime(nanos uint64) (changed bool) {
+	date := &id.Metadata[RegisterDate]
+	changed, date.writer = nanos > date.writer, max(nanos, date.writer)
+	return changed
+}
+
+// mergeCommit is Merge that keeps the later write time of one version, even if the other state has the later date.
+func (s *State) mergeCommit(other *State) (changed bool) {
+	if s.ID.Version != other.ID.Version || mutation.IsDisabled("a concurrent date update removes no fence") {
+		return s.Merge(other)
+	}
+	writeNanos := max(s.ID.Metadata[RegisterDate].writer, other.ID.Metadata[RegisterDate].writer)
+	changed = s.Merge(other)
+	return s.ID.raiseWriteTime(writeNanos) || changed
+}
+
+// isFence reports whether id is a conditional version, or that of a repeated completion with a write time.
+func (id *StateID) isFence() bool {
+	return id.Version.Rank != 0 || id.Metadata[RegisterDate].writer != 0
+}
+
 func (id *StateID) getFence() fence {
-	if id.Version.Rank == 0 {
+	if !id.isFence() {
 		return fence{}
 	}
 	nanos := id.getWriteTime().dataNanos

@@ -223,7 +223,7 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		retired, changed = k.applyLand(m, retired), true
 	case MutationCommit:
 		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
-		if changed = isApplicable && !k.refusesCommit(m) && k.State.Merge(&m.State); changed {
+		if changed = isApplicable && !k.refusesCommit(m) && k.State.mergeCommit(&m.State); changed {
 			k.State.inheritHeaderTime(&replaced)
 			k.Complete, k.JoinEpoch = false, m.JoinEpoch
 		}

@@ -36,6 +36,8 @@ type Completion struct {
 	predecessor, published State
 	// awaited is the latest target whose attempts the request has given time to finish.
 	awaited claimTarget
+	// hasJoinedPosition says that an attempt has taken its position from an earlier one.
+	hasJoinedPosition bool
 	// recordedCompletions holds the decisions of the key whose records are deleted, or show their publication.
 	recordedCompletions []VersionID
 }
@@ -56,10 +58,12 @@ func (c *Completion) Run() error {
 			err = c.resolveConflict(conflict.claim)
 		} else if errors.Is(err, errPublished) {
 			if err = c.restoreFragments(); err == nil {
-				err = c.restoreFences()
+				err = c.restoreFences(&c.published)
 			}
 		} else if errors.Is(err, errReplaced) {
 			return c.reportReplaced(true)
+		} else if err == nil && c.hasJoinedPosition {
+			err = c.fenceFailedChanges(c.Version)
 		}
 		if !errors.Is(err, errRestart) {
 			return err
@@ -223,6 +227,7 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 		a.ignoresClient = claim.isFormat2
 		return options, nil
 	}
+	c.hasJoinedPosition = true
 	c.dateRetry(a, now.WallNanos)
 	// Every update of the version follows this read, and so a.date.
 	_, err = c.readUnpublished()
@@ -287,19 +292,6 @@ func (c *Completion) restoreFragments() error {
 	default:
 		return err
 	}
-}
-
-// restoreFences returns nil once c.published has the fences that a successful ConditionalChange has. Its marker may be
-// current although its writer has failed for the lack of them.
-func (c *Completion) restoreFences() error {
-	if c.published.ID.Version.Rank == 0 || mutation.IsDisabled("a repeated completion counts the fences of its version") {
-		return nil
-	}
-	return c.Executor.Execute(c.Key, func(route Route) Operation {
-		commit := new(adoptedCommit)
-		commit.Route, commit.state, commit.needsFence = route, c.published, true
-		return commit
-	})
 }
 
 // buildVersionID returns c.Version with another prefix.

@@ -63,6 +63,20 @@ func (r *UploadRecord) checkPublished(claim *uploadClaim) error {
 	return errReplaced
 }
 
+// checkFragments returns ErrClaimed if the version of claim is current, and lacks fragments that a successful Write has. The parts
+// must then stay, so that a repeated Completion can land them again.
+func (r *UploadRecord) checkFragments(claim *uploadClaim) error {
+	current, err := readState(r.Executor, r.Key)
+	if err != nil || !current.ID.Version.ID.hasSameSuffix(claim.Version) || mutation.IsDisabled("the parts stay while their object lacks fragments") {
+		return err
+	}
+	survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: current.ID.Version, stopsWhenSafe: true})
+	if err == nil && !survey.isSafe() {
+		return ErrClaimed
+	}
+	return err
+}
+
 // ResolveInterruptedClaim ends the claim of completions that no client repeats, so that the floors may pass it. The upload
 // is then open, or its record shows the publication. It returns ErrNotFound if the upload has ended.
 func (r *UploadRecord) ResolveInterruptedClaim() error {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -48,14 +49,18 @@ type UploadRecord struct {
 
 // DecideAbort returns nil if no completion has succeeded or ever will, and ErrNotFound if the record is deleted.
 // It waits for a completion that is in progress, and returns ErrOtherCompletion if that has taken effect. While that is
-// unknown the error is ErrClaimed, or without UsesFormat3, where no retry could succeed, ErrOtherCompletion.
+// unknown, or the object lacks fragments, the error is ErrClaimed, or without UsesFormat3, where no retry could succeed, ErrOtherCompletion.
 func (r *UploadRecord) DecideAbort() error {
 	for range maxClaimCount {
 		outcome, err := decideOutcome(r.Executor, r.RecordKey, abortOutcome)
 		if err != nil || outcome == abortOutcome {
 			return err
 		}
-		switch err := r.resolveClaim(decodeClaim(outcome)); {
+		claim := decodeClaim(outcome)
+		if err = r.resolveClaim(claim); err == errPublished {
+			err = cmp.Or(r.checkFragments(claim), err)
+		}
+		switch {
 		case err == errPublished, err == errReplaced, err == ErrSuperseded, mutation.IsDisabled("an abort waits for the release of a claim"),
 			err == ErrClaimed && (!r.UsesFormat3 || mutation.IsDisabled("an abort is refused while the outcome is unknown")):
 			return ErrOtherCompletion

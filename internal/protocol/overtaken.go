@@ -5,9 +5,9 @@ import "ecstore/internal/base/mutation"
 // A conditional version sorts directly after its base, and so below an earlier PUT or DELETE that failed on a few
 // servers. This file has the rules that keep such a version from replacing it. See docs/design/conditional-writes.md.
 
-// overtakes reports whether id is a conditional version that was written after the unconditional version, and sorts below it.
+// overtakes reports whether id is a fence that was written after the unconditional version, and sorts below it.
 func (id *StateID) overtakes(version Version) bool {
-	return id.Version.Rank != 0 && version.Rank == 0 && id.Version.Compare(version) < 0 &&
+	return id.isFence() && version.Rank == 0 && id.Version.Compare(version) < 0 &&
 		id.getWriteTime().Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("an overtaken version is not written back")
 }
 
@@ -40,6 +40,21 @@ func (r *ballotRound) findUnfinished(base *StateID) (_ Version, exists bool) {
 		exists = exists && !r.states[slot].overtakes(newest)
 	}
 	return newest, exists
+}
+
+// yieldsToUnfinished reports whether c commits an unfinished version that its promises show. That would remove the object of a
+// repeated completion, which therefore yields only if a fence could leave a read without VoteQuorum votes for it.
+func (c *ConditionalChange) yieldsToUnfinished() bool {
+	if !c.raisesFence() {
+		return c.writesVersion()
+	}
+	unawareCount := 0
+	for slot := range c.promises.granted.All() {
+		if c.promises.versions[slot].Compare(c.base.ID.Version) <= 0 {
+			unawareCount++
+		}
+	}
+	return unawareCount < VoteQuorum+MaxUnavailableSlots
 }
 
 // commitUnfinished writes version back if the write-back rule allows that, and calls next in any case. A change that then

@@ -192,7 +192,7 @@ func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
 	if w.endNanos == 0 {
 		w.endNanos = min(w.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
 	}
-	if !c.writesVersion() || !w.needsFence(&c.base.ID) || w.hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
+	if !c.commitsFence() || !w.needsFence(&c.base.ID) || w.hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
 		return false
 	}
 	if w.hasElapsed = c.wallNanos >= w.endNanos; w.hasElapsed {

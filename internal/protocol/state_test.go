@@ -94,6 +94,11 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 		if !newest.IsLive() {
 			newest.ID.Metadata[RegisterHeaders] = inherited
 		}
+		for _, commit := range commits {
+			if date := &newest.ID.Metadata[RegisterDate]; commit.State.ID.Version == newest.ID.Version {
+				date.writer = max(date.writer, commit.State.ID.Metadata[RegisterDate].writer)
+			}
+		}
 		require.Equal(t, newest, k.State)
 		if newest.IsLive() {
 			require.Len(t, k.Fragments, 1)

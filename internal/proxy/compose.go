@@ -75,6 +75,11 @@ func (p *Proxy) ResolveCompose(recordKey string) error {
 	return p.changeRecord(recordKey, nil, (*protocol.UploadRecord).ResolveInterruptedClaim)
 }
 
+// ConfirmCompose implements object.Store.
+func (p *Proxy) ConfirmCompose(recordKey string) error {
+	return p.changeRecord(recordKey, nil, (*protocol.UploadRecord).ConfirmPublication)
+}
+
 func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*protocol.UploadRecord) error) error {
 	permit, err := p.admitWrite(recordKey)
 	if err != nil {

@@ -227,6 +227,11 @@ func (s *Store) CancelCompose(recordKey string, _ object.Client) error {
 	return s.decideOutcome(recordKey, outcome{isCanceled: true}, func() error { return nil })
 }
 
+// ConfirmCompose implements object.Store. No change of this store takes effect after it has failed.
+func (s *Store) ConfirmCompose(recordKey string) error {
+	return s.getInjectedError("ConfirmCompose", recordKey)
+}
+
 // ResolveCompose implements object.Store. No Compose of this store is ever interrupted.
 func (s *Store) ResolveCompose(recordKey string) error {
 	return s.getInjectedError("ResolveCompose", recordKey)

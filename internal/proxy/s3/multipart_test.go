@@ -235,6 +235,17 @@ func TestCollectionResolvesTheCompletionsOfUnexpiredUploads(t *testing.T) {
 	require.ErrorIs(t, err, object.ErrClaimed)
 }
 
+func TestRepeatedCompletionOfAnEndedUploadIsConfirmed(t *testing.T) {
+	f := newFixture(t)
+	u := f.createUpload("layer", "", "")
+	part := u.putPart(1, []byte("data"))
+	f.injectError("ConfirmCompose", object.ErrUnavailable)
+	_, err := u.completeParts(part)
+	require.NoError(t, err)
+	_, err = u.completeParts(part)
+	requireCode(t, "ServiceUnavailable", err)
+}
+
 // refusingStore reports a refusal for every Compose, also after it has published the object.
 type refusingStore struct{ object.Store }
 

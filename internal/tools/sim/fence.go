@@ -35,9 +35,15 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 	}
 }
 
-// isFencedBy reports whether id is a conditional state that was written over fenceMargin after the unconditional version, and sorts below it.
+// isFence reports whether id is conditional, or has a write time from a repeated completion.
+func isFence(id *protocol.StateID) bool {
+	_, savedNanos := id.Metadata[protocol.RegisterDate].Parts()
+	return id.Version.Rank != 0 || savedNanos != 0
+}
+
+// isFencedBy reports whether id is a fence that was written over fenceMargin after the unconditional version, and sorts below it.
 func isFencedBy(version protocol.Version, id *protocol.StateID) bool {
-	return version.Rank == 0 && id.Version.Rank != 0 && id.Version.Compare(version) < 0 &&
+	return version.Rank == 0 && isFence(id) && id.Version.Compare(version) < 0 &&
 		version.Timestamp.Nanos()+uint64(fenceMargin) < getWriteNanos(id)
 }
 

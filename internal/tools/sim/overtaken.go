@@ -62,7 +62,7 @@ func isOvertaken(views []slotView, version protocol.Version) bool {
 	}
 	return version.Rank == 0 && isUncommitted(version) && slices.ContainsFunc(views, func(v slotView) bool {
 		id := &v.State.ID
-		return id.Version.Rank != 0 && !isUncommitted(id.Version) && getWriteNanos(id) >= version.Timestamp.Nanos()
+		return isFence(id) && !isUncommitted(id.Version) && getWriteNanos(id) >= version.Timestamp.Nanos()
 	})
 }
 

@@ -40,6 +40,8 @@ type upload struct {
 	committed protocol.Version
 	// conditionalWrites holds the conditional attempts. Each stands for another list of parts.
 	conditionalWrites []*clientRequest
+	// currentAttempts holds the attempts that have succeeded while their version was current, until that is replaced.
+	currentAttempts []*clientRequest
 }
 
 func (c *cluster) newUpload() *upload {
@@ -122,6 +124,9 @@ func (u *upload) publishObject(e *executor) error {
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
 	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
+	if err == nil && c.clients.usesReservations && u.objectKey.committed == u.committed {
+		u.currentAttempts = append(u.currentAttempts, e.request)
+	}
 	if err == nil && u.write.outcome == outcomePending {
 		u.write.recordReturn(outcomeSuccess)
 		u.checkOutcome()
@@ -261,7 +266,10 @@ func (p *publication) isRivalOf(other *publication) bool {
 
 // checkCommitted requires that the committed version, if it is a publication, is the only committed one. u may be nil.
 func (u *upload) checkCommitted(version protocol.Version) {
-	if u == nil || !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.version == version }) {
+	if u == nil {
+		return
+	} else if !slices.ContainsFunc(u.publications, func(p *publication) bool { return p.version == version }) {
+		u.checkReplacement(version)
 		return
 	}
 	if !u.committed.IsZero() && u.committed != version {
@@ -269,6 +277,24 @@ func (u *upload) checkCommitted(version protocol.Version) {
 	}
 	u.committed = version
 	u.checkRevoked(version)
+}
+
+// checkReplacement requires that the committed version, if it replaces the object, had not failed before a successful attempt began.
+func (u *upload) checkReplacement(version protocol.Version) {
+	if len(u.currentAttempts) == 0 || version.Compare(u.committed) <= 0 {
+		return
+	}
+	c := u.cluster
+	change := c.getRequest(version.ID)
+	if change.key != u.objectKey {
+		return
+	}
+	for _, attempt := range u.currentAttempts {
+		if version.Rank == 0 && change.hasEndedBefore(attempt, c.getOrderWindow(fenceWindow)) {
+			c.fail(CheckLinearizability, "%v replaces the object of the acknowledged %v, which began after its end", change, attempt)
+		}
+	}
+	u.currentAttempts = nil
 }
 
 // checkRevoked requires that version, unless it is still permitted, has not been committed.

@@ -9,20 +9,6 @@ import (
 	"ecstore/internal/testutil/knownissue"
 )
 
-func TestKnownIssueFailedDeleteReplacesRetriedCompletion(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
-		s.enableReservations()
-		s.decideWithoutCommit()
-		s.interrupt(requestDelete, allSlots, span(0, 3))
-		s.stop(span(0, 3))
-		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
-		s.requireData(u.write)
-		s.restart(span(0, 3))
-		s.requireConvergence()
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, u.write.version, s.key.committed) })
-	})
-}
-
 func TestKnownIssueTwoFailedConditionsEndUploadAtVersion2(t *testing.T) {
 	runVersion2UploadScript(t, func(s *script, _ *upload) {
 		prepares := s.hold(s.via(0, ofKey(s.key, preparesTo(allSlots))))

@@ -65,8 +65,13 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 		}
 	}
 	if errors.Is(err, object.ErrUnavailable) {
-		// A failed change can still replace a current version whose write was refused. Only a Compose rules that out.
-		if _, err := u.composeObject(store, completion, digest); errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) {
+		// A current version whose write was refused may lack fragments, which only a Compose lands again.
+		if _, err = u.composeObject(store, completion, digest); errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) {
+			return attributes, reportPossibleEffect(err)
+		}
+	}
+	if err != nil {
+		if err := store.ConfirmCompose(u.formatRecordKey()); err != nil {
 			return attributes, reportPossibleEffect(err)
 		}
 	}

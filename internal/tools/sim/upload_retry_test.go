@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// runRetryScript runs body with reservations, once for each kind of the change that fails between two attempts.
+func runRetryScript(t *testing.T, body func(s *script, u *upload, kind requestKind)) {
+	for _, kind := range []requestKind{requestPut, requestDelete} {
+		runUploadScript(t, func(s *script, u *upload) {
+			s.enableReservations()
+			body(s, u, kind)
+		})
+	}
+}
+
+// hideFailedChange leaves the markers of a failed change on slots 0 to 3, and stops those.
+func (s *script) hideFailedChange(kind requestKind) {
+	s.interrupt(kind, allSlots, span(0, 3))
+	s.stop(span(0, 3))
+}
+
+// requireDataAfterRepair restarts the slots of hideFailedChange.
+func (s *script) requireDataAfterRepair(expected *clientRequest) {
+	s.t.Helper()
+	s.restart(span(0, 3))
+	s.requireConvergence()
+	s.requireData(expected)
+}
+
+func (s *script) beginConfirmation() *clientRequest {
+	r := s.newRequest(requestPut, s.key)
+	r.procedure = func(e *executor) { e.endProcedure(new(s.upload.newRecord(e)).ConfirmPublication()) }
+	return s.sendRequest(1, r)
+}
+
+//mutation:requires a repeated completion fences the changes that have failed since its claim
+func TestFailedChangeReplacesNoRetriedCompletion(t *testing.T) {
+	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+		s.decideWithoutCommit()
+		s.hideFailedChange(kind)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		s.requireData(u.write)
+		s.requireDataAfterRepair(u.write)
+	})
+}
+
+//mutation:requires a repeated completion fences the changes that have failed since its claim
+func TestFailedChangeReplacesNoRetryOfAPublishedCompletion(t *testing.T) {
+	for _, deletesRecord := range []bool{false, true} {
+		runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+			s.requireOutcome(s.sendRequest(0, u.newCompletion(deletesRecord)), outcomeSuccess)
+			s.hideFailedChange(kind)
+			if deletesRecord {
+				s.requireOutcome(s.beginConfirmation(), outcomeSuccess)
+			} else {
+				s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+			}
+			s.requireDataAfterRepair(u.write)
+		})
+	}
+}
+
+func TestRetriedCompletionCommitsOnlyAFailedChangeWithSixMarkers(t *testing.T) {
+	for _, holders := range []protocol.SlotSet{span(0, 4), span(0, 5)} {
+		runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+			s.decideWithoutCommit()
+			expected := s.interrupt(kind, allSlots, holders)
+			if holders.Count() < 6 {
+				expected = u.write
+			}
+			s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+			require.Equal(s.t, expected.version, s.key.committed)
+			s.requireConvergence()
+			require.Equal(s.t, expected.version, s.key.committed)
+		})
+	}
+}
+
+//mutation:requires a successor keeps the fence of its base
+func TestSuccessorKeepsTheFenceOfARetriedCompletion(t *testing.T) {
+	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+		s.decideWithoutCommit()
+		s.failWithClockSkew(kind, span(0, 3), time.Minute)
+		s.stop(span(0, 3))
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		s.requireDataAfterRepair(s.requireOutcome(s.beginIf(1, requestPut, u.write), outcomeSuccess))
+	})
+}
+
+//mutation:requires a concurrent date update removes no fence
+func TestDateUpdateKeepsTheFenceOfARetriedCompletion(t *testing.T) {
+	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+		s.requireOutcome(s.sendRequest(0, u.newCompletion(true)), outcomeSuccess)
+		selfCopy := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, false)
+		selfCopy.usesFormat3 = true
+		dateCommits := s.hold(func(m *message) bool {
+			if !commitsTo(allSlots)(m) {
+				return false
+			}
+			dateNanos, _ := m.call.request.State.ID.Metadata[protocol.RegisterDate].Parts()
+			return dateNanos != 0
+		})
+		s.sendRequest(1, selfCopy)
+		s.hideFailedChange(kind)
+		s.requireOutcome(s.beginConfirmation(), outcomeSuccess)
+		dateCommits.release()
+		s.requireOutcome(selfCopy, outcomeSuccess)
+		s.requireDataAfterRepair(u.write)
+	})
+}
+
+//mutation:requires the parts stay while their object lacks fragments
+func TestAbortKeepsThePartsOfAnObjectWithLostFragments(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.requireOutcome(s.sendRequest(0, u.newCompletion(false)), outcomeSuccess)
+		s.dropFragments(u.write, span(0, 4))
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrClaimed)
+		s.requireFailure(s.beginConfirmation(), protocol.ErrClaimed)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+		s.requireData(u.write)
+		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+	})
+}
