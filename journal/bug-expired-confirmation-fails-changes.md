@@ -16,6 +16,6 @@ or if the confirmation expires between its first commit and the renewal of a fen
 
 **Tests.** `TestChangeWaitsForTheConfirmationOfItsAccessKey`, `TestProbeAppliesAChangeInTwoRoundTrips`. The tester's scripts had no refusal with the pause, or with lags of 300 and 900 ms.
 
-**Open.** Beside consecutive CreateBucket calls, large PUTs, deletes, tag updates, self-copies, multipart uploads and conditional PUTs had no refusal in 60 s at lags of 300 and 600 ms. At 900 ms, 1 of 9 conditional PUTs got 503, and 0 of 11
-without the catalog changes. By reading, its round trips leave less of the deadline than the wait needs. Recovery relies on that deadline, so a fix has to repeat the operation, which was not attempted.
-`test/knownissues/testdata/issue_conditional_put_times_out_behind_probes.py` shows it.
+**Conditional PUTs.** Beside consecutive CreateBucket calls at a lag of 900 ms, 1 of 9 still got 503, because its round trips leave less of the deadline than the wait needed.
+With the [lookahead](bug-unfinished-entry-stops-probes.md) of cluster version 3, one new entry does not delay the confirmation. `TestSlowReadOfAnEntryPostponesNoChange` shows that, and the script had no refusal in 40 s.
+A change still waits if two entries arrive before the proxy has read the first.

@@ -1,4 +1,4 @@
-# An unfinished entry of the catalog's log stops all probes (open)
+# An unfinished entry of the catalog's log stopped all probes
 
 **Found by** a tester (a model), on real processes.
 
@@ -6,8 +6,13 @@
 
 **Cause.** A probe's read of the entry has to write it back, which needs 10 servers.
 
-**Why it is open.** The five servers may have completed the write, so the entry may be a revocation that has returned. Nine fragments do not decode it, so unless its whole copy is on a running server,
-a proxy cannot tell which key it revokes, and serving any would be unsafe. A proxy that has seen the entry's reservation, or reaches its whole copy, could serve the keys and buckets that it does not name.
-That would only narrow the case, and was not attempted.
+The five servers may have completed the write, so the entry could be a revocation that had returned.
 
-**Test.** `test/knownissues/testdata/issue_unfinished_entry_stops_probes.py`.
+**Fix.** From cluster version 3, a withdrawal of access stores a second entry before it waits for the proxies. The last entry of the log is thus never one that has returned, and a proxy that finds the entry after the next absent may serve.
+Trusting the reservation that the proxy has seen in etcd was rejected: a restored control plane can store a revocation under that number.
+
+**Cost.** A revocation, a change of a policy or ACL, and the reuse of a bucket's name write one more entry, and fail if its partition has no write quorum. A proxy without a lease makes 12 metadata reads per second instead of 6.
+While the last entry is unreadable, it serves the tags, CORS or lifecycle rules from before that entry, or a bucket that it has deleted; writes still find that bucket's fence. ListBuckets gets 503 then, since the entry may be a creation that has returned.
+Version 2 keeps the refusals, because its release writes no second entry.
+
+**Tests.** `TestUnfinishedEntryStopsOnlyListBuckets`, `TestLookaheadPassesNoCompletedWithdrawal`. The tester's script passes.

@@ -49,7 +49,10 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	} else if err == nil {
 		err = o.flushChanges(ctx, log, m.ClusterVersion)
 	}
-	if err = cmp.Or(err, o.WaitForAllProxies(ctx)); err != nil {
+	if err == nil {
+		err = o.storeSecondEntry(ctx, log, m.ClusterVersion, newRepeatedRevocation(id))
+	}
+	if err = cmp.Or(err, o.waitForProbes(ctx)); err != nil {
 		err = fmt.Errorf("key %q is deleted, but may work after a restore, or on a proxy that is cut off from the control plane, until this command is repeated: %w", id, err)
 	}
 	return errors.Join(deletionError, err)

@@ -26,7 +26,7 @@ var errCatalogBehind = errors.New("this proxy knows of a change of the catalog o
 
 // CheckCatalog returns an error while lookups fail because the copy of the catalog may lack a change. It does not block.
 func (c *Client) CheckCatalog() error {
-	if c.hasProbeFailed.Load() && !c.HasLease() && !c.logCheckEnd.Load().isAfter(c.readClocks(), 0) {
+	if c.hasProbeFailed.Load() && !c.HasLease() && !c.isAccessConfirmed(c.readClocks(), 0) {
 		return errCatalogUnconfirmed
 	}
 	return c.checkKnownChanges()

@@ -166,7 +166,7 @@ func TestTrimmedLogRestoresAnOlderBackup(t *testing.T) {
 		return entryCount
 	}
 	c.lostKey.Store(object.LogSnapshotKey)
-	require.Equal(t, mirror.RetainedEntryCount+2, insertBuckets("a", mirror.RetainedEntryCount), "no entry is deleted without a snapshot")
+	require.Equal(t, mirror.RetainedEntryCount+3, insertBuckets("a", mirror.RetainedEntryCount), "no entry is deleted without a snapshot")
 	c.lostKey.Store("")
 	require.Equal(t, mirror.RetainedEntryCount, insertBuckets("b", 1))
 	require.Equal(t, mirror.RetainedEntryCount, insertBuckets("c", mirror.RetainedEntryCount+1))

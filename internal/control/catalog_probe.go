@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 )
 
-// A proxy without a lease uses its copy of the catalog only while a recent probe has proved that the log ends with it.
+// A proxy without a lease uses its copy of the catalog only while a recent probe has proved that it lacks no completed withdrawal of access.
 
 var errCatalogUnconfirmed = errors.New("this proxy can confirm its copy of the catalog neither with the control plane nor with the catalog's log")
 
@@ -22,7 +24,10 @@ func (c *Client) confirmCatalog(ctx context.Context, maxAge time.Duration) error
 		return err
 	}
 	arrival := c.readClocks()
-	for probeCount, failureCount := 0, 0; !c.logCheckEnd.Load().isAfter(arrival, maxCatalogAge-maxAge) && !c.HasLease(); probeCount++ {
+	isConfirmed := func() bool {
+		return c.logCheckEnd.Load().isAfter(arrival, maxCatalogAge-maxAge) || maxAge == maxCatalogAge && c.isAccessConfirmed(arrival, 0)
+	}
+	for probeCount, failureCount := 0, 0; !isConfirmed() && !c.HasLease(); probeCount++ {
 		// The first probe may have failed for a fault that had ended before arrival.
 		if failureCount > 1 {
 			return errCatalogUnconfirmed
@@ -42,12 +47,17 @@ func (c *Client) confirmCatalog(ctx context.Context, maxAge time.Duration) error
 	return c.checkKnownChanges()
 }
 
+// isAccessConfirmed reports whether a probe has proved that no withdrawal of access which the copy lacks returns until margin after now.
+func (c *Client) isAccessConfirmed(now clockPair, margin time.Duration) bool {
+	return c.logCheckEnd.Load().isAfter(now, margin) || c.lookaheadEnd.Load().isAfter(now, margin)
+}
+
 // confirmationMargin covers the time from a call of IsConfirmationPending to the lookup that relies on it.
 const confirmationMargin = 250 * time.Millisecond
 
 // IsConfirmationPending implements catalog.Catalog. It is false while lookups fail.
 func (c *Client) IsConfirmationPending() bool {
-	return c.servers != nil && !c.hasLeaseFor(confirmationMargin) && !c.logCheckEnd.Load().isAfter(c.readClocks(), confirmationMargin) && c.CheckCatalog() == nil
+	return c.servers != nil && !c.hasLeaseFor(confirmationMargin) && !c.isAccessConfirmed(c.readClocks(), confirmationMargin) && c.CheckCatalog() == nil
 }
 
 // runProbes starts a probe once per probeInterval while the lease is not being renewed, until Close.
@@ -68,16 +78,35 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 	}
 	return c.probes.DoChan(intervalStart.String(), func() (any, error) {
 		deadline := time.Now().Add(probeInterval)
+		var lookahead sync.WaitGroup
+		lookahead.Go(c.lookAhead)
 		err := c.probeLog()
 		// After a pause of the process, its connections fail at first.
 		for err != nil && time.Now().Before(deadline) && sleep(c.lifetime, minRetryDelay) {
 			err = c.probeLog()
+		}
+		if err != nil {
+			lookahead.Wait()
 		}
 		if hadFailed := c.hasProbeFailed.Swap(err != nil); err != nil && !hadFailed {
 			slog.Warn("cannot confirm the catalog with its log", "error", err)
 		}
 		return nil, err
 	})
+}
+
+// lookAhead advances lookaheadEnd if the log has at most one entry that the copy lacks. That entry may be unfinished, unreadable or slow to
+// read. It is no withdrawal of access that has returned, because of storeSecondEntry.
+func (c *Client) lookAhead() {
+	started, current := c.readClocks(), c.state.Load()
+	sequence, seriesError := current.catalog.LogSequence, make(chan error, 1)
+	if !current.allowsLookahead || sequence == 0 {
+		return
+	}
+	go func() { seriesError <- c.log.CheckSeries(sequence) }()
+	if c.log.EndsAtOrBefore(sequence+1) && <-seriesError == nil {
+		advanceEnd(&c.lookaheadEnd, started.addDuration(maxCatalogAge))
+	}
 }
 
 // maxProbeSteps is the number of entries after which a probe reads the rest of the log without a search for its end after each.
@@ -96,7 +125,7 @@ func (c *Client) probeLog() error {
 			return err
 		} else if laterSequence == 0 {
 			if err = <-seriesError; err == nil {
-				c.advanceLogCheckEnd(started.addDuration(maxCatalogAge))
+				advanceEnd(&c.logCheckEnd, started.addDuration(maxCatalogAge))
 			}
 			return err
 		} else if sequence == 0 || stepCount > maxProbeSteps {
@@ -123,9 +152,9 @@ func (c *Client) advanceCopy(sequence int64) error {
 	return err
 }
 
-func (c *Client) advanceLogCheckEnd(end *clockPair) {
+func advanceEnd(current *atomic.Pointer[clockPair], end *clockPair) {
 	for {
-		if previous := c.logCheckEnd.Load(); previous.isAfter(*end, 0) || c.logCheckEnd.CompareAndSwap(previous, end) {
+		if previous := current.Load(); previous.isAfter(*end, 0) || current.CompareAndSwap(previous, end) {
 			return
 		}
 	}

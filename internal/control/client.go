@@ -63,7 +63,9 @@ type Client struct {
 	readClocks func() clockPair
 	// logCheckEnd, if not nil, is maxCatalogAge after the start of a check that has found no later entry in the log.
 	logCheckEnd atomic.Pointer[clockPair]
-	probes      singleflight.Group
+	// lookaheadEnd is logCheckEnd for a check that has found at most one later entry.
+	lookaheadEnd atomic.Pointer[clockPair]
+	probes       singleflight.Group
 	// hasProbeFailed describes the latest probe of the log.
 	hasProbeFailed atomic.Bool
 	// log is nil before FollowCatalogLog.
@@ -263,7 +265,8 @@ func (c *Client) writeCache() {
 func (c *Client) writeCacheLocked(current *state) {
 	// Each start of a server changes the incarnations in all processes. Only the proxies write that at once.
 	if cached := c.cachedState; cached != nil && cached.clusterMap == current.clusterMap && reflect.DeepEqual(cached.settings, current.settings) &&
-		reflect.DeepEqual(cached.catalog, current.catalog) && (!c.options.WithCatalog || maps.Equal(cached.incarnations, current.incarnations)) {
+		cached.allowsLookahead == current.allowsLookahead && reflect.DeepEqual(cached.catalog, current.catalog) &&
+		(!c.options.WithCatalog || maps.Equal(cached.incarnations, current.incarnations)) {
 		return
 	}
 	c.cachedState = current

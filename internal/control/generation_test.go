@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -108,13 +109,29 @@ func TestKnownIssueCopiesOfAControlPlaneAssignOneNodeIDTwice(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, original, copied) })
 }
 
-func TestKnownIssueForcedReplayAbandonsARevocation(t *testing.T) {
+// forceReplayOfRevocation returns the access keys after a forced replay that cannot read the given entries, counted from the backup.
+func forceReplayOfRevocation(t *testing.T, lostOffsets ...int64) map[string]*catalog.AccessKey {
 	c, ctx := startLoggingCluster(t), t.Context()
-	backup := c.takeBackup()
+	backup, sequence := c.takeBackup(), c.readContents().LogSequence
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	c.lostKey.Store(object.FormatLogKey(c.readContents().LogSequence))
+	c.store.InjectError = func(_, key string) error {
+		if slices.ContainsFunc(lostOffsets, func(offset int64) bool { return key == object.FormatLogKey(sequence+offset) }) {
+			return object.ErrUnavailable
+		}
+		return nil
+	}
 	c.restoreBackup(backup)
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	keys := c.readContents().AccessKeys
+	return c.readContents().AccessKeys
+}
+
+func TestForcedReplayKeepsARevocationWithOneReadableEntry(t *testing.T) {
+	for name, lostOffset := range map[string]int64{"first": 1, "second": 2} {
+		t.Run(name, func(t *testing.T) { require.Empty(t, forceReplayOfRevocation(t, lostOffset)) })
+	}
+}
+
+func TestKnownIssueForcedReplayAbandonsARevocation(t *testing.T) {
+	keys := forceReplayOfRevocation(t, 1, 2)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, map[string]*catalog.AccessKey{}, keys) })
 }

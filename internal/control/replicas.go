@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
+	"ecstore/internal/control/catalog/mirror"
 )
 
 const (
@@ -114,9 +116,27 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 	})
 }
 
-// WaitForAllProxies implements catalog.Catalog. It always waits for maxCatalogAge, because a proxy that has started from
-// its cache is unknown to the control plane.
-func (d database) WaitForAllProxies(ctx context.Context) error {
+// WaitForAllProxies implements catalog.Catalog.
+func (c *Client) WaitForAllProxies(ctx context.Context) error {
+	if err := c.writeLogExclusively(ctx, func() error { return c.storeSecondEntry(ctx, c.log, c.GetClusterVersion(), emptyEdit) }); err != nil {
+		return err
+	}
+	return c.waitForProbes(ctx)
+}
+
+// storeSecondEntry must precede waitForProbes, because Client.lookAhead ignores the last entry of log. edit must change no access.
+func (d database) storeSecondEntry(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) error {
+	if required, err := d.readRequiredVersion(ctx); err != nil || required < format.Version3 {
+		return err
+	} else if _, err := d.changeCatalog(ctx, log, clusterVersion, edit); err != nil {
+		return err
+	}
+	return d.flushOutbox(ctx, log, clusterVersion)
+}
+
+// waitForProbes extends WaitForReplicas to the proxies without a lease. It always waits for maxCatalogAge, because a proxy
+// that has started from its cache is unknown to the control plane.
+func (d database) waitForProbes(ctx context.Context) error {
 	deadline := time.Now().Add(maxCatalogAge)
 	if err := d.WaitForReplicas(ctx); err != nil {
 		return err

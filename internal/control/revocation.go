@@ -52,12 +52,24 @@ func (d database) commitRevocation(ctx context.Context, id string) error {
 	return nil
 }
 
+var emptyEdit = catalogEdit{key: accessKeyPrefix, apply: func(catalog.Contents) error { return nil }}
+
+// newRepeatedRevocation returns the edit that logs the revocation of id again, so that a replay survives the loss of either entry.
+func newRepeatedRevocation(id string) catalogEdit {
+	if !utf8.ValidString(id) {
+		return emptyEdit
+	}
+	return catalogEdit{key: accessKeyPrefix + id, apply: func(contents catalog.Contents) error {
+		contents.AccessKeys[id] = nil
+		return nil
+	}}
+}
+
 // flushChanges returns once log has the outbox and every earlier revocation.
 func (d database) flushChanges(ctx context.Context, log *mirror.Log, clusterVersion format.Version) error {
 	if err := d.flushOutbox(ctx, log, clusterVersion); err != nil {
 		return err
 	}
-	emptyEdit := catalogEdit{key: accessKeyPrefix, apply: func(catalog.Contents) error { return nil }}
 	for {
 		if s, err := d.readState(ctx, getUnloggedRevocations()); err != nil || len(s.unloggedRevocations) == 0 {
 			return err

@@ -31,6 +31,8 @@ type snapshot struct {
 	Incarnations map[protocol.NodeID]uint64 `json:"incarnations,omitempty"`
 	// UnloggedRevocations is empty below cluster version 3.
 	UnloggedRevocations []string `json:"unlogged_revocations,omitempty"`
+	// AllowsLookahead is false below cluster version 3, and in a backup.
+	AllowsLookahead bool `json:"allows_lookahead,omitempty"`
 }
 
 func writeSnapshot(path string, s *state) error {
@@ -41,7 +43,7 @@ func writeSnapshot(path string, s *state) error {
 		stored.AccessKeys[id] = &key
 	}
 	if s.clusterMap.ClusterVersion >= format.Version3 {
-		stored.Incarnations = s.incarnations
+		stored.Incarnations, stored.AllowsLookahead = s.incarnations, s.allowsLookahead
 	}
 	stored.UnloggedRevocations = slices.Sorted(maps.Keys(s.unloggedRevocations))
 	return fsutil.WriteFile(path, []byte(encodeJSON(stored)), 0o600)
@@ -63,7 +65,7 @@ func readSnapshot(path string) (*state, error) {
 	if s.clusterMap, err = placement.Decode(stored.Map); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	s.settings = stored.Settings
+	s.settings, s.allowsLookahead = stored.Settings, stored.AllowsLookahead
 	maps.Copy(s.incarnations, stored.Incarnations)
 	for _, id := range stored.UnloggedRevocations {
 		s.unloggedRevocations[id] = new(struct{})

@@ -29,6 +29,8 @@ type state struct {
 	isAhead bool
 	// knownSequence is the number of a change that is known to exist, and that catalog may lack.
 	knownSequence int64
+	// allowsLookahead means that catalog has every change from before version 3, whose authors stored no second entry. See Client.lookAhead.
+	allowsLookahead bool
 	// reservation is the value of reservationKey, or nil.
 	reservation *reservation
 	// unloggedRevocations has the IDs under revocationPrefix.
@@ -45,6 +47,11 @@ func (s *state) clone() *state {
 	next.incarnations = maps.Clone(s.incarnations)
 	next.unloggedRevocations = maps.Clone(s.unloggedRevocations)
 	return &next
+}
+
+// updateLookahead requires that s has just been read from etcd.
+func (s *state) updateLookahead(previous *state) {
+	s.allowsLookahead = previous.allowsLookahead || s.catalogRevision != 0 && min(s.requiredVersion, s.clusterMap.ClusterVersion) >= format.Version3
 }
 
 // getLogProgress returns a number that changes with each change of the catalog, and with each holder of a reservation.

@@ -100,6 +100,7 @@ func (c *Client) loadState() (int64, error) {
 		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
 		c.leaseEnd.Store(nil)
 	}
+	next.updateLookahead(local)
 	defer notify(c.logChecks)
 	return response.Header.Revision, c.replaceState(previous, next)
 }
@@ -253,5 +254,6 @@ func (c *Client) applyEvents(events []*clientv3.Event) error {
 			return err
 		}
 	}
+	next.updateLookahead(previous)
 	return c.replaceState(previous, next)
 }

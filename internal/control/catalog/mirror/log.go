@@ -34,6 +34,8 @@ type Log struct {
 	lacksSnapshotSpace atomic.Bool
 	// lastEnd is nil until FindLaterSequence has found the end of the log, and after each of its errors.
 	lastEnd atomic.Pointer[logEnd]
+	// lastBound is lastEnd for EndsAtOrBefore.
+	lastBound atomic.Pointer[logEnd]
 }
 
 // seriesLength exceeds the number of changes in the life of a cluster.
@@ -188,6 +190,16 @@ func (l *Log) UpdateContentsUntil(contents *catalog.Contents, lastSequence int64
 
 // FindLaterSequence returns the number of a change after sequence that the log has, or 0 if it ends there.
 func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
+	return l.findLaterSequence(sequence, &l.lastEnd)
+}
+
+// EndsAtOrBefore reports whether the log is known to have no change after sequence. It does not read the entry with that number.
+func (l *Log) EndsAtOrBefore(sequence int64) bool {
+	laterSequence, err := l.findLaterSequence(sequence, &l.lastBound)
+	return err == nil && laterSequence == 0
+}
+
+func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd]) (int64, error) {
 	candidates := []int64{sequence + 1, GetNextSeriesStart(sequence), 0, 0}
 	var reads errgroup.Group
 	for index := range candidates[:2] {
@@ -203,17 +215,17 @@ func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
 		candidates[2], err = l.readSnapshotSequence()
 		return err
 	})
-	if !l.lastEnd.Load().excludesGapAfter(sequence) {
+	if !lastEnd.Load().excludesGapAfter(sequence) {
 		candidates[3] = l.FindEntryAfterGap(sequence + 1)
 	}
 	err := reads.Wait()
 	if newest := slices.Max(candidates); newest > sequence {
 		return newest, nil
 	} else if err != nil {
-		l.lastEnd.Store(nil)
+		lastEnd.Store(nil)
 		return 0, err
 	}
-	l.lastEnd.Store(&logEnd{sequence, time.Now()})
+	lastEnd.Store(&logEnd{sequence, time.Now()})
 	return 0, nil
 }
 
