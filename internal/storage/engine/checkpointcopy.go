@@ -55,8 +55,8 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 	return s.states.log.removeCheckpointCopy()
 }
 
-func (l *stateLog) removeCheckpointCopy() error {
-	if err := l.removeFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
+func (d directory) removeCheckpointCopy() error {
+	if err := d.removeFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

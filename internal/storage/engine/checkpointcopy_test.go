@@ -170,7 +170,7 @@ func TestSalvagedCheckpointDoesNotLowerTheSequence(t *testing.T) {
 	s = openStoppedStore(t, newManualOptions(fileSystem))
 	s.sequence += 1000
 	resumedSequence := s.sequence
-	s.salvageCheckpoint(&s.states.log)
+	s.salvageCheckpoint(&s.states.log, 0)
 	require.NotNil(t, s.salvagedPosition)
 	require.Equal(t, resumedSequence, s.sequence)
 }

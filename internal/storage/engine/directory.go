@@ -92,19 +92,53 @@ func (d directory) getSalvagedDirectory() directory {
 	return directory{d.fs, d.getPath(salvagedStateDirectoryName)}
 }
 
-// readRebuildProgress returns the position in the replaced state log at which an interrupted rebuild continues, or 0.
-func (d directory) readRebuildProgress() (position int64, _ error) {
-	content, _, err := d.getSalvagedDirectory().readFile(progressFileName)
-	position, _ = strconv.ParseInt(content, 10, 64)
-	return position, err
+// salvagedLog is a replaced state log, and the position up to which its markers are in the next one, or 0.
+type salvagedLog struct {
+	directory
+	progress int64
+}
+
+// listSalvagedLogs returns the replaced state logs. Each but the first is in the directory of its predecessor, and the
+// store's state log follows the last. The first may be missing.
+func (d directory) listSalvagedLogs() (logs []salvagedLog, _ error) {
+	for {
+		d = d.getSalvagedDirectory()
+		content, _, err := d.readFile(progressFileName)
+		if err != nil {
+			return nil, err
+		}
+		progress, _ := strconv.ParseInt(content, 10, 64)
+		logs = append(logs, salvagedLog{d, progress})
+		if _, err := d.fs.Stat(d.getSalvagedDirectory().path); errors.Is(err, fs.ErrNotExist) {
+			return logs, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// restartRebuild is requestRebuild for a closed store whose index may be that of an interrupted rebuild. If the state
+// log of that rebuild has the only copy of some markers, it becomes the last of listSalvagedLogs.
+func (d directory) restartRebuild(cause error) error {
+	logs, err := d.listSalvagedLogs()
+	if err != nil {
+		return err
+	}
+	if last := logs[len(logs)-1]; last.progress != 0 {
+		// A missing state log becomes an empty one, which the rebuild reports as incomplete.
+		if err := createDirectory(d.fs, d.getPath(stateDirectoryName)); err != nil {
+			return err
+		}
+		err := d.fs.Rename(d.getPath(stateDirectoryName), last.getSalvagedDirectory().path)
+		if err := errors.Join(err, syncDirectory(d.fs, last.path), syncDirectory(d.fs, d.path)); err != nil {
+			return err
+		}
+	}
+	return d.requestRebuild(cause)
 }
 
 // requestRebuild makes the next recovery rebuild the index.
 func (d directory) requestRebuild(cause error) error {
-	// An interrupted rebuild cannot continue with a damaged index.
-	if err := d.getSalvagedDirectory().removeFile(progressFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	if _, isRequested, err := d.readFile(rebuildFileName); isRequested || err != nil {
 		return err
 	}
@@ -114,16 +148,19 @@ func (d directory) requestRebuild(cause error) error {
 	return d.writeFile(rebuildFileName, cause.Error())
 }
 
-// retireSalvagedStates atomically renames the replaced state log, so that no later rebuild takes its stale markers.
-func (d directory) retireSalvagedStates() error {
+// retireSalvagedStates atomically renames a replaced state log, so that no later rebuild takes its stale markers.
+func (d directory) retireSalvagedStates(salvaged directory) error {
 	if err := d.fs.RemoveAll(d.getPath(damagedStateDirectoryName)); err != nil {
 		return err
 	}
-	return errors.Join(d.moveDirectory(salvagedStateDirectoryName, damagedStateDirectoryName), syncDirectory(d.fs, d.path))
+	if err := d.fs.Rename(salvaged.path, d.getPath(damagedStateDirectoryName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(syncDirectory(d.fs, d.fs.PathDir(salvaged.path)), syncDirectory(d.fs, d.path))
 }
 
 func (d directory) finishRebuild() error {
-	if err := d.retireSalvagedStates(); err != nil {
+	if err := d.retireSalvagedStates(d.getSalvagedDirectory()); err != nil {
 		return err
 	}
 	return d.removeFile(rebuildFileName)

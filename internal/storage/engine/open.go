@@ -57,7 +57,7 @@ func openStopped(options Options) (*Store, error) {
 		s, err = recoverStore(options, root, &holePuncher{offsets: make(map[uint64]uint32)})
 	}
 	if errors.Is(err, ErrIndexDamaged) {
-		if err = root.requestRebuild(err); err == nil {
+		if err = root.restartRebuild(err); err == nil {
 			s, err = recoverStore(options, root, nil)
 		}
 	}
@@ -94,9 +94,10 @@ func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Sto
 	}
 	if s.isRebuilding {
 		s.noteFragmentDamage("rebuilt from the segments: %s", rebuildCause)
-		if s.rebuildProgress, err = root.readRebuildProgress(); err != nil {
+		if s.salvagedLogs, err = root.listSalvagedLogs(); err != nil {
 			return nil, err
 		}
+		s.rebuildProgress = s.salvagedLogs[len(s.salvagedLogs)-1].progress
 	}
 	if err := s.prepareDirectories(); err != nil {
 		return nil, err
@@ -148,6 +149,9 @@ func (s *Store) loadState() error {
 	switch {
 	case err != nil:
 		return err
+	case s.rebuildProgress != 0 && (header.states == nil || header.position != s.applied):
+		// The progress file is removed before the replay of the log, except by the release of format 2.
+		return errors.New("it has no checkpoint record of the interrupted rebuild")
 	case isFound:
 		s.applied, s.sequence, s.copyBytes = header.position, header.boots[len(header.boots)-1].Sequence, header.copyBytes
 		s.earlierBoots = header.boots[max(0, len(header.boots)-maxBootCount):]

@@ -12,17 +12,26 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// salvageMarkers begins a rebuild with the key states in the valid records of the replaced state log. It
+// salvageMarkers begins a rebuild with the key states in the valid records of the replaced state logs. It
 // takes no fragment from there, because the scan of the segments finds where those are now.
 func (s *Store) salvageMarkers() error {
+	for _, salvaged := range slices.Backward(s.salvagedLogs) {
+		if err := s.salvageStateLog(salvaged); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) salvageStateLog(salvaged salvagedLog) error {
 	var replaced stateLog
-	replaced.initialize(s.root.getSalvagedDirectory(), 0)
+	replaced.initialize(salvaged.directory, 0)
 	defer replaced.close()
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
 	}
-	committed := s.salvageCheckpoint(&replaced)
-	lacksSpace := s.rebuildProgress != 0 || s.lacksRebuildSpace(&replaced)
+	committed := s.salvageCheckpoint(&replaced, salvaged.progress)
+	lacksSpace := s.salvagedLogs[0].progress != 0 || s.lacksRebuildSpace(&replaced)
 	if lacksSpace {
 		if err := s.RemoveReplacedIndex(); err != nil {
 			return err
@@ -57,27 +66,30 @@ func (s *Store) salvageMarkers() error {
 	if !lacksSpace {
 		return nil
 	}
-	if err := s.writeCheckpoint(); err != nil {
+	if err := s.checkpointSalvagedMarkers(); err != nil {
 		return err
 	}
 	replaced.close()
 	defer s.checkFreeSpace()
-	if err := s.root.retireSalvagedStates(); err != nil {
+	if err := s.root.retireSalvagedStates(salvaged.directory); err != nil {
 		return err
 	}
 	return s.RemoveReplacedIndex()
 }
 
-// removeSalvagedFiles deletes the files of replaced that end at or before position, once a restart would continue from there.
-func (s *Store) removeSalvagedFiles(replaced *stateLog, position int64) error {
-	if err := s.writeCheckpoint(); err != nil {
+// checkpointSalvagedMarkers precedes the removal of replaced state files.
+func (s *Store) checkpointSalvagedMarkers() error {
+	if err := s.writeCheckpoint(); err != nil || !s.recovery.MayLackMarkers {
 		return err
 	}
-	// A restart would not find the damage in these files again.
-	if s.recovery.MayLackMarkers {
-		if err := replaced.removeCheckpointCopy(); err != nil {
-			return err
-		}
+	// A restart would not find the damage in those files again.
+	return s.root.getSalvagedDirectory().removeCheckpointCopy()
+}
+
+// removeSalvagedFiles deletes the files of replaced that end at or before position, once a restart would continue from there.
+func (s *Store) removeSalvagedFiles(replaced *stateLog, position int64) error {
+	if err := s.checkpointSalvagedMarkers(); err != nil {
+		return err
 	}
 	if err := replaced.writeFile(progressFileName, strconv.FormatInt(position, 10)); err != nil {
 		return err
@@ -87,16 +99,17 @@ func (s *Store) removeSalvagedFiles(replaced *stateLog, position int64) error {
 }
 
 // salvageCheckpoint takes the named records and the log position from the checkpointCopy of replaced, and returns the
-// range of its state records. Without a copy, that range is unlimited.
-func (s *Store) salvageCheckpoint(replaced *stateLog) stateLogRange {
+// range of its state records from progress. Without a copy, that range is unlimited.
+func (s *Store) salvageCheckpoint(replaced *stateLog, progress int64) stateLogRange {
 	c, err := replaced.readCheckpointCopy()
 	if err == nil {
-		c.header.states.start = max(c.header.states.start, s.rebuildProgress)
+		c.header.states.start = max(c.header.states.start, progress)
 		err = replaced.checkCoverage(*c.header.states)
 	}
 	if err != nil {
 		s.noteDamage("cannot verify that the state log is complete: %v", err)
-		return stateLogRange{start: s.rebuildProgress, end: math.MaxInt64}
+		s.salvagedPosition = nil
+		return stateLogRange{end: math.MaxInt64}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

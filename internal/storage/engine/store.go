@@ -34,7 +34,8 @@ type Store struct {
 	isReplaying, isRebuilding bool
 	// salvagedPosition is not nil if a rebuild has recovered every key state and named record as of that position.
 	salvagedPosition *appliedPosition
-	// rebuildProgress is the result of directory.readRebuildProgress at Open.
+	// salvagedLogs is the result of directory.listSalvagedLogs at Open, and rebuildProgress the progress of the last.
+	salvagedLogs    []salvagedLog
 	rebuildProgress int64
 	// salvagesOnlyFragments says that a rebuild is reading records of which it lacks nothing but the fragments.
 	salvagesOnlyFragments bool
