@@ -66,10 +66,10 @@ func (f *KeyInventory) AddSource(node NodeID, entry *ScanEntry) {
 }
 
 // AddHolder counts the fragments and the marker of the holder of slot, which is not ReplicaJoining.
-func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed DataTimestamp, entry *ScanEntry) {
+func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed, markerFloor DataTimestamp, entry *ScanEntry) {
 	f.AddSource(node, entry)
 	f.entries[slot] = entry
-	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Reclaimed: reclaimed})
+	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Reclaimed: reclaimed, MarkerFloor: markerFloor})
 }
 
 // GetReplied returns the slots of AddHolder.

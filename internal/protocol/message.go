@@ -184,6 +184,10 @@ type Reply struct {
 	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition. In the reply to a land, or
 	// to a read without Describe, it is at least Floors.Write, and in that to a ballot at least Floors.Reclaim.
 	Reclaimed DataTimestamp
+	// MarkerFloor (Read with Describe) is Partition.MarkerFloor if the server has no marker. KeyState.Report copies it
+	// from markerFloor.
+	MarkerFloor DataTimestamp
+	markerFloor *DataTimestamp
 	// WallNanos is the server's wall clock if the request had NeedsWallClock, and otherwise 0.
 	WallNanos uint64
 	// Held is the set of indexes of the durable version that the server holds. Only the reply to a

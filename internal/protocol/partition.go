@@ -25,6 +25,9 @@ type Partition struct {
 	ReclaimedSequence uint64
 	// Floors need format 2.
 	Floors Floors
+	// MarkerFloor says that this disk has a marker of every key whose current version is live and not above it, unless
+	// the server counts as empty on that key. No server learns it from another. It needs format 3.
+	MarkerFloor DataTimestamp
 	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.
 	WasWitness bool
@@ -82,6 +85,8 @@ func (p *Partition) BeginReply(reply *Reply, request *Request, status Status, no
 		reply.Reclaimed, reply.CreateFloor = p.Reclaimed.Max(p.Floors.Reclaim), p.Floors.Create
 	case request.Kind == RequestLand, request.Kind == RequestRead && !request.Describe:
 		reply.Reclaimed = p.Reclaimed.Max(p.Floors.Write)
+	case request.Kind == RequestRead:
+		reply.markerFloor = &p.MarkerFloor
 	}
 	if request.Epoch < p.Assignment.Epoch {
 		reply.Assignment = &p.Assignment
@@ -137,6 +142,9 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 	case previous.ReplicaState == ReplicaStale && assignment.Epoch > previous.Assignment.Epoch+1:
 		// The disk may be from a time when the server had lost the slot, and advanced its cursors unaware of that.
 		adopted.IgnoresCursors = !mutation.IsDisabled("cursors do not span a gap in the epochs")
+	}
+	if adopted.ReplicaState > ReplicaStale {
+		adopted.MarkerFloor = DataTimestamp{}
 	}
 	return &adopted
 }

@@ -34,6 +34,9 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		return
 	}
 	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
+	if k.State.Marker == nil && reply.markerFloor != nil {
+		reply.MarkerFloor = *reply.markerFloor
+	}
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
 		if f := &k.Fragments[i]; (!k.isDurable(f) || !reply.Held.Contains(f.Index)) && (k.isDurable(f) || !reply.unlisted.Contains(f)) &&

@@ -74,6 +74,8 @@ type ScanReply struct {
 	Position     Position
 	Reclaimed    DataTimestamp
 	Floors       Floors
+	// MarkerFloor is Partition.MarkerFloor from before the entries were read.
+	MarkerFloor DataTimestamp
 	// MissedTombstones says that the feed after the request's cursor may lack reclaimed tombstones.
 	MissedTombstones bool
 	// WasWitness is Partition.WasWitness.

@@ -20,6 +20,8 @@ type votes struct {
 	// reclaimed holds Reply.Reclaimed of the servers without a marker, and absentReclaimed the highest.
 	reclaimed       [SlotCount]DataTimestamp
 	absentReclaimed DataTimestamp
+	// markerFloors holds Reply.MarkerFloor of those servers.
+	markerFloors [SlotCount]DataTimestamp
 }
 
 // recordVote keeps reply if it is the first from slot.
@@ -37,6 +39,7 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	replicaState.countVote(slot, &v.voters, &v.witnesses)
 	if reply.State.ID.Version.IsZero() {
 		v.reclaimed[slot], v.absentReclaimed = reply.Reclaimed, v.absentReclaimed.Max(reply.Reclaimed)
+		v.markerFloors[slot] = reply.MarkerFloor
 	}
 }
 
@@ -163,13 +166,29 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 	// MaxStaleServers give the same reports, so serving the version could undo a DELETE.
 	isContradicted := isLive && (reclaiming&v.witnesses).Count() > MaxUnavailableSlots+ToleratedLossCount &&
 		!mutation.IsDisabled("7 witnesses that have reclaimed a tombstone contradict any number of old disks")
-	return unaware&v.voters == 0 && (unaware.Count() <= MaxStaleServers || isContradicted)
+	return unaware&v.voters == 0 && (unaware.Count() <= MaxStaleServers || isContradicted || v.countDeletionWitnesses(version) > 0)
+}
+
+// countDeletionWitnesses returns the number of witnesses that would have a marker if version were live and current, but
+// have none and have reclaimed a tombstone at least as new.
+func (v *votes) countDeletionWitnesses(version Version) (count int) {
+	for slot := range v.witnesses.All() {
+		if v.first[slot].ID.Version.IsZero() && v.markerFloors[slot].Compare(version.Timestamp) >= 0 &&
+			v.reclaimed[slot].Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("a marker floor contradicts any number of old disks") {
+			count++
+		}
+	}
+	return count
 }
 
 // provesAbsence reports whether a current version that mayBeReclaimed leaves the key absent either
 // way: it is a tombstone, and no slot can bring back a marker that it covers. Servers that restart
-// while they reclaim a tombstone one by one are in that state.
+// while they reclaim a tombstone one by one are in that state. Or VoteQuorum marker floors show that it was deleted. Catch-up
+// removes the markers of an absent key, so fewer do not suffice: a rolled-back server that has not restarted can be wrong.
 func (v *votes) provesAbsence(version Version) bool {
+	if v.countDeletionWitnesses(version) >= VoteQuorum {
+		return true
+	}
 	reporters := v.findReporters(version)
 	return v.replied == AllSlots && reporters != 0 && !v.first[reporters.GetLowest()].IsLive()
 }

@@ -69,6 +69,8 @@ type repairPass struct {
 
 // repairState is what a voter remembers between passes.
 type repairState struct {
+	markers markerCheck
+
 	pass repairPass
 	// adoptedSequence is the end of catch-up. What it adopted is rebuilt without aging.
 	adoptedSequence uint64

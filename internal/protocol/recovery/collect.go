@@ -23,15 +23,20 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
+	var timestamp protocol.DataTimestamp
+	var sequence uint64
+	for i := range records {
+		timestamp, sequence = timestamp.Max(records[i].GetReclaimTimestamp()), max(sequence, records[i].Sequence)
+	}
+	if err := r.raiseMarkerFloor(p, timestamp); err != nil {
+		return err
+	}
 	if hasWrite, err := r.hasUnconfirmedFirstWrite(); hasWrite || err != nil {
 		return err
 	}
-	var timestamp protocol.DataTimestamp
-	var sequence uint64
 	changes := make([]Change, 0, len(records))
 	for i := range records {
 		record := &records[i]
-		timestamp, sequence = timestamp.Max(record.GetReclaimTimestamp()), max(sequence, record.Sequence)
 		if record.State.Marker != nil {
 			changes = append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationForget, State: record.State}})
 			r.progress.ReclaimedTombstones++

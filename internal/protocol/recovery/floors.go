@@ -125,8 +125,12 @@ func (r *Recovery) listReclaimTimestamps(age time.Duration) (more bool, _ error)
 	return more, err
 }
 
+func getFloorInterval(timing protocol.Timing) time.Duration {
+	return max(timing.GetDeadlineWait(), timing.ReclaimAge/20)
+}
+
 func (r *Recovery) scheduleFloorStep() {
-	delay := max(r.timing.GetDeadlineWait(), r.timing.ReclaimAge/20)
+	delay := getFloorInterval(r.timing)
 	if len(r.floors.undecided) > 0 {
 		delay = r.timing.GetRecoveryInterval()
 	}

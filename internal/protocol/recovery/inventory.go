@@ -34,6 +34,8 @@ type serverReport struct {
 	clock        protocol.Instant
 	// reclaimed is that of the latest reply, and so not older than any entry.
 	reclaimed protocol.DataTimestamp
+	// markerFloor is that of the first reply, and so not newer than any entry.
+	markerFloor protocol.DataTimestamp
 	// deadline is the end of the query's validity on the server's clock.
 	deadline protocol.Instant
 }
@@ -136,7 +138,7 @@ func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) 
 	if s.clock.Boot == 0 {
 		var clock protocol.PeerClock
 		clock.Observe(reply.Clock, now, now)
-		s.clock, s.deadline = reply.Clock, clock.Translate(deadline)
+		s.clock, s.deadline, s.markerFloor = reply.Clock, clock.Translate(deadline), reply.MarkerFloor
 	}
 	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
 	s.reclaimed = reply.Reclaimed
@@ -184,7 +186,7 @@ func (s *inventoryQuery) getKeyInventory(index int) *keyInventory {
 	f := &keyInventory{key: s.keys[index], query: s}
 	for slot, report := range s.holders {
 		if report != nil {
-			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, report.reclaimed, &report.entries[index])
+			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, report.reclaimed, report.markerFloor, &report.entries[index])
 		}
 	}
 	for _, report := range s.sources {

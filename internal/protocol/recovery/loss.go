@@ -15,6 +15,12 @@ func AcceptLoss(host Host, epoch protocol.Epoch) error {
 		if isCurrent = p != nil && p.IsHolder && p.CheckEpoch(epoch) == nil; isCurrent && p.ReplicaState == protocol.ReplicaEmpty {
 			return p.BecomeWitness()
 		}
+		// The marker floor does not cover the keys on which the server has counted as empty.
+		if isCurrent && !p.MarkerFloor.IsZero() {
+			lowered := *p
+			lowered.MarkerFloor = protocol.DataTimestamp{}
+			return &lowered
+		}
 		return p
 	})
 	for after, more := uint64(0), isCurrent; more && err == nil; {

@@ -149,7 +149,7 @@ func (r *Recovery) continueAsVoter(p *protocol.Partition) error {
 	if err := r.continueRepair(p); err != nil {
 		return err
 	}
-	return errors.Join(r.checkChangingKeys(p), r.advanceFloors(p), r.reclaimTombstones(p), r.checkClean(p))
+	return errors.Join(r.checkChangingKeys(p), r.advanceFloors(p), r.raiseMarkerFloor(p, p.Reclaimed), r.reclaimTombstones(p), r.checkClean(p))
 }
 
 // updateView lets update change a copy of the published view, unless the epoch has changed since p was loaded.

@@ -43,10 +43,11 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	if err := listEntries(host, request, cursor, &entryPage{reply: reply, view: before}); err != nil {
 		return err
 	}
-	// The replica state must not be newer than the entries, and the other fields not older.
+	// The replica state and the marker floor must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
 	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
 	reply.Reclaimed, reply.Floors, reply.MissedTombstones = after.Reclaimed, after.Floors, cursor < after.ReclaimedSequence
+	reply.MarkerFloor = before.MarkerFloor
 	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch
 	return nil
 }

@@ -53,12 +53,13 @@ func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
 func (r *Reader) readEpoch() protocol.Epoch   { return protocol.Epoch(r.ReadUvarint32()) }
 func (r *Reader) readNodeID() protocol.NodeID { return protocol.NodeID(r.ReadUvarint32()) }
 
-// The optional fields of a partition. Only the last has a value.
+// The optional fields of a partition. Only the last two have a value.
 const (
 	partitionWasWitness fieldTag = iota + 1
 	partitionIgnoresCursors
 	partitionHasRejoined
 	partitionFloors
+	partitionMarkerFloor
 )
 
 // AppendPartition appends a server's view of a partition, as its disk keeps it. It must end a record.
@@ -66,7 +67,23 @@ func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
 	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
 	buffer = codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
 	buffer = appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
-	return appendFloorsField(appendFlagField(buffer, partitionHasRejoined, p.HasRejoined), partitionFloors, &p.Floors)
+	buffer = appendFloorsField(appendFlagField(buffer, partitionHasRejoined, p.HasRejoined), partitionFloors, &p.Floors)
+	return appendTimestampField(buffer, partitionMarkerFloor, p.MarkerFloor)
+}
+
+// appendTimestampField appends timestamp as an optional field.
+func appendTimestampField(buffer []byte, tag fieldTag, timestamp protocol.DataTimestamp) []byte {
+	if timestamp.IsZero() {
+		return buffer
+	}
+	return AppendDataTimestamp(append(buffer, byte(tag)), timestamp)
+}
+
+func (r *Reader) readTimestampField(tag fieldTag) protocol.DataTimestamp {
+	if !r.takeField(tag) {
+		return protocol.DataTimestamp{}
+	}
+	return r.ReadDataTimestamp()
 }
 
 // ReadPartition reverses AppendPartition.
@@ -75,6 +92,6 @@ func (r *Reader) ReadPartition() *protocol.Partition {
 		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
 		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
 		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors), HasRejoined: r.takeField(partitionHasRejoined),
-		Floors: r.readFloorsField(partitionFloors),
+		Floors: r.readFloorsField(partitionFloors), MarkerFloor: r.readTimestampField(partitionMarkerFloor),
 	}
 }

@@ -86,6 +86,7 @@ const (
 	scanReplyReadiness
 	scanReplyConsensus
 	scanReplyFloors
+	scanReplyMarkerFloor
 )
 
 // AppendScanReply appends reply. A refusal ends after its assignment.
@@ -120,7 +121,7 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 			}
 		}
 	}
-	return appendFloorsField(buffer, scanReplyFloors, &reply.Floors)
+	return appendTimestampField(appendFloorsField(buffer, scanReplyFloors, &reply.Floors), scanReplyMarkerFloor, reply.MarkerFloor)
 }
 
 func appendPartitionIDs(buffer []byte, ids []protocol.PartitionID) []byte {
@@ -170,7 +171,7 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 			}
 		}
 	}
-	reply.Floors = r.readFloorsField(scanReplyFloors)
+	reply.Floors, reply.MarkerFloor = r.readFloorsField(scanReplyFloors), r.readTimestampField(scanReplyMarkerFloor)
 	return reply, r.Finish()
 }
 

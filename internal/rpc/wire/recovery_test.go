@@ -31,7 +31,7 @@ func FuzzScanReply(f *testing.F) {
 		&protocol.ScanReply{Assignment: movedAssignment, Readiness: &protocol.Readiness{NonVoting: []protocol.PartitionID{2, 300}}},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
-			Reclaimed: protocol.NewDataTimestamp(9), MissedTombstones: true, More: true, Next: sampleResume,
+			Reclaimed: protocol.NewDataTimestamp(9), MarkerFloor: protocol.NewDataTimestamp(8), MissedTombstones: true, More: true, Next: sampleResume,
 			Entries: []protocol.ScanEntry{
 				{Key: "absent", Abstention: protocol.ReplicaEmpty, Inventory: []protocol.InventoryEntry{{Version: protocol.VersionID{4}, Index: 2}}},
 				{Key: "live", State: sampleState, Confirmed: olderID, Complete: true, Held: 3},
@@ -57,7 +57,7 @@ func TestInvalidScansAreRejected(t *testing.T) {
 func TestPartitionRoundTrip(t *testing.T) {
 	expected := &protocol.Partition{
 		Assignment: movedAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
-		Reclaimed: protocol.NewDataTimestamp(9), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true, Floors: sampleFloors,
+		Reclaimed: protocol.NewDataTimestamp(9), MarkerFloor: protocol.NewDataTimestamp(8), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true, Floors: sampleFloors,
 	}
 	reader := NewReader(AppendPartition(nil, expected))
 	require.Equal(t, expected, reader.ReadPartition())

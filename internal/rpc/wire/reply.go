@@ -24,6 +24,7 @@ const (
 	replyLacksCopy
 	replyDigest
 	replyConsensus
+	replyMarkerFloor
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
@@ -65,7 +66,7 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 		buffer = appendConsensus(append(buffer, byte(replyConsensus)), reply.Consensus)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateFloor.Nanos()), uint64(reply.UnfinishedAge))
 	}
-	return buffer
+	return appendTimestampField(buffer, replyMarkerFloor, reply.MarkerFloor)
 }
 
 // DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
@@ -119,6 +120,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	if r.takeField(replyConsensus) {
 		reply.Consensus, reply.CreateFloor, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
+	reply.MarkerFloor = r.readTimestampField(replyMarkerFloor)
 	return r.Finish()
 }
 

@@ -66,6 +66,7 @@ var (
 		{Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 9, Data: make([]byte, 40), HasCopy: true}},
 	}
 	optionalFieldReplies = []protocol.Reply{
+		{MarkerFloor: protocol.NewDataTimestamp(8)},
 		{LacksCopy: true}, {WallNanos: 1, Digest: protocol.Digest{Key: protocol.DigestKey{2, 3}, Sum: 4}},
 		{State: protocol.State{ID: successorID}, Consensus: sampleConsensus, CreateFloor: protocol.NewDataTimestamp(5), UnfinishedAge: 3},
 	}

@@ -4,13 +4,16 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/background"
 )
 
 // captureCommit lands a version of key, and returns the state of its commit, which no server executes.
@@ -117,4 +120,39 @@ func TestFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
 	waitForReclaimFloor(claimedNanos - 1)
 	setTags(2, "")
 	waitForReclaimFloor(claimedNanos + 1)
+}
+
+func TestEightOldDisksBringBackNoDeletedObject(t *testing.T) {
+	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
+	const key = "b/deleted"
+	c.putObject("b/kept", 2000)
+	c.putObject(key, 2000)
+	c.waitForRepair()
+	deleted := getState(t, c.servers[0], key).State.ID.Version
+	restore := c.copyDisks(c.servers[:8]...)
+	c.start(c.servers[:8]...)
+	c.waitForVoters(c.servers...)
+	c.deleteObject(key)
+	// This replaces the three rounds that raise the floors.
+	floor := protocol.NewDataTimestamp(deleted.Timestamp.Nanos() + uint64(time.Hour))
+	for _, s := range c.servers {
+		recovery.AnswerScan(s.service.getWorker(0).newHost(background.UrgencyCatchUp), &protocol.ScanRequest{
+			Assignment: s.server.GetPartition(0).Assignment, Floors: protocol.Floors{Reclaim: floor, Create: floor, Write: floor},
+		})
+	}
+	requireReclaimed := func(t require.TestingT) {
+		for _, s := range c.servers {
+			require.Nil(t, getState(t, s, key).State.Marker)
+		}
+		for _, s := range c.servers[8:] {
+			require.GreaterOrEqual(t, s.server.GetPartition(0).MarkerFloor.Nanos(), deleted.Timestamp.Nanos())
+		}
+	}
+	c.waitUntil(requireReclaimed)
+	c.stop(c.servers...)
+	restore()
+	c.start(c.servers...)
+	c.waitForVoters(c.servers...)
+	requireReclaimed(t)
+	c.checkObjects()
 }

@@ -153,7 +153,7 @@ func TestEverybodyRestartsDuringReclaim(t *testing.T) {
 // Five markers and nine servers without one are also what remains of an acknowledged V1 after five
 // old disks were restored, so 404 could break the first promise.
 func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
-	runScript(t, func(s *script) {
+	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		withV1 := s.now
 		s.change(0, requestDelete)
@@ -161,7 +161,7 @@ func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
 		s.restart(span(5, 13))
 		s.restoreDisks(span(0, 4), withV1)
 		s.wait(timing.ReclaimAge)
-		s.requireOutcome(s.begin(0, requestGet), outcomeRefused)
+		s.requireOutcome(s.begin(0, requestGet), expected)
 		s.change(0, requestDelete)
 		s.requireNotFound()
 		s.requireConvergence()

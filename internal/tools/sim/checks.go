@@ -216,6 +216,25 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 	}
 }
 
+// checkMarkerFloors requires that no marker floor of a witness denies the newest committed version, if that is live.
+func (c *cluster) checkMarkerFloors(k *key) {
+	var denying protocol.SlotSet
+	isLive := false
+	for slot := range protocol.AllSlots.All() {
+		s := c.getHolder(slot)
+		state, partition := s.records[k.index], s.disk.partition
+		isLive = isLive || state.State.ID.Version == k.committed && state.State.IsLive()
+		if partition != nil && max(partition.ReplicaState, state.Abstention) <= protocol.ReplicaStale && state.State.Marker == nil &&
+			partition.MarkerFloor.Compare(k.committed.Timestamp) >= 0 {
+			denying.Add(slot)
+		}
+	}
+	if isLive && denying != 0 {
+		c.fail(CheckVotes, "witnesses %s have no marker of key %s, whose live version v%d is not above their marker floors",
+			formatSlots(denying), k.name, getRequestID(k.committed.ID))
+	}
+}
+
 // checkVoters requires that no quorum of voters could vote for a state older than one that a client
 // has been given. That fails long before any read happens to ask exactly those voters.
 func (c *cluster) checkVoters(k *key) {

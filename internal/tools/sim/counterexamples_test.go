@@ -157,7 +157,7 @@ func TestOldDiskOutlivesTombstone(t *testing.T) {
 
 //mutation:requires old disks do not outvote a reclaimed tombstone
 func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
-	runScript(t, func(s *script) {
+	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		withV1 := s.now
 		s.change(0, requestDelete)
@@ -165,7 +165,7 @@ func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 		s.restart(span(4, 9))
 		s.stop(span(10, 13))
 		s.restoreDisks(span(0, 3), withV1)
-		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.requireOutcome(s.begin(0, requestHead), expected)
 		s.restart(span(10, 13))
 		s.requireNotFound()
 		s.requireConvergence()
@@ -174,7 +174,7 @@ func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 
 //mutation:requires a read does not write back a tombstone that may be reclaimed
 func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
-	runScript(t, func(s *script) {
+	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		s.change(0, requestDelete)
 		withOldTombstone := s.now
@@ -187,7 +187,7 @@ func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 		s.stop(span(0, 3))
 		s.restart(span(5, 13))
 		s.restoreDisks(only(4), withOldTombstone)
-		s.requireOutcome(s.begin(0, requestHead), outcomeRefused)
+		s.requireOutcome(s.begin(0, requestHead), expected)
 		s.restoreDisks(span(0, 3), withV2)
 		s.requireNotFound()
 		s.requireConvergence()

@@ -74,6 +74,7 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 		if s.disk.partition == nil || !partition.Assignment.Equal(s.disk.partition.Assignment) {
 			s.wakeRecovery()
 		}
+		c.counters.addIf(s.disk.partition != nil && partition.MarkerFloor.Compare(s.disk.partition.MarkerFloor) > 0, "collection: raised a marker floor")
 		if old := s.disk.partition; old != nil && old.ReplicaState == protocol.ReplicaEmpty && partition.ReplicaState == protocol.ReplicaStale {
 			s.inheritLoss(partition)
 		}
@@ -85,6 +86,7 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 				c.raiseTolerance(c.getRequest(k.committed.ID))
 			}
 			c.checkVoters(k)
+			c.checkMarkerFloors(k)
 		}
 		s.notifyChange()
 	}
@@ -205,6 +207,7 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 		c.recordSuperseded(k)
 	}
 	c.checkRetirement(s, k, retired)
+	c.checkMarkerFloors(k)
 	if mutation.Kind == protocol.MutationAbstain {
 		c.checkVoters(k)
 	}

@@ -11,43 +11,10 @@ import (
 	"ecstore/internal/testutil/knownissue"
 )
 
-// restoreAfterReclaim deletes the key, and after the reclaim of its tombstone restarts all slots, restored with disks that have V1.
-func (s *script) restoreAfterReclaim(restored protocol.SlotSet) {
-	s.enableRepair()
-	withV1 := s.now
-	s.change(0, requestDelete)
-	s.waitForReclaim(allSlots)
-	s.restart(allSlots &^ restored)
-	s.restoreDisks(restored, withV1)
-}
-
 func (s *script) expectOtherOutcome(kind requestKind, promised, actual outcome) {
 	r := s.requireOutcome(s.begin(1, kind), actual)
 	knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, promised, r.outcome) })
 	r.outcome = outcomeRefused // This excludes the read from the linearizability check.
-}
-
-func TestKnownIssueOldDisksBringBackADeletedObject(t *testing.T) {
-	for name, slots := range map[string]struct{ restored, stopped protocol.SlotSet }{
-		"8 old disks":                    {span(0, 7), 0},
-		"6 old disks and 2 servers down": {span(0, 5), span(12, 13)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *script) {
-				s.restoreAfterReclaim(slots.restored)
-				s.stop(slots.stopped)
-				s.expectOtherOutcome(requestHead, outcomeNotFound, outcomeSuccess)
-			})
-		})
-	}
-}
-
-func TestKnownIssueFiveOldDisksBlockADeletedKey(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.restoreAfterReclaim(span(0, 4))
-		s.wait(timing.ReclaimAge)
-		s.expectOtherOutcome(requestGet, outcomeNotFound, outcomeRefused)
-	})
 }
 
 func TestKnownIssueTombstonesWaitForAStoppedServer(t *testing.T) {

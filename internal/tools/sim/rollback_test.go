@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -10,6 +11,7 @@ import (
 func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 	for _, lastRestored := range []protocol.Slot{5, 6} {
 		runFormat2Script(t, func(s *script, _ protocol.SlotSet) {
+			s.clusterMap.ClusterVersion = format.Version2
 			s.enableRepair()
 			withV1 := s.now
 			s.change(0, requestDelete)
@@ -25,7 +27,57 @@ func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 	}
 }
 
-// The replies equal those of a deleted object with 6 old disks and 4 servers down.
+// runWithAndWithoutMarkerFloors passes body the outcome of a read that only marker floors can decide.
+func runWithAndWithoutMarkerFloors(t *testing.T, body func(s *script, expected outcome)) {
+	runScript(t, func(s *script) { body(s, outcomeNotFound) })
+	runScript(t, func(s *script) {
+		s.clusterMap.ClusterVersion = format.Version2
+		body(s, outcomeRefused)
+	})
+}
+
+// restoreAfterReclaim deletes the key, and after the reclaim of its tombstone restarts all slots, restored with disks that have V1.
+func (s *script) restoreAfterReclaim(restored protocol.SlotSet) {
+	s.enableRepair()
+	withV1 := s.now
+	s.change(0, requestDelete)
+	s.waitForReclaim(allSlots)
+	s.restart(allSlots &^ restored)
+	s.restoreDisks(restored, withV1)
+}
+
+//mutation:requires a marker floor contradicts any number of old disks
+func TestOldDisksBringBackNoDeletedObject(t *testing.T) {
+	for name, test := range map[string]struct {
+		restored, stopped protocol.SlotSet
+		expected          outcome
+	}{
+		"5 old disks":                    {span(0, 4), 0, outcomeNotFound},
+		"7 old disks":                    {span(0, 6), 0, outcomeNotFound},
+		"8 old disks":                    {span(0, 7), 0, outcomeNotFound},
+		"9 old disks":                    {span(0, 8), 0, outcomeNotFound},
+		"6 old disks and 2 servers down": {span(0, 5), span(12, 13), outcomeNotFound},
+		"6 old disks and 4 servers down": {span(0, 5), span(10, 13), outcomeRefused},
+		"9 old disks and 4 servers down": {span(0, 8), span(10, 13), outcomeRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.restoreAfterReclaim(test.restored)
+				s.stop(test.stopped)
+				s.requireOutcome(s.begin(1, requestHead), test.expected)
+				s.wait(timing.ReclaimAge)
+				s.requireOutcome(s.begin(1, requestGet), test.expected)
+				s.restart(test.stopped)
+				s.requireConvergence()
+				s.requireNotFound()
+			})
+		})
+	}
+}
+
+// Without marker floors, the replies equal those of a deleted object with 6 old disks and 4 servers down.
+//
+//mutation:requires the marker floor waits for the markers in the backlogs
 func TestObjectThatFourReclaimingServersMissedStaysReadable(t *testing.T) {
 	runScriptWithTwoKeys(t, func(s *script) {
 		missed := s.hold(landsTo(span(10, 13)), commitsTo(span(10, 13)), confirmsTo(span(10, 13)))
