@@ -18,5 +18,7 @@ That flood is shed by the queue of operations. Hundreds of concurrent large tran
 The test of the removed limit became `TestFloodOfTheBusiestBucketCausesNoRefusalInAnother`.
 
 **Still open.** A model that compared the tests with those of the previous release found that the flood which begins with the proxy was no longer tested.
-The other bucket then has 91 ms against the old test's bound of 4 (`TestKnownIssueFloodOfANewProxyIsNotLimited`). A flood that begins 5 s after viewers with 200 reads a second
-is not limited either: 167 ms instead of 10, throughout 10 simulated minutes (`TestKnownIssueFloodSoonAfterTheViewersIsNotLimited`). No fix was tried.
+The other bucket then has 91 ms against the old test's bound of 4 (`TestKnownIssueFloodOfANewProxyIsNotLimited`).
+
+**A flood soon after the viewers.** One that began 5 s after viewers with 200 reads a second was never limited: they had 167 ms instead of 10. Their usual rate needed 9 s to reach the fixed threshold of 50, and the flood's overtook it.
+A tenth of their current rate now suffices, which takes 3.4 s at any rate. The cost is that a main bucket which reaches a new proxy that much later, with a backlog, yields too. The test is `TestFloodSoonAfterTheViewersIsLimited`.

@@ -60,14 +60,13 @@ func TestKnownIssueFloodOfANewProxyIsNotLimited(t *testing.T) {
 }
 
 // After 5 s, the usual rate of the viewers is still a sixth of their 200 reads a second.
-func TestKnownIssueFloodSoonAfterTheViewersIsNotLimited(t *testing.T) {
+func TestFloodSoonAfterTheViewersIsLimited(t *testing.T) {
 	const interval = 5 * time.Millisecond
 	c := &modelCluster{serviceTime: 500 * time.Microsecond, latency: 10 * time.Millisecond}
 	runClosedLoop(t, c, 0, func(t *testing.T) {
 		c.readOtherBucket(t, 5*time.Second, interval, 2*c.latency)
 		defer c.startClients(0, 300)()
 		c.readOtherBucket(t, 30*time.Second, interval, time.Second)
-		maxLatency := c.measureOtherBucket(t, 3*time.Second, interval)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, maxLatency, 2*c.latency) })
+		assert.Less(t, c.measureOtherBucket(t, 3*time.Second, interval), 2*c.latency)
 	})
 }

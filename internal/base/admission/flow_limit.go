@@ -14,6 +14,8 @@ const (
 	// A flow yields only to flows that have minViewerRate reads of viewers in all, and a usual rate of minUsualRate.
 	// The latter keeps the order in which tenants reach a new process from mattering.
 	minViewerRate, minUsualRate = 100, 50
+	// Slow flows would need up to 21 s for minUsualRate. minUsualShare of their current rate suffices, which takes 3.4 s.
+	minUsualShare = 0.1
 	// A flow keeps minFlowRate, minFlowShare of the rate of the flows that it yields to, and burstFactor times its usual rate.
 	// burstFactor exceeds the 3 attempts of a client that retries, so a limit cannot sustain the backlog of a usual load.
 	minFlowRate, minFlowShare, burstFactor = 512, 0.25, 4
@@ -62,7 +64,9 @@ func (p *protectedLoad) addFlow(f *isolatedFlow) {
 	p.standingCost += f.standingCost
 }
 
-func (p *protectedLoad) isEstablished() bool { return p.usualRate >= minUsualRate }
+func (p *protectedLoad) isEstablished() bool {
+	return p.usualRate >= minUsualRate || p.viewerRate >= minViewerRate && p.usualRate >= minUsualShare*p.costRate
+}
 
 // computeGuaranteedRate returns the lowest limit of a flow that has usualRate, or 0 if p needs no protection.
 func (p *protectedLoad) computeGuaranteedRate(usualRate float64) float64 {
