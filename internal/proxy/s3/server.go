@@ -115,7 +115,7 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	*r = request{Exchange: exchange, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	err := r.explainAbandonment(s.dispatch(r))
-	if s.config.PaceRefusal != nil && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
+	if s.config.PaceRefusal != nil && !r.ExceedsHeadMemory && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
 		r.releaseMemory()
 		s.config.PaceRefusal()
 	}
@@ -148,7 +148,7 @@ func (s *Server) dispatch(r *request) error {
 		return r.operation.handle(s, r)
 	}
 	s.addCORSHeaders(r)
-	if r.ExceedsConnectionLimit {
+	if r.ExceedsConnectionLimit || r.ExceedsHeadMemory {
 		return object.ErrOverloaded
 	}
 	if r.operation.isFrequent && s.config.ShedEarly != nil {

@@ -52,6 +52,8 @@ type Exchange struct {
 	RemoteAddress string
 	// ExceedsConnectionLimit requires the handler to refuse the request.
 	ExceedsConnectionLimit bool
+	// ExceedsHeadMemory requires the handler to refuse the request without any wait.
+	ExceedsHeadMemory bool
 
 	// Status is the status that was sent, or 0 before the response has started.
 	Status int

@@ -8,7 +8,7 @@ import (
 // maxWaitingHandshakes bounds the memory of the handshakes that wait for their clients, at 30 to 70 KiB each.
 const maxWaitingHandshakes = 4096
 
-// handshakeList holds the handshakes that wait for their clients, oldest first. Above its limit it ends the oldest, so
+// handshakeList holds the handshakes, or the request heads, that wait for their clients, oldest first. Above its limit it ends the oldest, so
 // that stalled ones do not keep new clients out.
 type handshakeList struct {
 	limit      int

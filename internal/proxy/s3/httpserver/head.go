@@ -37,7 +37,7 @@ func (w *worker) readHead() error {
 	*e = Exchange{Headers: e.Headers[:0], headerLines: e.headerLines[:0], Body: &w.body, RemoteAddress: w.remoteAddress, worker: w}
 	w.body, w.keepAlive = requestBody{worker: w}, false
 	reader := w.input.getReader()
-	head, err := peekHead(reader)
+	head, err := w.waitForHead(reader)
 	if errors.Is(err, bufio.ErrBufferFull) && reader.Size() < MaxHeadLength {
 		if !w.acquireLargeHead() {
 			return errTooManyLargeHeads

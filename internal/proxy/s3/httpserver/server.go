@@ -49,13 +49,15 @@ type Server struct {
 	// poller is nil until the first connection.
 	poller *poller.Poller[*connection]
 
-	largeHeadCount atomic.Int32
+	largeHeadCount   atomic.Int32
+	chargedHeadBytes atomic.Int64
+	incompleteHeads  handshakeList
 }
 
 // NewServer returns a Server that is ready for Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, table: newConnectionTable(descriptor.ClientQuota), handshakes: newHandshakeSemaphore(config.StallTimeout)}
-	s.waitingHandshakes.limit = maxWaitingHandshakes
+	s.waitingHandshakes.limit, s.incompleteHeads.limit = maxWaitingHandshakes, maxIncompleteHeads
 	s.openTransport, s.workers = s.moveToPoller, newWorkerPool()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborting, s.abort = context.WithCancel(context.Background())

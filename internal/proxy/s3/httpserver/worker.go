@@ -73,12 +73,13 @@ func (w *worker) serveRequest() bool {
 	w.socket.limitTotalRead(w.getHeadTimeout())
 	if err := w.readHead(); err != nil {
 		w.rejectHead(err)
+		w.input, w.head, w.exchange = input{}, nil, Exchange{}
 		w.lingerBeforeClose()
 		return false
 	}
 	w.socket.limitEachRead()
 	w.exchange.ExceedsConnectionLimit, w.keepAlive = w.isRefused, w.keepAlive && !w.isRefused
-	w.server.config.Handler(&w.exchange)
+	w.callHandler()
 	if w.exchange.Status == 0 || w.exchange.unsentLength != 0 {
 		return false
 	}

@@ -1,0 +1,31 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+)
+
+const (
+	// maxIncompleteHeads bounds the requests that hold a goroutine and a reader while they wait for the rest of their head.
+	maxIncompleteHeads = 4096
+	// The requests in progress whose heads exceed maxUnchargedHeadLength have at most maxChargedHeadBytes in them.
+	maxUnchargedHeadLength, maxChargedHeadBytes = 2 << 10, 32 << 20
+)
+
+// waitForHead is peekHead. Above maxIncompleteHeads it closes the connection that has waited longest, so that stalled
+// clients do not keep new ones out.
+func (w *worker) waitForHead(reader *bufio.Reader) ([]byte, error) {
+	if buffered, _ := reader.Peek(reader.Buffered()); len(buffered) > 0 && !bytes.Contains(bytes.TrimLeft(buffered, "\r\n"), []byte("\r\n\r\n")) {
+		defer w.server.incompleteHeads.removeTransport(w.server.incompleteHeads.addTransport(w.socket.transport))
+	}
+	return peekHead(reader)
+}
+
+// callHandler counts the head toward maxChargedHeadBytes meanwhile.
+func (w *worker) callHandler() {
+	if length := int64(len(w.head)); length > maxUnchargedHeadLength {
+		w.exchange.ExceedsHeadMemory = w.server.chargedHeadBytes.Add(length) > maxChargedHeadBytes
+		defer w.server.chargedHeadBytes.Add(-length)
+	}
+	w.server.config.Handler(&w.exchange)
+}
