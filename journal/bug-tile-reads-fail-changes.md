@@ -9,7 +9,17 @@
 **Fix.** For 5 s after a fetch has taken over 250 ms, operations without fetches use a second connection, which servers see as another interactive one. The same load then had 304 changes and no failure.
 Choosing the connection once per operation still failed those that began with the readers. Cost: one more connection per storage process, without the shared batches, also while a disk is slow.
 
-**Open.** The reads themselves fail once together they need more than 5 s. They need a window that follows the delivered rate, as pieces have. That was not attempted.
-The expected failure is `issue_tile_reads_fail_on_a_slow_link.py`.
-
 **Test.** `TestChangeDoesNotWaitBehindTheRepliesOfTileReads`.
+
+## The reads themselves
+
+**How it showed.** Of 64 concurrent reads of 500 KiB at 20 Mbit/s, most got `ServiceUnavailable`.
+
+**Cause.** Only memory bounded the fetches in flight, and the link also carries the replies to reads that have timed out.
+
+**Fix.** Such a timeout is a `SlowDown`, and starts a [limit](../docs/overload.md#tile-reads-on-a-slow-link) that follows the durations of reads.
+A first version started it at any fragment that took 3 s. That would have throttled servers with a constant lag, whose reads all succeed.
+
+**Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With that first version and 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 29 in each later 10 s.
+
+**Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`.

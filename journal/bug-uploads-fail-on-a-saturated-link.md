@@ -58,3 +58,17 @@ With all replies over 0.5 s late, handoffs start half of that latency later.
 At a constant 7 Mbit/s, 1 of 4 PUTs of 7.8 MB failed; the cause is not known.
 
 **Tests:** `TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth`, `TestRepeatedPieceIsReadableAtEverySize`.
+
+## The last of several pieces
+
+**Cause:** At 7 Mbit/s the empty last piece shared a connection with another upload's piece, which takes 4.2 s there. A last piece with data cannot be repeated, and its timeout was reported like a failure of the servers.
+
+**Fix:** An empty last piece takes the connection of reads to each server that has acknowledged all earlier ones. Three runs of 4 PUTs of 7.8 MB at 7 Mbit/s then succeeded within 51 s.
+Without that rule, one of four runs had a refusal, one took 82 s and one did not end in 300 s. Any other last piece that is still queued after 4 s ends with `SlowDown`, before a marker is sent.
+
+**Cost:** A last piece that would have landed in the fifth second is refused. So is one whose servers have just become silent, with `SlowDown` instead of `ServiceUnavailable`.
+
+**Remains:** Below 6 Mbit/s one piece takes over 5 s, in which no server acknowledges anything, so the proxy cannot tell the link from an outage. Shorter pieces would only lower that rate,
+and were not tried. The expected failure is `issue_piece_outlasts_the_deadline.py`.
+
+**Tests:** `TestEmptyLastPiecePassesOtherPieces`, `TestQueuedLastPieceIsShedWithoutEffect`.

@@ -27,7 +27,13 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 		return false
 	}
 	if request.NeedsDeadline() {
-		r.schedule.landingEnd, r.schedule.hasSentDeadline = 0, true
+		r.schedule.hasSentDeadline = true
+		// The prepare of a conditional change accompanies its lands, and cannot make it take effect.
+		if request.Kind == protocol.RequestBallot && request.Consensus.Accepted == (protocol.Ballot{}) {
+			r.schedule.limitsOnlyQueuedLands = true
+		} else {
+			r.schedule.landingEnd = 0
+		}
 		var isValid bool
 		if request.Deadline, isValid = node.translateDeadline(r.schedule.deadline); !isValid {
 			return false

@@ -10,10 +10,18 @@ import (
 // A change needs several round trips within one deadline, so its short messages avoid the connections on which fragments queue.
 
 // observeReplyQueue follows each reply. A slow disk also triggers it, which costs only a connection.
-func (c *Cluster) observeReplyQueue(class trafficClass, latency, now time.Duration) {
+func (n *Node) observeReplyQueue(class trafficClass, latency, now time.Duration) {
+	c := n.cluster
 	if deadline := c.config.Timing.Deadline; class == classFetch && latency > deadline/20 {
 		c.fetchBacklogEnd.Store(int64(now + deadline))
+		n.fetchBacklogEnd.Store(int64(now + deadline))
 	}
+}
+
+// HasFetchBacklog reports whether a read of key needs a server whose fragments are arriving, but late.
+func (c *Cluster) HasFetchBacklog(key string) bool {
+	now := int64(getUptime())
+	return c.needsAnyNode(key, func(node *Node) bool { return now < node.fetchBacklogEnd.Load() })
 }
 
 // chooseConnection prefers the connection of reads, whose batches all requests then share. It keeps the commit
@@ -22,7 +30,7 @@ func (r *Run) chooseConnection(slot protocol.Slot, request *protocol.Request) rp
 	if !r.FetchesFragments && int64(r.now) < r.cluster.fetchBacklogEnd.Load() {
 		r.shortLane = rpc.LaneChange
 	}
-	if r.lane == rpc.LaneInteractive ||
+	if r.lane == rpc.LaneInteractive || r.DrainedSlots.Contains(slot) ||
 		r.permit != nil && request.NeedsDeadline() && r.answered[classBulk].Contains(slot) {
 		return r.shortLane
 	}

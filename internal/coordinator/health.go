@@ -32,7 +32,7 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *proto
 	case len(reply.Fragments) == 0 || len(reply.Fragments[0].Data) == 0:
 		class = classRead
 	}
-	r.cluster.observeReplyQueue(class, latency, r.now)
+	r.Nodes[slot].observeReplyQueue(class, latency, r.now)
 	r.answered[class].Add(slot)
 	r.Nodes[slot].observeLatency(class, latency, r.now)
 	if class == classRead || class == classFetch {

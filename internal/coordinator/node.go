@@ -49,6 +49,8 @@ type Node struct {
 	lagEnd    atomic.Int64
 	clock     atomic.Pointer[clockSample]
 	diskScore atomic.Int32
+	// fetchBacklogEnd is the uptime until which the server counts for Cluster.HasFetchBacklog.
+	fetchBacklogEnd atomic.Int64
 
 	pings, diskProbes probeSchedule
 	latencies         [trafficClassCount]serverLatency

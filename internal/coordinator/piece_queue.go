@@ -296,6 +296,13 @@ func (p *PiecePermit) isInTransit() bool {
 	return p.callCount > 0 && (p.acknowledgementCount < protocol.VoteQuorum || getUptime() < p.drainEnd)
 }
 
+// hasCommitQuorum reports whether a commit quorum of servers has acknowledged the piece.
+func (p *PiecePermit) hasCommitQuorum() bool {
+	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
+	return p.acknowledged.Count() >= protocol.CommitQuorum
+}
+
 // HasSlowPieces reports whether even the quickest servers have recently taken a fifth of the deadline for a piece.
 func (c *Cluster) HasSlowPieces() bool {
 	c.pieces.mutex.Lock()
@@ -303,13 +310,13 @@ func (c *Cluster) HasSlowPieces() bool {
 	return getUptime() < c.pieces.slowEnd
 }
 
-// isProgressing reports whether a commit quorum of servers has acknowledged the piece or works off a queue.
-func (p *PiecePermit) isProgressing() bool {
+// isProgressing reports whether a commit quorum of servers has acknowledged the piece or, at the given uptime, worked off a queue.
+func (p *PiecePermit) isProgressing(uptime time.Duration) bool {
 	p.cluster.pieces.mutex.Lock()
+	defer p.cluster.pieces.mutex.Unlock()
 	slots := p.acknowledged
-	p.cluster.pieces.mutex.Unlock()
 	for slot, node := range p.nodes {
-		if node != nil && node.HasRecentAcknowledgement() {
+		if node != nil && node.hasAcknowledgementNear(uptime) {
 			slots.Add(protocol.Slot(slot))
 		}
 	}
@@ -320,7 +327,11 @@ func (p *PiecePermit) isProgressing() bool {
 func (n *Node) HasRecentAcknowledgement() bool {
 	n.cluster.pieces.mutex.Lock()
 	defer n.cluster.pieces.mutex.Unlock()
-	return n.window.lastAcknowledgement != 0 && getUptime()-n.window.lastAcknowledgement < n.cluster.config.Timing.Deadline
+	return n.hasAcknowledgementNear(getUptime())
+}
+
+func (n *Node) hasAcknowledgementNear(uptime time.Duration) bool {
+	return n.window.lastAcknowledgement != 0 && uptime-n.window.lastAcknowledgement < n.cluster.config.Timing.Deadline
 }
 
 // HasPieceBacklog reports whether the server is so far behind that it must get no further piece.

@@ -76,6 +76,10 @@ type Run struct {
 	ExtendsDeadline bool
 	// LimitsLanding ends an Operation with a permit once its lands have left too little time for a commit. See CanLandAgain.
 	LimitsLanding bool
+	// LimitsQueuedLanding is LimitsLanding for a piece that cannot be repeated. It applies later, and only while most lands are unanswered.
+	LimitsQueuedLanding bool
+	// DrainedSlots holds the slots whose land is empty and follows no unanswered one, so that it may pass the pieces of other uploads.
+	DrainedSlots protocol.SlotSet
 	// FetchesFragments says that the replies may carry the bytes of an object.
 	FetchesFragments bool
 }
@@ -117,9 +121,11 @@ func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermi
 	r.permit, r.shortLane = permit, rpc.LaneInteractive
 	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
-	r.schedule = schedule{replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
+	r.schedule = schedule{start: r.now, replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
 	if r.LimitsLanding && permit != nil {
 		r.schedule.landingEnd = r.now + timing.Deadline*3/5
+	} else if r.LimitsQueuedLanding && permit != nil {
+		r.schedule.landingEnd, r.schedule.limitsOnlyQueuedLands = r.now+timing.Deadline*4/5, true
 	}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
@@ -131,7 +137,7 @@ func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermi
 	return operation.Err()
 }
 
-// CanLandAgain reports whether LimitsLanding has ended the Operation, which has then sent no marker.
+// CanLandAgain reports whether a limit on the landing has ended the Operation, which has then sent neither a marker nor a proposal.
 func (r *Run) CanLandAgain() bool { return r.schedule.isLandingLate }
 
 // GetContacted returns the slots that a finished Operation sent requests to.

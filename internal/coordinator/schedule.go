@@ -9,17 +9,19 @@ import (
 
 // schedule holds the local times of the timer events.
 type schedule struct {
-	hedge, replyTimeout, deadline time.Duration
+	start, hedge, replyTimeout, deadline time.Duration
 	// hedgeDelay doubles with every hedge that no request follows.
 	hedgeDelay time.Duration
 	// latestHedge ends the postponement of the first hedge. It is 0 until that is due.
 	latestHedge time.Duration
 	// wake is 0 unless the Operation has called WakeAfter.
 	wake time.Duration
-	// landingEnd is 0 unless Run.LimitsLanding still applies. isLandingLate says that it has ended the Operation.
+	// landingEnd is 0 unless Run.LimitsLanding or LimitsQueuedLanding still applies. isLandingLate says that it has ended the Operation.
 	landingEnd    time.Duration
 	isLandingLate bool
-	// hasSentDeadline says that a request with NeedsDeadline was sent, after which the Operation is neither extended nor repeated.
+	// limitsOnlyQueuedLands postpones landingEnd to the deadline if a commit quorum has acknowledged the piece.
+	limitsOnlyQueuedLands bool
+	// hasSentDeadline says that a request with NeedsDeadline was sent.
 	hasSentDeadline bool
 	// armed is when the timer fires, or 0.
 	armed time.Duration
@@ -65,14 +67,30 @@ func (r *Run) postponeHedge(delay time.Duration) {
 // checkDeadline reports whether the deadline has passed and cannot be extended. The transport ends every call, and so the extensions.
 func (r *Run) checkDeadline() (isExpired bool) {
 	if s := &r.schedule; s.landingEnd != 0 && r.now >= s.landingEnd {
-		if s.landingEnd = 0; !r.resultSent && r.permit.isProgressing() {
-			s.deadline, s.isLandingLate = r.now, true
-		}
+		r.checkLanding()
 	}
-	if r.now >= r.schedule.deadline && r.ExtendsDeadline && r.permit.isProgressing() {
+	if r.now >= r.schedule.deadline && r.ExtendsDeadline && r.permit.isProgressing(r.now) {
 		r.schedule.deadline = r.now + r.cluster.config.Timing.GetReplyTimeout()
 	}
 	return r.now >= r.schedule.deadline
+}
+
+// checkLanding ends the Operation at landingEnd, unless its servers are silent.
+func (r *Run) checkLanding() {
+	s := &r.schedule
+	progressTime := r.now
+	if s.limitsOnlyQueuedLands {
+		progressTime = s.start // The first piece on a link that has just slowed can take longer than landingEnd.
+	}
+	switch s.landingEnd = 0; {
+	case r.resultSent || !r.permit.isProgressing(progressTime):
+	case !s.limitsOnlyQueuedLands || !r.permit.hasCommitQuorum():
+		s.deadline, s.isLandingLate = min(s.deadline, r.now), true
+	case r.now < s.deadline:
+		s.landingEnd = s.deadline
+	default:
+		s.isLandingLate = r.cluster.HasSlowPieces()
+	}
 }
 
 // handleTimer goes by the schedule alone, so a call left over from an earlier use does no harm.

@@ -107,7 +107,12 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
 	} else if options.Sink != nil {
-		if err := p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional); err != nil {
+		releasePermit, err := p.limitFetch(request.Key)
+		if err == nil {
+			defer releasePermit()
+			err = p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional)
+		}
+		if err != nil {
 			call.entry, call.needsBody = nil, nil
 			call.Recycle()
 			return err
@@ -144,7 +149,19 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if _, isDownload := result.Body.(*transfer.Download); !isDownload && call.HasStreams() {
 		call.CloseStreams(call.getStreams())
 	}
+	if errors.Is(err, protocol.ErrDeadline) && p.cluster.HasFetchBacklog(request.Key) {
+		p.fetches.markActive()
+		err = fmt.Errorf("%w: %w", errSaturatedFetches, err)
+	}
 	return classifyError(err)
+}
+
+// limitFetch is fetchLimiter.acquirePermit while that applies to key.
+func (p *Proxy) limitFetch(key string) (releasePermit func(), _ error) {
+	if !p.fetches.isActive() || !p.cluster.HasFetchBacklog(key) {
+		return func() {}, nil
+	}
+	return p.fetches.acquirePermit(key)
 }
 
 // admitFetch waits for the memory of a read without cached bytes.

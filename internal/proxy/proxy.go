@@ -58,6 +58,7 @@ type Proxy struct {
 	streamBudget, inlineBudget       *transfer.Budget
 	assemblyBudget                   *transfer.AssemblyBudget
 	operations                       *operationLimiter
+	fetches                          *fetchLimiter
 	readSharer, putSharer, tagSharer sharer
 	conditionalQueue                 keyQueue
 	spareVotes                       spareVotePolicy
@@ -80,6 +81,7 @@ func New(config Config) *Proxy {
 	}
 	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory, config.SpoolDirectory)
 	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
+	p.fetches = newFetchLimiter(p.cluster.GetTiming().Deadline)
 	registerLimiterMetrics(config.Registerer, p.operations)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(p.cluster)

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 
@@ -18,6 +19,9 @@ import (
 // maxRewindCount lets one upload outlast a restart of each of its servers in turn, and give up the slow ones.
 const maxRewindCount = protocol.SlotCount + protocol.MaxUnavailableSlots
 
+// errLateLanding marks a write that has ended without effect, because its piece waited too long behind others.
+var errLateLanding = fmt.Errorf("%w: the links to the storage servers are saturated", object.ErrOverloaded)
+
 // writeCall is the pooled state of one write.
 type writeCall struct {
 	run     coordinator.Run
@@ -31,6 +35,8 @@ type writeCall struct {
 	isAccepted bool
 	// mayRepeatPiece allows a second attempt for a body of one piece, and needsRepeatedPiece asks for it.
 	mayRepeatPiece, needsRepeatedPiece bool
+	// isCompletion says that the write is a step of a multipart completion, whose earlier steps have had an effect.
+	isCompletion bool
 }
 
 var writeCalls = sync.Pool{New: func() any { return new(writeCall) }}
@@ -81,7 +87,7 @@ func (p *Proxy) writeVersion(
 		return object.Info{}, errUnresponsive
 	}
 	call := writeCalls.Get().(*writeCall)
-	call.isExecuted, call.isAccepted = false, false
+	call.isExecuted, call.isAccepted, call.isCompletion = false, false, completeOptions != nil
 	defer func() {
 		call.findLanded = nil
 		if call.encoder.Close(); call.isExecuted {
@@ -195,6 +201,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		run.Recycler = call
 	}
 	run.Attacher, run.LimitsLanding = &call.encoder, call.mayRepeatPiece && options.Placements == nil
+	run.LimitsQueuedLanding, run.DrainedSlots = !call.isCompletion, call.encoder.GetDrainedSlots()
 	route := run.Prepare(p.cluster, key, lane, coordinator.PurposeWrite)
 	// The backlog of a server that lags says nothing about the network.
 	if node := run.Nodes[protocol.GetCopySlot(key)]; node != nil && !node.IsSlow() {
@@ -229,7 +236,9 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		plainWrite.Init(route, options)
 	}
 	if err := run.ExecuteWithPermit(write, permit); err != nil {
-		call.needsRepeatedPiece = run.CanLandAgain()
+		if run.CanLandAgain() {
+			call.needsRepeatedPiece, err = run.LimitsLanding, fmt.Errorf("%w: piece_length=%d: %w", errLateLanding, call.encoder.GetPieceLength(), err)
+		}
 		if landed := write.GetInsufficientLanding(); options.Placements != nil && landed.FindServers() != 0 {
 			call.findLanded = write.GetInsufficientLanding
 			call.encoder.AddSlowSlots(options.Placements.FindServers() &^ landed.FindServers())

@@ -101,7 +101,7 @@ func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
 }
 
 // shareChange is shareRound for a change that replaces everything that an earlier one of its kind has set.
-// If the client of the change that runs has disconnected, the others take another round.
+// If the client of the change that runs has disconnected, or its piece was late, the others take another round.
 func (s *sharer) shareChange(key string, change func() error) error {
 	_, err := s.shareWrite(key, func() (string, error) { return "", change() })
 	return err
@@ -115,7 +115,7 @@ func (s *sharer) shareWrite(key string, write func() (headers string, _ error)) 
 			result.Headers, err = write()
 			return result, err
 		})
-		if hasRun || !errors.Is(err, object.ErrAbandoned) {
+		if hasRun || !errors.Is(err, object.ErrAbandoned) && !errors.Is(err, errLateLanding) {
 			return result.Headers, err
 		}
 	}

@@ -30,12 +30,14 @@ const (
 	LaneDownload
 	// LaneChange is such a second connection of LaneInteractive, for requests that must not wait behind fetched fragments.
 	LaneChange
+	// LaneListing is a third connection of LaneBulk, for requests that must not wait behind the pieces of uploads.
+	LaneListing
 	laneCount
 )
 
 // getWireLane returns the lane that the handshake names.
 func (l Lane) getWireLane() Lane {
-	if l == LaneDownload {
+	if l == LaneDownload || l == LaneListing {
 		return LaneBulk
 	} else if l == LaneChange {
 		return LaneInteractive
@@ -48,7 +50,7 @@ func (l Lane) String() string {
 	if l >= laneCount {
 		return fmt.Sprintf("lane(%d)", uint8(l))
 	}
-	return [...]string{"interactive", "bulk", "repair", "download", "change"}[l]
+	return [...]string{"interactive", "bulk", "repair", "download", "change", "listing"}[l]
 }
 
 // Encoder produces a payload. AppendTo runs at most once, synchronously and

@@ -174,7 +174,7 @@ func (r *round) sendRequest(id protocol.NodeID, limit int) {
 	}
 	cluster := r.lister.cluster
 	header := cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
-	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneBulk, &listEncoder{header, request}, r, uint32(id)) == nil {
+	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneListing, &listEncoder{header, request}, r, uint32(id)) == nil {
 		if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
 			r.awaitedHealthyCount++
 		}
@@ -234,7 +234,7 @@ func (r *round) collectReplies(ctx context.Context) (exhausted bool) {
 // owes a reply. The quorum that a round then accepts is safe at any time; it only needs more replies.
 func (r *round) awaitsOnlySilentServers() bool {
 	for id := range r.awaited {
-		if node := r.lister.cluster.GetNode(id); node != nil && !node.IsSilent(rpc.LaneBulk) && !node.IsSilent(rpc.LaneInteractive) {
+		if node := r.lister.cluster.GetNode(id); node != nil && !node.IsSilent(rpc.LaneListing) && !node.IsSilent(rpc.LaneInteractive) {
 			return false
 		}
 	}

@@ -35,6 +35,9 @@ type pipeline struct {
 	wake              chan struct{}
 	// isDraining makes a slot ready only once it has acknowledged every piece.
 	isDraining bool
+	// firstLanded holds the fragments whose first piece was acknowledged at the start, and hasSentPiece says that another has followed.
+	firstLanded  protocol.Placements
+	hasSentPiece bool
 
 	mutex        sync.Mutex
 	placements   protocol.Placements
@@ -71,7 +74,8 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			Fragment: protocol.Upload{Version: version},
 		},
 	}
-	p.acknowledged = new(first.GetLanded()).FindServers()
+	p.firstLanded = first.GetLanded()
+	p.acknowledged = p.firstLanded.FindServers()
 	for e.pipeline = p; ; {
 		if err := p.encodeNextPiece(e); err != nil {
 			e.pipeline = nil
@@ -94,6 +98,23 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 		}
 		p.sendPiece(e, &placements, permit)
 	}
+}
+
+// GetDrainedSlots returns the slots that have acknowledged every earlier piece, if the current one is empty.
+func (e *Encoder) GetDrainedSlots() (drained protocol.SlotSet) {
+	p := e.pipeline
+	if p == nil || !p.isDraining {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for slot := range p.acknowledged.All() {
+		// The handoffs of a first piece are missing from inFlight.
+		if p.inFlight[slot] == 0 && (p.hasSentPiece || p.placements[slot] == p.firstLanded[slot]) {
+			drained.Add(slot)
+		}
+	}
+	return drained
 }
 
 // encodeNextPiece sends empty pieces while the client is slow, since a server drops a fragment that gets none.
@@ -136,6 +157,7 @@ func (p *pipeline) AppendTo(buffer []byte) []byte { return wire.AppendRequest(bu
 
 func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements, permit *coordinator.PiecePermit) {
 	defer permit.Finish()
+	p.hasSentPiece = true
 	for slot, indexes := range placements {
 		for index := range indexes.All() {
 			p.request.Fragment.Index = index
