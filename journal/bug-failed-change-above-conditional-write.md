@@ -54,7 +54,8 @@ A read that saw no fence at all was [a further bug](bug-read-misses-every-fence.
 ## What remains
 
 - With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
-  A flag that it stored the fence as a voter might make that a proof. Nobody has modelled it.
+  Nor would a flag that it stored the fence as a voter. The server may then have run on an older image, acknowledged a delayed commit of F as the tenth slot, and returned to the image with the fence.
+  Every disk is the same as after a plain restart, so a read of C could be stale.
 
 **Tests:** `internal/tools/sim/fence_test.go`, `TestFencedCommitIsRefusedFromFormat3AlsoInAReplay`, and `checkFence` in every seed. `TestFailedPutIsWrittenBackDuringCreate` expected
 a create to be acknowledged below a PUT that had failed three hours before. It now expects 503.

@@ -15,7 +15,7 @@ import (
 const (
 	// maxClockSpread is the largest difference at which VoteQuorum clocks agree.
 	maxClockSpread = 250 * time.Millisecond
-	// maxCoordinatorSkew is how far the median of fewer than CommitQuorum clocks may be behind the coordinator's.
+	// maxCoordinatorSkew is how far the median of fewer than CommitQuorum clocks may be from the coordinator's.
 	maxCoordinatorSkew = time.Minute
 	// MaxClockError is the largest error of a wall clock that counts as right.
 	MaxClockError = 250 * time.Millisecond
@@ -75,7 +75,7 @@ func (c *changeClock) recordClock(slot Slot, reply *Reply) {
 }
 
 // hasTime reports whether the median lies between right clocks, or is close to one. The first replies may all come from
-// one host or zone, and a time that is too early would let the change expire. Their median therefore counts only if the
+// one host or zone, and a wrong time would advance or delay expiry. Their median therefore counts only if the
 // coordinator's clock agrees, which the signature of a request has compared with the client's.
 func (c *changeClock) hasTime() bool {
 	count := c.sampled.Count()
@@ -84,8 +84,17 @@ func (c *changeClock) hasTime() bool {
 	}
 	hasMedian := count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
 		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread) || mutation.IsDisabled("5 clocks that disagree give no time"))
-	isTooEarly := c.readings[count/2]+uint64(maxCoordinatorSkew) < c.origin.WallNanos
-	return hasMedian && (!isTooEarly || mutation.IsDisabled("5 clocks behind the coordinator's give no time"))
+	median := c.readings[count/2]
+	return hasMedian && !c.isTooLate(median) && (!c.isTooEarly(median) || mutation.IsDisabled("5 clocks behind the coordinator's give no time"))
+}
+
+func (c *changeClock) isTooEarly(wallNanos uint64) bool {
+	return wallNanos+uint64(maxCoordinatorSkew) < c.origin.WallNanos
+}
+
+func (c *changeClock) isTooLate(wallNanos uint64) bool {
+	return c.origin.WallNanos != 0 && wallNanos > c.origin.WallNanos+uint64(maxCoordinatorSkew) &&
+		!mutation.IsDisabled("5 clocks ahead of the coordinator's give no time")
 }
 
 // getTime requires hasTime.
@@ -93,7 +102,12 @@ func (c *changeClock) getTime() uint64 {
 	if !c.origin.UsesServerClocks || mutation.IsDisabled("timestamps come from the servers' clocks") {
 		return c.origin.WallNanos
 	}
-	return c.readings[c.sampled.Count()/2]
+	// A median that is too late is one of CommitQuorum readings or more. The fifth lowest of those also lies between right clocks.
+	median, fifthLowest := c.readings[c.sampled.Count()/2], c.readings[MaxUnavailableSlots]
+	if c.isTooLate(median) && !c.isTooEarly(fifthLowest) {
+		return fifthLowest
+	}
+	return median
 }
 
 // majorityCount is the least number of slots of which no two disjoint sets exist.
