@@ -19,7 +19,7 @@ A floor that spreads with every scan, like the other three, was rejected: an old
 **Cost.** Up to 9 bytes in a stored view, a scan reply and a reply about an absent key. In a partition with deletes, each server sends 14 probes and lists 5 backlogs before it reclaims above its floor.
 
 **What remains.** If 10 old disks are the only servers that reply, they are a consistent earlier cluster, and only state outside the partition could show the rollback. With 10 or more and a newer one, the key answers 503 until it is written or deleted.
-A server whose comparison has failed, as while it abstains on a key, has a lower floor until a later step of its partition repeats it. If no server that replies has a floor, the first fix applies.
+A server whose comparison has failed, as while it abstains on a key, has a lower floor until a retry succeeds. If no server that replies has a floor, the first fix applies.
 
 **Tests:** `TestOldDisksBringBackNoDeletedObject` and `TestSixOrSevenOldDisksBringBackNoDeletedObject` in the simulator, which also checks every floor after each disk write of every seed. `TestEightOldDisksBringBackNoDeletedObject`
 runs real servers and stores in one process. The reclaim age of an hour cannot be configured, so there is none with separate processes.

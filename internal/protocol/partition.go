@@ -156,6 +156,11 @@ func (p *Partition) BecomeWitness() *Partition {
 	return &witness
 }
 
+// CanRaiseMarkerFloor reports whether MarkerFloor is below both timestamp and its next value.
+func (p *Partition) CanRaiseMarkerFloor(timestamp DataTimestamp) bool {
+	return p.IsVoter() && p.MarkerFloor.Compare(timestamp) < 0 && p.MarkerFloor.Compare(p.Floors.Reclaim) < 0
+}
+
 // GetJoinEpoch returns the KeyState.JoinEpoch of a state that the server stores now.
 func (p *Partition) GetJoinEpoch() Epoch {
 	if p.Assignment.GetFirstPredecessor(p.Slot).Node == 0 {

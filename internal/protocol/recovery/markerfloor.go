@@ -26,8 +26,7 @@ type markerCheck struct {
 func (r *Recovery) raiseMarkerFloor(p *protocol.Partition, timestamp protocol.DataTimestamp) error {
 	c := &r.repair.markers
 	if c.pending == 0 || c.epoch != p.Assignment.Epoch {
-		if timestamp.Compare(p.MarkerFloor) <= 0 || p.Floors.Reclaim.Compare(p.MarkerFloor) <= 0 ||
-			r.host.Now().Uptime < c.nextStart || r.host.GetClusterVersion() < format.Version3 {
+		if !p.CanRaiseMarkerFloor(timestamp) || r.host.Now().Uptime < c.nextStart || r.host.GetClusterVersion() < format.Version3 {
 			return nil
 		}
 		if err := r.beginMarkerCheck(p); err != nil || c.pending == 0 {

@@ -210,6 +210,11 @@ func (s *Service) watchStore() {
 		}
 		if time.Now().After(nextReclaim) {
 			due = append(due, s.store.ListPartitions(engine.FilterReclaimable)...)
+			for id, view := range s.listPartitions() {
+				if view.CanRaiseMarkerFloor(view.Reclaimed) {
+					due = append(due, id)
+				}
+			}
 			nextReclaim = time.Now().Add(s.Timing.ReclaimAge / 16)
 		}
 		for _, id := range due {
