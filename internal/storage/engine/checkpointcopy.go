@@ -37,8 +37,8 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 		if s.recovery.MayLackMarkers {
 			return s.states.log.removeCheckpointCopy()
 		}
-		if applied, salvaged := c.header.position, *s.salvagedPosition; cmp.Or(cmp.Compare(applied.segment, salvaged.segment), cmp.Compare(applied.offset, salvaged.offset)) <= 0 {
-			c.header.position = salvaged
+		if !c.header.position.isAfter(s.salvagedPosition.logPosition) {
+			c.header.position = *s.salvagedPosition
 		}
 	}
 	data := codec.AppendString(make([]byte, crc32.Size), string(c.header.encode()))
@@ -53,6 +53,20 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 	}
 	s.logFailure("cannot write the copy of the checkpoint record", err)
 	return s.states.log.removeCheckpointCopy()
+}
+
+func (p logPosition) isAfter(other logPosition) bool {
+	return cmp.Or(cmp.Compare(p.segment, other.segment), cmp.Compare(p.offset, other.offset)) > 0
+}
+
+// hasNewerCheckpointCopy reports whether the index, whose checkpoint record is header, has lost a committed checkpoint.
+func (s *Store) hasNewerCheckpointCopy(header *checkpointRecord) bool {
+	c, err := s.states.log.readCheckpointCopy()
+	if err != nil || header.states == nil {
+		return false
+	}
+	return c.header.states.start > header.states.start || c.header.states.end > header.states.end ||
+		!s.isRebuilding && c.header.position.isAfter(header.position.logPosition)
 }
 
 func (d directory) removeCheckpointCopy() error {

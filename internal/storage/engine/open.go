@@ -140,6 +140,9 @@ func (s *Store) prepareDirectories() error {
 }
 
 func (s *Store) loadState() error {
+	if err := s.index.verifyManifest(); err != nil {
+		return err
+	}
 	// An existing index is read-only until the log tail has been decoded.
 	if err := s.index.open(!s.recovery.IsNew && !s.isRebuilding); err != nil {
 		return err
@@ -152,6 +155,8 @@ func (s *Store) loadState() error {
 	case s.rebuildProgress != 0 && (header.states == nil || header.position != s.applied):
 		// The progress file is removed before the replay of the log, except by the release of format 2.
 		return errors.New("it has no checkpoint record of the interrupted rebuild")
+	case s.hasNewerCheckpointCopy(&header):
+		return errors.New("its checkpoint record is older than the copy in the state log")
 	case isFound:
 		s.applied, s.sequence, s.copyBytes = header.position, header.boots[len(header.boots)-1].Sequence, header.copyBytes
 		s.earlierBoots = header.boots[max(0, len(header.boots)-maxBootCount):]
