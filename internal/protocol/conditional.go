@@ -39,6 +39,8 @@ type ConditionalChange struct {
 	highest   DataTimestamp
 	ballot    Ballot
 	promises  *ballotRound
+	// ballotFollowsLanding says that the fragments had landed before the latest prepare.
+	ballotFollowsLanding bool
 	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
 	own       *Proposal
 	ownBallot Ballot
@@ -239,7 +241,7 @@ func (c *ConditionalChange) prepare() {
 	if c.write.options.Marker != nil {
 		c.startLanding()
 	}
-	c.ballot = c.chooseBallot()
+	c.ballot, c.ballotFollowsLanding = c.chooseBallot(), c.write.hasLanded()
 	prepare := &Consensus{Promise: c.ballot}
 	var required *StateID
 	if c.check.DependsOnMetadata {
@@ -378,6 +380,10 @@ func (c *ConditionalChange) accept(proposal *Proposal, next func()) {
 
 func (c *ConditionalChange) proposeOwn() {
 	c.awaitLanding(func() {
+		if c.own == nil && c.hasMissedHeaderUpdate() {
+			c.readBase(c.evaluateBase)
+			return
+		}
 		if c.own == nil && c.write.origin.isAbandoned() {
 			c.write.end(ErrAbandoned)
 			return

@@ -172,6 +172,20 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 	return buildModification(date, ballotTime, latest.dataNanos)
 }
 
+// hasMissedHeaderUpdate reports whether a reply to a land shows a header update of the base that the promises do not. That update
+// may have seen no fragment, and so may have reported a date after the ballot.
+func (c *ConditionalChange) hasMissedHeaderUpdate() bool {
+	if c.ballotFollowsLanding || mutation.IsDisabled("a header update during the landing takes another ballot") {
+		return false
+	}
+	for slot := range c.write.findReporters(c.base.ID.Version).All() {
+		if c.write.first[slot].ID.GetLatestTime().Compare(c.promises.latestTime) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // convertDate returns the Unix nanoseconds of a result of Condition.GetDate, or 0 for the zero time.
 func convertDate(date time.Time) uint64 {
 	return uint64(max(date.UnixMilli(), 0)) * uint64(time.Millisecond)

@@ -505,3 +505,17 @@ func TestEveryAttemptOfACompletionReservesItsPosition(t *testing.T) {
 		}
 	})
 }
+
+//mutation:requires a header update during the landing takes another ballot
+func TestConditionalWriteIsDatedAfterAHeaderUpdateDuringItsLanding(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		base := s.put()
+		lands := s.hold(s.via(1, landsTo(allSlots)))
+		attempt, _ := s.beginCompletionIf(1, base)
+		s.wait(200 * time.Millisecond)
+		update := s.change(0, requestUpdateHeaders)
+		lands.release()
+		s.requireOutcome(attempt, outcomeSuccess)
+		require.Greater(s.t, u.modification.Time.UnixNano(), int64(update.sentID.GetLatestTime().Nanos()))
+	})
+}

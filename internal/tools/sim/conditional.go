@@ -20,6 +20,8 @@ const (
 type condition struct {
 	// data is 0 for an absent key, and tags 0 for any tags.
 	data, tags int
+	// matchesAny makes each check set data to the current version, as "If-Match: *" does.
+	matchesAny bool
 	// interruptedStep is where the interruption of the request begins.
 	interruptedStep conditionalStep
 }
@@ -68,6 +70,9 @@ func (r *clientRequest) buildCondition() *protocol.Condition {
 		}
 		if r.condition.tags != 0 && current.IsLive() {
 			r.observedValues[protocol.RegisterTags], _ = strconv.Atoi(current.Values[protocol.RegisterTags])
+		}
+		if r.condition.matchesAny && current.IsLive() {
+			r.condition.data = r.observedData
 		}
 		if r.observedData != r.condition.data || r.observedValues[protocol.RegisterTags] != r.condition.tags {
 			return protocol.ErrPreconditionFailed
