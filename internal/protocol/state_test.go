@@ -22,6 +22,7 @@ var stateGenerator = rapid.Custom(func(t *rapid.T) State {
 			values[register] = fmt.Sprint(index, register, state.ID.Metadata[register])
 		}
 	}
+	values[RegisterDate] = formatDate(state.ID.Metadata[RegisterDate])
 	values[RegisterHeaders] += AnnexSeparator // Headers may contain it.
 	state.joinValues(&values)
 	return state
