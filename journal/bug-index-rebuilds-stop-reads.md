@@ -17,5 +17,7 @@ Reading the old index instead was not built, because it helps only if that is in
 **What remains.** A server with an invalid state record, or a damaged marker in its log tail, may have lost an acknowledged change of an unknown key, and still counts as empty. Five of those in
 a partition without five voters need `accept-loss`, as five lost disks do (`TestKnownIssueFiveCorruptStateLogsStopARestartedPartition`).
 Counting them as stale would serve an old version once six have lost the same marker.
+A failed attempt accepted nine servers with disks instead of ten. That test then passed, but a script with 5 old disks, 5 servers down and 4 that had missed an acknowledged DELETE read the deleted object.
+Accepting nine only if the other five reply as empty, and none of them because its slot has moved, would stay within the limit of 5 lost disks. That was not built.
 
 **Tests:** `TestAllServersRebuildTheirIndexesInOneRestart`, `TestRebuildWithoutTheIndexLosesNoChange`, `TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords`.

@@ -311,11 +311,12 @@ func TestNewHolderIsNoWitnessAtOnce(t *testing.T) {
 //mutation:requires a witness has no leftover markers
 func TestReturningHoldersDoNotReviveDeletedObject(t *testing.T) {
 	for _, restored := range []protocol.SlotSet{span(4, 5), span(4, 7)} {
-		runReturningHoldersScript(t, restored)
+		runReturningHoldersScript(t, restored, false)
+		runReturningHoldersScript(t, restored, true)
 	}
 }
 
-func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet) {
+func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet, hasMarkerFloors bool) {
 	runMembershipScript(t, func(s *script) {
 		withV1 := s.now
 		former := s.moveSlots(span(0, 3))
@@ -323,6 +324,9 @@ func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet) {
 		s.waitForJoins()
 		s.change(0, requestDelete)
 		s.waitForReclaim(allSlots)
+		if !hasMarkerFloors {
+			s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.MarkerFloor = protocol.DataTimestamp{} })
+		}
 		for slot, holder := range former {
 			require.True(s.t, s.tryChangeHolder(protocol.Slot(slot), holder))
 		}
