@@ -37,5 +37,14 @@ Median PUT latency in ms, in three alternating runs of the commit before 489e793
 On an idle machine, a later commit with this and other fixes had unchanged latency and CPU under `tiles` at 20,000 operations/s. Its closed-loop preload of 20,000 keys took 3.8 s (2.9 to 5.9) instead of 2.2 s.
 Handoffs for servers that are merely busy are the probable cause, which was not isolated.
 
+**Timeouts under load.** One random fault run of 5056f26 had 26 refusals that no fault permits. The 10 in its report were PUTs that began within 0.2 s and reached their deadline. Its log was not kept, and that commit precedes the change of the hedge.
+These attempts, on the shared machine at load averages of 200 to 400, did not reproduce it, so its cause is unknown:
+
+| Attempt | Result |
+|---|---|
+| Three more runs of 7 minutes at 400 operations/s with seed 7, one of them of 5056f26 | No such refusal. Two failed because a recovery took over 120 s, and so had only 8 and 9 faults. Their PUTs took 1.1 s at the median, and up to 4.0 and 5.5 s |
+| Eight outages of 4 servers in 4 minutes, on three commits at once | No refusal. The p99 of PUTs was 401 ms before this rule, 457 at 5056f26 and 500 with the change of the hedge. That of tag updates, which land nothing, was 334, 354 and 369 |
+| 200,000 random schedules of one `Write`, with 1 to 4 silent servers and false suspicions | Each landed, and none had to wait for a reply timeout. The most fragments sent were 56, or 115 after reply timeouts |
+
 **Tests.** `TestPutSurvivesFourLossesBeforeItsCommit`, `TestWriteLandsOnAnyTenServersDespiteFalseSuspicions`, `TestUploadOutlastsTheFailureOfFourServers`, and the simulator's `durability` check.
 `TestRequestsSurviveTheLossOfAllConnections` no longer waits for 10 durable fragments, and passed 600 runs. Scripts that need a version with 12 fragments, as an earlier release leaves it, now acknowledge two fragments without storing them.
