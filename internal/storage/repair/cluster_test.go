@@ -32,6 +32,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/testparallel"
 	"ecstore/internal/testutil/testport"
 )
@@ -204,7 +205,7 @@ func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing pr
 	t.Cleanup(func() { c.stop(c.servers...) })
 	for _, node := range clusterMap.Nodes {
 		c.control.unstarted[node.ID] = true
-		c.servers = append(c.servers, &testServer{node: node, disk: vfs.NewMem(), faults: fault.NewInjector(fault.Settings{})})
+		c.servers = append(c.servers, &testServer{node: node, disk: storagetest.NewMemoryFS(), faults: fault.NewInjector(fault.Settings{})})
 	}
 	c.start(c.servers...)
 	client := rpc.NewClient(rpc.ClientConfig{Name: "proxy", Credentials: c.credentials})
@@ -222,7 +223,7 @@ func (c *testCluster) describeNode(index int) placement.Node {
 
 // addServer starts a new server with the given faults, and then makes change to the map.
 func (c *testCluster) addServer(faults fault.Settings, change func(*placement.Map)) *testServer {
-	added := &testServer{node: c.describeNode(len(c.servers)), disk: vfs.NewMem(), faults: fault.NewInjector(fault.Settings{})}
+	added := &testServer{node: c.describeNode(len(c.servers)), disk: storagetest.NewMemoryFS(), faults: fault.NewInjector(fault.Settings{})}
 	added.node.ID = protocol.NodeID(len(c.servers) + 1)
 	c.servers = append(c.servers, added)
 	c.start(added)
@@ -282,7 +283,7 @@ func (c *testCluster) stop(servers ...*testServer) {
 func (c *testCluster) wipe(servers ...*testServer) {
 	c.stop(servers...)
 	for _, s := range servers {
-		s.disk = vfs.NewMem()
+		s.disk = storagetest.NewMemoryFS()
 	}
 	c.start(servers...)
 }
@@ -292,7 +293,7 @@ func (c *testCluster) copyDisks(servers ...*testServer) (restore func()) {
 	c.stop(servers...)
 	copies := make([]vfs.FS, len(servers))
 	for i, s := range servers {
-		copies[i] = vfs.NewMem()
+		copies[i] = storagetest.NewMemoryFS()
 		_, err := vfs.Clone(s.disk, copies[i], storePath, storePath)
 		require.NoError(c.t, err)
 	}

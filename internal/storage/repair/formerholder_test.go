@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
@@ -16,6 +15,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/storagetest"
 )
 
 func (c *testCluster) setNodeState(state placement.NodeState, servers ...*testServer) {
@@ -282,7 +282,7 @@ func TestNewHoldersInheritTheirSlotsAfterARestartOfAll(t *testing.T) {
 	replaced := holders[:protocol.MaxJoiningSlots]
 	c.stop(c.servers...)
 	c.setNodeState(placement.StateRemoved, replaced...)
-	holders[13].disk = vfs.NewMem()
+	holders[13].disk = storagetest.NewMemoryFS()
 	c.start(c.servers...)
 	c.checkFullRedundancy(replaced...)
 	c.retry(func() error {

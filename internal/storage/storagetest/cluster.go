@@ -68,7 +68,7 @@ func StartHosts(t testing.TB, nodeCount, disksPerHost, partitionCount int) *Clus
 	require.NoError(t, err)
 	c.SetMap(clusterMap)
 	for _, entry := range clusterMap.Nodes {
-		node := &Node{ID: entry.ID, Faults: fault.NewInjector(fault.Settings{}), FS: newMemoryFS(), cluster: c}
+		node := &Node{ID: entry.ID, Faults: fault.NewInjector(fault.Settings{}), FS: NewMemoryFS(), cluster: c}
 		c.Nodes = append(c.Nodes, node)
 		node.Start(protocol.ReplicaVoter)
 		t.Cleanup(node.Stop)

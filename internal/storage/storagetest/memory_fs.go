@@ -3,6 +3,7 @@ package storagetest
 import (
 	"io"
 	"path"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,7 @@ const pageBytes = 16 << 10
 
 // MemoryFS is a vfs.MemFS that stores the files created by OpenReadWrite, which are the segments, in pages. The WriteAt of a
 // vfs.MemFS appends one byte at a time, so with the race detector a few uploads can exceed their deadline.
-// A paged file must be written only by WriteAt, and must not be linked, reused, replaced by Create or moved with its directory.
+// A paged file must be written only by WriteAt, and must not be linked, reused or replaced by Create.
 type MemoryFS struct {
 	*vfs.MemFS
 
@@ -20,7 +21,8 @@ type MemoryFS struct {
 	contents map[string]*pagedContent
 }
 
-func newMemoryFS() *MemoryFS {
+// NewMemoryFS returns an empty file system.
+func NewMemoryFS() *MemoryFS {
 	return &MemoryFS{MemFS: vfs.NewMem(), contents: map[string]*pagedContent{}}
 }
 
@@ -69,9 +71,34 @@ func (m *MemoryFS) Rename(oldName, newName string) error {
 	defer m.mutex.Unlock()
 	err := m.MemFS.Rename(oldName, newName)
 	if err == nil {
-		content := m.contents[normalizePath(oldName)]
-		delete(m.contents, normalizePath(oldName))
-		m.contents[normalizePath(newName)] = content
+		moved := m.detachContents(oldName)
+		m.detachContents(newName)
+		for suffix, content := range moved {
+			m.contents[normalizePath(newName)+suffix] = content
+		}
+	}
+	return err
+}
+
+// detachContents removes the contents at and below name, and returns them by the rest of their path.
+func (m *MemoryFS) detachContents(name string) map[string]*pagedContent {
+	detached := map[string]*pagedContent{}
+	for filePath, content := range m.contents {
+		if suffix, hasPrefix := strings.CutPrefix(filePath, normalizePath(name)); hasPrefix && (suffix == "" || suffix[0] == '/') {
+			detached[suffix] = content
+			delete(m.contents, filePath)
+		}
+	}
+	return detached
+}
+
+// RemoveAll implements vfs.FS.
+func (m *MemoryFS) RemoveAll(name string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := m.MemFS.RemoveAll(name)
+	if err == nil {
+		m.detachContents(name)
 	}
 	return err
 }
