@@ -20,6 +20,6 @@ Choosing the connection once per operation still failed those that began with th
 **Fix.** Such a timeout is a `SlowDown`, and starts a [limit](../docs/overload.md#tile-reads-on-a-slow-link) that follows the durations of reads.
 A first version started it at any fragment that took 3 s. That would have throttled servers with a constant lag, whose reads all succeed.
 
-**Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With that first version and 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 29 in each later 10 s.
+**Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 19 to 29 in each later 10 s.
 
 **Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`.

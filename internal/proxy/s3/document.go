@@ -68,7 +68,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	return r.document, r.confirmClient()
 }
 
-// receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.
+// receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte and answered a probe.
 func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
 	received, relay := r.getAccount().NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
 	defer received.Close()
@@ -79,6 +79,10 @@ func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
 	} else if size > maxSize {
 		return r.newLengthError(maxSize)
 	}
+	if err := r.confirmClient(); err != nil {
+		return err
+	}
+	p.source = http.NoBody
 	if err := r.reserveMemory(min(decodedSizeRatio*int(size), maxDecodedSize)); err != nil {
 		return err
 	}

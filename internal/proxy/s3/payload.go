@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -168,13 +169,43 @@ func (p *payload) Read(destination []byte) (int, error) {
 	return count, s3err.IncompleteBody.Errorf("the body ended or was malformed after %d of %d bytes", p.readSize, p.size)
 }
 
+// readEnd reads what follows the declared size, such as a trailer. It may be called again.
+func (p *payload) readEnd() error {
+	var excess [1]byte
+	if _, err := io.ReadFull(p, excess[:]); err == nil || p.size >= 0 && p.readSize > p.size {
+		return s3err.IncompleteBody.Errorf("the body is longer than its declared size of %d bytes", p.size)
+	} else if err != io.EOF {
+		return err
+	}
+	p.source = http.NoBody
+	return nil
+}
+
+// confirmedBody is a payload whose last Read includes the remaining waits for the client: for the end of the body, and for the
+// answer to a probe. The store counts its memory as held by a slow client only during a Read.
+type confirmedBody struct {
+	*payload
+	request *request
+}
+
+func (b confirmedBody) Read(destination []byte) (int, error) {
+	count, err := b.payload.Read(destination)
+	if count == 0 || b.readSize < b.size || err != nil && err != io.EOF {
+		return count, err
+	}
+	if err = b.readEnd(); err == nil {
+		err = b.request.confirmClient()
+	}
+	if err != nil {
+		return 0, err // io.ReadFull would drop an error that accompanies the last byte.
+	}
+	return count, nil
+}
+
 // finish checks that the body ends here and matches every digest that the client declared.
 // crc is the CRC64NVME of the bytes read.
 func (p *payload) finish(crc uint64) (attributes metadata.Attributes, err error) {
-	var excess [1]byte
-	if _, err := io.ReadFull(p, excess[:]); err == nil || p.size >= 0 && p.readSize > p.size {
-		return attributes, s3err.IncompleteBody.Errorf("the body is longer than its declared size of %d bytes", p.size)
-	} else if err != io.EOF {
+	if err := p.readEnd(); err != nil {
 		return attributes, err
 	}
 	if p.sha256Hash != nil && string(p.sha256Hash.Sum(nil)) != p.expectedSHA256 {

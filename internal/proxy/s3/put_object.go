@@ -84,10 +84,10 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		defer background.Close()
 		body.md5Hash = background
 	}
-	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r, r.condition, body, body.size, metadata.DateHeaders
+	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r, r.condition, confirmedBody{body, r}, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
-		if err == nil {
+		if err == nil && body.size == 0 {
 			err = r.confirmClient()
 		}
 		if err == nil {
