@@ -19,6 +19,7 @@ The test of the removed limit became `TestFloodOfTheBusiestBucketCausesNoRefusal
 
 **Still open.** A model that compared the tests with those of the previous release found that the flood which begins with the proxy was no longer tested.
 The other bucket then has 91 ms against the old test's bound of 4 (`TestKnownIssueFloodOfANewProxyIsNotLimited`).
+An attempt denied a usual rate to a new flow with a backlog beside viewers without one. It limited that flood, but also the main bucket: that waited under a constant lag, lost throughput, and failed `TestRetryingBucketRecoversBesideAnother`.
 
 **A flood soon after the viewers.** One that began 5 s after viewers with 200 reads a second was never limited: they had 167 ms instead of 10. Their usual rate needed 9 s to reach the fixed threshold of 50, and the flood's overtook it.
 A tenth of their current rate now suffices, which takes 3.4 s at any rate. The cost is that a main bucket which reaches a new proxy that much later, with a backlog, yields too. The test is `TestFloodSoonAfterTheViewersIsLimited`.

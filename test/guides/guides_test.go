@@ -32,7 +32,7 @@ func TestGuides(t *testing.T) {
 		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
 		"swift-names": testCopyFromSwiftReplicaWithOldNames, "swift-headers": testCopyFromSwiftReplicaWithOldHeaders, "swift-type-conflict": testCopyFromSwiftWithContentTypeConflict,
-		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign,
+		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign, "long-tags": testCopyUploadsLongTagsWithTheBytes, "canceled-tags": testCanceledCopyFinishesItsTags,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

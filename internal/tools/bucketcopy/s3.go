@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -29,6 +30,8 @@ type Bucket struct {
 	name, prefix string
 	// PartSize is also the size above which an object is uploaded in parts.
 	PartSize int64
+	// isEcstore is set by describeObject. refusesLongHeads says that an old release or a load balancer has refused long tags in an upload.
+	isEcstore, refusesLongHeads atomic.Bool
 }
 
 // newTransport never decompresses: a tile with "Content-Encoding: gzip" is copied as it is stored.
@@ -148,9 +151,19 @@ var requestTags = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Tagging-Dir
 func (b *Bucket) describeObject(ctx context.Context, key string) (description, error) {
 	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
+		if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+			b.detectEcstore(refusal.Response.Header)
+		}
 		return description{}, translateNotFound(err)
 	}
+	b.detectEcstore(getResponseHeader(output.ResultMetadata))
 	return b.readDescription(ctx, key, output.ResultMetadata)
+}
+
+func (b *Bucket) detectEcstore(header http.Header) {
+	if header.Get("X-Ecstore-Backend-Requests") != "" {
+		b.isEcstore.Store(true)
+	}
 }
 
 func (b *Bucket) openObject(ctx context.Context, key string) (description, io.ReadCloser, error) {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -21,6 +23,16 @@ import (
 
 // maxTaggingHeaderLength bounds the tags together with the stored headers. That leaves room in any store's request head for the longest key and the signature.
 const maxTaggingHeaderLength = 3 << 10
+
+// maxEcstoreTaggingHeaderLength leaves that room in the 24 KiB of ecstore.
+const maxEcstoreTaggingHeaderLength = 20 << 10
+
+// finishTags follows an upload without its tags. It outlasts ctx and retries, because the source may no longer have them later.
+func (b *Bucket) finishTags(ctx context.Context, key string, tags map[string]string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	return retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) error { return b.putTags(ctx, key, tags) })
+}
 
 func (b *Bucket) putTags(ctx context.Context, key string, tags map[string]string) error {
 	tagging := &types.Tagging{TagSet: []types.Tag{}}
@@ -75,7 +87,7 @@ func requireETag(etag string) func(*s3.Options) {
 	return setHeaders(map[string]string{"If-Match": `"` + etag + `"`})
 }
 
-// putObject replaces the version with presentETag. Long tags follow in a request of their own.
+// putObject replaces the version with presentETag. Tags that do not fit in the head follow in a request of their own.
 func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) (etag string, _ error) {
 	tags := url.Values{}
 	for name, value := range original.tags {
@@ -86,7 +98,8 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 		headerLength += 2*len(name) + len(value) // The signature repeats each name.
 	}
 	hasLongTags := len(tags) > 0 && headerLength > maxTaggingHeaderLength
-	if hasLongTags {
+	defersTags := hasLongTags && (headerLength > maxEcstoreTaggingHeaderLength || !b.isEcstore.Load() || b.refusesLongHeads.Load())
+	if defersTags {
 		clear(tags)
 	}
 	upload := b.uploadWhole
@@ -94,11 +107,15 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 		upload = b.uploadInParts
 	}
 	etag, err := upload(ctx, key, original, body, setHeaders(map[string]string{"X-Amz-Tagging": tags.Encode()}), requireETag(presentETag))
-	if etag = strings.Trim(etag, `"`); err == nil {
-		err = b.recordSourceETag(ctx, key, etag, original)
+	if status := getStatusCode(err); hasLongTags && !defersTags && isPermanent(err) && (status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge) {
+		b.refusesLongHeads.Store(true)
+		return "", fmt.Errorf("an upload with header_length=%d got status %d", headerLength, status) // This error is retried.
 	}
-	if err == nil && hasLongTags {
-		err = b.putTags(ctx, key, original.tags)
+	if etag = strings.Trim(etag, `"`); err == nil && defersTags {
+		err = b.finishTags(ctx, key, original.tags)
+	}
+	if err == nil {
+		err = b.recordSourceETag(ctx, key, etag, original)
 	}
 	return etag, err
 }
