@@ -14,12 +14,21 @@ It polls the socket from the operation's timer, so no goroutine blocks. A proof 
 **Cost.** One round trip to the client, within the deadline, for a change that has taken over 250 ms. A client with a longer round trip than that always pays it.
 A PUT whose client has vanished delays those that share its round by up to a deadline. A DeleteObjects that needs more than four probes gets a chunked response.
 
+A variant that probes in every change was built too. These are three runs of `ecstore bench --keys 5000 --duration 3s --mix put=12,tag=20 --clients 512` on `ecstore dev`, on an idle machine of 32 cores.
+No PUT took 250 ms. On a saturated machine the results varied too much to show the cost of the probes there.
+
+| Build | Operations/s | Proxy CPU-µs per operation |
+|---|---|---|
+| Before | 13,940, 16,235, 16,161 | 403, 328, 329 |
+| The fix | 16,156, 16,081, 16,201 | 377, 343, 330 |
+| A probe in every change | 15,610, 15,820, 16,041 | 429, 431, 401 |
+
 **What remains.**
 
 | Case | Why |
 |---|---|
 | Behind a load balancer | The balancer acknowledges the probe. The proxy receives the same bytes as for a client that waits, whose change it must commit |
-| The client leaves, its FIN is lost and the later write begins, all within 250 ms of a proof | Only a probe in every change would show that |
+| The client leaves, its FIN is lost and the later write begins, all within 250 ms of a proof | Only a probe in every change would show that. It adds a client's round trip to each, and a request of several changes would use up its four probes at once. It was not tried with real clients, and is not kept |
 | A fifth probe of a request without heartbeats, such as a long DeleteObjects over HTTP/1.0 | No further byte of the response is known before its status |
 | A change of a bucket that waits for the control plane; an unconditional change below cluster version 3 | They get only the first probe |
 
