@@ -102,7 +102,8 @@ func newAcceptLossCommand() *cobra.Command {
 
 func confirmLoss(ctx context.Context, s *operatorSession, loss *control.Loss) error {
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
-		"Writes that only those disks knew of will be lost. The removed servers must never run again on their old directories.\nType yes to continue: ",
+		"Writes that only those disks knew of will be lost. Keep removed servers that fail writes running until `ecstore node wait` ends:\n"+
+		"the count above includes none of the objects that need their fragments. Other removed servers must never run again on their old directories.\nType yes to continue: ",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
 	lines := make(chan string, 1)
 	go func() {

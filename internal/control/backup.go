@@ -64,14 +64,14 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 	if len(s.catalog.AccessKeys)+len(s.catalog.Buckets) == 0 {
 		return fmt.Errorf("%s has no buckets or access keys: expected a backup or the cache file of a proxy", path)
 	} else if ids := s.catalog.ListUndecryptedKeys(); len(ids) > 0 {
-		return fmt.Errorf("%s lacks the secrets of the access keys %v: restore another file, or delete those keys from this one", path, ids)
+		return fmt.Errorf("%s lacks the secrets of the access keys %v: restore another file, or delete those keys and the checksum from this one", path, ids)
 	}
 	// An interrupted restore may have left the entries of another file.
 	if err := o.commitIfUninitialized(ctx, []clientv3.Op{clientv3.OpDelete(watchedPrefix, clientv3.WithPrefix())}); err != nil {
 		return err
 	}
 	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for _, batch := range splitOperations(slices.Concat(putEntries(s.catalog), putUnloggedRevocations(s), putIncarnations(s.incarnations, nil))) {
+	for _, batch := range splitOperations(slices.Concat(putEntries(s.catalog, s.clusterMap.ClusterVersion), putUnloggedRevocations(s), putIncarnations(s.incarnations, nil))) {
 		if err := o.commitIfUninitialized(ctx, batch); err != nil {
 			return err
 		}

@@ -48,16 +48,16 @@ func putOutboxEntry(change catalog.Change) clientv3.Op {
 }
 
 // putEntries returns the operations that store the entries of contents, and delete those that are nil.
-func putEntries(contents catalog.Contents) []clientv3.Op {
-	return appendEntryOperations(appendEntryOperations(nil, bucketPrefix, contents.Buckets), accessKeyPrefix, contents.AccessKeys)
+func putEntries(contents catalog.Contents, clusterVersion format.Version) []clientv3.Op {
+	return appendEntryOperations(appendEntryOperations(nil, bucketPrefix, contents.Buckets, clusterVersion), accessKeyPrefix, contents.AccessKeys, clusterVersion)
 }
 
-func appendEntryOperations[T any](operations []clientv3.Op, prefix string, entries map[string]*T) []clientv3.Op {
+func appendEntryOperations[T any](operations []clientv3.Op, prefix string, entries map[string]*T, clusterVersion format.Version) []clientv3.Op {
 	for name, entry := range entries {
 		if entry == nil {
 			operations = append(operations, clientv3.OpDelete(prefix+name))
 		} else {
-			operations = append(operations, clientv3.OpPut(prefix+name, encodeJSON(entry)))
+			operations = append(operations, clientv3.OpPut(prefix+name, encodeWithChecksum(prefix+name, entry, clusterVersion)))
 		}
 	}
 	return operations
@@ -110,8 +110,8 @@ type catalogEdit struct {
 	deletedPrefix string
 }
 
-func putChange(contents catalog.Contents, deletedPrefix string) []clientv3.Op {
-	operations := putEntries(contents)
+func putChange(contents catalog.Contents, deletedPrefix string, clusterVersion format.Version) []clientv3.Op {
+	operations := putEntries(contents, clusterVersion)
 	for id, key := range contents.AccessKeys {
 		if key == nil {
 			operations = append(operations, clientv3.OpDelete(revocationPrefix+id))
@@ -178,7 +178,7 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 // commitWithOutbox returns the revision of change, or 0 if one of conditions is false.
 func (d database) commitWithOutbox(ctx context.Context, conditions []clientv3.Cmp, change catalog.Change, deletedPrefix string) (int64, error) {
 	logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)}, []clientv3.Op{incrementLogSequence(), putOutboxEntry(change)}, nil)
-	response, err := d.commit(ctx, conditions, append(putChange(change.Contents, deletedPrefix), logging, touchCatalog())...)
+	response, err := d.commit(ctx, conditions, append(putChange(change.Contents, deletedPrefix, format.Version2), logging, touchCatalog())...)
 	if err != nil || !response.Succeeded {
 		return 0, err
 	}

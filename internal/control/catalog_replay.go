@@ -128,13 +128,17 @@ func removeLifecycles(contents catalog.Contents) {
 // replaceContents stores contents and extraOperations in batches, and then commits completion. It stops without an error as
 // soon as another process has changed the catalog since restored was read.
 func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, extraOperations []clientv3.Op, completion ...clientv3.Op) error {
+	m, err := d.readMap(ctx)
+	if err != nil {
+		return err
+	}
 	for id := range restored.unloggedRevocations {
 		delete(contents.AccessKeys, id)
 	}
 	keepDifferences(contents.Buckets, restored.catalog.Buckets)
 	keepDifferences(contents.AccessKeys, restored.catalog.AccessKeys)
 	revision := restored.catalogRevision
-	for _, batch := range append(splitOperations(append(putEntries(contents), extraOperations...)), completion) {
+	for _, batch := range append(splitOperations(append(putEntries(contents, m.ClusterVersion), extraOperations...)), completion) {
 		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, revision)}, append(batch, touchCatalog())...)
 		if err != nil || !response.Succeeded {
 			return err

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 )
@@ -55,7 +56,9 @@ func (r reservation) isPending() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(reservationKey), "=", r.createRevision)
 }
 
-func putReservation(r reservation) clientv3.Op { return clientv3.OpPut(reservationKey, encodeJSON(r)) }
+func putReservation(r reservation) clientv3.Op {
+	return clientv3.OpPut(reservationKey, encodeWithChecksum(reservationKey, r, format.Version3))
+}
 
 // commitWithReservation returns a catalog revision that has the change of r, or 0 if one of conditions is false.
 // It cancels a reservation that it cannot complete.
@@ -107,7 +110,7 @@ func (d database) completeReservation(ctx context.Context, log *mirror.Log, r re
 func (d database) applyReservation(ctx context.Context, log *mirror.Log, r reservation, stored catalog.Change) error {
 	operations := []clientv3.Op{clientv3.OpDelete(reservationKey), incrementLogSequence(), touchCatalog()}
 	if mirror.IsSameChange(stored, r.Change) {
-		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix)...)
+		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix, format.Version3)...)
 	} else if !mirror.IsSameChange(stored, r.buildEmptyChange()) || !r.IsCanceled {
 		position, err := d.readLogPosition(ctx)
 		if err != nil {

@@ -129,6 +129,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 		defer unsubscribe()
 		c.maintainCache(changes)
 	})
+	c.goroutines.Go(c.followMembers)
 	if options.WithCatalog {
 		c.goroutines.Go(c.reportCatalogRevisions)
 		c.goroutines.Go(c.registerProxy)

@@ -50,7 +50,7 @@ func (o *Operator) Initialize(ctx context.Context, nodes []placement.Node, parti
 	m.ClusterID = rand.Text()
 	return m, o.createCluster(ctx, m, DefaultSettings,
 		clientv3.OpPut(initialNodeCountKey, encodeJSON(len(nodes))),
-		clientv3.OpPut(accessKeyPrefix+key.ID, encodeJSON(key)))
+		clientv3.OpPut(accessKeyPrefix+key.ID, encodeWithChecksum(accessKeyPrefix+key.ID, key, m.ClusterVersion)))
 }
 
 // createCluster commits operations and the first map, provided that there is no map yet.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"unicode/utf8"
@@ -30,6 +31,27 @@ func putUnloggedRevocations(s *state) (operations []clientv3.Op) {
 		operations = append(operations, putUnloggedRevocation(id))
 	}
 	return operations
+}
+
+// uploadRevocations repeats the unlogged revocations of local, which may be nil, that a restore has removed from stored. It then
+// returns errStateChanged. Those of a copy with a higher LogSequence accompany its upload.
+func (c *Client) uploadRevocations(local, stored *state) error {
+	if local == nil || local.catalog.LogSequence > stored.catalog.LogSequence {
+		return nil
+	} else if mirror.IsSeriesStart(local.catalog.LogSequence) && getGeneration(local.clusterMap.Version) != getGeneration(stored.clusterMap.Version) {
+		return nil // The copy may be from a rehearsal.
+	}
+	var operations []clientv3.Op
+	for id := range local.unloggedRevocations {
+		if stored.unloggedRevocations[id] == nil && stored.catalog.AccessKeys[id] != nil {
+			operations = append(operations, clientv3.OpDelete(accessKeyPrefix+id), putUnloggedRevocation(id))
+		}
+	}
+	if operations == nil {
+		return nil
+	}
+	_, err := c.commit(c.lifetime, nil, append(operations, touchCatalog())...)
+	return cmp.Or(err, errStateChanged)
 }
 
 // commitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation. It records

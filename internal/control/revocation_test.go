@@ -94,3 +94,21 @@ func TestRevocationOfAnUnknownKeyReachesTheLog(t *testing.T) {
 	}
 	c.requireLoggedRevocation()
 }
+
+func TestProxyUploadsAnUnloggedRevocationAfterTheRestoreOfACurrentBackup(t *testing.T) {
+	for name, isLate := range map[string]bool{"during the replay": false, "after the replay": true} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
+			backupPath := c.takeBackup()
+			require.NoError(t, c.commitRevocation(ctx, c.accessKey.ID))
+			c.isUnavailable.Store(true)
+			require.NoError(t, c.connect(directory, true).Close())
+			c.isUnavailable.Store(false)
+			if c.restoreBackup(backupPath); isLate {
+				require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+			}
+			waitUntil(t, "the proxy's lease", c.connect(directory, true).HasLease)
+			require.Empty(t, c.readContents().AccessKeys)
+		})
+	}
+}

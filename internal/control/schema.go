@@ -117,6 +117,10 @@ func encodeJSON(value any) string {
 
 // decodeJSON rejects an unknown field, which a reader would ignore and a writer would erase.
 func decodeJSON[T any](key, data []byte) (*T, error) {
+	data, err := removeChecksum(key, data)
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", key, err)
+	}
 	value := new(T)
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"maps"
@@ -46,13 +47,21 @@ func writeSnapshot(path string, s *state) error {
 		stored.Incarnations, stored.AllowsLookahead = s.incarnations, s.allowsLookahead
 	}
 	stored.UnloggedRevocations = slices.Sorted(maps.Keys(s.unloggedRevocations))
-	return fsutil.WriteFile(path, []byte(encodeJSON(stored)), 0o600)
+	return fsutil.WriteFile(path, []byte(encodeWithChecksum("", stored, s.clusterMap.ClusterVersion)), 0o600)
 }
 
 func readSnapshot(path string) (*state, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
+	}
+	return decodeSnapshot(path, data)
+}
+
+func decodeSnapshot(path string, data []byte) (*state, error) {
+	data, err := removeChecksum(nil, bytes.TrimSpace(data))
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
 	stored, err := decodeJSON[snapshot]([]byte(path), data)
 	if err != nil {

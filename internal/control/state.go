@@ -66,13 +66,13 @@ func (s *state) getLogProgress() int64 {
 func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
 	key, value := entry.Key, entry.Value
 	if name, found := strings.CutPrefix(string(key), bucketPrefix); found {
-		return applyEntry(s.catalog.Buckets, name, value)
+		return applyEntry(s.catalog.Buckets, name, key, value)
 	}
 	if id, found := strings.CutPrefix(string(key), accessKeyPrefix); found {
-		return applyEntry(s.catalog.AccessKeys, id, value)
+		return applyEntry(s.catalog.AccessKeys, id, key, value)
 	}
 	if id, found := strings.CutPrefix(string(key), revocationPrefix); found {
-		return applyEntry(s.unloggedRevocations, id, value)
+		return applyEntry(s.unloggedRevocations, id, key, value)
 	}
 	if name, found := strings.CutPrefix(string(key), incarnationPrefix); found {
 		return s.applyIncarnation(name, value)
@@ -104,12 +104,12 @@ func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
 	return nil
 }
 
-func applyEntry[T any](entries map[string]*T, name string, value []byte) error {
+func applyEntry[T any](entries map[string]*T, name string, key, value []byte) error {
 	if len(value) == 0 {
 		delete(entries, name)
 		return nil
 	}
-	entry, err := decodeJSON[T]([]byte(name), value)
+	entry, err := decodeJSON[T](key, value)
 	if err == nil {
 		entries[name] = entry
 	}

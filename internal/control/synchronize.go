@@ -91,6 +91,9 @@ func (c *Client) loadState() (int64, error) {
 	} else if err != nil {
 		return 0, err
 	}
+	if err := c.uploadRevocations(previous, next); err != nil {
+		return 0, err
+	}
 	local := cmp.Or(previous, newState())
 	c.mergeIncarnations(next, local.incarnations)
 	next.requiredVersion = max(next.requiredVersion, local.requiredVersion)

@@ -2,7 +2,9 @@ package compatibility
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 	"time"
@@ -54,6 +56,9 @@ func relocateNodes(t *testing.T, directory string, getAddresses func(index int) 
 	cachePaths, err := filepath.Glob(filepath.Join(directory, "*", control.CacheFileName))
 	require.NoError(t, err)
 	for _, path := range cachePaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, regexp.MustCompile(`,"checksum":"\w+"`).ReplaceAll(content, nil), 0o600))
 		setJSONField(t, path, "map", m.Encode())
 	}
 }

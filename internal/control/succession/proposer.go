@@ -16,7 +16,7 @@ const maxBallotCount = 2
 type Proposer struct {
 	// Exchange sends a message to a server, and returns the reply or fails within a timeout. Calls are concurrent.
 	Exchange func(node protocol.NodeID, message []byte) ([]byte, error)
-	// Abandoned holds the servers whose loss the operator accepts. They never run again, so a quorum needs at most all other holders.
+	// Abandoned holds the servers whose loss the operator accepts. They never store a vote again, so a quorum needs at most all other holders.
 	Abandoned map[protocol.NodeID]bool
 }
 
