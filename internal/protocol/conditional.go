@@ -14,8 +14,12 @@ import (
 const (
 	// minBackoff bounds the wait after the first lost ballot. The bound doubles with each further one.
 	minBackoff, maxBackoff = 8 * time.Millisecond, 512 * time.Millisecond
+	// minOutbidWait precedes that wait. It spans 4 reads, so at any latency the highest ballot has time for its accept.
+	minOutbidWait = 15 * minPollInterval
 	// A waiting proposer reads the key at doubling intervals, to find the winner while its own base is among the ancestors.
 	minPollInterval, maxPollInterval = time.Millisecond, 32 * time.Millisecond
+	// The round of an outbid proposer leads the servers' time by its age over roundLeadDivisor, up to maxRoundLead.
+	roundLeadDivisor, maxRoundLead = 16, 250 * time.Millisecond
 )
 
 // ConditionalChange chooses the state that directly follows the current one by Paxos, and commits it as any change does.
@@ -39,6 +43,8 @@ type ConditionalChange struct {
 	highest   DataTimestamp
 	ballot    Ballot
 	promises  *ballotRound
+	// firstBallotNanos is wallNanos at the first ballot.
+	firstBallotNanos uint64
 	// ballotFollowsLanding says that the fragments had landed before the latest prepare.
 	ballotFollowsLanding bool
 	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
@@ -234,7 +240,18 @@ func (c *ConditionalChange) recoverOutcome() {
 }
 
 func (c *ConditionalChange) chooseBallot() Ballot {
-	return Ballot{c.highest.advance(c.wallNanos), c.random.Uint64()}
+	c.firstBallotNanos = cmp.Or(c.firstBallotNanos, c.wallNanos)
+	return Ballot{c.highest.advance(c.wallNanos + c.getRoundLead()), c.random.Uint64()}
+}
+
+// getRoundLead returns the nanoseconds by which the next round exceeds the servers' time. Of the proposers that prepare
+// at about the same time, the oldest then wins instead of the last.
+func (c *ConditionalChange) getRoundLead() uint64 {
+	if c.backoff == 0 || !c.write.origin.UsesReservations || mutation.IsDisabled("an outbid proposer gains priority with its age") {
+		return 0
+	}
+	ageNanos := c.wallNanos - min(c.wallNanos, c.firstBallotNanos)
+	return min(ageNanos/roundLeadDivisor, uint64(maxRoundLead))
 }
 
 func (c *ConditionalChange) prepare() {
@@ -308,6 +325,9 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 func (c *ConditionalChange) backOff() {
 	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 	c.remainingWait, c.pollInterval = time.Duration(c.random.Uint64()%uint64(c.backoff)), minPollInterval
+	if !mutation.IsDisabled("an outbid proposer waits for 4 round trips") {
+		c.remainingWait += minOutbidWait
+	}
 	c.pollBase()
 }
 
@@ -316,7 +336,7 @@ func (c *ConditionalChange) pollBase() {
 	c.sleep(c.pollInterval, func() {
 		c.remainingWait, c.pollInterval = c.remainingWait-c.pollInterval, min(2*c.pollInterval, maxPollInterval)
 		c.readBase(func() {
-			if c.remainingWait > 0 && c.base.ID.Version == previous.Version {
+			if c.remainingWait > 0 && c.base.ID.Version == previous.Version && (c.computeTags == nil || c.base.ID == previous) {
 				c.pollBase()
 			} else {
 				c.evaluateBase()

@@ -23,6 +23,9 @@ type Modification struct {
 // alwaysAmbiguous is the value of AmbiguousSeconds that stands for any number of seconds.
 const alwaysAmbiguous = math.MaxUint8
 
+// maxPositionLead is how far the unambiguous date of a completion can precede its landing. It covers the claim of a retry.
+const maxPositionLead = 8 * time.Second
+
 func (m Modification) getUnambiguousSecond() int64 {
 	if m.AmbiguousSeconds == alwaysAmbiguous {
 		return math.MaxInt64
@@ -135,6 +138,10 @@ func (w *Write) getModification(position VersionPosition) (_ Modification, rank 
 		// A write that sorts after the version also sorts after its predecessor, and so is not validated by the date of that.
 		date, highest = attempt.minDateNanos, max(highest, attempt.minDateNanos)
 	}
+	if w.options.Position != nil && !mutation.IsDisabled("a completion that lands long after its date is ambiguous") {
+		// A conditional write that has seen this landing is dated before that time.
+		highest = max(highest, w.getTime()-min(w.getTime(), uint64(maxPositionLead)+second))
+	}
 	modification := buildModification(date, timestamp, highest)
 	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
 }
@@ -158,6 +165,9 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 	date := ballotTime
 	// A server of format 2 also reports the age of expired fragments.
 	if age := uint64(min(c.promises.unfinishedAge, DefaultTiming.GetDeadlineWait())); age != 0 {
+		if !mutation.IsDisabled("a successor is dated before the claim of an unfinished completion") {
+			age += uint64(maxPositionLead)
+		}
 		date -= min(date, age+second)
 	}
 	for _, other := range &c.promises.versions {

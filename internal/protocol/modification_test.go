@@ -196,3 +196,20 @@ func TestConditionalDateBesideAnUnfinishedWrite(t *testing.T) {
 		require.True(t, modification.MayBeModifiedSince(modification.Time))
 	}
 }
+
+//mutation:requires a completion that lands long after its date is ambiguous
+//mutation:requires a successor is dated before the claim of an unfinished completion
+func TestDateOfConditionalWriteValidatesNoCompletionThatHasLanded(t *testing.T) {
+	const claimNanos, landingAge = uint64(100*time.Second + 990*time.Millisecond), 30 * time.Millisecond
+	for _, landingDelay := range []time.Duration{20 * time.Millisecond, 8 * time.Second, 8*time.Second + 20*time.Millisecond, time.Minute} {
+		landingNanos, position := claimNanos+uint64(landingDelay), VersionPosition{DataTimestamp{claimNanos}, claimNanos}
+		var completion Write
+		completion.options.Position, completion.origin.WallNanos = &position, landingNanos
+		completed, _ := completion.getModification(position)
+
+		ballotNanos := landingNanos + uint64(landingAge)
+		replaced := ConditionalChange{wallNanos: ballotNanos, ballot: Ballot{Round: DataTimestamp{ballotNanos}}, promises: &ballotRound{unfinishedAge: landingAge}}
+		require.True(t, completed.MayBeModifiedSince(replaced.getModification(Version{}, DataTimestamp{}).Time), "landingDelay=%v", landingDelay)
+		require.Equal(t, landingDelay > 8*time.Second, completed.MayBeModifiedSince(completed.Time), "landingDelay=%v", landingDelay)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // names a version with its VersionPosition, and every attempt in it commits that same version, which cannot undo anything
 // that followed an earlier attempt. See docs/design/protocol.md.
 
+// MaxRewindCount lets one upload or completion outlast a restart of each of its servers in turn, and give up the slow ones.
+const MaxRewindCount = SlotCount + MaxUnavailableSlots
+
 // PartJoiner runs the Writes of a Completion. It adds the marker, the values and the Origin to their options.
 type PartJoiner interface {
 	// LinkParts runs NewWrite with fragments that name the parts as their sources.
@@ -47,7 +50,7 @@ type Completion struct {
 // It returns ErrNotFound if the upload was aborted or its record is deleted. After any other error but a Refusal
 // the request has had no effect, and neither has it after ErrNoSpace.
 func (c *Completion) Run() error {
-	for range maxClaimCount {
+	for claimCount, interruptionCount := 0, 0; claimCount < maxClaimCount && interruptionCount <= MaxRewindCount; {
 		var err error
 		if c.Condition != nil {
 			err = c.publishConditionally()
@@ -65,7 +68,12 @@ func (c *Completion) Run() error {
 		} else if err == nil && c.hasJoinedPosition {
 			err = c.fenceFailedChanges(c.Version)
 		}
-		if !errors.Is(err, errRestart) {
+		switch {
+		case errors.Is(err, ErrCopyInterrupted) && !mutation.IsDisabled("an interrupted copy does not count as a claim"):
+			interruptionCount++
+		case errors.Is(err, errRestart):
+			claimCount++
+		default:
 			return err
 		}
 	}

@@ -35,6 +35,9 @@ func convertGetDate(getDate func(headers string) time.Time) func(*protocol.State
 	return func(current *protocol.State) time.Time { return getDate(current.Values[protocol.RegisterHeaders]) }
 }
 
+// maxQueueDelay exceeds the duration of a change on slow servers, where all that leave the queue early would outbid it.
+const maxQueueDelay = 2 * time.Second
+
 // keyQueue lets one conditional change of a key run at a time. Those behind it then fail their check with 5 requests,
 // instead of landing fragments and outbidding each other.
 type keyQueue struct {
@@ -42,7 +45,7 @@ type keyQueue struct {
 	turns sync.Map
 }
 
-// enter waits for at most maxShareDelay, and returns the function that ends the turn.
+// enter waits for at most maxQueueDelay, and returns the function that ends the turn.
 func (q *keyQueue) enter(key string) (leave func()) {
 	own := make(chan struct{})
 	var timeout <-chan time.Time
@@ -55,7 +58,7 @@ func (q *keyQueue) enter(key string) (leave func()) {
 			}
 		}
 		if timeout == nil {
-			timeout = time.After(maxShareDelay)
+			timeout = time.After(maxQueueDelay)
 		}
 		select {
 		case <-running.(chan struct{}):

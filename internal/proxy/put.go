@@ -16,9 +16,6 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// maxRewindCount lets one upload outlast a restart of each of its servers in turn, and give up the slow ones.
-const maxRewindCount = protocol.SlotCount + protocol.MaxUnavailableSlots
-
 // errLateLanding marks a write that has ended without effect, because its piece waited too long behind others.
 var errLateLanding = fmt.Errorf("%w: the links to the storage servers are saturated", object.ErrOverloaded)
 
@@ -109,7 +106,7 @@ func (p *Proxy) writeVersion(
 			options.Version = generateVersionID()
 			continue
 		}
-		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == maxRewindCount ||
+		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == protocol.MaxRewindCount ||
 			!call.encoder.HasLeadingPieces() || errors.Is(err, protocol.ErrAbandoned) {
 			return info, classifyError(err)
 		} else if completeOptions != nil {

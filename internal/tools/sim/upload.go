@@ -32,6 +32,8 @@ type upload struct {
 	isHiddenFromFloors bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration
+	// copyInterruptionCount is the number of further copies that fail with protocol.ErrCopyInterrupted.
+	copyInterruptionCount int
 	// unresolvedCount counts the completions that may be listed in a claim for longer than a resolution waits.
 	unresolvedCount int
 	// publications holds the versions whose marker or proposal an attempt has sent, in that order.
@@ -329,6 +331,10 @@ func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
 
 // CopyParts reads whole fragments of the part, and so can fail where a download would not.
 func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
+	if j.copyInterruptionCount > 0 {
+		j.copyInterruptionCount--
+		return protocol.ErrCopyInterrupted
+	}
 	get := j.cluster.newRequest(requestGet, j.partKey)
 	if get.verifiesBytes = true; j.executor.runStep(get).outcome != outcomeSuccess {
 		return errStepFailed

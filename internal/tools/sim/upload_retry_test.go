@@ -127,3 +127,13 @@ func TestAbortKeepsThePartsOfAnObjectWithLostFragments(t *testing.T) {
 		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
 	})
 }
+
+//mutation:requires an interrupted copy does not count as a claim
+func TestCopyingCompletionOutlastsARollingRestart(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.stop(only(13))
+		u.copyInterruptionCount = protocol.SlotCount
+		s.requireOutcome(s.sendRequest(0, u.newCompletion(true)), outcomeSuccess)
+		s.requireData(u.write)
+	})
+}
