@@ -5,5 +5,3 @@
 | Bug | Evidence | Attempt to show it |
 |---|---|---|
 | [Slow votes after a restart](restart-latency.md) | Benchmarks of the second release | Three hosts with 4 disks of 512 slots voted after 10.4 to 10.6 s, at 400 operations/s. Hosts with 10 disks and a higher load were not tried |
-| Tags of a failed update are read before an expiry | Reasoning: expiry yields to a reserved update for a minute | None |
-| Contended conditional changes get 503 | A tester's 64 clients on one key got 31 to 39% | The rate depends on the machine's load, which was above 150 |

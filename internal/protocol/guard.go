@@ -46,15 +46,16 @@ func (u *Update) meetsOpenGuard(reply *Reply) bool {
 }
 
 // checkReservedUpdate returns ErrContended if the condition depends on metadata that an Update may be replacing, whose
-// reservation has preceded the guard. An older reservation must not block the change, because its writer may have failed.
+// reservation has preceded the guard. The writer of an older reservation has ended, so that counts only while a slot may have its marker.
 func (c *ConditionalChange) checkReservedUpdate() error {
 	reserved := &c.promises.accepted.Reserved.Update
 	if !c.check.DependsOnMetadata || reserved.Version != c.base.ID.Version || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
 		return nil
 	}
+	mayBeHidden := c.promises.granted != AllSlots && !mutation.IsDisabled("a condition on metadata passes a reserved update only with 14 promises")
 	for register, timestamp := range reserved.Metadata {
 		isRecent := time.Duration(c.wallNanos-timestamp.metadataNanos).Abs() < reservedUpdateWindow
-		if isRecent && timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
+		if (isRecent || mayBeHidden) && timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
 			return ErrContended
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 //mutation:requires a finished ballot ends a guard
@@ -88,5 +90,38 @@ func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
 		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
 		s.wait(time.Minute)
 		s.requireOutcome(s.beginExpiry(1), outcomeSuccess)
+	})
+}
+
+//mutation:requires a condition on metadata passes a reserved update only with 14 promises
+func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		update := s.interrupt(requestUpdateTags, allSlots, span(0, 3))
+		s.stop(span(0, 3))
+		s.wait(2 * time.Minute)
+		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
+		s.restart(span(0, 3))
+		s.requireConvergence()
+		s.requireVersion(s.v1, update)
+	})
+}
+
+func TestKnownIssueClockStepExposesTagsBeforeAnExpiry(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		markers := s.hold(s.via(1, commitsTo(allSlots)))
+		update := s.begin(1, requestUpdateTags)
+		s.crashProxy(1)
+		s.stepServerClocks(2 * time.Minute)
+		tombstones := s.hold(s.via(0, commitsTo(allSlots)))
+		expiry := s.beginExpiry(0)
+		markers.release()
+		head := s.change(1, requestHead)
+		tombstones.release()
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) {
+			assert.False(t, head.observedValues[protocol.RegisterTags] == update.id && expiry.outcome == outcomeSuccess)
+		})
+		s.key.history = nil // It is not linearizable for the same reason.
 	})
 }
