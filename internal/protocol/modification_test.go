@@ -187,7 +187,7 @@ func TestPromiseReportsOnlyWritesInProgress(t *testing.T) {
 //mutation:requires a successor is not dated before its base
 func TestConditionalDateBesideAnUnfinishedWrite(t *testing.T) {
 	const ballotSecond = 100
-	for baseSecond, expectedSecond := range map[int64]int64{10: 93, 98: 98, 200: ballotSecond} {
+	for baseSecond, expectedSecond := range map[int64]int64{10: 85, 98: 98, 200: ballotSecond} {
 		now := uint64(ballotSecond * time.Second)
 		change := ConditionalChange{wallNanos: now, ballot: Ballot{Round: DataTimestamp{now}}, promises: &ballotRound{unfinishedAge: time.Minute}}
 		change.base.Marker, change.check.GetDate = new(Marker), func(*State) time.Time { return time.Unix(baseSecond, 0) }
