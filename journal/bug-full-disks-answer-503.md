@@ -15,3 +15,15 @@ compaction was rejected, because clients would then not retry overwrites on a di
 **Cost.** The 503 of overloaded servers waits for ten replies instead of five, at most until the reply timeout.
 
 **Test.** `TestLandingFailureDoesNotDependOnTheOrderOfReplies`.
+
+## Open: refused PUTs keep nearly full disks without room
+
+**Found by** a tester (a model), as a lead. Twelve clients wrote objects of 150 KB to 14 disks of 24 MiB without a pause. After the first refusals, every PUT got 503 for the 25 s of the run.
+
+**Cause.** The disks were not full: one had 81% live data, and 11 to 16% garbage. A server refuses fragments while it waits for compaction. What that frees goes to the fragments and handoffs of PUTs that
+other servers refuse, and becomes garbage again.
+
+**Failed attempt.** Freeing a discarded fragment without its 6 s of retention left the result unchanged in two runs. A build without any retention answered 507 in one run, but reads need the retention.
+Reserving space on all servers before any of them writes would remove the cause, at the cost of a round trip. That was not built.
+
+**Test.** `issue_refused_puts_keep_disks_full.py` in `test/knownissues` is an expected failure.
