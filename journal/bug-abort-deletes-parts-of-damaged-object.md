@@ -8,9 +8,9 @@ answered `NoSuchUpload` and deleted the parts, which left an object with 9 fragm
 **Cause.** Only a completion checked the fragments before it ended the upload. The collector of expired uploads shared the Abort's code.
 A repeated Complete that had failed early, as with `SlowDown` or a wrong checksum, succeeded and deleted the parts if the object had just 10 fragments.
 
-**Fix.** All three keep the record and the parts, and answer 503, until the slots list fragments that survive two more losses.
+**Fix.** All three keep the record and the parts, and answer 503, until the slots list fragments that survive four losses.
 An Abort acknowledges no write, so it needs no fences. [The retry that follows it](bug-failed-change-replaces-retried-completion.md) now sets them. The collector of claims deletes nothing, and is unchanged.
 
-**Cost.** With three or four servers down, an Abort after an interrupted Complete can get 503 instead of `NoSuchUpload`. Their return, repair, a retry of the Complete or an overwrite ends that.
+**Cost.** With a server down, an Abort after an interrupted Complete can get 503 instead of `NoSuchUpload`. Their return, repair, a retry of the Complete or an overwrite ends that.
 
 **Test.** `TestAbortKeepsThePartsOfAnObjectWithLostFragments`, with a mutant.
