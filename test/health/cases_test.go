@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -16,6 +17,7 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 	"ecstore/internal/tools/inspect"
 )
 
@@ -104,6 +106,8 @@ func (h *harness) putObjectsWithoutWholeCopies() {
 	h.repeatCount = 10_000
 	h.putAllObjects()
 	h.waitForState(health.StateOK)
+	// A PUT with a slow holder stores a 15th fragment. It is retired by now, and reads use it until its grace period expires.
+	time.Sleep(protocol.DefaultTiming.GetGracePeriod())
 }
 
 // resolveLostObjects requires that exactly the unreadable objects are reported, until they are replaced.
