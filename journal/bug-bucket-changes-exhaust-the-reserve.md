@@ -10,7 +10,7 @@
 A proxy also refuses changes of buckets while the log cannot be trimmed for lack of space.
 The floor alone, with or without an exemption for the snapshot, did not suffice: tag updates still got 503 after further changes of bucket tags.
 
-**Cost.** On full disks, changes of buckets are refused earlier, including deletions and the removal of a policy. The 256 retained entries can still take up to 1 KiB of fragment each from the reserve, as tag updates themselves can.
+**Cost.** On full disks, changes of buckets are refused earlier, including deletions, but [not the removal of a policy](bug-full-cluster-keeps-a-bucket-public.md). The 256 retained entries can still take up to 1 KiB of fragment each from the reserve, as tag updates themselves can.
 On a full store of 32 MiB, 256 fragments of 30 or 900 bytes were accepted, and after them a revocation and a tag update.
 
 **Tests.** `TestBucketChangesStopWhileTheSnapshotLacksSpace`, `TestLargeEntriesOfTheCatalogLeaveTheReserveOfUpdates`.

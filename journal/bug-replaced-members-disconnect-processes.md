@@ -6,8 +6,9 @@
 
 **Cause.** A process knew only the addresses of its flag.
 
-**Fix.** It adds those of the members that join while it runs. The flag must still be updated for the next start, and health does not report a server whose map is old.
+**Fix.** It adds those of the members that join while it runs. The flag must still be updated for the next start.
+`status` is `degraded`, with the problem `outdated-map`, once a running holder has lacked a map for one to two minutes. It does not examine the maps of proxies, and the metrics do not have this check.
 
 **Cost.** One request per process every 5 s, which a member answers from memory.
 
-**Test.** `TestClientLearnsTheAddressOfANewMember`.
+**Tests.** `TestClientLearnsTheAddressOfANewMember`, `TestHealthReportsAHolderWithAnOutdatedMap`.

@@ -82,6 +82,7 @@ func newAcceptLossCommand() *cobra.Command {
 			}
 			return s.printMessage(loss, "No partition is blocked by lost disks.")
 		}
+		printDependentObjects(s, loss)
 		if !isConfirmed {
 			if err := confirmLoss(ctx, s, loss); err != nil {
 				return err
@@ -94,16 +95,30 @@ func newAcceptLossCommand() *cobra.Command {
 		if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
+		if loss.DependentObjects > 0 {
+			return s.printMessage(loss, "The loss is accepted. Keep the removed servers running, and delete no object of `ecstore object list-unreadable`, until `ecstore node safe-to-destroy %s` succeeds.",
+				strings.Join(loss.RequiredServers, " "))
+		}
 		return s.printMessage(loss, "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`.")
 	})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command
 }
 
+func printDependentObjects(s *operatorSession, loss *control.Loss) {
+	if loss.DependentObjects == 0 {
+		return
+	}
+	fmt.Fprintf(s.errorOutput, "%d readable objects need the fragments of removed servers. Keep those running until `ecstore node safe-to-destroy %s` succeeds. The first %d objects:\n",
+		loss.DependentObjects, strings.Join(loss.RequiredServers, " "), len(loss.DependentKeys))
+	for _, key := range loss.DependentKeys {
+		fmt.Fprintf(s.errorOutput, "  %q\n", key)
+	}
+}
+
 func confirmLoss(ctx context.Context, s *operatorSession, loss *control.Loss) error {
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
-		"Writes that only those disks knew of will be lost. Keep removed servers that fail writes running until `ecstore node wait` ends:\n"+
-		"the count above includes none of the objects that need their fragments. Other removed servers must never run again on their old directories.\nType yes to continue: ",
+		"Writes that only those disks knew of will be lost. Removed servers that are down now must never run again on their old directories.\nType yes to continue: ",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
 	lines := make(chan string, 1)
 	go func() {

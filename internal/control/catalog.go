@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -248,7 +249,7 @@ func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
 	clusterVersion, revision := c.GetClusterVersion(), int64(0)
 	change := func() (err error) {
 		if err := c.checkLogSpace(ctx); err != nil {
-			return err
+			edit = edit.restrictToWithdrawal(err)
 		}
 		revision, err = c.changeCatalog(ctx, c.log, clusterVersion, edit)
 		return err
@@ -275,6 +276,26 @@ func (c *Client) checkLogSpace(ctx context.Context) error {
 		return fmt.Errorf("trim the catalog's log: %w", object.ErrNoSpace)
 	}
 	return nil
+}
+
+// restrictToWithdrawal returns an edit that fails with refusal unless it removes the policy or the public ACL of a bucket.
+// Neither can be set again meanwhile, so these edits add at most two entries per bucket to the log.
+func (e catalogEdit) restrictToWithdrawal(refusal error) catalogEdit {
+	apply, name := e.apply, strings.TrimPrefix(e.key, bucketPrefix)
+	e.apply = func(contents catalog.Contents) error {
+		var previous catalog.Bucket
+		if bucket := contents.Buckets[name]; bucket != nil {
+			previous = *bucket
+		}
+		if err := apply(contents); err != nil {
+			return err
+		}
+		if next := contents.Buckets[name]; next != nil && (previous.Policy != "" && next.Policy == "" || previous.PublicRead && !next.PublicRead) {
+			return nil
+		}
+		return refusal
+	}
+	return e
 }
 
 func (c *Client) waitForCatalogRevision(ctx context.Context, revision int64) error {

@@ -5,11 +5,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func TestBucketChangesStopWhileTheSnapshotLacksSpace(t *testing.T) {
@@ -23,10 +25,39 @@ func TestBucketChangesStopWhileTheSnapshotLacksSpace(t *testing.T) {
 	}
 	proxy := c.connect(t.TempDir(), true)
 	for index := range mirror.RetainedEntryCount {
-		require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
+		require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: fmt.Sprint("bucket-", index), Policy: "{}", PublicRead: true}))
 	}
+	bucket := c.readContents().Buckets["bucket-0"]
+	require.NoError(t, proxy.UpdateBucket(ctx, bucket, func(b *catalog.Bucket) { b.Policy = "" }))
+	require.NoError(t, proxy.UpdateBucket(ctx, bucket, func(b *catalog.Bucket) { b.PublicRead = false }))
+	require.ErrorIs(t, proxy.UpdateBucket(ctx, bucket, func(b *catalog.Bucket) { b.Policy = "{}" }), object.ErrNoSpace)
+	require.ErrorIs(t, proxy.UpdateBucket(ctx, bucket, func(b *catalog.Bucket) { b.PublicRead = true }), object.ErrNoSpace)
 	require.ErrorIs(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "last"}), object.ErrNoSpace)
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	hasSpace.Store(true)
 	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "last"}))
+}
+
+func (c *testCluster) refuseSnapshots() {
+	c.store.InjectError = func(method, key string) error {
+		if method == "Put" && key == object.LogSnapshotKey {
+			return object.ErrNoSpace
+		}
+		return nil
+	}
+}
+
+func TestAcceptedLossNeedsNoSpaceForALogWithoutGaps(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.refuseSnapshots()
+	require.NoError(t, c.ReplaceHiddenRecords(t.Context(), c.store, c.log, new(Loss)))
+	c.requireLogMatchesCatalog()
+}
+
+func TestKnownIssueFullServersRefuseTheRepairOfTheLog(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.refuseSnapshots()
+	c.loseEntryBeforeRevocation()
+	err := c.ReplaceHiddenRecords(t.Context(), c.store, c.log, new(Loss))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, object.ErrNoSpace) })
 }

@@ -94,7 +94,15 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 	cluster := health.Assess(m, probes, proxies...)
 	answer.Nodes, status.Summary = cluster.Nodes, cluster.Summarize()
 	status.Health, status.Problems = status.GetState(), cluster.ListProblems(&status.Summary)
+	status.reportOutdatedMaps(cluster, prober.mapHistory.getRequiredVersion(m.Version))
+	var errUnconfirmed error
 	if status.Settings.MembershipPaused {
+		// A holder that has not confirmed m may have a newer map, which gives slots to other servers.
+		if errUnconfirmed = checkMapVersions(cluster.Nodes, m, m.Version, false); errUnconfirmed != nil {
+			for index := range cluster.Nodes {
+				cluster.Nodes[index].SafeToDestroy = false
+			}
+		}
 		status.Problems = append(status.Problems, health.Problem{Code: "membership-paused", Message: errMembershipPaused.Error()})
 	}
 	if selection := cmp.Or(query.Stop, query.Destroy); selection != nil {
@@ -102,7 +110,9 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		if err != nil {
 			return nil, err
 		}
-		if answer.SelectedCount = len(selected); query.Stop != nil {
+		if answer.SelectedCount = len(selected); errUnconfirmed != nil {
+			err = fmt.Errorf("the map may be outdated until `ecstore control resume`: %w", errUnconfirmed)
+		} else if query.Stop != nil {
 			err = cluster.CheckStop(selected, query.MaxUnavailable)
 		} else {
 			err = cluster.CheckDestroy(selected)

@@ -22,7 +22,10 @@ import (
 	"ecstore/internal/rpc/wire"
 )
 
-const maxConcurrentPromotions = 128
+const (
+	maxConcurrentPromotions = 128
+	maxDependentKeys        = 20
+)
 
 // lossTimeout bounds the wait for the partitions of an accepted loss to take writes.
 const lossTimeout = 2 * time.Minute
@@ -32,6 +35,12 @@ type Loss struct {
 	Partitions []protocol.PartitionID `json:"partitions"`
 	// UnreadableObjects counts the objects of Partitions that the remaining servers know and cannot serve.
 	UnreadableObjects int `json:"unreadable_objects"`
+	// DependentObjects counts the readable objects of Partitions that have too few fragments without RequiredServers.
+	DependentObjects int `json:"dependent_objects"`
+	// DependentKeys names the first maxDependentKeys of them as BUCKET/KEY, or by the store key of a hidden record.
+	DependentKeys []string `json:"dependent_keys,omitempty"`
+	// RequiredServers names the running, removed servers of the partitions that have DependentObjects, in sorted order.
+	RequiredServers []string `json:"required_servers,omitempty"`
 	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
 	HiddenKeys []string `json:"-"`
 }
@@ -54,24 +63,46 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 			continue
 		}
 		isBlocked, hasCaughtUp, unreadableCount := cluster.IsBlocked(partition), cluster.Partitions[partition].Voters == protocol.AllSlots, 0
-		err := prober.scanUnreadable(ctx, cluster, partition, store, func(key UnreadableKey) bool {
+		var dependentKeys []string
+		err := prober.scanKeys(ctx, cluster, partition, store, func(key UnreadableKey) bool {
 			isBlocked, unreadableCount = isBlocked || !key.HasQuorum && hasCaughtUp, unreadableCount+1
 			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
 				loss.HiddenKeys = append(loss.HiddenKeys, key.Key)
 			}
 			return true
-		})
+		}, func(key string) { dependentKeys = append(dependentKeys, key) })
 		if err != nil && !errors.Is(err, errNoHolder) {
 			return nil, err
 		}
 		if isBlocked {
 			loss.Partitions, loss.UnreadableObjects = append(loss.Partitions, partition), loss.UnreadableObjects+unreadableCount
+			loss.addDependentKeys(cluster, partition, dependentKeys)
 		}
 	}
 	if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
 		return loss, errAwaited
 	}
 	return loss, cluster.Map.ClusterVersion.Require(format.Version2, "accepting a loss")
+}
+
+func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.PartitionID, keys []string) {
+	if len(keys) == 0 {
+		return
+	}
+	l.DependentObjects += len(keys)
+	for _, key := range keys[:min(len(keys), maxDependentKeys-len(l.DependentKeys))] {
+		if bucket, objectKey, isObject := catalog.ParseKey(key); isObject {
+			key = bucket + "/" + objectKey
+		}
+		l.DependentKeys = append(l.DependentKeys, key)
+	}
+	for _, id := range health.ListServers(&cluster.Map.Partitions[partition]) {
+		if node := &cluster.Nodes[id-1]; node.State == placement.StateRemoved && node.Status != nil {
+			l.RequiredServers = append(l.RequiredServers, node.Name)
+		}
+	}
+	slices.Sort(l.RequiredServers)
+	l.RequiredServers = slices.Compact(l.RequiredServers)
 }
 
 // AcceptLoss returns once the partitions of loss take writes. It deletes nothing, and can be repeated.

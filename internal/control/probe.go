@@ -33,6 +33,8 @@ type prober struct {
 	// client is created with the first map, which has the cluster ID.
 	once   sync.Once
 	client *rpc.Client
+
+	mapHistory mapHistory
 }
 
 func newOperatorProber(credentials *security.Credentials) *prober {
@@ -57,6 +59,7 @@ func (p *prober) probeServers(ctx context.Context, m *placement.Map) []health.Pr
 // busy with its report, but not all at once.
 func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.Duration) []health.Probe {
 	client, start := p.getClient(m.ClusterID), time.Now()
+	p.mapHistory.recordVersion(m.Version, start)
 	// A server that was dead during an upgrade can return with a release that its peers refuse.
 	client.RaiseMinVersion(m.ClusterVersion)
 	probes := make([]health.Probe, len(m.Nodes))

@@ -100,23 +100,35 @@ type partitionScanner struct {
 	// peers has holderCount holders, and then former holders.
 	peers       []*rpc.Peer
 	holderCount int
-	// isFailing is indexed like peers.
-	isFailing []bool
-	examined  map[string]bool
+	// isFailing and isRemoved are indexed like peers.
+	isFailing, isRemoved []bool
+	examined             map[string]bool
+	// visitDependent, if not nil, receives each readable key that has too few fragments without the removed servers.
+	visitDependent func(key string)
 	// store, if not nil, decides about the keys that the reports do not show to be readable.
 	store object.Store
 }
 
 // scanUnreadable returns errScanStopped as soon as visit returns false.
 func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID, store object.Store, visit func(UnreadableKey) bool) error {
+	return p.scanKeys(ctx, cluster, partition, store, visit, nil)
+}
+
+// scanKeys is scanUnreadable with partitionScanner.visitDependent.
+func (p *prober) scanKeys(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID, store object.Store, visit func(UnreadableKey) bool, visitDependent func(key string)) error {
 	state, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
 	if !state.IsDegraded() {
 		return nil
 	}
-	s := partitionScanner{m: cluster.Map, partition: partition, examined: map[string]bool{}, store: store}
+	s := partitionScanner{m: cluster.Map, partition: partition, examined: map[string]bool{}, store: store, visitDependent: visitDependent}
+	voters := state.Voters
 	for index, id := range health.ListServers(assignment) {
 		if node := &cluster.Nodes[id-1]; node.Status != nil {
 			s.isFailing = append(s.isFailing, node.Condition == health.ConditionFailing || node.Status.Full)
+			isRemoved := node.State == placement.StateRemoved
+			if s.isRemoved = append(s.isRemoved, isRemoved); isRemoved && visitDependent != nil && index < protocol.SlotCount {
+				voters &^= 1 << index
+			}
 			if s.peers = append(s.peers, p.getClient(s.m.ClusterID).GetPeer(uint32(id), node.Address)); index < protocol.SlotCount {
 				s.holderCount++
 			}
@@ -127,7 +139,7 @@ func (p *prober) scanUnreadable(ctx context.Context, cluster *health.Cluster, pa
 	}
 	// A complete object is in no backlog, and stays readable while enough of its servers vote.
 	phase := protocol.ScanChanges
-	if state.Voters.Count() >= protocol.DataFragmentCount {
+	if voters.Count() >= protocol.DataFragmentCount {
 		phase = protocol.ScanBacklog
 	}
 	var listedCount int
@@ -186,6 +198,9 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 	}
 	for index, condition := range conditions {
 		if condition.IsReadable {
+			if s.visitDependent != nil && s.dependsOnRemovedServers(reportsByKey[index], condition) {
+				s.visitDependent(keys[index])
+			}
 			continue
 		}
 		if s.store == nil {
@@ -201,6 +216,17 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 		}
 	}
 	return nil
+}
+
+// dependsOnRemovedServers ignores whole copies, which reports do not show. condition is that of all reports.
+func (s *partitionScanner) dependsOnRemovedServers(reports []health.KeyReport, condition health.KeyCondition) bool {
+	var remainingReports []health.KeyReport
+	for index, report := range reports {
+		if !s.isRemoved[index] {
+			remainingReports = append(remainingReports, report)
+		}
+	}
+	return health.AssessKey(remainingReports).FragmentCount < min(condition.FragmentCount, protocol.DataFragmentCount)
 }
 
 // queryPeers returns the reports for each of keys, in the order of s.peers.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/admin"
+	"ecstore/internal/control/health"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -85,4 +87,30 @@ func TestKeyThatMovesDuringTheScanIsNotUnreadable(t *testing.T) {
 	isReadable, err := checkReadable(ctx, movedStore{MapCache: mapCache}, "key")
 	require.NoError(t, err)
 	require.True(t, isReadable)
+}
+
+func TestScanFindsTheKeysThatDependOnRemovedServers(t *testing.T) {
+	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
+	state := protocol.State{ID: id, Marker: &protocol.Marker{Size: protocol.MaxCopySize + 1}}
+	m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
+		entry := protocol.ScanEntry{Key: "tiles/key", State: state, Confirmed: id, Held: 1 << serverIndex}
+		return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0], Entries: []protocol.ScanEntry{entry}})
+	})
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	for removedCount, expected := range map[int]Loss{
+		4: {},
+		5: {DependentObjects: 1, DependentKeys: []string{"tiles/key"}, RequiredServers: []string{"a", "b", "c", "d", "e"}},
+	} {
+		cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots}}}
+		for index := range cluster.Nodes {
+			if cluster.Nodes[index].Status = new(admin.StorageStatus); index < removedCount {
+				cluster.Nodes[index].State = placement.StateRemoved
+			}
+		}
+		var loss Loss
+		require.NoError(t, prober.scanKeys(t.Context(), cluster, 0, nil, func(UnreadableKey) bool { return false },
+			func(key string) { loss.addDependentKeys(cluster, 0, []string{key}) }))
+		require.Equal(t, expected, loss, "removed_count=%d", removedCount)
+	}
 }

@@ -152,6 +152,11 @@ func (c *Cluster) listMaintenanceEnds() (ends []time.Time) {
 	return slices.CompactFunc(ends, time.Time.Equal)
 }
 
+// FormatOutdatedHolders names the holders that have reported a map version below requiredVersion, or returns "".
+func (c *Cluster) FormatOutdatedHolders(requiredVersion uint64) string {
+	return c.formatNames(func(n *Node) bool { return n.Slots > 0 && n.MapVersion != 0 && n.MapVersion < requiredVersion })
+}
+
 // formatNames lists the nodes that match, or returns "" if none does.
 func (c *Cluster) formatNames(matches func(*Node) bool) string {
 	var names []string

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -43,7 +44,11 @@ func (l *Log) FillGaps(ctx context.Context, current catalog.Contents, clusterVer
 		if err != nil || snapshotSequence >= current.LogSequence {
 			return err
 		}
-		return l.advanceSnapshot(snapshotSequence, current.LogSequence, func() (catalog.Contents, error) { return current, nil })
+		err = l.advanceSnapshot(snapshotSequence, current.LogSequence, func() (catalog.Contents, error) { return current, nil })
+		if errors.Is(err, object.ErrNoSpace) && l.hasAllEntries(ctx, snapshotSequence, current.LogSequence) {
+			return nil
+		}
+		return err
 	}
 	for sequence := current.LogSequence; ; {
 		var err error
@@ -53,6 +58,12 @@ func (l *Log) FillGaps(ctx context.Context, current catalog.Contents, clusterVer
 			return err
 		}
 	}
+}
+
+// hasAllEntries reports whether the entries are known to lead a reader from snapshotSequence to lastSequence.
+func (l *Log) hasAllEntries(ctx context.Context, snapshotSequence, lastSequence int64) bool {
+	missingSequence, err := l.findLastEntry(ctx, lastSequence, false)
+	return err == nil && (missingSequence <= snapshotSequence || missingSequence+1 == GetNextSeriesStart(snapshotSequence))
 }
 
 // minLossDuration is a lower bound on the time from the write of an entry until it reads as missing, which takes the

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
+)
+
+func TestUnconfirmedRestoredMapApprovesNoServer(t *testing.T) {
+	c := startLoggingCluster(t)
+	backupPath := c.takeBackup()
+	backup, err := readSnapshot(backupPath)
+	require.NoError(t, err)
+	require.NoError(t, backup.clusterMap.AddNodes([]placement.Node{{Name: "dead", Address: c.allocateAddress()}}))
+	backup.clusterMap.FindNode("dead").State, backup.clusterMap.Version = placement.StateDead, 7
+	require.NoError(t, writeSnapshot(backupPath, backup))
+	c.restoreBackup(backupPath)
+
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	selection := &health.Selection{Names: []string{"dead"}}
+	requireApproval := func(isExpected bool) {
+		for _, query := range []HealthQuery{{Destroy: selection}, {Stop: selection, MaxUnavailable: 2}} {
+			answer, err := c.answerHealthQuery(t.Context(), prober, query)
+			require.NoError(t, err)
+			require.Equal(t, isExpected, answer.Refusal == "", answer.Refusal)
+			require.Equal(t, isExpected, answer.Nodes[len(answer.Nodes)-1].SafeToDestroy)
+		}
+	}
+	requireApproval(false)
+	m, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	for _, server := range c.servers {
+		server.client.Store(newClientWithMapVersion(m.Version))
+	}
+	requireApproval(true)
+}
+
+func TestHealthReportsAHolderWithAnOutdatedMap(t *testing.T) {
+	c := startLoggingCluster(t)
+	m, err := c.updateMap(t.Context(), func(m *placement.Map) error {
+		m.Nodes[0].MaintenanceEnd = time.Now().Add(time.Hour)
+		return nil
+	})
+	require.NoError(t, err)
+	for _, server := range c.servers[1:] {
+		server.client.Store(newClientWithMapVersion(m.Version))
+	}
+	for mapAge, isExpected := range map[time.Duration]bool{0: false, mapPropagationTimeout: true} {
+		prober := newOperatorProber(testCredentials)
+		defer prober.close()
+		prober.mapHistory.recordVersion(m.Version, time.Now().Add(-mapAge))
+		answer, err := c.answerHealthQuery(t.Context(), prober, HealthQuery{})
+		require.NoError(t, err)
+		problem := health.Problem{Code: "outdated-map", Message: "servers that do not receive new maps from the control plane: " + c.servers[0].node.Name}
+		require.Equal(t, isExpected, slices.Contains(answer.Status.Problems, problem), "map_age=%s problems=%v", mapAge, answer.Status.Problems)
+	}
+}

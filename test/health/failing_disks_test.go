@@ -1,0 +1,43 @@
+package health
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+	"ecstore/internal/tools/inspect"
+)
+
+func TestAcceptLossKeepsTheObjectsOfDisksThatFailWrites(t *testing.T) {
+	h := startHarness(t, 19)
+	h.repeatCount = 10_000
+	h.putAllObjects()
+	h.RunCommand("repair", "status", "--wait")
+	var report inspect.Report
+	require.NoError(t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, "0", "--json")), &report))
+	var names []string
+	for _, slot := range report.Slots[:5] {
+		names = append(names, slot.Node)
+	}
+	slices.Sort(names)
+	checkArguments := append([]string{"node", "safe-to-destroy"}, names...)
+
+	h.RunCommand("repair", "throttle", "1KiB")
+	h.setFaults(fault.Settings{SyncError: true}, names...)
+	require.ErrorContains(t, h.tryCommand(append([]string{"node", "replace", "--wait"}, names...)...), "accept-loss")
+	require.ErrorContains(t, h.tryCommand("repair", "accept-loss"),
+		fmt.Sprintf("need the fragments of removed servers. Keep those running until `ecstore %s` succeeds", strings.Join(checkArguments, " ")))
+	h.RunCommand("repair", "accept-loss", "--yes")
+	// After a premature approval, the throttle keeps repair from hiding the loss.
+	if h.tryCommand(checkArguments...) != nil {
+		h.RunCommand("repair", "throttle", "off")
+		h.waitUntil("the approval of safe-to-destroy", func() bool { return h.tryCommand(checkArguments...) == nil })
+	}
+	h.Kill(names...)
+	require.Empty(t, h.listRefusedKeys())
+}
