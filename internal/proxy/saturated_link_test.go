@@ -57,12 +57,16 @@ func TestQueuedLastPieceIsShedWithoutEffect(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p := newCachingProxy(cluster, 0)
 	defer limitLinks(cluster, 0)
+	body, err := putBeforeFullConnections(t, p, cluster)
 	// If the first piece takes over 1 s, the last one is empty and succeeds.
-	if _, err := putBeforeFullConnections(t, p, cluster); err != nil {
-		require.ErrorIs(t, err, object.ErrOverloaded)
-		_, err = p.Get(object.GetRequest{Key: "b/layer", MetadataOnly: true})
-		require.ErrorIs(t, err, object.ErrNotFound)
+	if err == nil {
+		limitLinks(cluster, 0)
+		checkContent(t, p, "b/layer", body, func(int) {})
+		return
 	}
+	require.ErrorIs(t, err, object.ErrOverloaded)
+	_, err = p.Get(object.GetRequest{Key: "b/layer", MetadataOnly: true})
+	require.ErrorIs(t, err, object.ErrNotFound)
 }
 
 func TestEmptyLastPiecePassesOtherPieces(t *testing.T) {

@@ -115,7 +115,7 @@ func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 			if err = landInPieces(d.Store, key, 1, 100, MaxPieceBytes); err == nil {
 				err = d.Apply(key, testPartition, newCommit(1), nil)
 			}
-			return !errors.Is(err, ErrOverloaded)
+			return !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "until compaction has freed a segment")
 		})
 		require.NoError(t, err)
 		require.NoError(t, d.Apply(object.FormatLogKey(sequence), testPartition, newConfirm(1), nil))

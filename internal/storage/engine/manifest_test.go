@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func readManifest(t *testing.T, s *Store) (name, content string) {
@@ -41,6 +43,20 @@ func TestCorruptManifestIsDistinguishedFromATornOne(t *testing.T) {
 		require.ErrorIs(t, verifyContent(string(corrupt)), ErrCorrupt, "offset=%d", offset)
 	}
 	require.ErrorContains(t, openStoppedStore(t, options).GetRecovery().Damage, "invalid chunk")
+}
+
+func TestKnownIssueTruncatedManifestIsAcceptedAtFormat2(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	options.InitialFormat = format.Version2
+	require.NoError(t, openStoppedStore(t, options).Close())
+	s := openStoppedStore(t, options)
+	_, earlier := readManifest(t, s)
+	require.NoError(t, s.Close())
+	name, content := readManifest(t, s)
+	require.Greater(t, len(content), len(earlier))
+	require.NoError(t, directory{s.fs, s.index.directory}.writeFile(name, content[:len(earlier)]))
+	damage := openStoppedStore(t, options).GetRecovery().Damage
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, damage, ErrCorrupt) })
 }
 
 func TestIndexThatIsOlderThanTheStateLogIsRebuilt(t *testing.T) {

@@ -205,6 +205,7 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 	}
 	if mutation.Kind == protocol.MutationCommit {
 		c.recordSuperseded(k)
+		c.checkFenceOrigin(k, &state.State.ID)
 	}
 	c.checkRetirement(s, k, retired)
 	c.checkMarkerFloors(k)

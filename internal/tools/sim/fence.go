@@ -41,6 +41,16 @@ func isFence(id *protocol.StateID) bool {
 	return id.Version.Rank != 0 || savedNanos != 0
 }
 
+// checkFenceOrigin requires that an unconditional fence is the publication of an upload, because a fence permits refusals.
+func (c *cluster) checkFenceOrigin(k *key, id *protocol.StateID) {
+	if id.Version.Rank != 0 || !isFence(id) {
+		return
+	}
+	if c.upload == nil || !slices.ContainsFunc(c.upload.publications, func(p *publication) bool { return p.version == id.Version }) {
+		c.fail(CheckLinearizability, "v%d of key %s is a fence, but neither conditional nor a completion", getRequestID(id.Version.ID), k.name)
+	}
+}
+
 // isFencedBy reports whether id is a fence that was written over fenceMargin after the unconditional version, and sorts below it.
 func isFencedBy(version protocol.Version, id *protocol.StateID) bool {
 	return version.Rank == 0 && isFence(id) && id.Version.Compare(version) < 0 &&

@@ -17,6 +17,24 @@ func (s *script) expectOtherOutcome(kind requestKind, promised, actual outcome) 
 	r.outcome = outcomeRefused // This excludes the read from the linearizability check.
 }
 
+func TestKnownIssueTenOldDisksBringBackADeletedObject(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopped protocol.SlotSet
+		actual  outcome
+	}{
+		"4 servers down": {span(10, 13), outcomeSuccess},
+		"all servers up": {0, outcomeRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.restoreAfterReclaim(span(0, 9))
+				s.stop(test.stopped)
+				s.expectOtherOutcome(requestHead, outcomeNotFound, test.actual)
+			})
+		})
+	}
+}
+
 func TestKnownIssueTombstonesWaitForAStoppedServer(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()

@@ -90,6 +90,8 @@ type clientRequest struct {
 	// losesFIN hides that from the proxy, unless it probes the client. probeDelay is the round trip of a probe.
 	losesFIN   bool
 	probeDelay time.Duration
+	// isProbePending is set if the last call of PollProbe returned false.
+	isProbePending bool
 	// interruption, if set, stops the proxy in the middle of a commit.
 	interruption  *interruption
 	isInterrupted bool

@@ -53,6 +53,7 @@ func TestOldDisksBringBackNoDeletedObject(t *testing.T) {
 		expected          outcome
 	}{
 		"5 old disks":                    {span(0, 4), 0, outcomeNotFound},
+		"6 old disks":                    {span(0, 5), 0, outcomeNotFound},
 		"7 old disks":                    {span(0, 6), 0, outcomeNotFound},
 		"8 old disks":                    {span(0, 7), 0, outcomeNotFound},
 		"9 old disks":                    {span(0, 8), 0, outcomeNotFound},

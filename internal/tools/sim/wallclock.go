@@ -54,7 +54,8 @@ func (r *clientRequest) PollProbe(startTime *time.Duration) (isAnswered bool) {
 	if *startTime == 0 {
 		*startTime = r.cluster.now
 	}
-	return !r.losesFIN || !r.hasLeftBy(*startTime) && r.cluster.now >= *startTime+r.probeDelay
+	r.isProbePending = r.losesFIN && (r.hasLeftBy(*startTime) || r.cluster.now < *startTime+r.probeDelay)
+	return !r.isProbePending
 }
 
 func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
