@@ -134,6 +134,23 @@ func TestSecondFailedChangeDoesNotCommitFencedOne(t *testing.T) {
 	})
 }
 
+// The later PUT makes 10 slots hold the failed version or a newer one, and then loses 5 fragments.
+func TestKnownIssueUnreadablePutCommitsFencedChange(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		swap := s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		put := s.interrupt(requestPut, allSlots, span(4, 9))
+		s.dropFragments(put, span(0, 4))
+		s.key.history = nil // checkFence would report the same violation.
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		read := s.begin(0, requestGet)
+		s.wait(timing.Deadline)
+		s.requireOutcome(read, map[requestKind]outcome{requestPut: outcomeSuccess, requestDelete: outcomeNotFound}[kind])
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Contains(t, []int{swap.id, put.id}, read.observedData) })
+		s.key.history = nil
+	})
+}
+
 // 10 restarted servers cannot prove that a version on 4 of them was never acknowledged.
 func TestCatchUpWaitsForProofAgainstFencedVersion(t *testing.T) {
 	runFenceScript(t, func(s *script, kind requestKind) {
