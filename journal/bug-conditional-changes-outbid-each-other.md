@@ -4,7 +4,7 @@
 
 | Cause | Fix |
 |---|---|
-| An outbid proposer could prepare again after one read, before the highest ballot had its accept | It waits 15 ms more, which spans 4 reads at any latency |
+| An outbid proposer could prepare again after one read, before the highest ballot had its accept | It waited 15 ms more, which spans 4 reads. [A measured backoff](bug-backoff-ignores-slow-fsync.md) has replaced that |
 | The last prepare won, so a stream of new changes starved an older one | Its round leads the time by a sixteenth of its age, up to 250 ms, from cluster version 3 |
 | A proxy released its whole queue of the key after 100 ms, which is less than one change takes on slow servers | After 2 s |
 
@@ -17,7 +17,7 @@
 
 The last two rows are single runs, at a load average of 370 to 510.
 
-**Cost.** A proposer that a dead one has outbid waits 4 reads longer. In an outage, the 503 of a queued change comes up to 2 s later.
+**Cost.** A proposer that a dead one has outbid waits longer. In an outage, the 503 of a queued change comes up to 2 s later.
 
 **What remains.** Every success takes its own ballot of about four round trips, so changes whose conditions all hold are refused once they exceed that rate. No backoff can change that.
 Choosing several changes in one ballot would, and was not built. `TestKnownIssueConditionalChangesExceedTheRateOfTheirKey` shows it.

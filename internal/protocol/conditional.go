@@ -14,8 +14,8 @@ import (
 const (
 	// minBackoff bounds the wait after the first lost ballot. The bound doubles with each further one.
 	minBackoff, maxBackoff = 8 * time.Millisecond, 512 * time.Millisecond
-	// minOutbidWait precedes that wait. It spans 4 reads, so at any latency the highest ballot has time for its accept.
-	minOutbidWait = 15 * minPollInterval
+	// maxBallotDuration caps the measured duration of a lost ballot, which a step of the servers' clocks can falsify.
+	maxBallotDuration = time.Second
 	// A waiting proposer reads the key at doubling intervals, to find the winner while its own base is among the ancestors.
 	minPollInterval, maxPollInterval = time.Millisecond, 32 * time.Millisecond
 	// The round of an outbid proposer leads the servers' time by its age over roundLeadDivisor, up to maxRoundLead.
@@ -43,8 +43,10 @@ type ConditionalChange struct {
 	highest   DataTimestamp
 	ballot    Ballot
 	promises  *ballotRound
-	// firstBallotNanos is wallNanos at the first ballot.
-	firstBallotNanos uint64
+	// firstBallotNanos and ballotNanos are wallNanos at the first and at the latest ballot.
+	firstBallotNanos, ballotNanos uint64
+	// backoffEndNanos is the servers' time before which no ballot follows a lost one.
+	backoffEndNanos uint64
 	// ballotFollowsLanding says that the fragments had landed before the latest prepare.
 	ballotFollowsLanding bool
 	// own has been sent in an accept, and may still be chosen. ownBallot is that of its latest accept.
@@ -240,7 +242,7 @@ func (c *ConditionalChange) recoverOutcome() {
 }
 
 func (c *ConditionalChange) chooseBallot() Ballot {
-	c.firstBallotNanos = cmp.Or(c.firstBallotNanos, c.wallNanos)
+	c.firstBallotNanos, c.ballotNanos, c.backoffEndNanos = cmp.Or(c.firstBallotNanos, c.wallNanos), c.wallNanos, 0
 	return Ballot{c.highest.advance(c.wallNanos + c.getRoundLead()), c.random.Uint64()}
 }
 
@@ -325,9 +327,6 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 func (c *ConditionalChange) backOff() {
 	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 	c.remainingWait, c.pollInterval = time.Duration(c.random.Uint64()%uint64(c.backoff)), minPollInterval
-	if !mutation.IsDisabled("an outbid proposer waits for 4 round trips") {
-		c.remainingWait += minOutbidWait
-	}
 	c.pollBase()
 }
 
@@ -336,13 +335,25 @@ func (c *ConditionalChange) pollBase() {
 	c.sleep(c.pollInterval, func() {
 		c.remainingWait, c.pollInterval = c.remainingWait-c.pollInterval, min(2*c.pollInterval, maxPollInterval)
 		c.readBase(func() {
-			if c.remainingWait > 0 && c.base.ID.Version == previous.Version && (c.computeTags == nil || c.base.ID == previous) {
+			ignoresMetadata := c.computeTags == nil && !c.check.DependsOnMetadata
+			if c.continueBackoff() && c.base.ID.Version == previous.Version && (ignoresMetadata || c.base.ID == previous) {
 				c.pollBase()
 			} else {
 				c.evaluateBase()
 			}
 		})
 	})
+}
+
+// continueBackoff follows each read of a backoff, and reports whether another is due. Its first call sets backoffEndNanos
+// to 1 to 2 times the duration of the lost ballot from now, because the winner needs the same round trips and fsyncs.
+func (c *ConditionalChange) continueBackoff() bool {
+	if c.backoffEndNanos == 0 && c.ballotNanos != 0 && !mutation.IsDisabled("a backoff outlasts the lost ballot") {
+		durationNanos := min(c.wallNanos-min(c.wallNanos, c.ballotNanos), uint64(maxBallotDuration))
+		c.backoffEndNanos = c.wallNanos + durationNanos + c.random.Uint64()%(durationNanos+1)
+	}
+	// remainingWait counts the sleeps, so it bounds the wait if the servers' clocks step back.
+	return c.remainingWait > 0 || c.wallNanos < c.backoffEndNanos && c.remainingWait > -2*maxBallotDuration
 }
 
 // findPending returns the highest proposal in the promises if it may have been chosen to follow the base, or else nil.

@@ -43,10 +43,23 @@ func (s *script) runConditionalBurst(putCount int, interval time.Duration, expec
 	return refusalCount
 }
 
-//mutation:requires an outbid proposer waits for 4 round trips
+//mutation:requires a backoff outlasts the lost ballot
 func TestBurstOfSwapsOnSlowServersHasAWinner(t *testing.T) {
 	runContentionScript(t, 100*time.Millisecond, func(s *script) {
 		require.Zero(s.t, s.runConditionalBurst(96, 100*time.Microsecond, condition{data: s.v1.id}))
+	})
+}
+
+//mutation:requires a backoff outlasts the lost ballot
+func TestSwapsOnDisksWithSlowFsyncAreNotRefused(t *testing.T) {
+	runContentionScript(t, 0, func(s *script) {
+		s.config.fsyncDelay = 800 * time.Millisecond
+		for range 10 {
+			base := s.put()
+			s.wait(3 * time.Second)
+			require.Zero(s.t, s.runConditionalBurst(3, 5*time.Millisecond, condition{data: base.id}))
+			s.wait(3 * time.Second)
+		}
 	})
 }
 
