@@ -179,7 +179,24 @@ func (r *clientRequest) hasMetNewerMetadata() bool {
 	})
 }
 
-// mayYieldTo reports whether r was refused as contended, and reserved is a recent update of the version in its condition.
+// hasMissedPromise reports whether the last accept of r was empty, and was sent before all slots had answered its prepare.
+func (r *clientRequest) hasMissedPromise() bool {
+	var accept *call
+	var answered protocol.SlotSet
+	for _, call := range slices.Backward(r.driver.calls) {
+		switch ballot := call.request.Consensus; {
+		case call.request.Kind != protocol.RequestBallot, accept != nil && ballot.Promise != accept.request.Consensus.Promise:
+		case ballot.Accepted == ballot.Promise:
+			accept = call
+		case accept != nil && call.isResolved && call.status == protocol.StatusOK && call.resolvedAt <= accept.sentAt:
+			answered.Add(call.slot)
+		}
+	}
+	return accept != nil && accept.request.Consensus.Proposal == nil && answered&^r.driver.joining != protocol.AllSlots
+}
+
+// mayYieldTo reports whether r was refused as contended, and reserved is an update of the version in its condition that is
+// recent, or whose marker may be on a slot without a promise.
 func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 	const maxReservationAge = time.Minute
 	c, reservedNanos := r.cluster, uint64(0)
@@ -188,7 +205,7 @@ func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 		reservedNanos = max(reservedNanos, nanos)
 	}
 	return errors.Is(r.err, protocol.ErrContended) && getRequestID(reserved.Version.ID) == r.condition.data &&
-		(c.clients.clockStepRate > 0 || slices.ContainsFunc(c.servers, func(s *server) bool {
+		(c.clients.clockStepRate > 0 || r.hasMissedPromise() || slices.ContainsFunc(c.servers, func(s *server) bool {
 			return wallEpoch+r.started+s.wallSkew-time.Duration(reservedNanos) < maxReservationAge
 		}))
 }
