@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
 )
 
@@ -16,6 +17,8 @@ const (
 	maxReportsPerStep = 1000
 	// stepIntervalPerNode spaces map versions, each of which every process must apply.
 	stepIntervalPerNode = 2 * time.Millisecond
+	// pendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
+	pendingVotesKey = "/v1/pending-votes"
 )
 
 // controller advances membership while its member leads etcd. Every change is a compare-and-swap
@@ -82,17 +85,36 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err = c.updateMap(ctx, func(m *placement.Map) error {
+	m, err = c.updateMap(ctx, func(m *placement.Map) (err error) {
 		applyReports(m, reports)
 		base := m.Clone()
+		proposer := c.monitor.prober.newProposer(ctx, base, latest.cluster)
+		if proposer.Pending, err = c.readPendingVotes(ctx); err != nil || proposer.CompletePendingVotes(m, latest.cluster.MayBeWorking) > 0 {
+			return err
+		}
 		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)
-		if revertedCount := c.monitor.prober.newProposer(ctx, base, latest.cluster).ChooseAssignments(base, m); revertedCount > 0 {
+		if revertedCount := proposer.ChooseAssignments(base, m); revertedCount > 0 {
 			slog.Warn("postponing new epochs that the holders have not chosen", "partition_count", revertedCount)
 		}
 		m.ExpireMaintenance(time.Now())
 		return nil
 	}, deletions...)
 	return m, err
+}
+
+func (d database) readPendingVotes(ctx context.Context) (*succession.PendingVotes, error) {
+	response, err := d.readKeys(ctx, pendingVotesKey)
+	if err != nil {
+		return nil, err
+	}
+	pending := &succession.PendingVotes{Store: func(record []byte) error {
+		_, err := d.commit(ctx, nil, clientv3.OpPut(pendingVotesKey, string(record)))
+		return err
+	}}
+	if len(response.Kvs) > 0 {
+		pending.Record = response.Kvs[0].Value
+	}
+	return pending, nil
 }
 
 // readReports returns pending reports and the operations that delete them.

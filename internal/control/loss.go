@@ -109,6 +109,7 @@ func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.Part
 func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credentials, loss *Loss) error {
 	prober := newOperatorProber(credentials)
 	defer prober.close()
+	var errPrevious error
 	for deadline := time.Now().Add(lossTimeout); ; sleep(ctx, memberRetryDelay) {
 		cluster, err := o.queryCluster(ctx, credentials)
 		if err != nil {
@@ -119,10 +120,10 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 			return prober.promoteWitnesses(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%d partitions still refuse writes after %s", len(blocked), lossTimeout)
+			return errors.Join(fmt.Errorf("%d partitions still refuse writes after %s", len(blocked), lossTimeout), errPrevious)
 		}
 		m, err := o.abandonRemovedHolders(ctx, prober, cluster, blocked)
-		if err == errNotChosen {
+		if errPrevious = err; err == errNotChosen {
 			continue
 		} else if err == nil && m.Version == cluster.Map.Version {
 			err = prober.promoteWitnesses(ctx, cluster, blocked, (*health.Partition).SelectNewWitnesses)
@@ -168,12 +169,12 @@ func (o *Operator) replaceLostRecord(ctx context.Context, log *mirror.Log, key s
 	return current, log.ReplaceLostRecord(key, current.catalog)
 }
 
-var errNotChosen = errors.New("the remaining holders have not chosen the next assignment")
+var errNotChosen = errors.New("the remaining holders have not chosen the next assignment: free space on those that `ecstore node list` shows as full")
 
 // abandonRemovedHolders changes the map only if it is still that of cluster.
 func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *prober, cluster *health.Cluster, partitions []protocol.PartitionID) (*placement.Map, error) {
 	down, proposer := map[protocol.NodeID]bool{}, prober.newProposer(ctx, cluster.Map, cluster)
-	proposer.Abandoned = map[protocol.NodeID]bool{}
+	proposer.Abandoned, proposer.Full = map[protocol.NodeID]bool{}, cluster.FindFullNodes()
 	for _, node := range cluster.Nodes {
 		down[node.ID], proposer.Abandoned[node.ID] = !node.IsWorking(), !node.IsWorking() && node.State == placement.StateRemoved
 	}
@@ -181,7 +182,7 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *prober, cl
 		if m.Version != cluster.Map.Version {
 			return nil
 		}
-		err := m.AbandonRemovedHolders(partitions, down, cluster.FindFullNodes())
+		err := m.AbandonRemovedHolders(partitions, down, proposer.Full)
 		if err == nil && proposer.ChooseAssignments(cluster.Map, m) > 0 {
 			return errNotChosen
 		}

@@ -77,7 +77,7 @@ func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.
 // newProposer returns a proposer that sends nothing to the servers that cluster, which may be older than m, shows as down.
 func (p *prober) newProposer(ctx context.Context, m *placement.Map, cluster *health.Cluster) succession.Proposer {
 	return succession.Proposer{Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
-		if int(node) <= len(cluster.Nodes) && !cluster.Nodes[node-1].IsWorking() {
+		if !cluster.MayBeWorking(node) {
 			return nil, fmt.Errorf("node %d has failed its latest probe", node)
 		}
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)

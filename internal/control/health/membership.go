@@ -53,6 +53,11 @@ func (c *Cluster) AdvanceMap(m *placement.Map, liveness *Liveness, deadServerTim
 	m.Advance(down, full)
 }
 
+// MayBeWorking is Node.IsWorking, and true for a node that is newer than c.Map.
+func (c *Cluster) MayBeWorking(id protocol.NodeID) bool {
+	return c.Map.GetNode(id) == nil || c.Nodes[id-1].IsWorking()
+}
+
 // FindFullNodes returns the servers that refuse fragments, which must not receive a slot.
 func (c *Cluster) FindFullNodes() map[protocol.NodeID]bool {
 	full := map[protocol.NodeID]bool{}

@@ -18,6 +18,10 @@ type Proposer struct {
 	Exchange func(node protocol.NodeID, message []byte) ([]byte, error)
 	// Abandoned holds the servers whose loss the operator accepts. They never store a vote again, so a quorum needs at most all other holders.
 	Abandoned map[protocol.NodeID]bool
+	// Full holds the servers that may lack the space for a vote. See getQuorum.
+	Full map[protocol.NodeID]bool
+	// Pending, if not nil, records each proposal before its accept round.
+	Pending *PendingVotes
 }
 
 // ChooseAssignments proposes each new epoch of next, a changed clone of base, and replaces it by the one that the holders
@@ -33,10 +37,7 @@ func (p Proposer) ChooseAssignments(base, next *placement.Map) (revertedCount in
 			proposals = append(proposals, vote{partition: protocol.PartitionID(index), base: epoch, promised: 1, successor: successor})
 		}
 	}
-	chosen := map[protocol.PartitionID]protocol.Assignment{}
-	for pending, ballotCount := proposals, 0; len(pending) > 0 && ballotCount < maxBallotCount; ballotCount++ {
-		pending = p.runBallot(base, pending, chosen)
-	}
+	chosen := p.runBallots(base, proposals)
 	isReplaced, isReverted := map[protocol.PartitionID]bool{}, map[protocol.PartitionID]bool{}
 	for _, proposal := range proposals {
 		partition := proposal.partition
@@ -80,6 +81,15 @@ func (p Proposer) applySuccessor(m *placement.Map, partition protocol.PartitionI
 	return true
 }
 
+// runBallots returns the successors that the holders have chosen.
+func (p Proposer) runBallots(base *placement.Map, proposals []vote) map[protocol.PartitionID]protocol.Assignment {
+	chosen := map[protocol.PartitionID]protocol.Assignment{}
+	for ballotCount := 0; len(proposals) > 0 && ballotCount < maxBallotCount; ballotCount++ {
+		proposals = p.runBallot(base, proposals, chosen)
+	}
+	return chosen
+}
+
 // runBallot adds to chosen, and returns the proposals that were outbid, with higher ballots.
 func (p Proposer) runBallot(base *placement.Map, proposals []vote, chosen map[protocol.PartitionID]protocol.Assignment) (outbid []vote) {
 	var accepts []vote
@@ -94,6 +104,9 @@ func (p Proposer) runBallot(base *placement.Map, proposals []vote, chosen map[pr
 			proposal.promised = t.competingBallot + 1
 			outbid = append(outbid, proposal)
 		}
+	}
+	if p.Pending != nil {
+		accepts = p.Pending.recordAccepts(base, accepts)
 	}
 	acceptances := p.runRound(base, accepts)
 	for _, accept := range accepts {
@@ -114,17 +127,34 @@ type tally struct {
 	competingBallot uint64
 }
 
+// getQuorum returns protocol.CommitQuorum unless fewer holders remain. It then omits the full ones, as long as the rest
+// intersect every quorum of all holders. They are then a majority of the remaining holders too.
+func (p Proposer) getQuorum(assignment *protocol.Assignment) int {
+	var holderCount, fullCount int
+	for _, node := range assignment.Nodes {
+		if p.Abandoned[node] {
+			continue
+		}
+		if holderCount++; p.Full[node] {
+			fullCount++
+		}
+	}
+	if holderCount >= protocol.CommitQuorum {
+		return protocol.CommitQuorum
+	}
+	return min(holderCount, max(holderCount-fullCount, protocol.SlotCount-protocol.CommitQuorum+1))
+}
+
 // runRound sends one message to each holder, and returns once all requests have a quorum or all exchanges have ended.
 func (p Proposer) runRound(base *placement.Map, requests []vote) map[protocol.PartitionID]*tally {
 	tallies, batches := map[protocol.PartitionID]*tally{}, map[protocol.NodeID][]vote{}
 	for _, request := range requests {
-		holderCount := 0
 		for _, node := range base.Partitions[request.partition].Nodes {
 			if !p.Abandoned[node] {
-				batches[node], holderCount = append(batches[node], request), holderCount+1
+				batches[node] = append(batches[node], request)
 			}
 		}
-		tallies[request.partition] = &tally{missingCount: min(holderCount, protocol.CommitQuorum)}
+		tallies[request.partition] = &tally{missingCount: p.getQuorum(&base.Partitions[request.partition])}
 	}
 	results := make(chan []vote, len(batches))
 	for node, batch := range batches {

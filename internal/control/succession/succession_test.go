@@ -9,12 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/knownissue"
 )
 
 const firstSpareNode = protocol.SlotCount + 1
@@ -161,4 +163,43 @@ func (c *testCluster) newLossyProposer(seed uint64) Proposer {
 		}
 		return nil, errInjected
 	}}
+}
+
+func TestAcceptedLossOmitsUpToFourFullHoldersOfNine(t *testing.T) {
+	for fullCount, expectedEpoch := range map[protocol.NodeID]protocol.Epoch{1: 2, 4: 2, 5: 1} {
+		c := newTestCluster()
+		p := c.newProposer(6, 14)
+		p.Abandoned, p.Full = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}, map[protocol.NodeID]bool{}
+		for index := range fullCount {
+			p.Full[6+index], c.acceptors[6+index].PutRecord = true, func(string, []byte) error { return errInjected }
+		}
+		require.Equal(t, expectedEpoch, replaceHolder(p, c.base, 0).Partitions[0].Epoch, "full_count=%d", fullCount)
+	}
+}
+
+func TestUnrecordedProposalBindsNoLaterChange(t *testing.T) {
+	c := newTestCluster()
+	p := c.newProposer(1, 10)
+	p.Pending = &PendingVotes{Store: func([]byte) error { return errInjected }}
+	require.Equal(t, c.base, replaceHolder(p, c.base, 0))
+	require.EqualValues(t, firstSpareNode+1, replaceHolder(c.newProposer(1, 10), c.base, 1).Partitions[0].Nodes[1])
+}
+
+func TestPendingVoteWaitsForTenWorkingHolders(t *testing.T) {
+	c := newTestCluster()
+	p := c.newProposer(5, 14)
+	p.Pending = &PendingVotes{Store: func([]byte) error { return nil }}
+	expected, m := replaceHolder(p, c.base, 5), c.base.Clone()
+	require.Zero(t, p.CompletePendingVotes(m, func(node protocol.NodeID) bool { return node > 4 && node < firstSpareNode }))
+	require.Equal(t, 1, p.CompletePendingVotes(m, func(node protocol.NodeID) bool { return node > 4 }))
+	require.Equal(t, expected.Partitions, m.Partitions)
+	require.Zero(t, p.CompletePendingVotes(m, func(protocol.NodeID) bool { return true }))
+}
+
+func TestKnownIssueRestoreLosesAPendingVote(t *testing.T) {
+	c := newTestCluster()
+	replaceHolder(c.newProposer(5, 14), c.base, 5)
+	c.base.Nodes[firstSpareNode+5-1].State = placement.StateRemoved
+	holders := replaceHolder(c.newProposer(5, 14), c.base, 0).Partitions[0].Nodes
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, protocol.NodeID(firstSpareNode+5)) })
 }
