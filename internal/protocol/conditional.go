@@ -140,7 +140,7 @@ func (c *ConditionalChange) readBase(next func()) {
 		if w := &c.reservationWait; !w.hasRead {
 			w.reserved, w.hasRead = read.clock.reserved.Write, true
 		}
-		if read.clock.hasTime() {
+		if read.clock.hasTime() && !read.clock.needsTieBreaker() {
 			c.wallNanos = read.clock.getTime()
 		} else if c.wallNanos == 0 {
 			c.queryTime(next)

@@ -63,7 +63,8 @@ func (d *Delete) HandleTimer(timer Timer) {
 }
 
 func (d *Delete) advanceQuery() {
-	if !d.hasQuorum(d.queryPending == 0 || d.timedOut) || !d.hasTime() || !d.isQueryOnly && !d.mayStartCommit() {
+	isWaitOver := d.queryPending == 0 || d.timedOut
+	if !d.hasQuorum(isWaitOver) || !d.hasTime() || d.needsTieBreaker() && !isWaitOver || !d.isQueryOnly && !d.mayStartCommit() {
 		if d.queryPending == 0 {
 			d.end(ErrNoQuorum)
 		}

@@ -37,7 +37,8 @@ var ErrAbandoned = errors.New("the client has disconnected")
 // Origin describes the coordinator and the client of a change.
 type Origin struct {
 	// UsesServerClocks is false only while some servers cannot report their wall clocks. WallNanos,
-	// the coordinator's wall clock, then gives the time of the change. Otherwise it only checks theirs, unless it is 0.
+	// the coordinator's wall clock, then gives the time of the change. Otherwise it only checks theirs.
+	// Expiry and repair leave it 0, because the clock of a storage server is not independent of the readings.
 	UsesServerClocks bool
 	WallNanos        uint64
 	// UsesReservations makes an unconditional change store a Reservation before its commit. It needs cluster version 3.
@@ -82,10 +83,25 @@ func (c *changeClock) hasTime() bool {
 	if !c.origin.UsesServerClocks || count >= CommitQuorum {
 		return true
 	}
+	if c.origin.WallNanos == 0 && !mutation.IsDisabled("expiry and repair read 10 clocks") {
+		return false
+	}
 	hasMedian := count > 2*MaxUnavailableSlots || count >= VoteQuorum &&
 		(c.readings[count-1]-c.readings[0] <= uint64(maxClockSpread) || mutation.IsDisabled("5 clocks that disagree give no time"))
 	median := c.readings[count/2]
 	return hasMedian && !c.isTooLate(median) && (!c.isTooEarly(median) || mutation.IsDisabled("5 clocks behind the coordinator's give no time"))
+}
+
+// isTied reports whether 5 of exactly CommitQuorum readings are far ahead of the other 5, and the Origin has no WallNanos
+// that shows which are right. One more reading decides that.
+func (c *changeClock) isTied() bool {
+	return c.origin.WallNanos == 0 && c.sampled.Count() == CommitQuorum &&
+		c.readings[CommitQuorum/2]-c.readings[CommitQuorum/2-1] > uint64(maxCoordinatorSkew)
+}
+
+// needsTieBreaker reports whether the coordinator waits for another reading while a slot can still give one.
+func (c *changeClock) needsTieBreaker() bool {
+	return c.isTied() && !mutation.IsDisabled("an 11th clock breaks a tie")
 }
 
 func (c *changeClock) isTooEarly(wallNanos uint64) bool {
@@ -105,6 +121,10 @@ func (c *changeClock) getTime() uint64 {
 	// A median that is too late is one of CommitQuorum readings or more. The fifth lowest of those also lies between right clocks.
 	median, fifthLowest := c.readings[c.sampled.Count()/2], c.readings[MaxUnavailableSlots]
 	if c.isTooLate(median) && !c.isTooEarly(fifthLowest) {
+		return fifthLowest
+	}
+	// A time that is too late would raise the partition's write floor permanently. One that is too early dates only a ballot or a tombstone.
+	if c.isTied() && !mutation.IsDisabled("a tie of 10 clocks gives the earlier time") {
 		return fifthLowest
 	}
 	return median

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// These scripts date the ballots of expiry and repair, which have no proxy's clock to check the servers' clocks against.
+
+// runBackgroundClockScript lets expiry, and then repair, delete the key while the clocks of slots 0 to 4 are off by skew and
+// reply first. injectFault adds to that. Every ballot must have a round within a minute of the right time.
+func runBackgroundClockScript(t *testing.T, skew time.Duration, injectFault func(s *script)) {
+	for _, source := range []string{"expiry", "repair"} {
+		t.Run(source, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				if s.enableReservations(); source == "repair" {
+					s.abandonProposal(requestDelete, s.v1, allSlots, 0)
+				}
+				s.wait(2 * time.Minute) // A round exceeds the key's timestamps, which would otherwise hide a time that is too early.
+				s.forEachHolder(span(0, 4), func(holder *server) { holder.wallSkew = skew })
+				s.setLag(span(5, 13), 2*time.Millisecond)
+				injectFault(s)
+				var maxRoundError time.Duration
+				s.hold(func(m *message) bool {
+					if preparesTo(allSlots)(m) {
+						round := time.Duration(m.call.request.Consensus.Promise.Round.Nanos())
+						maxRoundError = max(maxRoundError, (round - wallEpoch - s.now).Abs())
+					}
+					return false
+				})
+				if source == "repair" {
+					s.enableRepair()
+				} else {
+					s.beginExpiry(1)
+				}
+				s.waitUntil("10 slots have the tombstone", func() bool {
+					return s.findSlots(func(_ *server, state *protocol.KeyState) bool { return !state.State.IsLive() }).Count() >= protocol.CommitQuorum
+				})
+				require.Less(s.t, maxRoundError, time.Minute)
+			})
+		})
+	}
+}
+
+//mutation:requires expiry and repair read 10 clocks
+func TestFiveFastClocksPostdateNoBackgroundChange(t *testing.T) {
+	runBackgroundClockScript(t, time.Hour, func(*script) {})
+}
+
+//mutation:requires an 11th clock breaks a tie
+func TestFiveSlowClocksBackdateNoBackgroundChange(t *testing.T) {
+	runBackgroundClockScript(t, -time.Hour, func(*script) {})
+}
+
+//mutation:requires a tie of 10 clocks gives the earlier time
+func TestBackgroundChangesTolerateFiveFastClocksAndFourStoppedServers(t *testing.T) {
+	runBackgroundClockScript(t, time.Hour, func(s *script) { s.stop(span(10, 13)) })
+}
+
+func TestBackgroundChangesTolerateFiveFastClocksAndFourSilentServers(t *testing.T) {
+	runBackgroundClockScript(t, time.Hour, func(s *script) { s.hold(repliesFrom(span(10, 13))) })
+}
