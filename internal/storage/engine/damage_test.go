@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -357,4 +358,22 @@ func TestDamagedGroupHeaderHidesNoFragment(t *testing.T) {
 		requireVersion(t, s, "first", 1, 1000)
 		requireVersion(t, s, "second", 2, 1000)
 	}
+}
+
+func TestOpenLogsTheCauseOfAnIndexRebuild(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	s := openStore(t, options)
+	writeVersion(t, s, "key", 1, 1000)
+	require.NoError(t, s.Close())
+	require.NoError(t, options.FS.RemoveAll(s.index.directory))
+
+	var output strings.Builder
+	options.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	s = openStore(t, options)
+	require.NoError(t, s.Close())
+	require.Contains(t, output.String(), fmt.Sprintf("cause=%q", s.GetRecovery().Damage))
+
+	output.Reset()
+	require.NoError(t, openStore(t, options).Close())
+	require.NotContains(t, output.String(), "cause=")
 }

@@ -64,6 +64,9 @@ func openStopped(options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.path, err), lock.Close())
 	}
+	if s.recovery.Damage != nil {
+		options.Logger.Warn("the store was recovered from damage", "directory", root.path, "cause", s.recovery.Damage.Error(), "may_lack_markers", s.recovery.MayLackMarkers)
+	}
 	s.lock = lock
 	return s, nil
 }
