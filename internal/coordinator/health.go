@@ -54,8 +54,7 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *proto
 func (r *Run) recordReply(slot protocol.Slot, reply *protocol.Reply) {
 	node := r.Nodes[slot]
 	// sentAt may be that of a later request to the slot, so only the start certainly precedes the reply.
-	started := r.schedule.deadline - r.cluster.config.Timing.Deadline
-	node.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: started, Latest: r.now}, r.sentAt[slot], reply.Status == protocol.StatusExpired)
+	node.observeClock(protocol.ClockReading{Remote: reply.Clock, Earliest: r.schedule.start, Latest: r.now}, r.sentAt[slot], reply.Status == protocol.StatusExpired)
 	if reply.Assignment != nil {
 		r.cluster.LearnAssignment(r.partition, reply.Assignment)
 	}
