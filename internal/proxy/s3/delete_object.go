@@ -3,7 +3,9 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,9 +87,15 @@ func (s *Server) deleteObjects(r *request) error {
 	failures := make([]error, len(document.Object))
 	var group errgroup.Group
 	group.SetLimit(maxDeleteConcurrency)
+	// Each further key would wait a whole deadline for the same probe, while the request holds its working memory.
+	var isProbeUnanswered atomic.Bool
 	for index, target := range document.Object {
 		group.Go(func() error {
-			failures[index] = r.explainAbandonment(s.deleteTarget(r, target))
+			if isProbeUnanswered.Load() {
+				failures[index] = errProbeUnanswered
+			} else if failures[index] = r.explainAbandonment(s.deleteTarget(r, target)); errors.Is(failures[index], errProbeUnanswered) {
+				isProbeUnanswered.Store(true)
+			}
 			return failures[index]
 		})
 	}

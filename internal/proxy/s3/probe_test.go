@@ -2,6 +2,9 @@ package s3_test
 
 import (
 	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,4 +82,25 @@ func TestResponseIsIntactAfterMoreProbesThanItsStatusLineAllows(t *testing.T) {
 			require.Regexp(t, c.expectedBody, f.requireStatus(c.expectedStatus, f.sendSigned(c.method, c.target, c.body)).body)
 		})
 	}
+}
+
+func TestDeleteObjectsStartsNoKeyAfterAnUnansweredProbe(t *testing.T) {
+	const keyCount, maxConcurrency = 1000, 64
+	var startedCount atomic.Int32
+	var probe sync.Once
+	f := newFixture(t, func(config *s3.Config) {
+		// Each deletion ends as one whose deadline has passed during a probe.
+		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
+			startedCount.Add(1)
+			probe.Do(func() {
+				time.Sleep(proofExpiry)
+				client.(protocol.ProbedClient).PollProbe(new(time.Duration))
+			})
+			return object.ErrAbandoned
+		}}
+	})
+	document := "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", keyCount) + "</Delete>"
+	response := f.requireStatus(200, f.sendSigned("POST", "/tiles?delete", document))
+	require.Equal(t, keyCount, strings.Count(response.body, "<Code>ServiceUnavailable</Code>"))
+	require.LessOrEqual(t, int(startedCount.Load()), maxConcurrency)
 }
