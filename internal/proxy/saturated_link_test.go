@@ -173,3 +173,9 @@ func TestFetchLimitFollowsTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchLimitFallsAfterASlowRead(t *testing.T) {
+	limiter := newFetchLimiter(5 * time.Second)
+	limiter.adjustLimit(initialFetchLimit, 4*time.Second) // The target is 2 s.
+	require.EqualValues(t, initialFetchLimit/2, limiter.running.GetCapacity())
+}
