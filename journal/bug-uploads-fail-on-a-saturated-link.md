@@ -72,3 +72,9 @@ Without that rule, one of four runs had a refusal, one took 82 s and one did not
 and were not tried. The expected failure is `issue_piece_outlasts_the_deadline.py`.
 
 **Tests:** `TestEmptyLastPiecePassesOtherPieces`, `TestQueuedLastPieceIsShedWithoutEffect`.
+
+## A stall during the commit
+
+`TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth` failed once with "the deadline passed", at a load average of about 480. A piece that lands within 3 s is not repeated, and its reservation and commit
+have the rest of the 5 s. They took up to 0.4 s in the slowest traced uploads. Stopping the test's process for 2.6 to 4.1 s around that time gave the same error, also before last pieces were shed. The original failure has no trace, so a stall is only its probable cause.
+A commit can be neither extended nor repeated, because recovery relies on its deadline and it may have taken effect.
