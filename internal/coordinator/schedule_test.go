@@ -33,3 +33,27 @@ func TestPieceInTransitPostponesAllButTheFirstReplyTimeoutAfterADeadlineWasSent(
 		require.Equal(t, expectedTimers, timers, "kind=%v", kind)
 	}
 }
+
+func TestLateLandingIsNotRepeatedAfterAnAcceptOrACommit(t *testing.T) {
+	ballot := protocol.Ballot{Nonce: 1}
+	for name, request := range map[string]*protocol.Request{
+		"prepare": {Kind: protocol.RequestBallot, Consensus: &protocol.Consensus{Promise: ballot}},
+		"accept":  {Kind: protocol.RequestBallot, Consensus: &protocol.Consensus{Promise: ballot, Accepted: ballot}},
+		"commit":  {Kind: protocol.RequestCommit},
+	} {
+		f := newFixture(t, 0)
+		f.startOperation(protocol.RequestRead, 1, 1, 1)
+		run := &f.run
+		run.mutex.Lock()
+		run.beginEvent()
+		run.permit, run.schedule.landingEnd = &PiecePermit{cluster: f.cluster, acknowledged: protocol.AllSlots}, run.schedule.deadline
+		f.cluster.pieces.slowEnd = run.schedule.deadline
+		run.Send(1, 0, request)
+		run.endEvent()
+		run.now = run.schedule.deadline
+		isExpired, canLandAgain := run.checkDeadline(), run.CanLandAgain()
+		run.mutex.Unlock()
+		require.True(t, isExpired, name)
+		require.Equal(t, name == "prepare", canLandAgain, name)
+	}
+}
