@@ -27,6 +27,13 @@ const maxTaggingHeaderLength = 3 << 10
 // maxEcstoreTaggingHeaderLength leaves that room in the 24 KiB of ecstore.
 const maxEcstoreTaggingHeaderLength = 20 << 10
 
+// isHeadRefusal reports whether ecstore or its load balancer has refused a request head. A 400 with a request ID concerns the object instead.
+func isHeadRefusal(err error) bool {
+	refusal, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	return ok && (refusal.HTTPStatusCode() == http.StatusRequestHeaderFieldsTooLarge ||
+		refusal.HTTPStatusCode() == http.StatusBadRequest && refusal.Response.Header.Get("X-Amz-Request-Id") == "")
+}
+
 // finishTags follows an upload without its tags. It outlasts ctx and retries, because the source may no longer have them later.
 func (b *Bucket) finishTags(ctx context.Context, key string, tags map[string]string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
@@ -107,9 +114,9 @@ func (b *Bucket) putObject(ctx context.Context, key, presentETag string, origina
 		upload = b.uploadInParts
 	}
 	etag, err := upload(ctx, key, original, body, setHeaders(map[string]string{"X-Amz-Tagging": tags.Encode()}), requireETag(presentETag))
-	if status := getStatusCode(err); hasLongTags && !defersTags && isPermanent(err) && (status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge) {
+	if hasLongTags && !defersTags && isHeadRefusal(err) {
 		b.refusesLongHeads.Store(true)
-		return "", fmt.Errorf("an upload with header_length=%d got status %d", headerLength, status) // This error is retried.
+		return "", fmt.Errorf("an upload with header_length=%d got status %d", headerLength, getStatusCode(err)) // This error is retried.
 	}
 	if etag = strings.Trim(etag, `"`); err == nil && defersTags {
 		err = b.finishTags(ctx, key, original.tags)
