@@ -15,4 +15,4 @@ Trusting the reservation that the proxy has seen in etcd was rejected: a restore
 While the last entry is unreadable, it serves the tags, CORS or lifecycle rules from before that entry, or a bucket that it has deleted; writes still find that bucket's fence. ListBuckets gets 503 then, since the entry may be a creation that has returned.
 Version 2 keeps the refusals, because its release writes no second entry.
 
-**Tests.** `TestUnfinishedEntryStopsOnlyListBuckets`, `TestLookaheadPassesNoCompletedWithdrawal`. The tester's script passes.
+**Tests.** `TestUnfinishedEntryStopsOnlyListBuckets`, `TestLookaheadPassesNoCompletedWithdrawal`. The tester's script passes. `TestKnownIssueLookaheadPassesACompletedBucketChange` shows the old settings.

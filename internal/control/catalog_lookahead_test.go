@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // startFromCache returns a proxy without the control plane that has the present catalog.
@@ -53,6 +55,17 @@ func TestLookaheadPassesNoCompletedWithdrawal(t *testing.T) {
 			require.ErrorIs(t, err, errCatalogUnconfirmed)
 		})
 	}
+}
+
+func TestKnownIssueLookaheadPassesACompletedBucketChange(t *testing.T) {
+	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "FIRST", Tags: "old"}
+	author := c.connect(t.TempDir(), true)
+	require.NoError(t, author.CreateBucket(t.Context(), bucket))
+	client, loseNextEntry := c.startFromCache()
+	require.NoError(t, author.UpdateBucket(t.Context(), &bucket, func(bucket *catalog.Bucket) { bucket.Tags = "new" }))
+	loseNextEntry()
+	served, err := client.GetBucket(t.Context(), bucket.Name)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, err != nil || served.Tags == "new", "bucket=%+v", served) })
 }
 
 func TestSlowReadOfAnEntryPostponesNoChange(t *testing.T) {
