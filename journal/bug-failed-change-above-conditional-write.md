@@ -56,8 +56,7 @@ A read that saw no fence at all was [a further bug](bug-read-misses-every-fence.
 - With F on 5 or more slots, restarts of the others can leave the key at 503 until an overwrite. A restarted server may have been rolled back, so its fence proves nothing.
   Nor would a flag that it stored the fence as a voter. The server may then have run on an older image, acknowledged a delayed commit of F as the tenth slot, and returned to the image with the fence.
   Every disk is the same as after a plain restart, so a read of C could be stale.
-- With F on 4 slots, a later PUT that fails on 6 others and then loses 5 fragments makes F replace C. Those 6 slots may have held F, so F may have been acknowledged.
-  `TestKnownIssueUnreadablePutCommitsFencedChange` shows it in the simulator.
+- With F on 4 slots, a later PUT that fails on 6 others and then loses 5 fragments [leaves the key at 503](bug-unreadable-put-commits-fenced-change.md).
 
 **Tests:** `internal/tools/sim/fence_test.go`, `TestFencedCommitIsRefusedFromFormat3AlsoInAReplay`, and `checkFence` in every seed. `TestFailedPutIsWrittenBackDuringCreate` expected
 a create to be acknowledged below a PUT that had failed three hours before. It now expects 503.

@@ -111,6 +111,19 @@ func (e *evidence) isFenced(state *State) bool {
 	return openCount < CommitQuorum
 }
 
+// isUndecidable reports whether the version of state has CommitQuorum holders only together with newer markers, which may have
+// replaced either its markers or fences against it. floor is a result of findFloor. If that is nil or newer, the replies can omit every fence.
+func (e *evidence) isUndecidable(state, floor *State) bool {
+	id := StateID{Version: state.ID.Version}
+	if e.confirmed.Covers(&id) || !e.mayBeFenced(id.Version) || !e.isCommitted(&id) {
+		return false
+	}
+	if e.isFenced(state) {
+		return !mutation.IsDisabled("newer markers commit no fenced version")
+	}
+	return (floor == nil || floor.ID.Version.Compare(id.Version) > 0) && !mutation.IsDisabled("newer markers may have replaced every reachable fence")
+}
+
 // mayBeFenced is isFenced for replies that can omit a fence, as those of a listing omit confirmed tombstones.
 func (e *evidence) mayBeFenced(version Version) bool {
 	if version.Rank != 0 || e.confirmed.Version == version {

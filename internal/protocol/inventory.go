@@ -26,6 +26,8 @@ type KeyInventory struct {
 	evidence
 	// Target is the state that repair works towards. It has no marker if no state may be spread.
 	Target State
+	// isUndecided says that there is no Target because of a version for which isUndecidable holds.
+	isUndecided bool
 	// entries holds the reports whose markers count, and sources all reports.
 	entries [SlotCount]*ScanEntry
 	sources []sourceEntry
@@ -89,9 +91,14 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 		proposers = f.witnesses
 	}
 	floor := f.findFloor(RegisterHeaders, true)
+	var undecidable StateID
 	for slot := range proposers.All() {
 		state := &f.entries[slot].State
 		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.isOvertaken(state.ID.Version, floor) {
+			continue
+		}
+		if f.isUndecidable(state, floor) {
+			undecidable.Merge(&StateID{Version: state.ID.Version})
 			continue
 		}
 		// MayForget takes a version that is passed over for uncommitted.
@@ -108,6 +115,9 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 		if f.mayWriteBack(state, stored) {
 			f.Target.Merge(state)
 		}
+	}
+	if f.isUndecided = !f.Target.ID.Covers(&undecidable); f.isUndecided {
+		f.Target = State{}
 	}
 }
 
@@ -271,6 +281,9 @@ func (f *KeyInventory) IsResolved(version Version, mayBeAbandoned bool) bool {
 func (f *KeyInventory) MayForget(slot Slot, state *State) bool {
 	if mutation.IsDisabled("the markers of a committed version stay") {
 		return f.CountFragments() < DataFragmentCount
+	}
+	if f.isUndecided && !mutation.IsDisabled("the markers of an undecidable version stay") {
+		return false
 	}
 	if f.voters != AllSlots || f.entries[slot].State.ID != state.ID || f.Target.ID.Covers(&state.ID) {
 		return false

@@ -134,20 +134,77 @@ func TestSecondFailedChangeDoesNotCommitFencedOne(t *testing.T) {
 	})
 }
 
+// requireRefusalUntilOverwrite requires that repair leaves the key unreadable, and that a PUT then replaces it.
+func (s *script) requireRefusalUntilOverwrite() {
+	s.t.Helper()
+	s.enableRepair()
+	s.wait(10 * timing.Deadline)
+	read := s.begin(0, requestGet)
+	s.wait(timing.Deadline)
+	s.requireOutcome(read, outcomeRefused)
+	later := s.put()
+	s.requireConvergence()
+	s.requireData(later)
+}
+
 // The later PUT makes 10 slots hold the failed version or a newer one, and then loses 5 fragments.
-func TestKnownIssueUnreadablePutCommitsFencedChange(t *testing.T) {
+//
+//mutation:requires newer markers commit no fenced version
+func TestUnreadablePutCommitsNoFencedChange(t *testing.T) {
 	runReservationScript(t, func(s *script, kind requestKind) {
-		swap := s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
-		put := s.interrupt(requestPut, allSlots, span(4, 9))
-		s.dropFragments(put, span(0, 4))
-		s.key.history = nil // checkFence would report the same violation.
+		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
+		s.requireRefusalUntilOverwrite()
+	})
+}
+
+// All confirms of the conditional PUT are lost, and the slots that still have its marker are down during the first repair.
+//
+//mutation:requires newer markers may have replaced every reachable fence
+func TestUnreadablePutCommitsNoChangeWithUnreachableFences(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		confirms := s.hold(confirmsTo(allSlots))
+		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
+		confirms.discard()
+		s.stop(span(10, 13))
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		s.restart(span(10, 13))
+		s.requireRefusalUntilOverwrite()
+	})
+}
+
+// The markers are those of TestUnreadablePutCommitsNoFencedChange, but the fenced change has succeeded and the conditional PUT has failed.
+//
+//mutation:requires the markers of an undecidable version stay
+func TestUnreadablePutRevertsNoAcknowledgedFencedChange(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		lost := s.hold(confirmsTo(allSlots), s.via(0, commitsTo(span(10, 13))))
+		lateCommits, ownCommits := s.hold(s.via(0, commitsTo(span(0, 9)))), s.hold(s.via(1, commitsTo(span(0, 9))))
+		change := s.begin(0, kind)
+		s.wait(fenceWindow)
+		swap := s.beginIf(1, requestPut, s.v1)
+		lateCommits.release()
+		ownCommits.release()
+		s.requireOutcome(change, outcomeSuccess)
+		s.requireOutcome(swap, outcomeRefused)
+		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
+		lost.discard()
+		s.requireRefusalUntilOverwrite()
+	})
+}
+
+// All fragments of the acknowledged conditional PUT are intact.
+func TestKnownIssueUnreadablePutBesideFencedChangeBlocksKey(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
+		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
 		s.enableRepair()
 		s.wait(10 * timing.Deadline)
 		read := s.begin(0, requestGet)
 		s.wait(timing.Deadline)
-		s.requireOutcome(read, map[requestKind]outcome{requestPut: outcomeSuccess, requestDelete: outcomeNotFound}[kind])
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Contains(t, []int{swap.id, put.id}, read.observedData) })
-		s.key.history = nil
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, read.outcome) })
 	})
 }
 
