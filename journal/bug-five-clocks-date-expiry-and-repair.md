@@ -15,6 +15,6 @@ The server's own clock is no check, since it can be one of the five. Always taki
 **Cost.** An expiry or a repair of a ballot takes one more round of 14 reads if its first read ends before 10 replies.
 
 **What remains.** With five slow clocks among only 10 servers that reply, the ballot gets the slow time, though it still exceeds the key's timestamps.
-Those readings cannot be distinguished from five fast clocks.
+Those readings cannot be distinguished from five fast clocks. `TestKnownIssueFiveSlowClocksOfTenBackdateABackgroundChange` shows it.
 
 **Tests.** `internal/tools/sim/backgroundclock_test.go`. The simulator's expiries no longer have a proxy's clock, which had hidden the bug.

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // These scripts date the ballots of expiry and repair, which have no proxy's clock to check the servers' clocks against.
@@ -14,6 +16,11 @@ import (
 // runBackgroundClockScript lets expiry, and then repair, delete the key while the clocks of slots 0 to 4 are off by skew and
 // reply first. injectFault adds to that. Every ballot must have a round within a minute of the right time.
 func runBackgroundClockScript(t *testing.T, skew time.Duration, injectFault func(s *script)) {
+	measureRoundError(t, skew, injectFault, func(s *script, maxRoundError time.Duration) { require.Less(s.t, maxRoundError, time.Minute) })
+}
+
+// measureRoundError runs the scripts of runBackgroundClockScript, and passes the largest clock error of a ballot's round to checkError.
+func measureRoundError(t *testing.T, skew time.Duration, injectFault func(s *script), checkError func(s *script, maxRoundError time.Duration)) {
 	for _, source := range []string{"expiry", "repair"} {
 		t.Run(source, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -40,7 +47,7 @@ func runBackgroundClockScript(t *testing.T, skew time.Duration, injectFault func
 				s.waitUntil("10 slots have the tombstone", func() bool {
 					return s.findSlots(func(_ *server, state *protocol.KeyState) bool { return !state.State.IsLive() }).Count() >= protocol.CommitQuorum
 				})
-				require.Less(s.t, maxRoundError, time.Minute)
+				checkError(s, maxRoundError)
 			})
 		})
 	}
@@ -63,4 +70,11 @@ func TestBackgroundChangesTolerateFiveFastClocksAndFourStoppedServers(t *testing
 
 func TestBackgroundChangesTolerateFiveFastClocksAndFourSilentServers(t *testing.T) {
 	runBackgroundClockScript(t, time.Hour, func(s *script) { s.hold(repliesFrom(span(10, 13))) })
+}
+
+// These 10 readings cannot be distinguished from 5 right and 5 fast ones.
+func TestKnownIssueFiveSlowClocksOfTenBackdateABackgroundChange(t *testing.T) {
+	measureRoundError(t, -time.Hour, func(s *script) { s.stop(span(10, 13)) }, func(s *script, maxRoundError time.Duration) {
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Less(t, maxRoundError, time.Minute) })
+	})
 }
