@@ -179,11 +179,15 @@ func (r *clientRequest) hasMetNewerMetadata() bool {
 	})
 }
 
-// hasMissedPromise reports whether the last accept of r was empty, and was sent before all slots had answered its prepare.
+// hasMissedPromise reports whether the last accept of r was empty, and was sent before a slow, failed or joining slot had answered its prepare.
 func (r *clientRequest) hasMissedPromise() bool {
 	var accept *call
 	var answered protocol.SlotSet
+	unhealthy := r.driver.slow
 	for _, call := range slices.Backward(r.driver.calls) {
+		if call.isUnsent || call.isRerouted || call.isResolved && call.status != protocol.StatusOK {
+			unhealthy.Add(call.slot)
+		}
 		switch ballot := call.request.Consensus; {
 		case call.request.Kind != protocol.RequestBallot, accept != nil && ballot.Promise != accept.request.Consensus.Promise:
 		case ballot.Accepted == ballot.Promise:
@@ -192,7 +196,7 @@ func (r *clientRequest) hasMissedPromise() bool {
 			answered.Add(call.slot)
 		}
 	}
-	return accept != nil && accept.request.Consensus.Proposal == nil && answered&^r.driver.joining != protocol.AllSlots
+	return accept != nil && accept.request.Consensus.Proposal == nil && unhealthy&protocol.AllSlots&^answered|r.driver.joining != 0
 }
 
 // mayYieldTo reports whether r was refused as contended, and reserved is an update of the version in its condition that is

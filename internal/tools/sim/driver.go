@@ -46,6 +46,8 @@ type driver struct {
 	formerHolders [protocol.MaxSourceCount - protocol.SlotCount]protocol.NodeID
 	// joining holds the slots that are joining in any assignment that the Operation has seen.
 	joining protocol.SlotSet
+	// slow holds the slots of Route.Slow, and those that owed a reply at a timer event.
+	slow protocol.SlotSet
 	// replyTimeout and deadline are in the owner's clock. replyTimeout becomes deadline after its last event.
 	replyTimeout, deadline time.Duration
 	started                time.Duration
@@ -73,6 +75,7 @@ func newDriver(owner *process, name string, k *key, assignment protocol.Assignme
 	d.calls = make([]*call, 0, 2*protocol.SlotCount)
 	route := protocol.Route{Key: k.name, Partition: owner.cluster.config.partition, Assignment: assignment, Sender: d}
 	route.Slow, route.NonVoters = owner.getHints(owner.slow, &assignment), owner.getHints(owner.nonVoters, &assignment)
+	d.slow = route.Slow
 	return d, route
 }
 
@@ -149,6 +152,7 @@ func (d *driver) markSlow() {
 	for _, call := range d.calls {
 		if !call.isResolved && !call.isRerouted {
 			d.owner.slow.put(&call.server.process, true)
+			d.slow.Add(call.slot)
 		}
 	}
 }

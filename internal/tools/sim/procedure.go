@@ -20,7 +20,7 @@ type executor struct {
 func (e *executor) Execute(keyName string, build func(protocol.Route) protocol.Operation) error {
 	p := e.request.proxy
 	d, route := newDriver(&p.process, "#"+strconv.Itoa(e.request.id), p.cluster.getKey(keyName), p.assignment)
-	p.perturbRoute(&route)
+	p.perturbRoute(d, &route)
 	if observe := e.observeDriver; observe != nil {
 		e.observeDriver = nil
 		observe(d)

@@ -78,7 +78,7 @@ func (p *proxy) startRequest(r *clientRequest) {
 			return
 		}
 		d, route := newDriver(&p.process, "#"+strconv.Itoa(r.id), r.key, p.assignment)
-		p.perturbRoute(&route)
+		p.perturbRoute(d, &route)
 		operation := p.buildOperation(r, route)
 		r.attachDriver(d)
 		d.onDone = func() {
@@ -101,10 +101,11 @@ func (r *clientRequest) attachDriver(d *driver) {
 }
 
 // perturbRoute makes the hints of some requests wrong or absent.
-func (p *proxy) perturbRoute(route *protocol.Route) {
+func (p *proxy) perturbRoute(d *driver, route *protocol.Route) {
 	c := p.cluster
 	if c.drawChance(c.config.wrongHintRate) {
 		route.Slow, route.NonVoters = c.drawSlots(c.random.IntN(7)), c.drawSlots(c.random.IntN(4))
+		d.slow = route.Slow
 	}
 	if c.config.rotatesSlots {
 		route.Rotation = protocol.Slot(c.random.IntN(protocol.SlotCount))
