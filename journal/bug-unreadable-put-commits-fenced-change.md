@@ -14,6 +14,6 @@ Unless it can take a newer version, repair then has no target and removes no mar
 **Cost.** The key answers 503 until the fragments of P return, or it is overwritten: `TestKnownIssueUnreadablePutBesideFencedChangeBlocksKey`. Repair meanwhile rebuilds no fragment of the key, and does not count it among the unfound objects.
 
 **Why not return C.** The markers are the same if F was acknowledged by the first 10 slots, C failed on the other 4, and P replaced 6 markers of F.
-A mutant that removes the markers of F fails that script.
+The third test below builds that state, and requires that the markers of F stay.
 
 **Tests.** `TestUnreadablePutCommitsNoFencedChange`, `TestUnreadablePutCommitsNoChangeWithUnreachableFences` and `TestUnreadablePutRevertsNoAcknowledgedFencedChange`, each with a mutant.

@@ -191,6 +191,9 @@ func TestUnreadablePutRevertsNoAcknowledgedFencedChange(t *testing.T) {
 		s.requireOutcome(swap, outcomeRefused)
 		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
 		lost.discard()
+		s.enableRepair()
+		s.wait(10 * timing.Deadline)
+		require.Equal(s.t, span(0, 3), s.findMarkers(change))
 		s.requireRefusalUntilOverwrite()
 	})
 }
