@@ -37,18 +37,7 @@ func TestReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers(t *testing.T) {
 	}
 	for _, key := range keys {
 		require.NoError(t, putBody(p, key, bytes.NewReader(body), len(body)))
-		// The request count of a read does not show this state, because a read that a busy machine delays sends hedges.
-		for slot := range protocol.AllSlots.All() {
-			require.Eventually(t, func() bool {
-				state, err := cluster.GetHolder(key, slot).GetStore().GetState(key)
-				return err == nil && len(state.Fragments) == 1 && state.IsSettled()
-			}, time.Minute, time.Millisecond, "key=%s slot=%d", key, slot)
-		}
-		require.Eventually(t, func() bool {
-			result, err := p.Get(object.GetRequest{Key: key})
-			result.Close()
-			return err == nil && !p.copies.expectsCopy()
-		}, time.Minute, time.Millisecond)
+		(&copyFixture{p, t, cluster}).waitForRequestCount(key, protocol.DataFragmentCount)
 	}
 	p.assemblyBudget = transfer.NewAssemblyBudget(12*erasure.MaxStripeLength, t.TempDir())
 	for _, node := range cluster.Nodes[:laggingCount] {
