@@ -203,3 +203,36 @@ func TestKnownIssueRestoreLosesAPendingVote(t *testing.T) {
 	holders := replaceHolder(c.newProposer(5, 14), c.base, 0).Partitions[0].Nodes
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, protocol.NodeID(firstSpareNode+5)) })
 }
+
+func TestKnownIssuePostponedVoteAssignsAStoppedServer(t *testing.T) {
+	c := newTestCluster()
+	p := c.newProposer(5, 14)
+	p.Pending = &PendingVotes{Store: func([]byte) error { return nil }}
+	replaceHolder(p, c.base, 5)
+	const stoppedNode = protocol.NodeID(firstSpareNode + 5)
+	require.Zero(t, p.CompletePendingVotes(c.base, func(node protocol.NodeID) bool { return node > 4 && node != stoppedNode }))
+	holders := replaceHolder(p, c.base, 0).Partitions[0].Nodes
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, stoppedNode) })
+}
+
+func TestKnownIssueFullHolderBlocksTheReplacementOfFourOthers(t *testing.T) {
+	c := newTestCluster()
+	p := c.newProposer(5, 14)
+	p.Abandoned, p.Full = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true}, map[protocol.NodeID]bool{5: true}
+	c.acceptors[5].PutRecord = func(string, []byte) error { return errInjected }
+	epoch := replaceHolder(p, c.base, 0).Partitions[0].Epoch
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 2, epoch) })
+}
+
+func TestKnownIssueUnpublishedAcceptanceOfALossBlocksEpochs(t *testing.T) {
+	c := newTestCluster()
+	p, unpublished := c.newProposer(6, 14), c.base.Clone()
+	p.Abandoned = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}
+	for slot := range protocol.Slot(len(p.Abandoned)) {
+		unpublished.Partitions[0].ChangeHolder(slot, firstSpareNode+protocol.NodeID(slot))
+		unpublished.Partitions[0].FinishJoins(protocol.AllSlots)
+	}
+	require.Zero(t, p.ChooseAssignments(c.base, unpublished))
+	epoch := replaceHolder(c.newProposer(1, 14), c.base, 0).Partitions[0].Epoch
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, epoch, c.base.Partitions[0].Epoch) })
+}
