@@ -58,7 +58,12 @@ func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
 				waitUntil(t, "compaction", func() bool { return s.GetStats().CompactedBytes > 0 })
 				return
 			}
-			waitUntil(t, "maintenance", func() bool { return s.activity.getRecentBytes() > keyCount/2*fragmentBytes*9/10 })
+			// recentBytes decays, so it depends on the duration of the writes.
+			waitUntil(t, "maintenance", func() bool {
+				s.activity.mutex.Lock()
+				defer s.activity.mutex.Unlock()
+				return s.activity.bytesAtLastUpdate > keyCount/2*fragmentBytes*9/10
+			})
 			victim, _ := s.chooseVictim(s.getUptime(), false)
 			require.Nil(t, victim)
 			require.Zero(t, s.GetStats().CompactedBytes)
