@@ -9,8 +9,7 @@
 **Fix.** The store verifies the manifest before it opens the index, and rebuilds unless the invalid part is the last record and is truncated or has a sector of zeros. Rebuilding after those too was rejected: they follow
 an ordinary power loss, and below format 3 a rebuilt server counts as empty. It also rebuilds if `states/CHECKPOINT` is newer than the checkpoint record of the index, which finds a truncated manifest and a restored index directory.
 
-**What remains.** A manifest that loses its end without any invalid byte is not detected below format 3, or if the lost checkpoints have neither advanced the log nor changed a key state.
-`TestKnownIssueTruncatedManifestIsAcceptedAtFormat2` shows that no damage is reported. That segments are then freed follows from the cause above.
+A [truncated manifest](bug-truncated-manifest-frees-segments.md) needed a further rule below format 3.
 
 **Cost.** A start reads the manifest, of about 1 MiB at most, twice.
 

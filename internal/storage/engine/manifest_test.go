@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 func readManifest(t *testing.T, s *Store) (name, content string) {
@@ -45,18 +44,70 @@ func TestCorruptManifestIsDistinguishedFromATornOne(t *testing.T) {
 	require.ErrorContains(t, openStoppedStore(t, options).GetRecovery().Damage, "invalid chunk")
 }
 
-func TestKnownIssueTruncatedManifestIsAcceptedAtFormat2(t *testing.T) {
-	options := newManualOptions(vfs.NewMem())
-	options.InitialFormat = format.Version2
-	require.NoError(t, openStoppedStore(t, options).Close())
-	s := openStoppedStore(t, options)
-	_, earlier := readManifest(t, s)
-	require.NoError(t, s.Close())
-	name, content := readManifest(t, s)
-	require.Greater(t, len(content), len(earlier))
-	require.NoError(t, directory{s.fs, s.index.directory}.writeFile(name, content[:len(earlier)]))
-	damage := openStoppedStore(t, options).GetRecovery().Damage
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, damage, ErrCorrupt) })
+// compactAndDeleteSegments moves the live records of the stopped store s to a compacted segment, and deletes the others.
+func compactAndDeleteSegments(t *testing.T, s *Store) {
+	for _, g := range s.segments.cloneIndex() {
+		require.NoError(t, s.compactSegment(g))
+	}
+	require.NoError(t, s.writeCheckpoint())
+	s.freeEmptySegments(24 * time.Hour)
+	s.deleteFreeFiles(24 * time.Hour)
+	require.Len(t, s.segments.byID, 1)
+}
+
+func TestTruncatedManifestLosesNoFragment(t *testing.T) {
+	for name, test := range map[string]struct{ isFragmentInTail, hasEarlierGroup, deletesSegments bool }{
+		"a segment with live bytes is deleted":     {deletesSegments: true},
+		"the whole log tail is deleted":            {isFragmentInTail: true, deletesSegments: true},
+		"the segment of the checkpoint is deleted": {isFragmentInTail: true, hasEarlierGroup: true, deletesSegments: true},
+		"nothing is deleted, as after a crash":     {isFragmentInTail: true, hasEarlierGroup: true},
+	} {
+		for _, version := range []format.Version{format.Version2, format.Version3} {
+			t.Run(fmt.Sprintf("%s/format=%d", name, version), func(t *testing.T) {
+				fileSystem := vfs.NewCrashableMem()
+				options := newManualOptions(fileSystem)
+				options.InitialFormat = version
+				s := openStore(t, options)
+				if test.hasEarlierGroup {
+					require.NoError(t, putRecord(s, "name", "value"))
+					requestCheckpoint(t, s)
+				}
+				writeVersion(t, s, "key", 1, 1000)
+				require.NoError(t, putRecord(s, "name", "follows the confirm"))
+				if !test.isFragmentInTail {
+					requestCheckpoint(t, s)
+				}
+				options.FS = tableKeepingFS{fileSystem.CrashClone(vfs.CrashCloneCfg{})}
+				s = openStoppedStore(t, options)
+				manifestName, earlier := readManifest(t, s)
+				if test.deletesSegments {
+					compactAndDeleteSegments(t, s)
+				}
+				require.NoError(t, s.Close())
+				laterName, _ := readManifest(t, s)
+				require.Equal(t, manifestName, laterName)
+				require.NoError(t, directory{s.fs, s.index.directory}.writeFile(manifestName, earlier))
+
+				s = openStoppedStore(t, options)
+				requireVersion(t, s, "key", 1, 1000)
+				if version == format.Version3 {
+					require.False(t, s.GetRecovery().MayLackMarkers)
+				} else if !test.deletesSegments {
+					require.NoError(t, s.GetRecovery().Damage)
+				}
+			})
+		}
+	}
+}
+
+// tableKeepingFS ignores the removal of index tables, which a busy store postpones for many checkpoints.
+type tableKeepingFS struct{ vfs.FS }
+
+func (f tableKeepingFS) Remove(path string) error {
+	if strings.HasSuffix(path, indexTableSuffix) {
+		return nil
+	}
+	return f.FS.Remove(path)
 }
 
 func TestIndexThatIsOlderThanTheStateLogIsRebuilt(t *testing.T) {

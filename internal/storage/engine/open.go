@@ -166,6 +166,12 @@ func (s *Store) loadState() error {
 	case !s.recovery.IsNew && !s.isRebuilding:
 		return errors.New("it has no checkpoint record")
 	}
+	var unlisted *logPosition
+	if s.index.current.isReadOnly {
+		if unlisted, err = s.index.findUnlistedCheckpoint(s.applied.logPosition); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(s.loadSegments(), s.loadTables()); err != nil {
 		return err
 	}
@@ -184,7 +190,10 @@ func (s *Store) loadState() error {
 	if err != nil {
 		return err
 	}
-	return s.replayLog()
+	if err := s.replayLog(); err != nil || unlisted == nil {
+		return err
+	}
+	return s.verifyUnlistedCheckpoint(*unlisted)
 }
 
 func (s *Store) loadSegments() error {
