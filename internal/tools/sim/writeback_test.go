@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // These scripts show which evidence lets a read or a repair commit the version of a dead writer.
@@ -248,5 +250,45 @@ func TestMarkersOfUnrebuildableCommittedVersionStay(t *testing.T) {
 		s.wait(5 * time.Minute)
 		require.Equal(s.t, span(0, 9), s.findMarkers(v2))
 		require.Zero(s.t, s.counters["collection: dropped abandoned markers"])
+	})
+}
+
+// blockWithUnfinishedWrite returns a PUT with fragments of fragmentSize bytes, and too many markers for the votes to prove it uncommitted.
+func (s *script) blockWithUnfinishedWrite(fragmentSize int64) *clientRequest {
+	s.config.streamsFragments = true
+	v2 := s.interrupt(requestPut, allSlots, span(0, 8))
+	s.forEachHolder(allSlots, func(holder *server) {
+		fragments := holder.records[s.key.index].Fragments
+		for index := range fragments {
+			if fragments[index].Version == v2.version.ID {
+				fragments[index].Size = fragmentSize
+			}
+		}
+	})
+	s.stop(only(13))
+	s.wait(2 * time.Second)
+	return v2
+}
+
+func TestReadCommitsUnfinishedWriteAtTheVerificationLimit(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.blockWithUnfinishedWrite(256 << 20)
+		s.requireState(s.begin(1, requestGet), v2, v2)
+	})
+}
+
+func TestKnownIssueUnfinishedWriteAboveTheVerificationLimitBlocksReads(t *testing.T) {
+	runScript(t, func(s *script) {
+		v2 := s.blockWithUnfinishedWrite(256<<20 + 1)
+		get := s.runRequest(s.proxies[1], s.newRequest(requestGet, s.key))
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.NoError(t, get.err) })
+		require.ErrorIs(s.t, get.err, protocol.ErrUncommitted)
+		// The refusal check knows no sizes, and reports the same defect in some orders.
+		if s.violation != nil && s.violation.Check == CheckRefusal {
+			s.violation = nil
+		}
+		s.enableRepair()
+		s.wait(time.Minute)
+		s.requireState(s.begin(1, requestGet), v2, v2)
 	})
 }
