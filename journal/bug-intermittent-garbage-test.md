@@ -7,3 +7,4 @@
 **Fix.** It waits for the same amount in the meter's total, which does not decay. Its assertions are unchanged. No cost.
 
 **Test.** With a pause of 30 ms before each write, the old test fails and the new one passes. The new one fails if the allowance for overwrites is removed.
+The old wait also failed if the meter counted only 70% of the bytes, and the new one does not. `TestActivityMeterCountsRetiredBytesInFullAndDecaysThem` now covers that.
