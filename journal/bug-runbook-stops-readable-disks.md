@@ -8,7 +8,7 @@
 
 **Fix.** `accept-loss` counts the objects that have fewer than 10 fragments without the running, removed servers. It names those servers and the first 20 objects, also with `--yes`.
 The command and the runbook say to keep the servers until `safe-to-destroy` approves them. That command already refused them, because they stay former holders until repair has finished.
-An operator who stops them earlier still makes the objects unreadable, and a server cannot start again while its disk fails writes. The count includes small objects that a whole copy would save.
+An operator who stops them earlier has to [start them again](bug-failing-disk-cannot-start.md). The count includes small objects that a whole copy would save.
 
 **Cost.** By reasoning, five such servers can answer a proxy in the old epoch until it has the new map, which it gets from the control plane or from any server.
 

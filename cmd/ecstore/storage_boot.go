@@ -10,6 +10,7 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/succession"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -103,6 +104,8 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 		}
 	}
 	options.OnFailure, options.InitialFormat = endBoot, s.control.GetRequiredVersion()
+	// Repair may need the fragments of a removed server. Any other exits, so that its next start can find the disk writable.
+	options.AllowsReadOnly = clusterMap.GetNode(node) != nil && clusterMap.GetNode(node).State == placement.StateRemoved
 	server, err := storage.Open(storage.Config{Identity: s.identity, PartitionCount: len(clusterMap.Partitions), Store: options, Faults: s.faults})
 	if err != nil {
 		return err

@@ -15,16 +15,7 @@ import (
 
 func TestAcceptLossKeepsTheObjectsOfDisksThatFailWrites(t *testing.T) {
 	h := startHarness(t, 19)
-	h.repeatCount = 10_000
-	h.putAllObjects()
-	h.RunCommand("repair", "status", "--wait")
-	var report inspect.Report
-	require.NoError(t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, "0", "--json")), &report))
-	var names []string
-	for _, slot := range report.Slots[:5] {
-		names = append(names, slot.Node)
-	}
-	slices.Sort(names)
+	names := h.putLargeObjectsAndSelectHolders()
 	checkArguments := append([]string{"node", "safe-to-destroy"}, names...)
 
 	h.RunCommand("repair", "throttle", "1KiB")
@@ -40,4 +31,35 @@ func TestAcceptLossKeepsTheObjectsOfDisksThatFailWrites(t *testing.T) {
 	}
 	h.Kill(names...)
 	require.Empty(t, h.listRefusedKeys())
+}
+
+func TestRemovedServersStartAgainOnDisksThatFailWrites(t *testing.T) {
+	h := startHarness(t, 19)
+	names := h.putLargeObjectsAndSelectHolders()
+	h.setFaults(fault.Settings{SyncError: true}, names...)
+	h.Kill(names...)
+	h.RunCommand(append([]string{"node", "replace"}, names...)...)
+	require.Error(t, h.tryCommand(append([]string{"node", "safe-to-destroy"}, names...)...))
+
+	h.Restart(names...)
+	h.waitUntil("the approval of safe-to-destroy", func() bool {
+		return h.tryCommand("repair", "accept-loss", "--yes") == nil && h.tryCommand(append([]string{"node", "safe-to-destroy"}, names...)...) == nil
+	})
+	h.Kill(names...)
+	require.Empty(t, h.listRefusedKeys())
+}
+
+// putLargeObjectsAndSelectHolders returns the sorted names of five servers of one partition.
+func (h *harness) putLargeObjectsAndSelectHolders() []string {
+	h.repeatCount = 10_000
+	h.putAllObjects()
+	h.RunCommand("repair", "status", "--wait")
+	var report inspect.Report
+	require.NoError(h.t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, "0", "--json")), &report))
+	var names []string
+	for _, slot := range report.Slots[:5] {
+		names = append(names, slot.Node)
+	}
+	slices.Sort(names)
+	return names
 }

@@ -1,6 +1,7 @@
 package fsutil
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,16 +11,22 @@ import (
 const fileName = "process.lock"
 
 // LockDirectory creates directory if needed and locks it until the returned file is closed or the
-// process ends.
+// process ends. On a read-only file system the lock is shared, and so excludes only processes that can write.
 func LockDirectory(directory string) (*os.File, error) {
 	if err := CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, fileName), os.O_RDWR|os.O_CREATE, 0o600)
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if errors.Is(err, syscall.EROFS) {
+		if existing, openErr := os.Open(filepath.Join(directory, fileName)); openErr == nil {
+			file, err, lock.Type = existing, nil, syscall.F_RDLCK
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &lock); err != nil {
 		file.Close()
 		if pid := FindLockHolder(directory); pid != 0 {
 			return nil, fmt.Errorf("directory %s is in use by process %d", directory, pid)

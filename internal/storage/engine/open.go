@@ -47,7 +47,16 @@ func openStopped(options Options) (*Store, error) {
 	if err := createDirectory(root.fs, root.path); err != nil {
 		return nil, fmt.Errorf("create directory=%q: %w", root.path, err)
 	}
+	disableWrites := func(cause error) {
+		options.Logger.Warn("opening the store read-only", "directory", root.path, "cause", cause.Error())
+		options.FS = newReadOnlyFS(options.FS)
+		root.fs = options.FS
+	}
 	lock, err := root.fs.Lock(root.getPath(lockFileName))
+	if options.AllowsReadOnly && errors.Is(err, syscall.EROFS) {
+		disableWrites(err)
+		lock, err = root.fs.Lock(root.getPath(lockFileName))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.path, err)
 	}
@@ -59,6 +68,13 @@ func openStopped(options Options) (*Store, error) {
 	if errors.Is(err, ErrIndexDamaged) {
 		if err = root.restartRebuild(err); err == nil {
 			s, err = recoverStore(options, root, nil)
+		}
+	}
+	if options.AllowsReadOnly && isDiskFailure(err) {
+		disableWrites(err)
+		// %v hides ErrIndexDamaged, for which the caller would repeat Open.
+		if s, err = recoverStore(options, root, nil); err != nil {
+			err = fmt.Errorf("read-only recovery failed, so copy the directory to a working disk: %v", err)
 		}
 	}
 	if err != nil {
@@ -137,6 +153,9 @@ func (s *Store) prepareDirectories() error {
 		if err := createDirectory(s.fs, path); err != nil {
 			return err
 		}
+	}
+	if s.isReadOnly() {
+		return nil
 	}
 	// A process crash may have left entries that are not yet durable.
 	return errors.Join(syncDirectory(s.fs, s.root.path), syncDirectory(s.fs, s.segments.directory))
@@ -271,6 +290,9 @@ func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *diskf
 // finishRecovery makes the creation of the store, its rebuild, or the loss of its named records, durable before
 // anybody can act on it. Otherwise the first checkpoint is left to the background.
 func (s *Store) finishRecovery() error {
+	if s.isReadOnly() && !s.recovery.MayLackMarkers {
+		return nil
+	}
 	if err := s.states.removeUnusedFiles(); err != nil {
 		return err
 	}

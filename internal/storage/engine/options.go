@@ -79,6 +79,9 @@ type Options struct {
 	// SharedCommitInterval is the shortest time between the group commits of concurrent writers, up to
 	// MaxCommitInterval. It bounds the CPU time of the syncs of stores that share processors.
 	SharedCommitInterval time.Duration
+	// AllowsReadOnly lets Open succeed on a disk that fails writes, with a store that refuses every change.
+	// The last changes that such a store reports may not be durable.
+	AllowsReadOnly bool
 	// InjectFault, if set, is called before every write and sync. An error fails that call.
 	InjectFault func(FileOperation) error
 	// OnFailure, if set, is called once, on a new goroutine, when the store must be closed. After

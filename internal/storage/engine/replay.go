@@ -86,7 +86,7 @@ func (s *Store) replaySpans(spans []replaySpan) error {
 // that the disk does not, and the replay is about to report it as durable.
 func (s *Store) withGroupReader(id uint64, use func(*groupReader) error) error {
 	return s.withSegmentFile(id, func(file vfs.File) error {
-		if err := file.SyncData(); err != nil {
+		if err := file.SyncData(); err != nil && !s.isReadOnly() {
 			return fmt.Errorf("sync segment=%016x: %w", id, err)
 		}
 		return use(&groupReader{file: file, segment: id})
