@@ -10,5 +10,5 @@
 
 **Test.** `TestListBucketsWithoutALeaseHasANewBucket`.
 
-**Open at cluster version 1.** Its frozen format has no record of a creation on the storage servers, so the proxy cannot learn of one. The only correct answer would be 503 during every outage of the control plane,
-in which reads must continue. `TestKnownIssueListBucketsAtVersion1OmitsANewBucket` shows it.
+**At cluster version 1** the frozen format has no record of a creation on the storage servers, so no probe finds one. Until the log has started, ListBuckets therefore needs a read of etcd,
+and gets 503 during an outage of the control plane. Requests for objects continue. `TestListBucketsWithoutALogOmitsNoNewBucket` fails without this rule.

@@ -12,7 +12,7 @@ The five servers may have completed the write, so the entry could be a revocatio
 Trusting the reservation that the proxy has seen in etcd was rejected: a restored control plane can store a revocation under that number.
 
 **Cost.** A revocation, a change of a policy or ACL, and the reuse of a bucket's name write one more entry, and fail if its partition has no write quorum. A proxy without a lease makes 12 metadata reads per second instead of 6.
-While the last entry is unreadable, it serves the tags, CORS or lifecycle rules from before that entry, or a bucket that it has deleted; writes still find that bucket's fence. ListBuckets gets 503 then, since the entry may be a creation that has returned.
+While the last entry is unreadable, ListBuckets gets 503, since the entry may be a creation that has returned.
 Version 2 keeps the refusals, because its release writes no second entry.
 
-**Tests.** `TestUnfinishedEntryStopsOnlyListBuckets`, `TestLookaheadPassesNoCompletedWithdrawal`. The tester's script passes. `TestKnownIssueLookaheadPassesACompletedBucketChange` shows the old settings.
+**Tests.** `TestUnfinishedEntryStopsOnlyListBuckets`, `TestLookaheadPassesNoCompletedWithdrawal`. The tester's script passes. This fix caused [another bug](bug-lookahead-passes-a-bucket-change.md).

@@ -80,15 +80,22 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 }
 
 // ListBuckets implements catalog.Catalog. Without a lease it needs a new probe, because CreateBucket
-// does not wait for such a proxy.
+// does not wait for such a proxy. No probe finds a bucket from cluster version 1 until the log has started.
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
-	if c.HasLease() && c.waitForCurrentCatalog(ctx) != nil && ctx.Err() != nil {
-		return nil, ctx.Err()
+	controlPlaneError := errNoLease
+	if c.HasLease() {
+		if controlPlaneError = c.waitForCurrentCatalog(ctx); controlPlaneError != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 	}
 	if err := c.confirmCatalog(ctx, 0); err != nil {
 		return nil, err
 	}
-	return c.state.Load().catalog.ListBuckets(), nil
+	current := c.state.Load()
+	if controlPlaneError != nil && current.catalog.LogSequence == 0 && !current.allowsLookahead {
+		return nil, controlPlaneError
+	}
+	return current.catalog.ListBuckets(), nil
 }
 
 // ReadBucket returns the named bucket, or catalog.ErrNoSuchBucket.
@@ -123,6 +130,9 @@ func (c *Client) insertAfterDeletions(ctx context.Context, bucket catalog.Bucket
 	awaitedCount, err := c.countDeletions(ctx, bucket.Name)
 	if err == nil && awaitedCount > 0 {
 		if err = c.flushLog(ctx); err == nil {
+			err = c.storeEmptyEntry()
+		}
+		if err == nil {
 			err = c.WaitForAllProxies(ctx)
 		}
 	}
@@ -166,16 +176,19 @@ func newInsertion(bucket catalog.Bucket) catalogEdit {
 }
 
 // UpdateBucket implements catalog.Catalog. This client sees the change on return, and others when
-// their watch delivers it.
+// their watch delivers it, or without a lease within maxCatalogAge.
 func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
 	err := c.changeBucket(ctx, bucket, "", func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		update(current)
 		return current, nil
 	})
 	if err == nil && c.GetClusterVersion() < format.Version2 {
-		return c.log.StoreConfiguration(func() *catalog.Bucket { return c.state.Load().catalog.Buckets[bucket.Name] })
+		err = c.log.StoreConfiguration(func() *catalog.Bucket { return c.state.Load().catalog.Buckets[bucket.Name] })
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.storeEmptyEntry()
 }
 
 // DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
@@ -190,12 +203,15 @@ func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error
 		}
 		return nil, nil
 	})
-	if err == nil && c.GetClusterVersion() >= format.Version3 {
+	if err != nil {
+		return err
+	}
+	if c.GetClusterVersion() >= format.Version3 {
 		if err := c.log.StoreDeletion(marked.FormatKey("")); err != nil {
 			slog.Warn("cannot record the deletion of a bucket on the storage servers", "bucket", marked.Name, "error", err)
 		}
 	}
-	return err
+	return c.storeEmptyEntry()
 }
 
 // IsPrefixDeleted implements catalog.Catalog. A restore discards the record in etcd, but not that on the storage servers.

@@ -6,12 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // startFromCache returns a proxy without the control plane that has the present catalog.
@@ -57,15 +55,25 @@ func TestLookaheadPassesNoCompletedWithdrawal(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLookaheadPassesACompletedBucketChange(t *testing.T) {
-	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "FIRST", Tags: "old"}
-	author := c.connect(t.TempDir(), true)
-	require.NoError(t, author.CreateBucket(t.Context(), bucket))
-	client, loseNextEntry := c.startFromCache()
-	require.NoError(t, author.UpdateBucket(t.Context(), &bucket, func(bucket *catalog.Bucket) { bucket.Tags = "new" }))
-	loseNextEntry()
-	served, err := client.GetBucket(t.Context(), bucket.Name)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, err != nil || served.Tags == "new", "bucket=%+v", served) })
+func TestLookaheadPassesNoCompletedBucketChange(t *testing.T) {
+	bucket := catalog.Bucket{Name: "tiles", ID: "FIRST", Tags: "old"}
+	for name, changeBucket := range map[string]func(*Client) error{
+		"update": func(author *Client) error {
+			return author.UpdateBucket(t.Context(), &bucket, func(bucket *catalog.Bucket) { bucket.Tags = "new" })
+		},
+		"deletion": func(author *Client) error { return author.DeleteBucket(t.Context(), &bucket) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			author := c.connect(t.TempDir(), true)
+			require.NoError(t, author.CreateBucket(t.Context(), bucket))
+			client, loseNextEntry := c.startFromCache()
+			require.NoError(t, changeBucket(author))
+			loseNextEntry()
+			_, err := client.GetBucket(t.Context(), bucket.Name)
+			require.ErrorIs(t, err, errCatalogUnconfirmed)
+		})
+	}
 }
 
 func TestSlowReadOfAnEntryPostponesNoChange(t *testing.T) {

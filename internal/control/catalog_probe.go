@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// A proxy without a lease uses its copy of the catalog only while a recent probe has proved that it lacks no completed withdrawal of access.
+// A proxy without a lease uses its copy of the catalog only while a recent probe has proved that it lacks no completed update, deletion or revocation.
 
 var errCatalogUnconfirmed = errors.New("this proxy can confirm its copy of the catalog neither with the control plane nor with the catalog's log")
 
@@ -96,7 +96,7 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 }
 
 // lookAhead advances lookaheadEnd if the log has at most one entry that the copy lacks. That entry may be unfinished, unreadable or slow to
-// read. It is no withdrawal of access that has returned, because of storeSecondEntry.
+// read. It is no update, deletion or revocation that has returned, because of storeSecondEntry.
 func (c *Client) lookAhead() {
 	started, current := c.readClocks(), c.state.Load()
 	sequence, seriesError := current.catalog.LogSequence, make(chan error, 1)

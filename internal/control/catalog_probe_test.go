@@ -15,7 +15,6 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // newProbingClient returns a proxy without a lease, whose copy has log_sequence=1 and the access keys "revoked" and "valid".
@@ -148,7 +147,7 @@ func TestListBucketsWithoutALeaseHasANewBucket(t *testing.T) {
 	require.Len(t, buckets, 1)
 }
 
-func TestKnownIssueListBucketsAtVersion1OmitsANewBucket(t *testing.T) {
+func TestListBucketsWithoutALogOmitsNoNewBucket(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount)
 	client := newProbingClient(t, c.testLog)
@@ -156,7 +155,11 @@ func TestKnownIssueListBucketsAtVersion1OmitsANewBucket(t *testing.T) {
 	_, err := c.changeCatalog(t.Context(), c.log, format.Version1, newInsertion(catalog.Bucket{Name: "new"}))
 	require.NoError(t, err)
 	require.NoError(t, c.flushChanges(t.Context(), c.log, format.Version1))
+	_, err = client.ListBuckets(t.Context())
+	require.ErrorIs(t, err, errNoLease)
+
+	require.NoError(t, c.flushChanges(t.Context(), c.log, format.Version2))
 	buckets, err := client.ListBuckets(t.Context())
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, buckets) })
+	require.Len(t, buckets, 1)
 }

@@ -117,14 +117,15 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 }
 
 // WaitForAllProxies implements catalog.Catalog.
-func (c *Client) WaitForAllProxies(ctx context.Context) error {
-	if err := c.writeLogExclusively(ctx, func() error { return c.storeSecondEntry(ctx, c.log, c.GetClusterVersion(), emptyEdit) }); err != nil {
-		return err
-	}
-	return c.waitForProbes(ctx)
+func (c *Client) WaitForAllProxies(ctx context.Context) error { return c.waitForProbes(ctx) }
+
+// storeEmptyEntry is storeSecondEntry for a change of a bucket. That has taken effect, so its client is not checked again.
+func (c *Client) storeEmptyEntry() error {
+	return c.writeLogExclusively(c.lifetime, func() error { return c.storeSecondEntry(c.lifetime, c.log, c.GetClusterVersion(), emptyEdit) })
 }
 
-// storeSecondEntry must precede waitForProbes, because Client.lookAhead ignores the last entry of log. edit must change no access.
+// storeSecondEntry must follow every change of an existing bucket or access key, because Client.lookAhead ignores the last entry
+// of log. A creation needs none: a proxy without a lease reports no entry as missing. edit must change nothing.
 func (d database) storeSecondEntry(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) error {
 	if required, err := d.readRequiredVersion(ctx); err != nil || required < format.Version3 {
 		return err
