@@ -11,7 +11,6 @@ A raised `log_sequence` in a stopped proxy's cache made its old catalog replace 
 
 **Cost.** 22 bytes each. With a damaged value on the only member, proxies keep their copies until a restore.
 
-**Open.** Values from before version 3 have no checksum until they change or are restored. Nor have the settings and counters in etcd, among them the log's sequence, which includes etcd's own version of the key.
-etcd's corruption checks were not tried: they need peers, and their alarm stops all members.
+The other values in etcd have [the checksums of each member](bug-control-database-has-no-checksum.md).
 
-**Tests.** `TestDamagedSnapshotIsRefused`, `TestDamagedEntryOfTheCatalogIsRefused`, and the expected failure `TestKnownIssueDamagedLogSequenceInEtcdIsAccepted`.
+**Tests.** `TestDamagedSnapshotIsRefused`, `TestDamagedEntryOfTheCatalogIsRefused`.

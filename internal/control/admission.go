@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/format"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -44,10 +45,11 @@ func (a Access) addIdentityHeaders(ctx context.Context, method string, request, 
 // clientFilter keeps two kinds of process away from a member's keys: one that is too old, which would
 // ignore or erase newer fields, and one of another cluster with the same secret.
 type clientFilter struct {
-	// local bypasses the filter. It is set before started is closed.
-	local   database
-	started chan struct{}
-	fence   *generationFence
+	// local bypasses the filter. It and startError are set before started is closed.
+	local      database
+	startError error
+	started    chan struct{}
+	fence      *generationFence
 	// oldClient is the host of the latest admitted request of an older version.
 	oldClient atomic.Pointer[string]
 }
@@ -67,7 +69,9 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 	default:
 		return handle(ctx, request)
 	}
-	<-f.started
+	if <-f.started; f.startError != nil {
+		return nil, rpctypes.ErrGRPCNoLeader // The client asks the next member.
+	}
 	err := f.checkVersion(ctx, isWrite)
 	if err == nil {
 		mapVersion, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)

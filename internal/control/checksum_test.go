@@ -5,11 +5,9 @@ import (
 	"os"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // countUndetectedFlips inverts the lowest bit of each byte of data in turn, and counts the calls of decode that succeed.
@@ -53,9 +51,4 @@ func TestDamagedEntryOfTheCatalogIsRefused(t *testing.T) {
 	c.restoreBackup(backup)
 	require.NoError(t, c.ReplayCatalogLog(t.Context(), c.log, false))
 	require.Zero(t, c.countUndetectedFlipsInEtcd(accessKeyPrefix, c.accessKey.ID)+c.countUndetectedFlipsInEtcd(bucketPrefix, "tiles"))
-}
-
-func TestKnownIssueDamagedLogSequenceInEtcdIsAccepted(t *testing.T) {
-	flipCount := startLoggingCluster(t).countUndetectedFlipsInEtcd(logSequenceKey, "")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, flipCount) })
 }

@@ -52,6 +52,7 @@ type Server struct {
 	// local is a client inside the process.
 	local                    database
 	filter                   *clientFilter
+	verifier                 *databaseVerifier
 	etcdLogLevel             zap.AtomicLevel
 	name, address, directory string
 	credentials              *security.Credentials
@@ -77,8 +78,9 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	logCore := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, logLevel)
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
 	filter := &clientFilter{started: make(chan struct{}), fence: fence}
-	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest)}
-	s := &Server{filter: filter, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials}
+	verifier := newDatabaseVerifier(config.Dir)
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, verifier.filterResponse)}
+	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
@@ -86,8 +88,15 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	}
 	_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read while etcd has a log.
 	filter.local = database{etcd: v3client.New(etcd.Server)}
+	verifier.loadChecksums(etcd.Server.KV())
+	filter.startError = verifier.verifyDatabase(etcd.Server.KV())
 	close(filter.started)
 	s.etcd, s.local = etcd, filter.local
+	if filter.startError != nil {
+		s.stop()
+		return nil, filter.startError
+	}
+	etcd.Server.GoAttach(func() { verifier.runVerifications(etcd.Server) })
 	return s, nil
 }
 
@@ -165,6 +174,7 @@ func (s *Server) Run(ctx context.Context) error {
 		case <-leaderChanged:
 		case <-ctx.Done():
 		case err = <-s.etcd.Err():
+		case err = <-s.verifier.failures:
 		case <-s.filter.fence.superseded.Done():
 			err = context.Cause(s.filter.fence.superseded)
 		case <-s.etcd.Server.StopNotify():

@@ -1,0 +1,146 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/testutil/knownissue"
+)
+
+func (m *testMember) getEtcdDirectory() string { return filepath.Join(m.options.Directory, "etcd") }
+
+func (m *testMember) getChecksumsPath() string {
+	return filepath.Join(m.getEtcdDirectory(), checksumsFileName)
+}
+
+// checkStart starts the member and stops it again.
+func (m *testMember) checkStart(t *testing.T) error {
+	server, err := StartServer(t.Context(), m.options)
+	if err == nil {
+		server.stop()
+	}
+	return err
+}
+
+func (c *testCluster) readEntry(key string) mvccpb.KeyValue {
+	response, err := c.readKeys(c.t.Context(), key)
+	require.NoError(c.t, err)
+	return *response.Kvs[0]
+}
+
+// damageEntry overwrites every copy of entry in the first member's database file. damage must keep its encoded size.
+func (c *testCluster) damageEntry(entry mvccpb.KeyValue, damage func(*mvccpb.KeyValue)) {
+	original, _ := entry.Marshal()
+	damage(&entry)
+	damaged, _ := entry.Marshal()
+	require.Len(c.t, damaged, len(original))
+	path := datadir.ToBackendFileName(c.members[0].getEtcdDirectory())
+	content, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	require.True(c.t, bytes.Contains(content, original))
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	defer file.Close()
+	for offset := bytes.LastIndex(content, original); offset >= 0; offset = bytes.LastIndex(content[:offset], original) {
+		_, err := file.WriteAt(damaged, int64(offset))
+		require.NoError(c.t, err)
+	}
+}
+
+func flipLastDigit(entry *mvccpb.KeyValue) {
+	entry.Value[bytes.LastIndexAny(entry.Value, "0123456789")] ^= 1
+}
+
+func TestMemberWithADamagedDatabaseDoesNotStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		key    string
+		damage func(*mvccpb.KeyValue)
+	}{
+		"log sequence":        {logSequenceKey, flipLastDigit},
+		"settings":            {settingsKey, flipLastDigit},
+		"bucket of version 2": {bucketPrefix + "tiles", flipLastDigit},
+		"etcd version":        {logSequenceKey, func(entry *mvccpb.KeyValue) { entry.Version ^= 4 }},
+		"etcd revision":       {catalogRevisionKey, func(entry *mvccpb.KeyValue) { entry.ModRevision ^= 64 }},
+		"key prefix":          {bucketPrefix + "tiles", func(entry *mvccpb.KeyValue) { entry.Key[1] ^= 1 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoggingCluster(t)
+			require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "tiles"}))
+			entry := c.readEntry(test.key)
+			c.members[0].stop()
+			c.damageEntry(entry, test.damage)
+			require.ErrorIs(t, c.members[0].checkStart(t), errDatabaseDamaged)
+		})
+	}
+}
+
+func TestRunningMemberWithholdsADamagedKeyAndStops(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.members[0].stop()
+	server, err := StartServer(t.Context(), c.members[0].options)
+	require.NoError(t, err)
+	waitUntil(t, "the reconnection", func() bool { _, err := c.readMap(t.Context()); return err == nil })
+	// Nothing writes to the database between this commit and Run.
+	server.etcd.Server.KV().Commit()
+	c.damageEntry(c.readEntry(logSequenceKey), flipLastDigit)
+	_, err = c.readKeys(t.Context(), logSequenceKey)
+	assert.ErrorContains(t, err, errDatabaseDamaged.Error())
+	_, err = c.readCatalog(t.Context())
+	assert.ErrorContains(t, err, errDatabaseDamaged.Error())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorIs(t, server.Run(ctx), errDatabaseDamaged)
+}
+
+func TestMemberStartsWithUnusableChecksums(t *testing.T) {
+	c := startLoggingCluster(t)
+	member := c.members[0]
+	member.stop()
+	for _, content := range []string{`{"revision":2,"checksums":[1],"checksum":"00000000"}`, `{"revision":1000,"checksums":[1]}`} {
+		require.NoError(t, os.WriteFile(member.getChecksumsPath(), []byte(content), 0o600))
+		require.NoError(t, member.checkStart(t))
+	}
+}
+
+// crashAfterChange stops the first member as if it had crashed before it recorded the checksums of change.
+func (c *testCluster) crashAfterChange(change func()) {
+	member := c.members[0]
+	var checksums []byte
+	waitUntil(c.t, "the checksums", func() bool { checksums, _ = os.ReadFile(member.getChecksumsPath()); return checksums != nil })
+	change()
+	member.stop()
+	require.NoError(c.t, os.WriteFile(member.getChecksumsPath(), checksums, 0o600))
+}
+
+func TestMemberStartsWithTheChecksumsOfACompactedRevision(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.crashAfterChange(func() {
+		_, err := c.commit(t.Context(), nil, incrementLogSequence(), clientv3.OpDelete(initialNodeCountKey))
+		require.NoError(t, err)
+		require.NoError(t, c.members[0].server.discardHistory(t.Context()))
+	})
+	require.NoError(t, c.members[0].checkStart(t))
+}
+
+func TestKnownIssueDamageToTheLastWriteBeforeACrashIsAccepted(t *testing.T) {
+	c := startLoggingCluster(t)
+	var entry mvccpb.KeyValue
+	c.crashAfterChange(func() {
+		require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "tiles"}))
+		entry = c.readEntry(logSequenceKey)
+	})
+	c.damageEntry(entry, flipLastDigit)
+	err := c.members[0].checkStart(t)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errDatabaseDamaged) })
+}
