@@ -18,8 +18,7 @@ From cluster version 3, the [holders choose each epoch](../docs/design/membershi
 
 **Cost.** A step with new epochs takes two more synced round trips, and a server keeps one small record per partition that has changed. A proposal of a failed leader can be completed much later; if its server is down by then, that slot is replaced again.
 
-**Open.** The formats of version 2 have no votes. And two copies that each add a server give both one node ID, so by reasoning both can serve one slot. Votes on an ID would need a quorum that
-`node add` must do without, because `repair accept-loss` needs new servers when any number are lost. IDs are indexes of the map's list, so they cannot be random.
+**Open.** The formats of version 2 have no votes. Votes name servers by ID, which [two copies could assign twice](bug-two-control-planes-assign-one-node-id.md).
 
-**Tests.** `TestServersOfAnOlderGenerationAllowNoNewEpoch`, `TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders`, those of `internal/control/succession`, and the expected failure `TestKnownIssueCopiesOfAControlPlaneAssignOneNodeIDTwice`.
+**Tests.** `TestServersOfAnOlderGenerationAllowNoNewEpoch`, `TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders`, and those of `internal/control/succession`.
 The simulator has one control plane, and does not execute the votes.

@@ -78,7 +78,7 @@ func connectOperator(directory, controlList, secretFile string) (*operatorSessio
 	if err != nil {
 		return nil, err
 	}
-	operator, err := control.NewOperator(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig()})
+	operator, err := control.NewOperator(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
 	if err != nil {
 		return nil, err
 	}

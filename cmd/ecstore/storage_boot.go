@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -131,10 +132,12 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	defer s.metrics.Unregister(service)
 	server.RegisterHandler(wire.MessageMap, rpc.HandlerFunc(s.control.HandleMapRequest))
 	store := server.GetStore()
-	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: func(name string, value []byte) error {
+	putRecord := func(name string, value []byte) error {
 		waiter := engine.NewWaiter()
 		return waiter.Wait(store.PutRecord(name, value, waiter))
-	}})
+	}
+	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
+	server.RegisterHandler(wire.MessageReserveNodeIDs, &nodeid.Registry{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(client, s.control.GetMap, s.credentials)})
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)

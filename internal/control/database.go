@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/status"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/placement"
 )
 
@@ -36,6 +37,8 @@ type Access struct {
 	// Endpoints are the HOST:PORT client addresses of the members.
 	Endpoints []string
 	TLS       *tls.Config
+	// Credentials authenticate RPC to the storage servers. Only an Operator that adds nodes needs them.
+	Credentials *security.Credentials
 	// getClusterID, if set, returns the cluster that the process belongs to, or "" before it has one.
 	getClusterID func() string
 	// getMapVersion, if set, returns the version of the process's map, or 0.

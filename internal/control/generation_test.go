@@ -94,21 +94,6 @@ func TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders(t *testing.T) {
 	require.Equal(t, original, copied)
 }
 
-func TestKnownIssueCopiesOfAControlPlaneAssignOneNodeIDTwice(t *testing.T) {
-	c := startLoggingCluster(t)
-	addNode := func() protocol.NodeID {
-		nodes := c.createServers(1)
-		m, err := c.ChangeNodes(t.Context(), NodeChanges{Add: nodes})
-		require.NoError(t, err)
-		return m.FindNode(nodes[0].Name).ID
-	}
-	switchToCopy := c.copyMemberDirectory()
-	original := addNode()
-	switchToCopy()
-	copied := addNode()
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, original, copied) })
-}
-
 // forceReplayOfRevocation returns the access keys after a forced replay that cannot read the given entries, counted from the backup.
 func forceReplayOfRevocation(t *testing.T, lostOffsets ...int64) map[string]*catalog.AccessKey {
 	c, ctx := startLoggingCluster(t), t.Context()

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -53,6 +54,7 @@ type fakeServer struct {
 	node     placement.Node
 	client   atomic.Pointer[Client]
 	acceptor *succession.Acceptor
+	registry *nodeid.Registry
 	stop     func()
 }
 
@@ -64,7 +66,7 @@ func (c *testCluster) allocateAddress() string {
 // startTestCluster returns an initialized cluster.
 func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 	c := &testCluster{t: t, testLog: newTestLog(), nextPort: testport.Reserve(t, 50), accessKey: GenerateAccessKey("test")}
-	c.access.TLS = testCredentials.NewClientTLSConfig()
+	c.access.TLS, c.access.Credentials = testCredentials.NewClientTLSConfig(), testCredentials
 	var members []string
 	for index := range memberCount {
 		options := ServerOptions{
@@ -141,6 +143,7 @@ func newMemoryAcceptor(m *placement.Map) *succession.Acceptor {
 func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 	if s.acceptor == nil {
 		s.acceptor = newMemoryAcceptor(m)
+		s.registry = &nodeid.Registry{GetMap: s.acceptor.GetMap, GetRecord: s.acceptor.GetRecord, PutRecord: s.acceptor.PutRecord}
 	}
 	listener, err := net.Listen("tcp", s.node.Address)
 	require.NoError(t, err)
@@ -157,6 +160,9 @@ func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 func (s *fakeServer) Handle(call rpc.Call, payload []byte) {
 	if wire.GetMessageType(payload) == wire.MessageVote {
 		s.acceptor.Handle(call, payload)
+		return
+	} else if wire.GetMessageType(payload) == wire.MessageReserveNodeIDs {
+		s.registry.Handle(call, payload)
 		return
 	}
 	call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getMapVersion()})

@@ -49,22 +49,27 @@ func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*place
 	if err := validateAdminAddresses(changes.Add); err != nil {
 		return nil, err
 	}
-	return o.updateNodes(ctx, func(m *placement.Map) error {
-		err := errors.Join(setNodeStates(m, changes.Drain, placement.StateDraining), setNodeStates(m, changes.Remove, placement.StateRemoved))
-		if err = errors.Join(err, cancelDrains(m, changes.CancelDrain), applyNodeUpdates(m, changes.Update), m.AddNodes(changes.Add)); err != nil {
-			return err
+	if len(changes.Add) > 0 {
+		return o.addNodes(ctx, changes)
+	}
+	return o.updateNodes(ctx, changes.applyToMap)
+}
+
+func (c NodeChanges) applyToMap(m *placement.Map) error {
+	err := errors.Join(setNodeStates(m, c.Drain, placement.StateDraining), setNodeStates(m, c.Remove, placement.StateRemoved))
+	if err = errors.Join(err, cancelDrains(m, c.CancelDrain), applyNodeUpdates(m, c.Update), m.AddNodes(c.Add)); err != nil {
+		return err
+	}
+	remainingCount := 0
+	for _, node := range m.Nodes {
+		if node.State == placement.StateActive {
+			remainingCount++
 		}
-		remainingCount := 0
-		for _, node := range m.Nodes {
-			if node.State == placement.StateActive {
-				remainingCount++
-			}
-		}
-		if remainingCount < protocol.SlotCount && len(changes.Drain)+len(changes.Remove) > len(changes.Add) {
-			return fmt.Errorf("%d active nodes would remain and a partition needs %d: add a node first", remainingCount, protocol.SlotCount)
-		}
-		return nil
-	})
+	}
+	if remainingCount < protocol.SlotCount && len(c.Drain)+len(c.Remove) > len(c.Add) {
+		return fmt.Errorf("%d active nodes would remain and a partition needs %d: add a node first", remainingCount, protocol.SlotCount)
+	}
+	return nil
 }
 
 func setNodeStates(m *placement.Map, names []string, state placement.NodeState) error {

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/placement"
 )
@@ -17,6 +18,7 @@ import (
 // Operator performs administrative operations directly on etcd.
 type Operator struct {
 	database
+	credentials *security.Credentials
 }
 
 // NewOperator returns without waiting for a connection.
@@ -25,7 +27,7 @@ func NewOperator(access Access) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{db}, nil
+	return &Operator{db, access.Credentials}, nil
 }
 
 // Close disconnects.

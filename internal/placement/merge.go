@@ -11,12 +11,14 @@ import (
 func (m *Map) MergeProgress(other *Map) {
 	m.ClusterVersion = max(m.ClusterVersion, other.ClusterVersion)
 	commonCount := min(len(m.Nodes), len(other.Nodes))
-	if !slices.EqualFunc(m.Nodes[:commonCount], other.Nodes[:commonCount], func(a, b Node) bool { return a.Name == b.Name }) {
+	if !slices.EqualFunc(m.Nodes[:commonCount], other.Nodes[:commonCount], func(a, b Node) bool { return a.Name == b.Name || a.isPlaceholder() || b.isPlaceholder() }) {
 		return
 	}
 	m.Nodes = append(m.Nodes, other.Nodes[commonCount:]...)
 	for index, node := range other.Nodes {
-		if node.State == StateRemoved {
+		if m.Nodes[index].isPlaceholder() {
+			m.Nodes[index] = node
+		} else if node.State == StateRemoved && !node.isPlaceholder() {
 			m.Nodes[index].State = StateRemoved
 		}
 	}

@@ -22,6 +22,9 @@ const (
 	// Package control/succession encodes these two, which need version 3.
 	MessageVote
 	MessageVoteReply
+	// Package control/nodeid encodes these two, which need version 3.
+	MessageReserveNodeIDs
+	MessageReserveNodeIDsReply
 )
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.

@@ -166,5 +166,5 @@ func (c *Config) newOperator() (*control.Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return control.NewOperator(control.Access{Endpoints: c.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig()})
+	return control.NewOperator(control.Access{Endpoints: c.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
 }

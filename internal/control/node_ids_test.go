@@ -1,0 +1,79 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
+)
+
+// addNodeToEachCopy adds another node in each of two copies of the control plane, and calls injectFault in between.
+func (c *testCluster) addNodeToEachCopy(injectFault func()) (original, copied *placement.Map) {
+	switchToCopy := c.copyMemberDirectory()
+	original, err := c.ChangeNodes(c.t.Context(), NodeChanges{Add: c.createServers(1)})
+	require.NoError(c.t, err)
+	switchToCopy()
+	injectFault()
+	copied, err = c.ChangeNodes(c.t.Context(), NodeChanges{Add: c.createServers(1)})
+	require.NoError(c.t, err)
+	return original, copied
+}
+
+func getLastNode(m *placement.Map) placement.Node { return m.Nodes[len(m.Nodes)-1] }
+
+func (c *testCluster) stopFirstServers(count int) {
+	for _, server := range c.servers[:count] {
+		server.stop()
+	}
+}
+
+func TestCopiesOfAControlPlaneWithOneCommonServerAssignDistinctNodeIDs(t *testing.T) {
+	c := startLoggingCluster(t)
+	original, copied := c.addNodeToEachCopy(func() { c.stopFirstServers(protocol.SlotCount - 1) })
+	require.NotEqual(t, getLastNode(original).ID, getLastNode(copied).ID)
+	for _, pair := range [][2]*placement.Map{{original, copied}, {copied, original}} {
+		merged := pair[0].Clone()
+		merged.MergeProgress(pair[1])
+		require.Equal(t, []placement.Node{getLastNode(original), getLastNode(copied)}, merged.Nodes[protocol.SlotCount:])
+	}
+}
+
+func TestControlPlaneThatLacksANodeAddsNone(t *testing.T) {
+	c := startLoggingCluster(t)
+	switchToCopy := c.copyMemberDirectory()
+	original, err := c.ChangeNodes(t.Context(), NodeChanges{Add: c.createServers(1)})
+	require.NoError(t, err)
+	c.servers[0].stop()
+	(&fakeServer{node: c.servers[0].node}).listen(t, original)
+	switchToCopy()
+	_, err = c.ChangeNodes(t.Context(), NodeChanges{Add: c.createServers(1)})
+	require.ErrorContains(t, err, "the control plane is outdated")
+}
+
+func TestRefusedAndConcurrentAdditionsSkipNoNodeID(t *testing.T) {
+	c := startLoggingCluster(t)
+	_, err := c.ChangeNodes(t.Context(), NodeChanges{Add: []placement.Node{c.servers[0].node}})
+	require.ErrorContains(t, err, "repeats the name")
+	var additions errgroup.Group
+	for _, node := range c.createServers(4) {
+		additions.Go(func() error {
+			_, err := c.ChangeNodes(t.Context(), NodeChanges{Add: []placement.Node{node}})
+			return err
+		})
+	}
+	require.NoError(t, additions.Wait())
+	m, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	require.Len(t, m.Nodes, len(c.servers))
+}
+
+func TestKnownIssueCopiesWithoutACommonServerAssignOneNodeIDTwice(t *testing.T) {
+	c := startLoggingCluster(t)
+	original, copied := c.addNodeToEachCopy(func() { c.stopFirstServers(protocol.SlotCount) })
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, getLastNode(original).ID, getLastNode(copied).ID) })
+}
