@@ -23,14 +23,14 @@ No PUT took 250 ms. On a saturated machine the results varied too much to show t
 | The fix | 16,156, 16,081, 16,201 | 377, 343, 330 |
 | A probe in every change | 15,610, 15,820, 16,041 | 429, 431, 401 |
 
-**What remains.**
+**What remains** after [a later fix](bug-recent-proof-hides-a-departure.md), which probes in every unconditional change:
 
 | Case | Why |
 |---|---|
 | Behind a load balancer | The balancer acknowledges the probe. The proxy receives the same bytes as for a client that waits, whose change it must commit |
-| The client leaves, its FIN is lost and the later write begins, all within 250 ms of a proof | Only a probe in every change would show that. It adds a client's round trip to each, and a request of several changes would use up its four probes at once. It was not tried with real clients, and is not kept |
-| A fifth probe of a request without heartbeats, such as a long DeleteObjects over HTTP/1.0 | No further byte of the response is known before its status |
-| A change of a bucket that waits for the control plane; an unconditional change below cluster version 3 | They get only the first probe |
+| The client of a conditional change leaves and the later write begins, both within 250 ms of a proof, and the condition holds for that write | A probe in every ballot was built, and [made contended changes fail](bug-recent-proof-hides-a-departure.md) |
+| A fifth probe of a conditional change; or of a copy, completion or DeleteObjects without heartbeats, as over HTTP/1.0 | They need that many without a fault, so a refusal would fail ordinary requests. More bytes from an interim response were tried, and nginx then hung |
+| An unconditional change below cluster version 3 | It has no reservation, and gets only the first probe |
 
 **Tests.** `TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut`, `TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete`, `TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted`,
-and the seeds with reservations, in which half of the clients that leave lose their FIN. `TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut` is the expected failure for a probe that is answered or skipped.
+and the seeds with reservations, in which half of the clients that leave lose their FIN. `TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut` is the expected failure for a probe that is answered by a load balancer.

@@ -261,7 +261,10 @@ func (c *Client) changeBucket(ctx context.Context, bucket *catalog.Bucket, delet
 
 // editCatalog returns nil once the log and the client's copy have the change. It returns catalog.ErrBucketExists
 // only once the log has that bucket.
-func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
+func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) (err error) {
+	if edit.proof, err = probeClient(ctx, c.state.Load().catalogRevision); err != nil {
+		return err
+	}
 	clusterVersion, revision := c.GetClusterVersion(), int64(0)
 	change := func() (err error) {
 		if err := c.checkLogSpace(ctx); err != nil {
@@ -276,7 +279,7 @@ func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) error {
 		}
 		return c.waitForCatalogRevision(ctx, revision)
 	}
-	err := change()
+	err = change()
 	if err != nil && err != catalog.ErrBucketExists {
 		return err
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
 )
 
 const (
@@ -123,7 +125,7 @@ func (c *Client) writeLogExclusively(ctx context.Context, write func() error) er
 	}
 	defer c.flushSemaphore.Release(1)
 	err := write()
-	if err == nil {
+	if err == nil || errors.Is(err, object.ErrAbandoned) {
 		c.flushCount.Add(1)
 	}
 	return err

@@ -108,6 +108,8 @@ type catalogEdit struct {
 	apply func(catalog.Contents) error
 	// deletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
 	deletedPrefix string
+	// proof is nil unless the change has a client that can be probed.
+	proof *clientProof
 }
 
 func putChange(contents catalog.Contents, deletedPrefix string, clusterVersion format.Version) []clientv3.Op {
@@ -148,6 +150,8 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 				return 0, err
 			}
 			continue
+		} else if err := d.renewProof(ctx, edit, s); err != nil {
+			return 0, err
 		}
 		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0), hasRevision(reservationKey, 0))
 		change := catalog.Change{Contents: catalog.Contents{Buckets: s.catalog.Buckets, AccessKeys: s.catalog.AccessKeys}}

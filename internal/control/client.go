@@ -71,7 +71,7 @@ type Client struct {
 	// log is nil before FollowCatalogLog.
 	log            *mirror.Log
 	flushSemaphore *semaphore.Weighted
-	// flushCount counts the flushes that have succeeded.
+	// flushCount counts the flushes that have succeeded, or whose client has left.
 	flushCount atomic.Int64
 	// logChecks receives a value after each load from etcd, which may be another control plane than before.
 	logChecks chan struct{}

@@ -418,7 +418,7 @@ func (c *ConditionalChange) proposeOwn() {
 		if c.own == nil && c.write.origin.isAbandoned() {
 			c.write.end(ErrAbandoned)
 			return
-		} else if c.own == nil && !c.write.probe.pollClient(c.write.origin.Client) {
+		} else if c.own == nil && !c.write.probe.pollClient(c.write.origin.Client, maxProposalProofAge) {
 			c.sleep(c.write.probe.pollInterval, c.proposeOwn)
 			return
 		}

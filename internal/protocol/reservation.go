@@ -144,7 +144,7 @@ func (c *committer) advanceReservation() {
 		} else {
 			c.end(ErrAbandoned)
 		}
-	case !c.probe.pollClient(c.origin.Client):
+	case !c.probe.pollClient(c.origin.Client, 0):
 		if !c.isWakeScheduled {
 			c.isWakeScheduled = true
 			c.Sender.WakeAfter(c.probe.pollInterval)

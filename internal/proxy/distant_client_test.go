@@ -25,7 +25,7 @@ type distantClient struct {
 
 func (c *distantClient) IsDisconnected() bool { return false }
 
-func (c *distantClient) PollProbe(startTime *time.Duration) bool {
+func (c *distantClient) PollProbe(startTime *time.Duration, _ time.Duration) bool {
 	if *startTime != 0 {
 		return c.isAnswered.Load()
 	}

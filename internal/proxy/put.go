@@ -136,22 +136,22 @@ func (p *Proxy) attemptWrite(
 		options, err = completeOptions(options)
 	}
 	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
-	execute := func() (err error) {
-		info, err = p.executeWrite(call, request.Key, request.Client, options, pieceNodes)
+	execute := func(client object.Client) (err error) {
+		info, err = p.executeWrite(call, request.Key, client, options, pieceNodes)
 		return err
 	}
 	switch {
 	case err != nil:
 	case options.Condition != nil:
 		defer p.conditionalQueue.enter(request.Key)()
-		err = execute()
+		err = execute(request.Client)
 	case request.MayBeSuperseded && transfer.IsInline(marker):
-		info.Headers, err = p.putSharer.shareWrite(request.Key, func() (string, error) {
-			err := execute()
+		info.Headers, err = p.putSharer.shareWrite(request.Key, request.Client, func(client object.Client) (string, error) {
+			err := execute(client)
 			return info.Headers, err
 		})
 	default:
-		err = execute()
+		err = execute(request.Client)
 	}
 	if err != nil {
 		return object.Info{}, err

@@ -107,7 +107,7 @@ func TestWritesThatSharedALateLandingTakeAnotherRound(t *testing.T) {
 		// The second and the third share a round, which the third runs.
 		for _, expected := range []error{nil, nil, errLateLanding} {
 			writes.Go(func() {
-				assert.Equal(t, expected, s.shareChange("key", func() error {
+				assert.Equal(t, expected, s.shareChange("key", nil, func(object.Client) error {
 					time.Sleep(time.Millisecond)
 					return expected
 				}))

@@ -46,20 +46,27 @@ type shareSlot struct {
 type sharedRound struct {
 	// memberCount is final once start is closed, and result and err once done is.
 	start, done chan struct{}
-	memberCount int
-	timer       *time.Timer
-	result      object.Object
-	err         error
+	// probeOverdue is closed once the change that runs has waited maxSharedProbeDelay for its client. It is nil for reads.
+	probeOverdue chan struct{}
+	memberCount  int
+	timer        *time.Timer
+	result       object.Object
+	err          error
 }
 
 // shareRound returns the result of a call of run, by this or another goroutine, that began after shareRound did.
 func (s *sharer) shareRound(key string, run func(*overwriteStreak) (object.Object, error)) (object.Object, error) {
+	return s.joinRound(key, func(streak *overwriteStreak, _ *sharedRound) (object.Object, error) { return run(streak) })
+}
+
+// joinRound is shareRound that also passes run its round, which is nil for an operation that runs at once or alone.
+func (s *sharer) joinRound(key string, run func(*overwriteStreak, *sharedRound) (object.Object, error)) (object.Object, error) {
 	slot := &s.slots[maphash.String(shareSeed, key)%shareSlotCount]
 	slot.mutex.Lock()
 	switch {
 	case slot.running > 0 && slot.key != key:
 		slot.mutex.Unlock()
-		return run(nil)
+		return run(nil, nil)
 	case slot.running == 0 || slot.running < maxRoundsPerKey && !s.isForChanges && !slot.streak.isContended():
 		if slot.key != key {
 			slot.key = key
@@ -68,9 +75,12 @@ func (s *sharer) shareRound(key string, run func(*overwriteStreak) (object.Objec
 		slot.running++
 		slot.mutex.Unlock()
 		defer slot.finishRound()
-		return run(&slot.streak)
+		return run(&slot.streak, nil)
 	case slot.next == nil:
 		round := &sharedRound{start: make(chan struct{}), done: make(chan struct{}), err: errRoundPanicked}
+		if s.isForChanges {
+			round.probeOverdue = make(chan struct{})
+		}
 		slot.next, round.timer = round, time.AfterFunc(maxShareDelay, func() { slot.startOverdueRound(round) })
 	}
 	round := slot.next
@@ -78,15 +88,20 @@ func (s *sharer) shareRound(key string, run func(*overwriteStreak) (object.Objec
 	position := round.memberCount
 	slot.mutex.Unlock()
 	if !s.waitForTurn(round, position) {
-		if <-round.done; round.result.Body != nil {
-			return run(nil) // A stream has one reader.
+		select {
+		case <-round.done:
+		case <-round.probeOverdue:
+			return run(nil, nil) // The client of the next round may be unreachable too.
+		}
+		if round.result.Body != nil {
+			return run(nil, nil) // A stream has one reader.
 		}
 		return round.result, round.err
 	}
 	round.timer.Stop()
 	defer slot.finishRound()
 	defer close(round.done)
-	round.result, round.err = run(&slot.streak)
+	round.result, round.err = run(&slot.streak, round)
 	round.result.Bytes.Retain(round.memberCount - 1)
 	return round.result, round.err
 }
@@ -102,17 +117,17 @@ func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
 
 // shareChange is shareRound for a change that replaces everything that an earlier one of its kind has set.
 // If the client of the change that runs has disconnected, or its piece was late, the others take another round.
-func (s *sharer) shareChange(key string, change func() error) error {
-	_, err := s.shareWrite(key, func() (string, error) { return "", change() })
+func (s *sharer) shareChange(key string, client object.Client, change func(object.Client) error) error {
+	_, err := s.shareWrite(key, client, func(client object.Client) (string, error) { return "", change(client) })
 	return err
 }
 
 // shareWrite is shareChange that also returns the headers which the write of the round has stored.
-func (s *sharer) shareWrite(key string, write func() (headers string, _ error)) (headers string, _ error) {
+func (s *sharer) shareWrite(key string, client object.Client, write func(object.Client) (headers string, _ error)) (headers string, _ error) {
 	for hasRun := false; ; {
-		result, err := s.shareRound(key, func(*overwriteStreak) (result object.Object, err error) {
+		result, err := s.joinRound(key, func(_ *overwriteStreak, round *sharedRound) (result object.Object, err error) {
 			hasRun = true
-			result.Headers, err = write()
+			result.Headers, err = write(wrapClient(client, round))
 			return result, err
 		})
 		if hasRun || !errors.Is(err, object.ErrAbandoned) && !errors.Is(err, errLateLanding) {

@@ -73,7 +73,7 @@ func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
 							outcomes <- errRoundPanicked
 						}
 					}()
-					outcomes <- sharer.shareChange("key", func() error {
+					outcomes <- sharer.shareChange("key", nil, func(object.Client) error {
 						started <- index
 						if <-release; expected == errRoundPanicked {
 							panic("injected")
@@ -104,7 +104,7 @@ func TestChangeDoesNotShareTheDisconnectionOfAnotherClient(t *testing.T) {
 		var group sync.WaitGroup
 		for _, expected := range []error{nil, object.ErrUnavailable, object.ErrAbandoned} {
 			group.Go(func() {
-				assert.Equal(t, expected, sharer.shareChange("key", func() error {
+				assert.Equal(t, expected, sharer.shareChange("key", nil, func(object.Client) error {
 					time.Sleep(time.Millisecond)
 					return expected
 				}))

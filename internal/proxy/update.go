@@ -29,7 +29,7 @@ func (p *Proxy) UpdateTags(key, tags string, client object.Client) error {
 		return err
 	}
 	defer p.operations.release(permit)
-	return p.tagSharer.shareChange(key, func() error { return p.executeTagUpdate(key, tags, client) })
+	return p.tagSharer.shareChange(key, client, func(client object.Client) error { return p.executeTagUpdate(key, tags, client) })
 }
 
 func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"ecstore/internal/object"
 )
@@ -20,4 +21,20 @@ func CheckClient(ctx context.Context) error {
 		return object.ErrAbandoned
 	}
 	return nil
+}
+
+type probeKey struct{}
+
+// Probe reports whether a client has acknowledged, within timeout, bytes that were sent after the call began.
+type Probe func(timeout time.Duration) (isAnswered bool)
+
+// WithProbe adds to WithClient for a client whose disconnection the network can hide. Only the goroutine of the change calls probe.
+func WithProbe(ctx context.Context, probe Probe) context.Context {
+	return context.WithValue(ctx, probeKey{}, probe)
+}
+
+// GetProbe returns the Probe of ctx, or nil.
+func GetProbe(ctx context.Context) Probe {
+	probe, _ := ctx.Value(probeKey{}).(Probe)
+	return probe
 }

@@ -21,6 +21,8 @@ const (
 	maxBodyDelay = 250 * time.Millisecond
 	// lateFINDelay covers the balancer's delayed acknowledgement, and a round trip of 50 ms for the FIN that follows it.
 	lateFINDelay = 100 * time.Millisecond
+
+	catalogProbePollInterval = 5 * time.Millisecond
 )
 
 // canceledContext makes a lookup in the catalog return without a request to the control plane.
@@ -33,7 +35,7 @@ var canceledContext = func() context.Context {
 var errKeyUnconfirmed = errors.New("the access key was not confirmed at the last check of the change")
 
 // errProbeUnanswered is a 503, because slow servers may have left the client no time.
-var errProbeUnanswered = fmt.Errorf("%w: the deadline passed before the client acknowledged a probe", object.ErrUnavailable)
+var errProbeUnanswered = fmt.Errorf("%w: the client acknowledged no probe before the deadline, or the response had no bytes left for one", object.ErrUnavailable)
 
 var (
 	_ coordinator.AuthorizedClient = (*request)(nil)
@@ -53,11 +55,12 @@ func (r *request) IsDisconnected() bool {
 }
 
 // PollProbe implements protocol.ProbedClient. Once the probes have used up the start of the status line, a response with
-// heartbeats begins early. Any other request then relies on IsDisconnected alone.
-func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
+// heartbeats begins early. Any other request is then refused, except a conditional change and a long operation,
+// which can need that many probes without a fault, and rely on IsDisconnected alone.
+func (r *request) PollProbe(startTime *time.Duration, maxProofAge time.Duration) (isAnswered bool) {
 	r.probeMutex.Lock()
 	defer r.probeMutex.Unlock()
-	if r.HasProof(startTime) {
+	if r.HasProof(startTime, maxProofAge) {
 		return true
 	}
 	r.hasAwaitedProbe.Store(true)
@@ -69,11 +72,12 @@ func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 		if !r.CanProbe() {
 			r.sendHeartbeat() // It does not block, because the last probe has been acknowledged.
 		}
-	} else if !r.CanProbe() {
-		return true
+	}
+	if !r.CanProbe() {
+		return maxProofAge > 0 || r.isLongOperation
 	}
 	r.Exchange.PollProbe()
-	return r.HasProof(startTime)
+	return r.HasProof(startTime, maxProofAge)
 }
 
 // IsAuthorizationPending implements coordinator.AuthorizedClient.
@@ -89,7 +93,19 @@ func (r *request) isAbandoned() bool {
 
 // newChangeContext returns the context of a change of the catalog, which checks the client before each attempt.
 func (r *request) newChangeContext() context.Context {
-	return catalog.WithClient(context.Background(), r.isAbandoned)
+	return catalog.WithProbe(catalog.WithClient(context.Background(), r.isAbandoned), r.awaitProbe)
+}
+
+// awaitProbe is a catalog.Probe.
+func (r *request) awaitProbe(timeout time.Duration) (isAnswered bool) {
+	var startTime time.Duration
+	for waited := time.Duration(0); !r.PollProbe(&startTime, 0); waited += catalogProbePollInterval {
+		if waited >= timeout || !r.CanProbe() || r.Exchange.IsDisconnected() {
+			return false
+		}
+		time.Sleep(catalogProbePollInterval)
+	}
+	return true
 }
 
 func (r *request) recheckAccessKey(ctx context.Context) error {

@@ -3,9 +3,13 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
+
+// interimResponsesHeader is set by a load balancer that forwards an unsolicited 100 Continue. nginx does not.
+const interimResponsesHeader = "x-ecstore-interim-responses"
 
 // heartbeat prevents a client's read timeout during a long operation. As in AWS, the response
 // starts with 200 and the XML declaration, continues with spaces, and ends with a result or an error.
@@ -19,7 +23,7 @@ type heartbeat struct {
 // startHeartbeat sends a heartbeat after each interval. The handler must then not use the request
 // body or the response, except through sendDocument or by returning an error.
 func (r *request) startHeartbeat(interval time.Duration) {
-	if !r.SupportsChunks() || r.heartbeat != nil {
+	if r.isLongOperation = true; !r.SupportsChunks() || r.heartbeat != nil {
 		return
 	}
 	h := &heartbeat{}
@@ -32,20 +36,31 @@ func (r *request) startHeartbeat(interval time.Duration) {
 		if h.isStopped {
 			return
 		}
-		if r.sendHeartbeat(); r.IsSendingChunks() {
+		if r.sendHeartbeat() {
 			h.timer.Reset(interval)
 		}
 	})
 }
 
+// needsFinalStatus reports whether the client would take an early 200 for the success of its copy or completion. GDAL does,
+// and may then delete the source. A client without a User-Agent may be an older GDAL.
+func (r *request) needsFinalStatus() bool {
+	userAgent := r.Headers.Get("user-agent")
+	return r.key != "" && (userAgent == "" || strings.Contains(userAgent, "GDAL"))
+}
+
 // sendHeartbeat requires the mutex of r.heartbeat.
-func (r *request) sendHeartbeat() {
+func (r *request) sendHeartbeat() (isSent bool) {
+	if r.needsFinalStatus() {
+		return r.Headers.Get(interimResponsesHeader) != "" && r.SendInterim()
+	}
 	data := " "
 	if r.Status == 0 {
 		r.AddHeaderLines(xmlContentType)
 		data = xml.Header
 	}
 	r.SendChunk(http.StatusOK, []byte(data))
+	return r.IsSendingChunks()
 }
 
 // stopHeartbeat returns the response to the handler. It does nothing without a running heartbeat.

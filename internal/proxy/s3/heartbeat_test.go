@@ -4,16 +4,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func useShortHeartbeat(config *s3.Config) { config.HeartbeatInterval = time.Millisecond }
@@ -63,6 +67,51 @@ func TestLongOperationsSendHeartbeats(t *testing.T) {
 	}
 	f.requireContent("copy", []byte("data"))
 	f.requireContent("joined", []byte("data"))
+}
+
+// getLongCopyStatus returns the status of a copy whose store call returns storeError once the client has received 3 interim responses, or a final one.
+func getLongCopyStatus(t *testing.T, userAgent string, storeError error) int {
+	f := newFixture(t, useShortHeartbeat)
+	f.putObject("source", []byte("data"))
+	results, interimCount := make(chan error, 2), 0
+	f.interceptCalls("Put", func() error { return <-results })
+	request := signRequest(t, f.newRequest("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/source", "X-Ecstore-Interim-Responses: 1"), time.Now())
+	request.Header.Set("User-Agent", userAgent)
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		if interimCount++; interimCount == 3 {
+			results <- storeError
+		}
+		return nil
+	}}
+	response, err := f.httpClient.Do(request.WithContext(httptrace.WithClientTrace(t.Context(), trace)))
+	results <- storeError
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestGDALGetsTheStatusOfACopyAfterHeartbeats(t *testing.T) {
+	for _, userAgent := range []string{"GDAL/3.11.0", ""} {
+		require.Equal(t, 200, getLongCopyStatus(t, userAgent, nil), "User-Agent %q", userAgent)
+		require.Equal(t, 503, getLongCopyStatus(t, userAgent, object.ErrUnavailable), "User-Agent %q", userAgent)
+	}
+}
+
+func TestGDALGetsNoUnrequestedInterimResponse(t *testing.T) {
+	f := newFixture(t, useShortHeartbeat)
+	f.putObject("source", []byte("data"))
+	f.interceptCalls("Put", func() error {
+		time.Sleep(50 * time.Millisecond)
+		return object.ErrUnavailable
+	})
+	request := signRequest(t, f.newRequest("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/source", "User-Agent: GDAL/3.11.0"), time.Now())
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error { return fmt.Errorf("interim status %d", status) }}
+	f.requireStatus(503, f.sendRequest(request.WithContext(httptrace.WithClientTrace(t.Context(), trace))))
+}
+
+func TestKnownIssueRenamedGDALGetsAnEarlyStatus(t *testing.T) {
+	status := getLongCopyStatus(t, "tiler/1.0", object.ErrUnavailable)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 503, status) })
 }
 
 func TestSDKParsesResponseAfterHeartbeats(t *testing.T) {

@@ -49,6 +49,8 @@ type request struct {
 	hasWaitedForFIN bool
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
+	// isLongOperation is set by startHeartbeat, even if the response cannot have heartbeats.
+	isLongOperation bool
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
 

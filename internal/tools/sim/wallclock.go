@@ -54,11 +54,12 @@ func (r *clientRequest) getOrigin() protocol.Origin {
 func (r *clientRequest) IsDisconnected() bool { return !r.losesFIN && r.hasLeftBy(r.cluster.now) }
 
 // PollProbe implements protocol.ProbedClient.
-func (r *clientRequest) PollProbe(startTime *time.Duration) (isAnswered bool) {
+func (r *clientRequest) PollProbe(startTime *time.Duration, maxProofAge time.Duration) (isAnswered bool) {
 	if *startTime == 0 {
 		*startTime = r.cluster.now
 	}
-	r.isProbePending = r.losesFIN && (r.hasLeftBy(*startTime) || r.cluster.now < *startTime+r.probeDelay)
+	hasProof := r.followsResponse && *startTime-r.started < maxProofAge
+	r.isProbePending = r.losesFIN && !hasProof && (r.hasLeftBy(*startTime) || r.cluster.now < *startTime+r.probeDelay)
 	return !r.isProbePending
 }
 

@@ -41,7 +41,7 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 	// An empty body gets the interim response too: botocore misreads the next response otherwise.
 	if b.expectsContinue && b.worker.exchange.Status == 0 {
 		b.expectsContinue = false
-		b.err = b.worker.writeBody([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+		b.err = b.worker.writeBody([]byte(interimResponse))
 	}
 	switch {
 	case b.err != nil:

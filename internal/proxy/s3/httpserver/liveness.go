@@ -7,10 +7,13 @@ import "time"
 // needs a probe: the first bytes of the response, which the kernel of a closed socket answers with a reset.
 
 const (
-	// maxProofAge is the time for which a response or an acknowledged probe shows that the client waits.
+	// maxProofAge is the time for which a response or an acknowledged probe satisfies ConfirmClient.
 	maxProofAge = 250 * time.Millisecond
 	// statusLinePrefix starts every response.
 	statusLinePrefix = "HTTP/1.1 "
+	interimResponse  = statusLinePrefix + "100 Continue\r\n\r\n"
+	// maxBytesBeforeProbe unacknowledged bytes, such as an interim response, leave room for a probe in the smallest send buffer.
+	maxBytesBeforeProbe = 512
 	// probeSegmentCount segments get an acknowledgement at once. That of a single one is delayed by 40 ms or more.
 	probeSegmentCount                          = 2
 	minProbePollInterval, maxProbePollInterval = 50 * time.Microsecond, 20 * time.Millisecond
@@ -20,7 +23,7 @@ const (
 // trip, or for the stall timeout. The handler must not read the request body afterwards.
 func (e *Exchange) ConfirmClient() bool {
 	w := e.worker
-	if e.HasProof(new(time.Duration)) {
+	if e.HasProof(new(time.Duration), maxProofAge) {
 		return true
 	} else if !e.sendProbe() || !w.socket.waitForAcknowledgement() {
 		return false
@@ -29,13 +32,13 @@ func (e *Exchange) ConfirmClient() bool {
 	return true
 }
 
-// HasProof reports whether the client had the connection open within maxProofAge before the uptime *startTime, or later.
+// HasProof reports whether the client had the connection open within maxAge before the uptime *startTime, or later.
 // It first replaces a *startTime of 0 by the present uptime.
-func (e *Exchange) HasProof(startTime *time.Duration) bool {
+func (e *Exchange) HasProof(startTime *time.Duration, maxAge time.Duration) bool {
 	if *startTime == 0 {
 		*startTime = getUptime()
 	}
-	return e.worker.proofTime != 0 && *startTime-e.worker.proofTime <= maxProofAge
+	return e.worker.proofTime != 0 && *startTime-e.worker.proofTime <= maxAge
 }
 
 // CanProbe reports whether the response has bytes left for PollProbe, or needs none because a probe is outstanding.
@@ -44,15 +47,16 @@ func (e *Exchange) CanProbe() bool {
 }
 
 // PollProbe records the answer to the outstanding probe, or sends one if there is none. It does not block, because it
-// writes only to an empty send buffer. The handler must not read the request body afterwards.
+// writes only to a nearly empty send buffer. The handler must not read the request body afterwards.
 func (e *Exchange) PollProbe() {
 	w := e.worker
-	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > 0 || e.IsDisconnected() {
+	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsDisconnected() {
 		return
-	} else if w.probeTime != 0 {
-		w.recordProbeAnswer()
-	} else {
+	} else if w.probeTime == 0 {
 		e.sendProbe()
+	} else if w.socket.writtenBytes-int64(count) > w.probeOffset {
+		// After an odd number of earlier segments, the acknowledgement of the last one is delayed.
+		w.recordProbeAnswer()
 	}
 }
 
@@ -61,6 +65,7 @@ func (w *worker) recordProbeAnswer() { w.proofTime, w.probeTime = w.probeTime, 0
 
 func (e *Exchange) sendProbe() (isSent bool) {
 	w, now := e.worker, getUptime()
+	w.probeOffset = w.socket.writtenBytes
 	if w.body.isConsumed() {
 		w.body.Read(nil) // It sends the interim response of an empty body.
 	}
@@ -84,6 +89,14 @@ func (e *Exchange) sendProbeSegment() bool {
 	}
 	w.sentPrefixLength++
 	return w.writeBody([]byte(statusLinePrefix[w.sentPrefixLength-1:w.sentPrefixLength])) == nil
+}
+
+// SendInterim sends 100 Continue, after which the probes have a new status line. It requires HTTP/1.1 and a Status of 0.
+func (e *Exchange) SendInterim() (isSent bool) {
+	w := e.worker
+	unsent := interimResponse[w.sentPrefixLength:]
+	w.sentPrefixLength = 0
+	return w.writeBody([]byte(unsent)) == nil
 }
 
 // waitForAcknowledgement polls, because the kernel has no event for it.

@@ -22,6 +22,8 @@ type worker struct {
 	sentPrefixLength int
 	// probeTime, if not 0, is the uptime before a probe whose answer has yet to be recorded.
 	probeTime time.Duration
+	// probeOffset is socket.writtenBytes before that probe.
+	probeOffset int64
 	// responseTime is the uptime before the head of the latest response was written.
 	responseTime time.Duration
 	// head backs the strings of exchange.
