@@ -11,7 +11,7 @@ import (
 const (
 	// The resolution of a guard outbids an open ballot after quietProbeCount further probes, quietProbeInterval apart, have shown it.
 	quietProbeCount, quietProbeInterval = 2, 16 * time.Millisecond
-	// reservedUpdateWindow is how far from the servers' time the reservation of a running Update can be.
+	// reservedUpdateWindow is how far from the servers' time the reservation of a running Update is, unless their clocks step.
 	reservedUpdateWindow = time.Minute
 )
 
@@ -45,21 +45,38 @@ func (u *Update) meetsOpenGuard(reply *Reply) bool {
 		!mutation.IsDisabled("an update resolves an open guard before its commit")
 }
 
+// ReservedUpdates has the Reservation.Update of each slot. Their merge would hide a new reservation below that of a failed Update.
+type ReservedUpdates [SlotCount]StateID
+
+// ReservedError is an ErrContended that a change with Updates as its Condition.EndedUpdates would not get.
+type ReservedError struct{ Updates *ReservedUpdates }
+
+func (*ReservedError) Error() string { return "the writer of a reserved update may still be running" }
+func (*ReservedError) Unwrap() error { return ErrContended }
+
 // checkReservedUpdate returns ErrContended if the condition depends on metadata that an Update may be replacing, whose
-// reservation has preceded the guard. The writer of an older reservation has ended, so that counts only while a slot may have its marker.
+// reservation has preceded the guard. That holds until its writer has ended, and all slots lack its marker.
 func (c *ConditionalChange) checkReservedUpdate() error {
 	reserved := &c.promises.accepted.Reserved.Update
 	if !c.check.DependsOnMetadata || reserved.Version != c.base.ID.Version || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
 		return nil
 	}
-	mayBeHidden := c.promises.granted != AllSlots && !mutation.IsDisabled("a condition on metadata passes a reserved update only with 14 promises")
+	var isUnchecked, isRecent bool
 	for register, timestamp := range reserved.Metadata {
-		isRecent := time.Duration(c.wallNanos-timestamp.metadataNanos).Abs() < reservedUpdateWindow
-		if (isRecent || mayBeHidden) && timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
-			return ErrContended
+		if timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
+			isUnchecked, isRecent = true, isRecent || time.Duration(c.wallNanos-timestamp.metadataNanos).Abs() < reservedUpdateWindow
 		}
 	}
-	return nil
+	switch ended, observed := c.check.EndedUpdates, c.promises.reservedUpdates; {
+	case !isUnchecked:
+		return nil
+	case isRecent, c.promises.granted != AllSlots && !mutation.IsDisabled("a condition on metadata passes a reserved update only with 14 promises"):
+		return ErrContended
+	case ended != nil && *ended == *observed, mutation.IsDisabled("a condition on metadata waits out the deadline of a reserved update"):
+		return nil
+	default:
+		return &ReservedError{observed}
+	}
 }
 
 // guardWait is the state of the resolution in ResolveGuard. version is zero in any other ConditionalChange.

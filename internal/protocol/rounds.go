@@ -89,6 +89,8 @@ type ballotRound struct {
 	newest                 StateID
 	reclaimed, createFloor DataTimestamp
 	hasMixedFloors         bool
+	// reservedUpdates is nil unless required is set.
+	reservedUpdates *ReservedUpdates
 	// These date the proposal. versions is indexed by slot.
 	latestTime    DataTimestamp
 	versions      [SlotCount]Version
@@ -98,6 +100,9 @@ type ballotRound struct {
 func (r *ballotRound) Start() {
 	request := r.prepareRequest(RequestBallot)
 	request.Consensus, request.Fragment.Version = r.consensus, r.landing
+	if r.required != nil {
+		r.reservedUpdates = new(ReservedUpdates)
+	}
 	r.sendTo(AllSlots)
 	r.advance()
 }
@@ -127,6 +132,9 @@ func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *R
 	r.granted.Add(slot)
 	replicaState.countVote(slot, &r.voters, &r.witnesses)
 	r.accepted = *r.accepted.Merge(reply.Consensus)
+	if r.reservedUpdates != nil {
+		r.reservedUpdates[slot] = reply.Consensus.Reserved.Update
+	}
 	r.newest.Merge(&reply.State.ID)
 	r.newest.Merge(&reply.Confirmed)
 	if proposal := reply.Consensus.Proposal; proposal != nil {

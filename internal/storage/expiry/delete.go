@@ -2,15 +2,32 @@ package expiry
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"ecstore/internal/protocol"
 	"ecstore/internal/storage/background"
 )
 
-// deleteBatch evaluates each candidate again, by rules that it reads after the candidate's state. A rule
-// therefore never deletes an object that was written or tagged after the removal of the rule.
+// deleteBatch makes a second attempt on the candidates with the reservation of an update, after the deadline of its writer.
 func (s *Service) deleteBatch(ctx context.Context, scan *bucketScan, batch []candidate) error {
+	err := s.deleteCandidates(ctx, scan, batch)
+	if batch = slices.DeleteFunc(batch, func(c candidate) bool { return c.reserved == nil }); err != nil || len(batch) == 0 {
+		return err
+	}
+	select {
+	case <-time.After(protocol.DefaultTiming.GetDeadlineWait()):
+		return s.deleteCandidates(ctx, scan, batch)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// deleteCandidates evaluates each candidate again, by rules that it reads after the candidate's state. A rule
+// therefore never deletes an object that was written or tagged after the removal of the rule.
+func (s *Service) deleteCandidates(ctx context.Context, scan *bucketScan, batch []candidate) error {
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
 	scan.rules.confirmed = time.Time{}
@@ -41,7 +58,10 @@ func (s *Service) deleteBatch(ctx context.Context, scan *bucketScan, batch []can
 
 // deleteCandidate leaves a failure to the next pass.
 func (s *Service) deleteCandidate(c *candidate) {
-	switch isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state); {
+	isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state, c.reserved)
+	switch refusal, isReserved := errors.AsType[*protocol.ReservedError](err); {
+	case isReserved && c.reserved == nil:
+		c.reserved = refusal.Updates
 	case err != nil:
 		s.recordFailure("deleting an expired object", err)
 	case isDeleted:

@@ -48,6 +48,8 @@ type fixture struct {
 	beforeRead    func(number int) error
 	readCount     int
 	deletionDelay time.Duration
+	// reservedKey has the reservation of a failed update.
+	reservedKey string
 
 	mutex   sync.Mutex
 	deleted []string
@@ -85,7 +87,10 @@ func (f *fixture) ReadCurrentBucket(context.Context, string) (_ *catalog.Bucket,
 	return new(f.bucket), err
 }
 
-func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID) (bool, error) {
+func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *protocol.ReservedUpdates) (bool, error) {
+	if key == f.reservedKey && ended == nil {
+		return false, &protocol.ReservedError{Updates: new(protocol.ReservedUpdates)}
+	}
 	time.Sleep(f.deletionDelay)
 	state, err := f.store.GetState(key)
 	if err != nil || state.State.ID != expected {
@@ -180,6 +185,20 @@ func TestChangeAfterTheScanPreventsTheDeletion(t *testing.T) {
 			require.Empty(t, f.deleted)
 		})
 	}
+}
+
+func TestReservedKeyIsDeletedADeadlineLaterByCurrentRules(t *testing.T) {
+	f := newFixture(t, "")
+	f.reservedKey = "tiles:ID/a"
+	f.putObjects(written, f.reservedKey, "tiles:ID/b")
+	started, lastRead := time.Now(), time.Time{}
+	f.beforeRead = func(int) error {
+		lastRead = time.Now()
+		return nil
+	}
+	f.service.runTurn(t.Context(), f.service.findNextScan())
+	require.Equal(t, []string{"tiles:ID/b", f.reservedKey}, f.deleted)
+	require.GreaterOrEqual(t, lastRead.Sub(started), protocol.DefaultTiming.GetDeadlineWait())
 }
 
 func TestRemovalOfTheRulesStopsASlowBatch(t *testing.T) {

@@ -55,6 +55,8 @@ type candidate struct {
 	storeKey string
 	state    protocol.StateID
 	object   lifecycle.Object
+	// reserved is nil until a deletion has failed with a protocol.ReservedError.
+	reserved *protocol.ReservedUpdates
 }
 
 // advanceScan runs one turn, and sets scan.nextTurn unless it fails.
@@ -157,5 +159,5 @@ func appendIfExpired(batch []candidate, rules *currentRules, item *engine.Item) 
 	if !rules.IsExpired(&described, rules.now) {
 		return batch
 	}
-	return append(batch, candidate{item.Key, state.ID, described})
+	return append(batch, candidate{storeKey: item.Key, state: state.ID, object: described})
 }

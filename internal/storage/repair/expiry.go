@@ -33,10 +33,11 @@ func (c expiryCluster) ReadClock() (time.Time, error) {
 	return time.Unix(0, int64(wallNanos)), err
 }
 
-func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID) (isDeleted bool, _ error) {
+func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, ended *protocol.ReservedUpdates) (isDeleted bool, _ error) {
 	c.refreshSlowdown()
 	options := protocol.WriteOptions{Origin: c.GetOrigin(), Condition: &protocol.Condition{
 		DependsOnMetadata: true,
+		EndedUpdates:      ended,
 		Check: func(current *protocol.State, _ uint64) error {
 			if current.ID != expected {
 				return protocol.ErrPreconditionFailed

@@ -47,10 +47,37 @@ func TestBallotOfAnExpiryHasDecisions(t *testing.T) {
 	holder := c.getHolders(key)[0]
 	expected := getState(t, holder, key).State.ID
 	c.waitUntil(func(t require.TestingT) {
-		_, err := expiryCluster{holder.service}.DeleteUnchanged(key, expected)
+		_, err := expiryCluster{holder.service}.DeleteUnchanged(key, expected, nil)
 		require.NoError(t, err)
 		consensus := getState(t, holder, key).Consensus
 		require.NotNil(t, consensus)
 		require.NotEmpty(t, consensus.Decisions)
+	})
+}
+
+func TestSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	const key = "b/expired"
+	c.putObject(key, 1)
+	c.waitForRepair()
+	holders := c.getHolders(key)
+	expected := getState(t, holders[0], key).State.ID
+	reserved := protocol.Reservation{Update: expected}
+	reserved.Update.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(uint64(time.Now().Add(time.Hour).UnixNano()), 1)
+	for _, holder := range holders {
+		c.applyMutation(holder, key, protocol.Mutation{Kind: protocol.MutationMergeConsensus, Consensus: &protocol.Consensus{Reserved: reserved}})
+	}
+	cluster := expiryCluster{holders[0].service}
+	var refusal *protocol.ReservedError
+	c.waitUntil(func(t require.TestingT) {
+		_, err := cluster.DeleteUnchanged(key, expected, nil)
+		require.ErrorAs(t, err, &refusal)
+	})
+	c.retry(func() error {
+		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates)
+		return err
+	})
+	c.waitUntil(func(t require.TestingT) {
+		require.NotEqual(t, expected.Version, getState(t, holders[0], key).State.ID.Version)
 	})
 }

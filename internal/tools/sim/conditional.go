@@ -24,6 +24,7 @@ type condition struct {
 	matchesAny bool
 	// interruptedStep is where the interruption of the request begins.
 	interruptedStep conditionalStep
+	endedUpdates    *protocol.ReservedUpdates
 }
 
 type conditionalStep int
@@ -53,12 +54,25 @@ func (c *cluster) drawCondition(r *clientRequest) *condition {
 	return expected
 }
 
+// findEndedUpdates returns the reservations that have last refused a request of its key at least a deadline ago, or nil.
+func (r *clientRequest) findEndedUpdates() *protocol.ReservedUpdates {
+	for _, earlier := range slices.Backward(r.cluster.requests) {
+		if refusal, isReserved := errors.AsType[*protocol.ReservedError](earlier.err); isReserved && earlier.key == r.key && r.cluster.now-earlier.ended >= timing.GetDeadlineWait() {
+			return refusal.Updates
+		}
+	}
+	return nil
+}
+
 // buildCondition returns nil for an unconditional request.
 func (r *clientRequest) buildCondition() *protocol.Condition {
 	if r.condition == nil {
 		return nil
 	}
-	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, Check: func(current *protocol.State, _ uint64) error {
+	if r.condition.tags != 0 {
+		r.condition.endedUpdates = r.findEndedUpdates()
+	}
+	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, EndedUpdates: r.condition.endedUpdates, Check: func(current *protocol.State, _ uint64) error {
 		r.cluster.recordCommitted(r.key, current.ID.Version)
 		if r.observedData, r.observedValues = 0, [valueRegisterCount]int{}; current.IsLive() {
 			r.observedData = getRequestID(current.ID.Version.ID)
@@ -200,7 +214,7 @@ func (r *clientRequest) hasMissedPromise() bool {
 }
 
 // mayYieldTo reports whether r was refused as contended, and reserved is an update of the version in its condition that is
-// recent, or whose marker may be on a slot without a promise.
+// recent, not known to have ended, or whose marker may be on a slot without a promise.
 func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 	const maxReservationAge = time.Minute
 	c, reservedNanos := r.cluster, uint64(0)
@@ -208,8 +222,12 @@ func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 		nanos, _ := timestamp.Parts()
 		reservedNanos = max(reservedNanos, nanos)
 	}
+	refusal, mayBeRunning := errors.AsType[*protocol.ReservedError](r.err)
+	if ended := r.condition.endedUpdates; mayBeRunning && ended != nil {
+		mayBeRunning = *ended != *refusal.Updates
+	}
 	return errors.Is(r.err, protocol.ErrContended) && getRequestID(reserved.Version.ID) == r.condition.data &&
-		(c.clients.clockStepRate > 0 || r.hasMissedPromise() || slices.ContainsFunc(c.servers, func(s *server) bool {
+		(mayBeRunning || c.clients.clockStepRate > 0 || r.hasMissedPromise() || slices.ContainsFunc(c.servers, func(s *server) bool {
 			return wallEpoch+r.started+s.wallSkew-time.Duration(reservedNanos) < maxReservationAge
 		}))
 }

@@ -82,6 +82,12 @@ func TestTagsThatLoseToAnExpiryAreNeverReadable(t *testing.T) {
 	})
 }
 
+// observeReservation runs the first attempt of an expiry that meets a reserved update, and waits until the second is due.
+func (s *script) observeReservation(proxyIndex int) {
+	s.requireFailure(s.beginExpiry(proxyIndex), protocol.ErrContended)
+	s.wait(timing.GetDeadlineWait())
+}
+
 //mutation:requires a condition on metadata yields to a reserved update
 func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
 	runScript(t, func(s *script) {
@@ -89,6 +95,7 @@ func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
 		s.interrupt(requestUpdateTags, allSlots, 0)
 		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
 		s.wait(time.Minute)
+		s.observeReservation(1)
 		s.requireOutcome(s.beginExpiry(1), outcomeSuccess)
 	})
 }
@@ -100,6 +107,7 @@ func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
 		update := s.interrupt(requestUpdateTags, allSlots, span(0, 3))
 		s.stop(span(0, 3))
 		s.wait(2 * time.Minute)
+		s.observeReservation(1)
 		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
 		s.restart(span(0, 3))
 		s.requireConvergence()
@@ -107,20 +115,56 @@ func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueClockStepExposesTagsBeforeAnExpiry(t *testing.T) {
+//mutation:requires a condition on metadata waits out the deadline of a reserved update
+func TestClockStepExposesNoTagsBeforeAnExpiry(t *testing.T) {
+	for _, followsFailedUpdate := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			s.enableReservations()
+			if followsFailedUpdate {
+				s.interrupt(requestUpdateTags, allSlots, 0)
+				s.wait(2 * time.Minute)
+				s.observeReservation(0)
+			}
+			markers := s.hold(s.via(1, commitsTo(allSlots)))
+			update := s.begin(1, requestUpdateTags)
+			s.crashProxy(1)
+			s.stepServerClocks(2 * time.Minute)
+			tombstones := s.hold(s.via(0, commitsTo(allSlots)))
+			expiry := s.beginExpiry(0)
+			markers.release()
+			head := s.change(1, requestHead)
+			tombstones.release()
+			require.Equal(s.t, update.id, head.observedValues[protocol.RegisterTags])
+			s.requireFailure(expiry, protocol.ErrContended)
+		})
+	}
+}
+
+// A server loses the only marker of a failed update, and gets that disk back while the tombstone of an interrupted expiry is chosen.
+func TestKnownIssueOldDiskExposesTagsBeforeAnExpiry(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableReservations()
-		markers := s.hold(s.via(1, commitsTo(allSlots)))
-		update := s.begin(1, requestUpdateTags)
-		s.crashProxy(1)
-		s.stepServerClocks(2 * time.Minute)
+		update := s.interrupt(requestUpdateTags, allSlots, span(0, 0))
+		withMarker := s.now
+		s.wait(time.Second)
+		s.wipeDisks(span(0, 0))
+		s.wait(2 * time.Minute)
+		s.observeReservation(0)
 		tombstones := s.hold(s.via(0, commitsTo(allSlots)))
-		expiry := s.beginExpiry(0)
-		markers.release()
-		head := s.change(1, requestHead)
-		tombstones.release()
+		s.beginExpiry(0)
+		s.crashProxy(0)
+		tombstones.discard()
+		s.restoreDisks(span(0, 0), withMarker)
+		s.waitForVoters(allSlots)
+		ballots := s.hold(requestsTo(protocol.RequestBallot, allSlots))
+		s.enableRepair()
+		s.wait(time.Minute)
+		head := s.begin(1, requestHead)
+		ballots.discard()
+		s.wait(2 * time.Minute)
+		later := s.begin(1, requestHead)
 		knownissue.ExpectFailure(s.t, func(t assert.TestingT) {
-			assert.False(t, head.observedValues[protocol.RegisterTags] == update.id && expiry.outcome == outcomeSuccess)
+			assert.False(t, head.observedValues[protocol.RegisterTags] == update.id && later.outcome == outcomeNotFound)
 		})
 		s.key.history = nil // It is not linearizable for the same reason.
 	})
