@@ -16,6 +16,7 @@
 | A majority for the reservation | `repair accept-loss` needs new servers however many are lost |
 
 **Cost.** An addition takes a lock in etcd and a synced round trip to all servers, or 5 s if one does not reply. One that fails after its reservation, and is not repeated, leaves a removed node per ID in the map.
+By reasoning, two copies that add the same server in different batches, before a replying server has either map, give it two IDs, and a merge keeps both.
 
 **Open.** Two commands still assign one ID if no server stores the first reservation and answers the second.
 
