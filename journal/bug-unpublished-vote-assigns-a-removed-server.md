@@ -11,7 +11,9 @@ The move thus takes effect as if it had preceded the drain.
 
 **Cost.** One etcd read per step, and one write per ballot. A ballot covers at most 8,192 partitions.
 
-**Still open.** A restore of the control plane between an accept round and its publication loses the record, and so does an interrupted `repair accept-loss`, which writes none.
-Finding those votes needs a ballot in every partition after each restore. That was not tried.
+**Second fix.** A restore between an accept round and its publication lost the record. A new or resumed controller now reads the holders' votes, with ballot 0, and records the accepted ones.
+That costs one message per server, and no write in a partition without a vote. A choice that it finds later is [published only if its new holders can join](bug-postponed-vote-assigns-a-stopped-server.md).
+A server that was removed in between can still get the slot, since a choice cannot be withdrawn, and is then replaced again.
 
-**Tests.** `TestControllerPublishesTheChoiceOfAnInterruptedStep`, `TestUnrecordedProposalBindsNoLaterChange`, `TestPendingVoteWaitsForTenWorkingHolders`, and the expected failure `TestKnownIssueRestoreLosesAPendingVote`.
+**Tests.** `TestControllerPublishesTheChoiceOfAnInterruptedStep`, `TestUnrecordedProposalBindsNoLaterChange`, `TestPendingVoteWaitsForTenWorkingHolders`,
+`TestRestoredControllerPublishesAnEarlierChoice`, `TestRecoveryOfPendingVotesContinuesUntilAQuorumReplies`.

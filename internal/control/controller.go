@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -27,6 +29,8 @@ type controller struct {
 	database
 	monitor *monitor
 	fence   *generationFence
+	// recoveredPartitions is the state of succession.Proposer.RecoverPendingVotes since the start or the latest pause.
+	recoveredPartitions map[protocol.PartitionID]bool
 }
 
 // run returns when ctx ends.
@@ -79,7 +83,11 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	}
 	settings, err := c.readSettings(ctx)
 	if err != nil || settings.MembershipPaused {
+		c.recoveredPartitions = nil
 		return m, err
+	}
+	if c.recoveredPartitions == nil {
+		c.recoveredPartitions = map[protocol.PartitionID]bool{}
 	}
 	reports, deletions, err := c.readReports(ctx)
 	if err != nil {
@@ -89,28 +97,50 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 		applyReports(m, reports)
 		base := m.Clone()
 		proposer := c.monitor.prober.newProposer(ctx, base, latest.cluster)
-		if proposer.Pending, err = c.readPendingVotes(ctx); err != nil || proposer.CompletePendingVotes(m, latest.cluster.MayBeWorking) > 0 {
+		if proposer.Pending, err = c.openPendingVotes(ctx, m.Version); err != nil {
 			return err
+		}
+		if proposer.RecoverPendingVotes(m, c.recoveredPartitions); proposer.CompletePendingVotes(m) > 0 {
+			return nil
 		}
 		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)
 		if revertedCount := proposer.ChooseAssignments(base, m); revertedCount > 0 {
 			slog.Warn("postponing new epochs that the holders have not chosen", "partition_count", revertedCount)
 		}
+		proposer.Pending.PostponeRemovals(base, m)
 		m.ExpireMaintenance(time.Now())
 		return nil
 	}, deletions...)
 	return m, err
 }
 
+// openPendingVotes returns a record that can be stored only while the map has mapVersion. No vote can thus begin
+// for a server whose drain has been committed since.
+func (d database) openPendingVotes(ctx context.Context, mapVersion uint64) (*succession.PendingVotes, error) {
+	pending, err := d.readPendingVotes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pending.Store = func(record []byte) error {
+		_, err := d.updateValue(ctx, mapVersionKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
+			identity, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
+			if err == nil && identity.Version != mapVersion {
+				err = fmt.Errorf("the map version has changed from %d to %d", mapVersion, identity.Version)
+			}
+			return []clientv3.Op{clientv3.OpPut(pendingVotesKey, string(record))}, err
+		})
+		return err
+	}
+	return pending, nil
+}
+
+// readPendingVotes returns a record without a Store function.
 func (d database) readPendingVotes(ctx context.Context) (*succession.PendingVotes, error) {
 	response, err := d.readKeys(ctx, pendingVotesKey)
 	if err != nil {
 		return nil, err
 	}
-	pending := &succession.PendingVotes{Store: func(record []byte) error {
-		_, err := d.commit(ctx, nil, clientv3.OpPut(pendingVotesKey, string(record)))
-		return err
-	}}
+	pending := new(succession.PendingVotes)
 	if len(response.Kvs) > 0 {
 		pending.Record = response.Kvs[0].Value
 	}

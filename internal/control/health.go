@@ -65,6 +65,11 @@ type ClusterStatus struct {
 
 // answerHealthQuery probes the storage servers from this process.
 func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query HealthQuery) (*HealthAnswer, error) {
+	// In this order, a vote that is published between the two reads appears in at least one.
+	pending, err := o.readPendingVotes(ctx)
+	if err != nil {
+		return nil, err
+	}
 	m, err := o.readMap(ctx)
 	if err != nil {
 		return nil, err
@@ -92,6 +97,7 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		return nil, err
 	}
 	cluster := health.Assess(m, probes, proxies...)
+	cluster.ApplyPendingEpochs(pending.ListSuccessors(m))
 	answer.Nodes, status.Summary = cluster.Nodes, cluster.Summarize()
 	status.Health, status.Problems = status.GetState(), cluster.ListProblems(&status.Summary)
 	status.reportOutdatedMaps(cluster, prober.mapHistory.getRequiredVersion(m.Version))

@@ -7,20 +7,63 @@ import (
 
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 func TestControllerPublishesTheChoiceOfAnInterruptedStep(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
-	base, err := c.readMap(ctx)
+	c := startLoggingCluster(t)
+	// The planner has no change for this cluster, so only the pending vote can raise the epoch.
+	c.chooseSuccessor(func(a *protocol.Assignment) { a.Epoch++ })
+	c.waitForMap("the chosen epoch", func(m *placement.Map) bool { return m.Partitions[0].Epoch == 2 })
+}
+
+func TestRestoredControllerPublishesAnEarlierChoice(t *testing.T) {
+	c := startLoggingCluster(t)
+	backupPath := c.takeBackup()
+	base, err := c.readMap(t.Context())
 	require.NoError(t, err)
+	c.members[0].stop()
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	next := base.Clone()
+	next.Partitions[0].Epoch++
+	require.Zero(t, prober.newProposer(t.Context(), base, &health.Cluster{Map: new(placement.Map)}).ChooseAssignments(base, next))
+	c.restoreBackup(backupPath)
+	require.NoError(t, c.ResumeMembership(t.Context(), testCredentials, true))
+	c.waitForMap("the chosen epoch", func(m *placement.Map) bool { return m.Partitions[0].Epoch == next.Partitions[0].Epoch })
+}
+
+func TestDestinationOfAPendingVoteIsNotSafeToDestroy(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	m, err := c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})
+	require.NoError(t, err)
+	destination := m.Nodes[protocol.SlotCount]
+	// The unknown node keeps the controller from publishing the successor.
+	c.chooseSuccessor(func(a *protocol.Assignment) {
+		a.ChangeHolder(0, destination.ID)
+		a.ChangeHolder(1, destination.ID+1)
+	})
+	outdated, err := c.openPendingVotes(ctx, m.Version)
+	require.NoError(t, err)
+	_, err = c.ChangeNodes(ctx, NodeChanges{Drain: []string{destination.Name}})
+	require.NoError(t, err)
+	require.ErrorContains(t, outdated.Store(nil), "the map version has changed")
+	answer, err := c.QueryHealth(ctx, testCredentials, HealthQuery{Destroy: &health.Selection{Names: []string{destination.Name}}})
+	require.NoError(t, err)
+	require.Contains(t, answer.Refusal, "is draining, holds 0 slots and gets 1 more")
+}
+
+// chooseSuccessor lets the holders choose a change of partition 0, and records the vote without publishing it.
+func (c *testCluster) chooseSuccessor(change func(*protocol.Assignment)) {
+	ctx := c.t.Context()
+	base, err := c.readMap(ctx)
+	require.NoError(c.t, err)
 	prober := newOperatorProber(testCredentials)
 	defer prober.close()
 	proposer := prober.newProposer(ctx, base, &health.Cluster{Map: new(placement.Map)})
-	proposer.Pending, err = c.readPendingVotes(ctx)
-	require.NoError(t, err)
-	// The planner has no change for this cluster, so only the pending vote can raise the epoch.
+	proposer.Pending, err = c.openPendingVotes(ctx, base.Version)
+	require.NoError(c.t, err)
 	next := base.Clone()
-	next.Partitions[0].Epoch++
-	proposer.ChooseAssignments(base, next)
-	c.waitForMap("the chosen epoch", func(m *placement.Map) bool { return m.Partitions[0].Epoch == base.Partitions[0].Epoch+1 })
+	change(&next.Partitions[0])
+	require.Zero(c.t, proposer.ChooseAssignments(base, next))
 }

@@ -76,7 +76,7 @@ func (p *prober) probeInTurn(ctx context.Context, m *placement.Map, period time.
 
 // newProposer returns a proposer that sends nothing to the servers that cluster, which may be older than m, shows as down.
 func (p *prober) newProposer(ctx context.Context, m *placement.Map, cluster *health.Cluster) succession.Proposer {
-	return succession.Proposer{Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
+	return succession.Proposer{IsWorking: cluster.MayBeWorking, Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
 		if !cluster.MayBeWorking(node) {
 			return nil, fmt.Errorf("node %d has failed its latest probe", node)
 		}

@@ -32,6 +32,8 @@ type Partition struct {
 	Unreachable protocol.SlotSet
 	// KeyCount and UnfoundCount are the highest that a slot reported.
 	KeyCount, UnfoundCount int64
+	// AwaitedDestinations holds the failed new holders of an unpublished epoch that too few working servers could store.
+	AwaitedDestinations []protocol.NodeID `json:",omitempty"`
 	// rebuildCount is the sum of the backlogs of the voters that lack fragments.
 	rebuildCount int64
 	// isReported means that at least one holder has reported its slot.

@@ -18,6 +18,9 @@ func (c *Cluster) MayHaveLostObjects(partition protocol.PartitionID) bool {
 // all its other servers respond.
 func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
 	p, assignment := &c.Partitions[partition], &c.Map.Partitions[partition]
+	if c.isReplacementBlocked(partition) {
+		return c.FormatAwaitedServers(partition) == ""
+	}
 	if p.Counted.Count() >= protocol.CommitQuorum && p.HasQuorum() || c.FormatAwaitedServers(partition) != "" {
 		return false
 	}
@@ -32,9 +35,25 @@ func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
 	return assignment.Joining == 0 || slices.ContainsFunc(ListServers(assignment), func(id protocol.NodeID) bool { return !c.Nodes[id-1].IsWorking() })
 }
 
-// FormatAwaitedServers names the servers that the partition lists and that are neither removed nor known to work.
+// isReplacementBlocked reports whether a removed, failed holder keeps its slot because of a failed destination, or because
+// full holders, which may be unable to store an epoch, complete the quorum. With more than 4 of those, no replacement restores writes.
+func (c *Cluster) isReplacementBlocked(partition protocol.PartitionID) bool {
+	var lostCount, fullCount int
+	for _, id := range c.Map.Partitions[partition].Nodes {
+		if n := &c.Nodes[id-1]; n.State == placement.StateRemoved && !n.IsWorking() {
+			lostCount++
+		} else if n.Condition == ConditionFull {
+			fullCount++
+		}
+	}
+	needsFullHolder := fullCount > 0 && fullCount <= protocol.MaxUnavailableSlots && lostCount+fullCount > protocol.MaxUnavailableSlots
+	return lostCount > 0 && (needsFullHolder || len(c.Partitions[partition].AwaitedDestinations) > 0)
+}
+
+// FormatAwaitedServers names the servers that the partition lists or awaits as destinations, and that are neither removed nor known to work.
 func (c *Cluster) FormatAwaitedServers(partition protocol.PartitionID) string {
-	return c.describeNodes(slices.DeleteFunc(ListServers(&c.Map.Partitions[partition]), func(id protocol.NodeID) bool {
+	servers := append(ListServers(&c.Map.Partitions[partition]), c.Partitions[partition].AwaitedDestinations...)
+	return c.describeNodes(slices.DeleteFunc(servers, func(id protocol.NodeID) bool {
 		n := &c.Nodes[id-1]
 		return n.Status != nil && n.IsWorking() || n.State == placement.StateRemoved
 	}), nil)

@@ -45,6 +45,8 @@ type Node struct {
 	// Error explains ConditionDown, ConditionUnknown, ConditionFailing and ConditionUnreachable.
 	Error string `json:"error,omitempty"`
 
+	// pendingSlotCount counts the slots that unpublished epochs give to the server.
+	pendingSlotCount int
 	// lostSlots holds the reported slots that the map gives to others.
 	lostSlots map[protocol.PartitionID]protocol.Slot
 }

@@ -84,6 +84,9 @@ func (c *Cluster) CheckStop(stopping map[protocol.NodeID]bool, maxUnavailable in
 func (c *Cluster) CheckDestroy(selected map[protocol.NodeID]bool) error {
 	for _, n := range c.Nodes {
 		if selected[n.ID] && !n.SafeToDestroy {
+			if n.pendingSlotCount > 0 {
+				return fmt.Errorf("%s is %s, holds %d slots and gets %d more in epochs that are not yet published", n.Name, n.State, n.Slots, n.pendingSlotCount)
+			}
 			return fmt.Errorf("%s is %s, holds %d slots and keeps fragments for %d others", n.Name, n.State, n.Slots, n.FormerSlots)
 		}
 	}

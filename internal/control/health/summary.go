@@ -125,6 +125,9 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 		summary.UnfoundObjects, protocol.DataFragmentCount)
 	addIf(summary.BlockedPartitions > 0, "blocked", "%d partitions have lost too many disks to recover: see `ecstore repair accept-loss`", summary.BlockedPartitions)
 	addIf(summary.UnavailablePartitions > 0, "unavailable", "%d partitions refuse writes", summary.UnavailablePartitions)
+	awaited := c.formatAwaitedDestinations()
+	addIf(awaited != "", "pending-epoch", "partitions cannot change holders without the destinations of their chosen moves: %s. "+
+		"Start these servers, or run `ecstore node replace` on all lost servers and then `ecstore repair accept-loss`", awaited)
 	for _, condition := range Conditions {
 		if description, isProblem := conditionDescriptions[condition]; isProblem {
 			names := c.formatNames(func(n *Node) bool { return n.Condition == condition })

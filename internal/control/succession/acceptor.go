@@ -64,6 +64,11 @@ func (a *Acceptor) castVote(request vote) (vote, error) {
 			return refusal, fmt.Errorf("record %q: %w", name, wire.ErrMalformed)
 		case stored[0].base > request.base:
 			return refusal, nil
+		case stored[0].accepted == chosenBallot && request.base < stored[0].successor.Epoch:
+			if request.accepted != 0 && request.successor != stored[0].successor {
+				return refusal, nil
+			}
+			return stored[0], nil
 		case stored[0].base == request.base:
 			state = stored[0]
 		}

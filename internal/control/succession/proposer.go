@@ -16,6 +16,8 @@ const maxBallotCount = 2
 type Proposer struct {
 	// Exchange sends a message to a server, and returns the reply or fails within a timeout. Calls are concurrent.
 	Exchange func(node protocol.NodeID, message []byte) ([]byte, error)
+	// IsWorking reports whether a server can take part in a join.
+	IsWorking func(protocol.NodeID) bool
 	// Abandoned holds the servers whose loss the operator accepts. They never store a vote again, so a quorum needs at most all other holders.
 	Abandoned map[protocol.NodeID]bool
 	// Full holds the servers that may lack the space for a vote. See getQuorum.
@@ -38,47 +40,22 @@ func (p Proposer) ChooseAssignments(base, next *placement.Map) (revertedCount in
 		}
 	}
 	chosen := p.runBallots(base, proposals)
-	isReplaced, isReverted := map[protocol.PartitionID]bool{}, map[protocol.PartitionID]bool{}
+	isReplaced := map[protocol.PartitionID]bool{}
 	for _, proposal := range proposals {
-		partition := proposal.partition
-		if successor, isChosen := chosen[partition]; successor != proposal.successor {
+		if partition := proposal.partition; chosen[partition] == proposal.successor {
+			delete(chosen, partition)
+		} else {
 			next.Partitions[partition], isReplaced[partition] = base.Partitions[partition], true
-			if !isChosen || !p.applySuccessor(next, partition, successor) {
-				isReverted[partition] = true
-			}
 		}
 	}
+	isApplied := p.applySuccessors(next, chosen)
 	next.Moves = slices.DeleteFunc(next.Moves, func(move placement.Move) bool { return isReplaced[move.Partition] })
 	for _, move := range base.Moves {
-		if isReverted[move.Partition] {
+		if isReplaced[move.Partition] && !isApplied[move.Partition] {
 			next.Moves = append(next.Moves, move)
 		}
 	}
-	return len(isReverted)
-}
-
-// applySuccessor changes nothing and returns false if m lacks a node or a finished join that the proposer of successor knew.
-func (p Proposer) applySuccessor(m *placement.Map, partition protocol.PartitionID, successor protocol.Assignment) bool {
-	assignment := m.Partitions[partition]
-	for slot := range protocol.AllSlots.All() {
-		previous, node := assignment.Nodes[slot], successor.Nodes[slot]
-		if node == previous {
-			continue
-		}
-		// See placement.Map.AbandonRemovedHolders.
-		var skippedJoins protocol.SlotSet
-		if p.Abandoned[previous] {
-			skippedJoins = protocol.AllSlots
-		}
-		if assignment.FinishJoins(skippedJoins); m.GetNode(node) == nil || !assignment.CanChangeHolder(slot, node) {
-			return false
-		}
-		assignment.ChangeHolder(slot, node)
-		assignment.FinishJoins(skippedJoins)
-	}
-	assignment.Epoch = successor.Epoch
-	m.Partitions[partition] = assignment
-	return true
+	return len(isReplaced) - len(isApplied)
 }
 
 // runBallots returns the successors that the holders have chosen.
@@ -121,14 +98,16 @@ func (p Proposer) runBallot(base *placement.Map, proposals []vote, chosen map[pr
 type tally struct {
 	// missingCount is the number of further grants that a quorum needs.
 	missingCount int
+	// replyCount counts grants and refusals.
+	replyCount int
 	// latest is the grant with the highest accepted ballot.
 	latest vote
 	// competingBallot is the highest promise in a refusal.
 	competingBallot uint64
 }
 
-// getQuorum returns protocol.CommitQuorum unless fewer holders remain. It then omits the full ones, as long as the rest
-// intersect every quorum of all holders. They are then a majority of the remaining holders too.
+// getQuorum returns protocol.CommitQuorum unless fewer holders remain that are not full. A quorum omits at most 4 of the
+// remaining holders and has at least 5 members, or all that remain, so it intersects every earlier quorum.
 func (p Proposer) getQuorum(assignment *protocol.Assignment) int {
 	var holderCount, fullCount int
 	for _, node := range assignment.Nodes {
@@ -139,10 +118,8 @@ func (p Proposer) getQuorum(assignment *protocol.Assignment) int {
 			fullCount++
 		}
 	}
-	if holderCount >= protocol.CommitQuorum {
-		return protocol.CommitQuorum
-	}
-	return min(holderCount, max(holderCount-fullCount, protocol.SlotCount-protocol.CommitQuorum+1))
+	const maxOmittedCount = protocol.SlotCount - protocol.CommitQuorum
+	return min(protocol.CommitQuorum, holderCount, max(holderCount-min(fullCount, maxOmittedCount), maxOmittedCount+1))
 }
 
 // runRound sends one message to each holder, and returns once all requests have a quorum or all exchanges have ended.
@@ -168,17 +145,19 @@ func (p Proposer) runRound(base *placement.Map, requests []vote) map[protocol.Pa
 	}
 	for resultCount, quorumCount := 0, 0; resultCount < len(batches) && quorumCount < len(requests); resultCount++ {
 		for _, reply := range <-results {
-			switch t := tallies[reply.partition]; {
-			case t == nil:
-			case reply.isRefused:
+			t := tallies[reply.partition]
+			if t == nil {
+				continue
+			}
+			if t.replyCount++; reply.isRefused {
 				t.competingBallot = max(t.competingBallot, reply.promised)
-			default:
-				if reply.accepted > t.latest.accepted {
-					t.latest = reply
-				}
-				if t.missingCount--; t.missingCount == 0 {
-					quorumCount++
-				}
+				continue
+			}
+			if reply.accepted > t.latest.accepted {
+				t.latest = reply
+			}
+			if t.missingCount--; t.missingCount == 0 {
+				quorumCount++
 			}
 		}
 	}

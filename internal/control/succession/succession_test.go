@@ -9,17 +9,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
-	"ecstore/internal/testutil/knownissue"
 )
 
-const firstSpareNode = protocol.SlotCount + 1
+const firstSpareNode, lastSpareNode = protocol.SlotCount + 1, protocol.SlotCount + 6
 
 var errInjected = errors.New("injected failure")
 
@@ -31,7 +29,7 @@ type testCluster struct {
 
 func newTestCluster() *testCluster {
 	c := &testCluster{&placement.Map{ClusterVersion: format.Version3, Partitions: []protocol.Assignment{{Epoch: 1}}}, map[protocol.NodeID]*Acceptor{}}
-	for index := range protocol.SlotCount + 6 {
+	for index := range lastSpareNode {
 		node := protocol.NodeID(index + 1)
 		c.base.Nodes = append(c.base.Nodes, placement.Node{ID: node, Weight: 1})
 		if c.wipeDisk(node); index < protocol.SlotCount {
@@ -54,9 +52,11 @@ func (c *testCluster) deliverMessage(node protocol.NodeID, message []byte) ([]by
 	return encodeVotes(wire.MessageVoteReply, c.acceptors[node].castVotes(requests)...), err
 }
 
+func isAnyNode(protocol.NodeID) bool { return true }
+
 // newProposer returns a proposer that reaches the nodes from first to last.
 func (c *testCluster) newProposer(first, last protocol.NodeID) Proposer {
-	return Proposer{Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
+	return Proposer{IsWorking: isAnyNode, Exchange: func(node protocol.NodeID, message []byte) ([]byte, error) {
 		if node < first || node > last {
 			return nil, errInjected
 		}
@@ -150,7 +150,7 @@ func TestConcurrentProposersPublishOneSuccessor(t *testing.T) {
 
 // newLossyProposer returns a proposer whose requests and replies are delayed or lost. It requires a synctest bubble.
 func (c *testCluster) newLossyProposer(seed uint64) Proposer {
-	return Proposer{Exchange: func(node protocol.NodeID, message []byte) (reply []byte, err error) {
+	return Proposer{IsWorking: isAnyNode, Exchange: func(node protocol.NodeID, message []byte) (reply []byte, err error) {
 		random := rand.New(rand.NewPCG(seed<<8|uint64(node), uint64(time.Now().UnixNano())))
 		transmitMessage := func() (isDelivered bool) {
 			time.Sleep(time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(10))))
@@ -190,49 +190,59 @@ func TestPendingVoteWaitsForTenWorkingHolders(t *testing.T) {
 	p := c.newProposer(5, 14)
 	p.Pending = &PendingVotes{Store: func([]byte) error { return nil }}
 	expected, m := replaceHolder(p, c.base, 5), c.base.Clone()
-	require.Zero(t, p.CompletePendingVotes(m, func(node protocol.NodeID) bool { return node > 4 && node < firstSpareNode }))
-	require.Equal(t, 1, p.CompletePendingVotes(m, func(node protocol.NodeID) bool { return node > 4 }))
+	p.IsWorking = func(node protocol.NodeID) bool { return node > 4 && node < firstSpareNode }
+	require.Zero(t, p.CompletePendingVotes(m))
+	p.IsWorking = func(node protocol.NodeID) bool { return node > 4 }
+	require.Equal(t, 1, p.CompletePendingVotes(m))
 	require.Equal(t, expected.Partitions, m.Partitions)
-	require.Zero(t, p.CompletePendingVotes(m, func(protocol.NodeID) bool { return true }))
+	p.IsWorking = isAnyNode
+	require.Zero(t, p.CompletePendingVotes(m))
 }
 
-func TestKnownIssueRestoreLosesAPendingVote(t *testing.T) {
+func TestRecoveryOfPendingVotesContinuesUntilAQuorumReplies(t *testing.T) {
 	c := newTestCluster()
-	replaceHolder(c.newProposer(5, 14), c.base, 5)
-	c.base.Nodes[firstSpareNode+5-1].State = placement.StateRemoved
-	holders := replaceHolder(c.newProposer(5, 14), c.base, 0).Partitions[0].Nodes
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, protocol.NodeID(firstSpareNode+5)) })
+	expected, m := replaceHolder(c.newProposer(5, 14), c.base, 5), c.base.Clone()
+	pending, isRecovered := &PendingVotes{Store: func([]byte) error { return nil }}, map[protocol.PartitionID]bool{}
+	for expectedCount, lastReachable := range []protocol.NodeID{4, 10} {
+		p := c.newProposer(1, lastReachable)
+		p.Pending = pending
+		p.RecoverPendingVotes(m, isRecovered)
+		require.Equal(t, expectedCount, p.CompletePendingVotes(m))
+	}
+	require.Equal(t, expected.Partitions, m.Partitions)
 }
 
-func TestKnownIssuePostponedVoteAssignsAStoppedServer(t *testing.T) {
+func TestRecoveryWithoutPendingVotesStoresNothing(t *testing.T) {
+	c := newTestCluster()
+	p, isRecovered := c.newProposer(1, 10), map[protocol.PartitionID]bool{}
+	p.Pending = new(PendingVotes)
+	p.RecoverPendingVotes(c.base, isRecovered)
+	require.True(t, isRecovered[0])
+	require.Nil(t, c.acceptors[1].GetRecord("vote/0"))
+}
+
+func TestDestinationOfAPendingVoteKeepsDraining(t *testing.T) {
 	c := newTestCluster()
 	p := c.newProposer(5, 14)
 	p.Pending = &PendingVotes{Store: func([]byte) error { return nil }}
-	replaceHolder(p, c.base, 5)
-	const stoppedNode = protocol.NodeID(firstSpareNode + 5)
-	require.Zero(t, p.CompletePendingVotes(c.base, func(node protocol.NodeID) bool { return node > 4 && node != stoppedNode }))
-	holders := replaceHolder(p, c.base, 0).Partitions[0].Nodes
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, stoppedNode) })
-}
-
-func TestKnownIssueFullHolderBlocksTheReplacementOfFourOthers(t *testing.T) {
-	c := newTestCluster()
-	p := c.newProposer(5, 14)
-	p.Abandoned, p.Full = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true}, map[protocol.NodeID]bool{5: true}
-	c.acceptors[5].PutRecord = func(string, []byte) error { return errInjected }
-	epoch := replaceHolder(p, c.base, 0).Partitions[0].Epoch
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 2, epoch) })
-}
-
-func TestKnownIssueUnpublishedAcceptanceOfALossBlocksEpochs(t *testing.T) {
-	c := newTestCluster()
-	p, unpublished := c.newProposer(6, 14), c.base.Clone()
-	p.Abandoned = map[protocol.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}
-	for slot := range protocol.Slot(len(p.Abandoned)) {
-		unpublished.Partitions[0].ChangeHolder(slot, firstSpareNode+protocol.NodeID(slot))
-		unpublished.Partitions[0].FinishJoins(protocol.AllSlots)
+	replaceHolder(p, c.base, 0)
+	next := c.base.Clone()
+	for _, node := range []protocol.NodeID{firstSpareNode, lastSpareNode} {
+		c.base.GetNode(node).State, next.GetNode(node).State = placement.StateDraining, placement.StateRemoved
 	}
-	require.Zero(t, p.ChooseAssignments(c.base, unpublished))
-	epoch := replaceHolder(c.newProposer(1, 14), c.base, 0).Partitions[0].Epoch
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, epoch, c.base.Partitions[0].Epoch) })
+	p.Pending.PostponeRemovals(c.base, next)
+	require.Equal(t, placement.StateDraining, next.GetNode(firstSpareNode).State)
+	require.Equal(t, placement.StateRemoved, next.GetNode(lastSpareNode).State)
+}
+
+func TestAcceptedLossOmitsUpToFourFullHoldersOfTen(t *testing.T) {
+	for fullCount, expectedEpoch := range map[protocol.NodeID]protocol.Epoch{1: 5, 4: 5, 5: 1} {
+		c := newTestCluster()
+		p := c.newProposer(5, 14)
+		p.Full = map[protocol.NodeID]bool{}
+		for index := range fullCount {
+			p.Full[5+index], c.acceptors[5+index].PutRecord = true, func(string, []byte) error { return errInjected }
+		}
+		require.Equal(t, expectedEpoch, abandonHolders(p, c.base, 4).Partitions[0].Epoch, "full_count=%d", fullCount)
+	}
 }

@@ -3,18 +3,23 @@
 package succession
 
 import (
+	"math"
+
 	"ecstore/internal/base/codec"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
 )
 
+// chosenBallot marks an accept whose successor is already chosen. It binds every base below the epoch of that successor.
+const chosenBallot = math.MaxUint64
+
 // vote is the state of an acceptor in one partition. As a request it is a prepare if accepted is 0, and otherwise an accept.
 type vote struct {
 	partition protocol.PartitionID
 	// base is the epoch whose holders choose its successor.
 	base protocol.Epoch
-	// promised and accepted are ballots, which start at 1.
+	// promised and accepted are ballots, which start at 1. A prepare with ballot 0 only reads the state.
 	promised, accepted uint64
 	// successor has only Epoch and Nodes. It is zero if accepted is 0.
 	successor protocol.Assignment
