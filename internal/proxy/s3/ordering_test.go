@@ -232,6 +232,9 @@ func TestPartThatIsUploadedAgainDuringCompletion(t *testing.T) {
 	f.requireContent("a", []byte("data"))
 }
 
+// unprobedClient hides PollProbe, so that only IsDisconnected can stop its change.
+type unprobedClient struct{ object.Client }
+
 // departureStore delays each change that has passed the front end until its client has left.
 type departureStore struct {
 	object.Store
@@ -250,11 +253,11 @@ func (s departureStore) runChange(client object.Client, change func() error) err
 }
 
 func (s departureStore) Delete(key string, client object.Client) error {
-	return s.runChange(client, func() error { return s.Store.Delete(key, client) })
+	return s.runChange(client, func() error { return s.Store.Delete(key, unprobedClient{client}) })
 }
 
 func (s departureStore) UpdateTags(key, tags string, client object.Client) error {
-	return s.runChange(client, func() error { return s.Store.UpdateTags(key, tags, client) })
+	return s.runChange(client, func() error { return s.Store.UpdateTags(key, tags, unprobedClient{client}) })
 }
 
 //mutation:requires change of a disconnected client is not committed
