@@ -24,6 +24,7 @@ compaction was rejected, because clients would then not retry overwrites on a di
 other servers refuse, and becomes garbage again.
 
 **Failed attempt.** Freeing a discarded fragment without its 6 s of retention left the result unchanged in two runs. A build without any retention answered 507 in one run, but reads need the retention.
+Refusing fragments until compaction had restored three quarters of the headroom did not help either: every PUT got 503 in two runs.
 Reserving space on all servers before any of them writes would remove the cause, at the cost of a round trip. That was not built.
 
 **Test.** `issue_refused_puts_keep_disks_full.py` in `test/knownissues` is an expected failure.

@@ -3,6 +3,7 @@
 **Found by** reading the code, during the fix of [a corrupt manifest](bug-corrupt-manifest-frees-segments.md).
 
 **How it showed.** In a test of the store at format 2, compaction moved a fragment and deleted its segment. The manifest then lost its last records. After the next start the fragment was unreadable or unknown.
+On real processes, with the manifests of 7 of 16 servers truncated and their `states/CHECKPOINT` removed, 10 of 615 objects were lost. With the fix, none of 560 was (one run each).
 
 **Cause.** The index opened at an earlier checkpoint, in which the segment with the copy has no live bytes. Only `states/CHECKPOINT` revealed that, which needs format 3.
 
