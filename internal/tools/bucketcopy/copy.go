@@ -44,7 +44,8 @@ type Source interface {
 	// listKeys yields the keys that start with keyPrefix, in order.
 	listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error]
 	describeObject(ctx context.Context, key string) (description, error)
-	openObject(ctx context.Context, key string) (description, io.ReadCloser, error)
+	// openObject resets timer while it makes progress.
+	openObject(ctx context.Context, key string, timer *time.Timer) (description, io.ReadCloser, error)
 }
 
 // Summary counts the keys of one run by their outcome.

@@ -26,6 +26,8 @@ type description struct {
 	etag, sourceETag string
 	// md5 is nil if the ETag is not the MD5 of the bytes.
 	md5 []byte
+	// isStaticLargeObject says that a Swift manifest has the MD5s of the segments.
+	isStaticLargeObject bool
 	// headers has the standard headers and the metadata, by their canonical S3 names.
 	headers, tags map[string]string
 }

@@ -92,7 +92,7 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	var body io.ReadCloser
 	if err == nil && !isCopy {
 		readTime = time.Now()
-		if original, body, err = u.Source.openObject(ctx, u.key); err == nil {
+		if original, body, err = u.Source.openObject(ctx, u.key, u.timer); err == nil {
 			defer body.Close()
 		}
 	}

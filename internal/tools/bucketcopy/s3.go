@@ -166,7 +166,7 @@ func (b *Bucket) detectEcstore(header http.Header) {
 	}
 }
 
-func (b *Bucket) openObject(ctx context.Context, key string) (description, io.ReadCloser, error) {
+func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (description, io.ReadCloser, error) {
 	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
 		return description{}, nil, translateNotFound(err)

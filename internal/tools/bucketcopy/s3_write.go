@@ -1,7 +1,9 @@
 package bucketcopy
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -156,6 +158,10 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 			b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId})
 		}
 	}()
+	digest := md5.New()
+	if original.md5 != nil {
+		body = io.TeeReader(body, digest)
+	}
 	var completed types.CompletedMultipartUpload
 	for offset := int64(0); offset < original.size; offset += b.PartSize {
 		partNumber, length := int32(len(completed.Parts)+1), min(b.PartSize, original.size-offset)
@@ -167,6 +173,9 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 			return "", err
 		}
 		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: &partNumber, ETag: part.ETag})
+	}
+	if actual := digest.Sum(nil); original.md5 != nil && !bytes.Equal(actual, original.md5) {
+		return "", fmt.Errorf("the source's bytes have MD5 %x, but its ETag is %x", actual, original.md5)
 	}
 	output, err := b.client.CompleteMultipartUpload(ctx,
 		&s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId, MultipartUpload: &completed}, condition)

@@ -1,6 +1,7 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,7 +24,9 @@ import (
 
 // container is the objects of a Swift container whose names start with a prefix.
 type container struct {
-	connection   *swift.Connection
+	connection *swift.Connection
+	// storageURL names the account. The connection replaces its own with the user's default at each authentication.
+	storageURL   string
 	name, prefix string
 	// maxCreationTime is the X-Timestamp of the replica with the most objects. A database that a PUT of the container
 	// has created later, on an empty disk, is incomplete, and keeps its own time until the replicator reaches it.
@@ -60,6 +63,13 @@ func OpenContainer(ctx context.Context, location string) (Source, error) {
 	if os.Getenv("OS_IDENTITY_API_VERSION") == "3" && c.connection.AuthUrl != "" && !strings.Contains(c.connection.AuthUrl, "/v3") {
 		c.connection.AuthUrl = strings.TrimSuffix(c.connection.AuthUrl, "/") + "/v3"
 	}
+	// The library does not read OS_PROJECT_ID either, and Keystone would select the user's default project.
+	c.connection.TenantId = cmp.Or(os.Getenv("OS_PROJECT_ID"), c.connection.TenantId)
+	// This authenticates only if OS_STORAGE_URL is not set.
+	var err error
+	if c.storageURL, err = c.connection.GetStorageUrl(ctx); err != nil {
+		return nil, fmt.Errorf("authenticate at %q: %w", c.connection.AuthUrl, err)
+	}
 	if err := c.sampleCreationTime(ctx); err != nil {
 		return nil, err
 	}
@@ -70,13 +80,19 @@ func OpenContainer(ctx context.Context, location string) (Source, error) {
 func (c *container) sampleCreationTime(ctx context.Context) error {
 	maxObjectCount := int64(-1)
 	for range replicaSampleCount {
-		replica, headers, err := c.connection.Container(ctx, c.name)
+		_, headers, err := c.connection.Call(ctx, c.storageURL, swift.RequestOpts{
+			Operation: http.MethodHead, Container: c.name, ErrorMap: swift.ContainerErrorMap, NoResponse: true,
+		})
 		if err != nil {
 			return fmt.Errorf("container %q: %w", c.name, err)
 		}
+		objectCount, err := strconv.ParseInt(headers["X-Container-Object-Count"], 10, 64)
+		if err != nil {
+			return fmt.Errorf("X-Container-Object-Count of container %q: %w", c.name, err)
+		}
 		// Timestamps have a fixed width.
-		if creationTime := headers["X-Timestamp"]; replica.Count > maxObjectCount || replica.Count == maxObjectCount && creationTime > c.maxCreationTime {
-			maxObjectCount, c.maxCreationTime = replica.Count, creationTime
+		if creationTime := headers["X-Timestamp"]; objectCount > maxObjectCount || objectCount == maxObjectCount && creationTime > c.maxCreationTime {
+			maxObjectCount, c.maxCreationTime = objectCount, creationTime
 		}
 	}
 	return nil
@@ -216,11 +232,7 @@ func mergeSamples(samples [][]swift.Object) []sampledEntry {
 
 // listPage does not use Connection.Objects, which returns no headers.
 func (c *container) listPage(ctx context.Context, query url.Values) (page []swift.Object, _ error) {
-	storageURL, err := c.connection.GetStorageUrl(ctx)
-	if err != nil {
-		return nil, err
-	}
-	response, headers, err := c.connection.Call(ctx, storageURL, swift.RequestOpts{Operation: http.MethodGet, Container: c.name, Parameters: query})
+	response, headers, err := c.connection.Call(ctx, c.storageURL, swift.RequestOpts{Operation: http.MethodGet, Container: c.name, Parameters: query})
 	if err != nil {
 		return nil, err
 	}
@@ -241,8 +253,13 @@ func (c *container) describeObject(ctx context.Context, key string) (description
 	return d, err
 }
 
-func (c *container) openObject(ctx context.Context, key string) (description, io.ReadCloser, error) {
-	return c.requestObject(ctx, http.MethodGet, key)
+func (c *container) openObject(ctx context.Context, key string, timer *time.Timer) (description, io.ReadCloser, error) {
+	d, body, err := c.requestObject(ctx, http.MethodGet, key)
+	if err == nil && d.isStaticLargeObject {
+		body.Close()
+		body, err = c.openStaticLargeObject(ctx, "/"+c.name+"/"+c.prefix+key, d.etag, timer)
+	}
+	return d, body, err
 }
 
 // requestObject asks again after the answer of a replica that has missed a POST. X-Newest compares only the times of PUTs.
@@ -269,11 +286,7 @@ func (c *container) requestObject(ctx context.Context, method, key string) (desc
 
 // sendObjectRequest takes the whole name of an object, and returns errNotFound for status 404.
 func (c *container) sendObjectRequest(ctx context.Context, method, name string) (*http.Response, swift.Headers, error) {
-	storageURL, err := c.connection.GetStorageUrl(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	response, headers, err := c.connection.Call(ctx, storageURL, swift.RequestOpts{
+	response, headers, err := c.connection.Call(ctx, c.storageURL, swift.RequestOpts{
 		Operation: method, Container: c.name, ObjectName: name, Headers: newestReplica,
 	})
 	if refusal, ok := errors.AsType[*swift.Error](err); ok && refusal.StatusCode == http.StatusNotFound {
@@ -312,5 +325,6 @@ func (c *container) requestReplica(ctx context.Context, method, key string, expe
 	if headers.IsLargeObject() {
 		d.md5 = nil // The ETag is a digest of the segments' ETags.
 	}
+	d.isStaticLargeObject = headers.IsLargeObjectSLO()
 	return d, response.Body, err
 }

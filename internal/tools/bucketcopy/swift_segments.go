@@ -62,7 +62,7 @@ func (c *container) applySegmentListing(ctx context.Context, manifest string, re
 // openSegmentContainer takes CONTAINER/PREFIX. Swift assembles a dynamic large object from any replica of that
 // container, and answers with an empty object if that replica is empty.
 func (c *container) openSegmentContainer(ctx context.Context, location string) (*container, error) {
-	opened := &container{connection: c.connection}
+	opened := &container{connection: c.connection, storageURL: c.storageURL}
 	opened.name, opened.prefix, _ = strings.Cut(location, "/")
 	if creationTime, found := c.segmentCreationTimes.Load(opened.name); found {
 		opened.maxCreationTime = creationTime.(string)
@@ -73,7 +73,7 @@ func (c *container) openSegmentContainer(ctx context.Context, location string) (
 	return opened, nil
 }
 
-// segmentVerifier fails instead of returning the last bytes of a segment that differs from its listing. Swift derives
+// segmentVerifier fails instead of returning the last bytes of a segment that differs from its listing or manifest. Swift derives
 // the ETag of a dynamic large object from that listing, but reads each segment from any replica, despite X-Newest.
 type segmentVerifier struct {
 	io.ReadCloser
@@ -90,11 +90,14 @@ func (v *segmentVerifier) Read(buffer []byte) (int, error) {
 	count, err := v.ReadCloser.Read(buffer[:min(int64(len(buffer)), segment.Bytes)])
 	v.digest.Write(buffer[:count])
 	if segment.Bytes -= int64(count); segment.Bytes == 0 {
-		if hex.EncodeToString(v.digest.Sum(nil)) != segment.Hash {
-			return 0, fmt.Errorf("segment %q: %w", segment.Name, errStaleReplica)
+		if actual := hex.EncodeToString(v.digest.Sum(nil)); actual != segment.Hash {
+			return 0, fmt.Errorf("segment %q has MD5 %s, expected %s: its replica is stale or corrupt", segment.Name, actual, segment.Hash)
 		}
 		v.segments = v.segments[1:]
 		v.digest.Reset()
+	}
+	if err == io.EOF && len(v.segments) > 0 {
+		err = io.ErrUnexpectedEOF
 	}
 	return count, err
 }
