@@ -11,6 +11,9 @@ import (
 // convergenceTimeout bounds the time from the last fault until no process has anything left to do.
 const convergenceTimeout = 15 * time.Minute
 
+// collectorInterval replaces the hour between two runs of the proxies' collector of uploads.
+const collectorInterval = 30 * time.Second
+
 // checkFinalState ends all disturbances, and requires that the cluster repairs itself, becomes
 // idle, and returns every key.
 func (c *cluster) checkFinalState() {
@@ -81,10 +84,15 @@ func (c *cluster) hasDeletedMarker(k *key) bool {
 }
 
 func (c *cluster) checkConvergence() {
-	if c.upload != nil {
-		c.upload.isHiddenFromFloors = true // That stands for the expiry of the upload, which ends its claim.
+	isIdle := false
+	for end := c.now + convergenceTimeout; !isIdle && c.now < end && c.violation == nil; {
+		isIdle = c.runUntil(min(collectorInterval, end-c.now), func() bool { return len(c.queue.heap) == 0 })
+		if c.upload != nil && !c.upload.isHiddenFromFloors && c.upload.limitsFloors() {
+			c.runRequest(c.proxies[0], c.upload.newResolution())
+			c.runUntil(timing.Deadline, nil)
+			isIdle = false
+		}
 	}
-	isIdle := c.runUntil(convergenceTimeout, func() bool { return len(c.queue.heap) == 0 })
 	if difference := c.findDifference(); difference != "" {
 		c.fail(CheckConvergence, "%s", difference)
 	} else if !isIdle {

@@ -378,6 +378,9 @@ func (s *script) enableRepair() {
 func (s *script) requireConvergence() {
 	s.t.Helper()
 	s.enableRepair()
+	if s.upload != nil {
+		s.upload.isHiddenFromFloors = true // Scripts repeat a completion after the tombstones above its claim are reclaimed.
+	}
 	s.checkConvergence()
 	s.requireNoViolation()
 }

@@ -28,7 +28,7 @@ type upload struct {
 	upgradedAt time.Duration
 	// modification is the date of the latest version that an attempt has built.
 	modification protocol.Modification
-	// isHiddenFromFloors lets the floors pass a claim, as they do at cluster version 2.
+	// isHiddenFromFloors lets the floors pass a claim, as they do in the release of cluster version 2. Only scripts set it.
 	isHiddenFromFloors bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration
@@ -85,13 +85,45 @@ func (u *upload) newRecord(e *executor) protocol.UploadRecord {
 
 func (u *upload) newAbort() *clientRequest {
 	r := u.cluster.newRequest(requestDelete, u.recordKey)
+	r.procedure = func(e *executor) { e.endProcedure(u.abortUpload(e)) }
+	return r
+}
+
+func (u *upload) abortUpload(e *executor) error {
+	err := new(u.newRecord(e)).DecideAbort()
+	if u.checkEnded(err); err == nil {
+		u.cluster.counters.add("upload: aborted")
+		u.isAborted = true
+		u.checkOutcome()
+		u.deleteKeys(e)
+	}
+	return err
+}
+
+// limitsFloors reports whether a holder has a claim that the floors must not pass.
+func (u *upload) limitsFloors() bool {
+	for slot := range protocol.AllSlots.All() {
+		if !protocol.FindClaimedTimestamp(&u.cluster.getHolder(slot).records[u.recordKey.index].State).IsZero() {
+			return true
+		}
+	}
+	return false
+}
+
+// newResolution returns the call of the proxies' collector. Only a claim from cluster version 2 may last until its upload expires.
+func (u *upload) newResolution() *clientRequest {
+	c, r := u.cluster, u.cluster.newRequest(requestDelete, u.recordKey)
 	r.procedure = func(e *executor) {
-		err := new(u.newRecord(e)).DecideAbort()
-		if u.checkEnded(err); err == nil {
-			u.cluster.counters.add("upload: aborted")
-			u.isAborted = true
-			u.checkOutcome()
-			u.deleteKeys(e)
+		record := u.newRecord(e)
+		err := record.ResolveInterruptedClaim()
+		c.log("%v resolved the claim: error=%v", r, err)
+		if !record.UsesFormat3 || u.upgradedAt != 0 && errors.Is(err, protocol.ErrSuperseded) {
+			c.counters.add("end: expired an upload with a claim from cluster version 2")
+			if err = u.abortUpload(e); errors.Is(err, protocol.ErrOtherCompletion) {
+				u.deleteKeys(e)
+			}
+		} else {
+			c.counters.addIf(err == nil, "end: the collector resolved a claim")
 		}
 		e.endProcedure(err)
 	}
