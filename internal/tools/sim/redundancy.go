@@ -13,18 +13,13 @@ const landingTolerance = 4
 // holder counts once it has stored the epoch of its slot, before which it may drop what it has. A damaged
 // copy elsewhere remains a loss, because a move can make it a home fragment before anybody has read it.
 func (c *cluster) raiseTolerance(put *clientRequest) {
-	if len(put.rivalVersions) > 0 && put.key.committed != put.version {
-		return
-	}
 	var homeCounts [stripeCount]int
 	for _, s := range c.servers {
 		for _, f := range s.records[put.key.index].Fragments {
 			if f.Version != put.version.ID {
 				continue
 			}
-			// The drop of a fragment that an earlier attempt has abandoned may already be decided.
-			isAbandoned := f.Location.Offset < put.firstPayload && f.Timestamp.IsZero()
-			isHome := !isAbandoned && c.getHolder(f.Index) == s && s.disk.partition.Assignment.Epoch >= c.slotEpochs[f.Index]
+			isHome := c.getHolder(f.Index) == s && s.disk.partition.Assignment.Epoch >= c.slotEpochs[f.Index]
 			for stripe := range homeCounts {
 				if isDamaged := getDamage(c.payloads[f.Location.Offset]).contains(stripe); isHome && !isDamaged {
 					homeCounts[stripe]++

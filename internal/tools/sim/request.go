@@ -121,8 +121,6 @@ type clientRequest struct {
 	landedAt time.Duration
 	// toleratedLosses is the number of further servers whose chunks each stripe of a PUT must be able to lose.
 	toleratedLosses [stripeCount]int
-	// firstPayload is the lowest offset that the latest attempt of an upload can have stored.
-	firstPayload uint32
 	// mayBeLost says that faults have destroyed more than that.
 	mayBeLost bool
 	// reportedVersions has the versions in all replies.

@@ -387,7 +387,6 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 		j.executor.Sleep(delay)
 	}
 	// Fragments of earlier attempts may be collected, and links have the damage of their part.
-	write.firstPayload = uint32(len(j.cluster.payloads))
 	for stripe, count := range write.toleratedLosses {
 		if write.toleratedLosses[stripe] = min(count, landingTolerance); linked != nil {
 			write.toleratedLosses[stripe] = min(count, landingTolerance, linked.toleratedLosses[stripe])
