@@ -45,6 +45,10 @@ func TestGenerateArchive(t *testing.T) {
 	}
 	g.openUpload("open upload")
 	g.withdrawAccess(cluster)
+	// The moves to a new server leave votes on the holders, and further epochs in the map.
+	cluster.RunCommand("dev", "add-node")
+	cluster.Reload()
+	cluster.RunCommand("node", "wait")
 	cluster.RunCommand("repair", "status", "--wait")
 
 	// A stop writes a checkpoint. The kill comes before the next one, and leaves a log tail.

@@ -20,7 +20,6 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/usage"
-	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -43,7 +42,6 @@ func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
 		extractArchive(t, path, directory)
 		storeDirectories, err := filepath.Glob(filepath.Join(directory, "storage-*", "store"))
 		require.NoError(t, err)
-		require.Len(t, storeDirectories, protocol.SlotCount)
 		for _, storeDirectory := range storeDirectories {
 			requireIntactStore(t, storeDirectory)
 		}
@@ -54,6 +52,7 @@ func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
 		})
 		require.NoError(t, err)
 		defer client.Close()
+		require.Len(t, storeDirectories, len(client.GetMap().Nodes))
 		cached, err := client.GetBucket(t.Context(), bucket)
 		require.NoError(t, err)
 		require.Equal(t, readJSON[manifest](t, filepath.Join(directory, manifestFileName)).Policy, cached.Policy)
