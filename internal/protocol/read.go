@@ -61,8 +61,8 @@ type candidate struct {
 	described State
 	// describers holds the slots with a vote that have sent the marker. Without one, the version cannot be returned.
 	describers SlotSet
-	// isRecent says that one of them sent Reply.IsRecent.
-	isRecent bool
+	// isRecent says that one of them sent Reply.IsRecent, and isConfirmed that one has confirmed the version itself.
+	isRecent, isConfirmed bool
 	// outdated holds the slots whose reports probably precede the landing: all that had reported a timer event before the
 	// first description, unless one of them has listed a fragment.
 	outdated SlotSet
@@ -336,6 +336,7 @@ func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *
 		r.recordReply(source, replicaState, reply)
 		c.describers.Add(source)
 		c.isRecent = c.isRecent || reply.IsRecent
+		c.isConfirmed = c.isConfirmed || reply.Confirmed.Version == reply.State.ID.Version
 	}
 }
 

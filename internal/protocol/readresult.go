@@ -36,6 +36,9 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 		if r.isFenced(&t.state) && !mutation.IsDisabled("a read returns no fenced version") {
 			continue
 		}
+		if r.mayLackFence(i) && !mutation.IsDisabled("a read skips a version whose fences may have been replaced") {
+			continue
+		}
 		id := t.state.ID
 		if r.options.versionOnly {
 			id = StateID{Version: version}
@@ -50,6 +53,23 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 		}
 	}
 	return targets, false
+}
+
+// mayLackFence reports whether only newer markers prove candidates[index] committed, and a committed candidate is over
+// fenceMargin later. That one can have replaced every fence against it after the votes of the read.
+func (r *Read) mayLackFence(index int) bool {
+	version := r.candidates[index].described.ID.Version
+	if r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
+		return false
+	}
+	for i := index + 1; i < len(r.candidates); i++ {
+		id := &r.candidates[i].described.ID
+		isLater := version.Timestamp.dataNanos+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).dataNanos
+		if isLater && r.candidates[i].describers != 0 && r.isCommitted(&StateID{Version: id.Version}) {
+			return !version.IsZero() && r.mayBeFenced(version)
+		}
+	}
+	return false
 }
 
 // isExhausted reports whether no more votes can be expected, except from joining slots that have not been asked.

@@ -91,6 +91,46 @@ func TestReadDuringLaterPutSkipsFencedVersion(t *testing.T) {
 	})
 }
 
+// beginReadBeforeSwap returns a HEAD with the votes of slots 0 to 4, of which 4 have a failed change. A conditional PUT has fenced that since.
+func (s *script) beginReadBeforeSwap(kind requestKind) (read *clientRequest, lateReads *rule) {
+	s.interrupt(kind, allSlots, span(0, 3))
+	s.wait(fenceWindow)
+	lateReads = s.hold(s.via(0, requestsTo(protocol.RequestRead, span(5, 13))))
+	read = s.begin(0, requestHead)
+	s.hold(s.via(1, repliesFrom(span(0, 3))))
+	writeBacks := s.hold(s.via(0, commitsTo(allSlots)))
+	s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+	writeBacks.discard()
+	return read, lateReads
+}
+
+//mutation:requires a read skips a version whose fences may have been replaced
+func TestSlowReadSkipsFencedChangeAfterAnOverwrite(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		read, lateReads := s.beginReadBeforeSwap(kind)
+		put := s.change(1, requestPut)
+		lateReads.release()
+		s.requireState(read, put, put)
+	})
+}
+
+// The overwrite has replaced the fences of slots 4 to 9, which have no confirm. The read reaches no other fence.
+func TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		s.hold(s.via(0, repliesFrom(span(10, 13))), confirmsTo(allSlots))
+		read, lateReads := s.beginReadBeforeSwap(requestDelete)
+		s.hold(commitsTo(allSlots &^ span(4, 9)))
+		put := s.begin(1, requestPut)
+		s.waitUntil("six slots have the marker", func() bool { return s.findMarkers(put) == span(4, 9) })
+		lateReads.deliver()
+		s.runUntil(time.Second, nil)
+		require.NotEqual(s.t, outcomePending, read.outcome)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Nil(t, s.violation) })
+		s.violation = nil
+	})
+}
+
 // Only 6 slots have the marker of the last conditional PUT, and 2 of them reply late, or not at all.
 //
 //mutation:requires repair spreads no fenced version

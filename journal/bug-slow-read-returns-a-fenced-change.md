@@ -1,0 +1,24 @@
+# A slow read returned a fenced change
+
+**Found by** a fresh seed of the simulator. It was not shown on real processes.
+
+**How it showed.** A PUT failed with its marker on 4 servers. A HEAD took its 5 votes, and then waited for further replies. Meanwhile a conditional PUT fenced the failed one, and a plain PUT replaced both.
+The HEAD returned the failed PUT, which thus took effect after a write that began after its failure.
+
+**Cause.** The read took the newer markers as proof that the failed version was committed. They had replaced every fence, so it saw none.
+
+**Fix.** A read skips an unconditional version that no slot has confirmed and fewer than 10 hold, if it has the marker of a committed version that is over 2 s later.
+
+**Cost.** Such a read fetches the newer version. No format changes, and 25,000 fresh seeds had no avoidable refusal.
+
+**Failed attempts.** Each wider rule refused reads of objects that were readable:
+
+| Skip such a version | Seeds with an avoidable 503 |
+|---|---|
+| Whenever only newer markers prove it committed | 4 of 5,000 |
+| Beside any version over 2 s later, committed or not | 2 of 25,000 |
+| Beside a confirm over 2 s later, even without its marker | 1 of 5,000 |
+
+**Open.** The same wrong answer remains if the overwrite is not committed yet, or, by reasoning, has a timestamp within 2 s of the failed change.
+
+**Tests.** `TestSlowReadSkipsFencedChangeAfterAnOverwrite`, and the expected failure `TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite`.
