@@ -179,6 +179,7 @@ type keyOperation func(ctx context.Context, key string, timer *time.Timer) (Summ
 
 // processKeys counts the keys that are neither directory markers nor probes of a killed run.
 func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], operation keyOperation) (keyCount int64, _ error) {
+	retrier := &overloadRetrier{changed: sync.NewCond(new(sync.Mutex))}
 	var workers errgroup.Group
 	workers.SetLimit(j.Concurrency)
 	defer workers.Wait()
@@ -191,7 +192,7 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 		}
 		workers.Go(func() error {
 			var result Summary
-			if err := retryAttempts(ctx, func(ctx context.Context, timer *time.Timer) (err error) {
+			if err := retrier.retryKey(ctx, func(ctx context.Context, timer *time.Timer) (err error) {
 				result, err = operation(ctx, key, timer)
 				return err
 			}); err == nil {

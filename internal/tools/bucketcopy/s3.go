@@ -160,8 +160,12 @@ func (b *Bucket) describeObject(ctx context.Context, key string) (description, e
 	return b.readDescription(ctx, key, output.ResultMetadata)
 }
 
+func isEcstoreResponse(header http.Header) bool {
+	return header.Get("X-Ecstore-Backend-Requests") != ""
+}
+
 func (b *Bucket) detectEcstore(header http.Header) {
-	if header.Get("X-Ecstore-Backend-Requests") != "" {
+	if isEcstoreResponse(header) {
 		b.isEcstore.Store(true)
 	}
 }
