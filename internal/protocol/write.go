@@ -150,6 +150,8 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 			w.Slow.Remove(slot)
 			w.resendLostFragments(slot, reply)
 		}
+	} else if usable && w.committing && !mutation.IsDisabled("a reply to an earlier round shows lost fragments") {
+		w.resendLostFragments(slot, reply)
 	}
 	w.followReroute()
 }

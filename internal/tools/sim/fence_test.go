@@ -305,6 +305,32 @@ func (s *script) swapWithFiveFences(kind requestKind) *clientRequest {
 	return swap
 }
 
+// Slots 12 and 13 answer the first commit with empty disks, during the second.
+//
+//mutation:requires a reply to an earlier round shows lost fragments
+func TestConditionalPutResendsFragmentsLostBeforeItsSecondCommit(t *testing.T) {
+	runReservationScript(t, func(s *script, kind requestKind) {
+		lost := s.hold(s.via(0, commitsTo(span(5, 13))))
+		lateCommits := s.failWithCommitsInFlight(kind)
+		lost.discard()
+		secondCommits := s.hold(func(m *message) bool {
+			return commitsTo(allSlots)(m) && m.call.request.Confirmed == m.call.request.State.ID
+		})
+		firstCommits, delayedCommits := s.hold(s.via(1, commitsTo(span(0, 11)))), s.hold(s.via(1, commitsTo(span(12, 13))))
+		swap := s.beginIf(1, requestPut, s.v1)
+		s.wait(time.Second)
+		lateCommits.release()
+		s.wipeDisks(span(12, 13))
+		delayedCommits.deliver()
+		s.waitUntil("the wiped slots have the marker", func() bool { return s.findMarkers(swap) != 0 })
+		replies := s.hold(s.via(1, repliesFrom(span(12, 13))))
+		firstCommits.release()
+		replies.release()
+		secondCommits.release()
+		s.requireOutcome(swap, outcomeSuccess)
+	})
+}
+
 //mutation:requires a server without a vote may have lost a fence
 func TestLostFenceDoesNotCommitFailedChange(t *testing.T) {
 	for _, isWiped := range []bool{false, true} {
