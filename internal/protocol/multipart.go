@@ -237,7 +237,12 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	}
 	c.hasJoinedPosition = true
 	c.dateRetry(a, now.WallNanos)
-	// Every update of the version follows this read, and so a.date.
+	if !a.date.IsZero() && c.Executor.GetOrigin().UsesReservations && !mutation.IsDisabled("a retry reserves its date before it reads the key") {
+		if err = storeReservation(c.Executor, c.Key, buildWriteReservation(claim.getVersion(), a.date.dataNanos)); err != nil {
+			return options, err
+		}
+	}
+	// Every update of the version follows this read, and so a.date and its reservation.
 	_, err = c.readUnpublished()
 	return options, err
 }

@@ -43,7 +43,12 @@ func (k *KeyState) releaseReservation() {
 		return
 	}
 	remaining := *k.Consensus
-	if write := (StateID{Version: remaining.Reserved.Write.Version}); k.coversReserved(&write) {
+	write := remaining.Reserved.Write
+	// Another attempt to complete the version may have sent a marker with a header timestamp after the data timestamp.
+	if !k.State.IsLive() || write.GetLatestTime() == write.Version.Timestamp || mutation.IsDisabled("a reserved header timestamp stays under its confirmed version") {
+		write = StateID{Version: write.Version}
+	}
+	if k.coversReserved(&write) {
 		remaining.Reserved.Write = StateID{}
 	}
 	if k.coversReserved(&remaining.Reserved.Update) {
@@ -84,16 +89,37 @@ func (c *changeClock) chooseMetadataTimestamp(id *StateID, register Register, wr
 	if reserved := &c.reserved.Update; reserved.Version == id.Version && reserved.compareRegister(id, register) > 0 && !mutation.IsDisabled("an update exceeds the reserved ones") {
 		id = reserved
 	}
-	return id.Metadata[register].advance(c.getTime(), writer)
+	return c.includeReservedDate(id, register).advance(c.getTime(), writer)
+}
+
+// includeReservedDate returns the timestamp of register in id, or a later one with which a retried completion may commit that version.
+// The reservation of a newer version keeps that timestamp.
+func (c *changeClock) includeReservedDate(id *StateID, register Register) MetadataTimestamp {
+	if reserved := &c.reserved.Write; id.Version.Rank == 0 && reserved.Version.Compare(id.Version) >= 0 &&
+		reserved.Metadata[register].Compare(id.Metadata[register]) > 0 && !mutation.IsDisabled("a header update exceeds the reserved date of a retry") {
+		return reserved.Metadata[register]
+	}
+	return id.Metadata[register]
+}
+
+func buildWriteReservation(version Version, headerNanos uint64) (reserved Reservation) {
+	reserved.Write.Version, reserved.Write.Metadata[RegisterHeaders].metadataNanos = version, headerNanos
+	return reserved
+}
+
+// storeReservation returns nil once CommitQuorum slots of key have stored reserved.
+func storeReservation(executor Executor, key string, reserved Reservation) error {
+	return executor.Execute(key, func(route Route) Operation {
+		round := new(adoptedCommit)
+		round.Route, round.reservation, round.omitsCommit = route, &Consensus{Reserved: reserved}, true
+		return round
+	})
 }
 
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
-	var reserved Reservation
-	reserved.Write.Version = state.ID.Version
-	reserved.Write.Metadata[RegisterHeaders].metadataNanos = state.ID.Metadata[RegisterHeaders].metadataNanos
 	c.renewal.isAllowed = c.origin.UsesReservations && c.origin.Client != nil
-	c.startReservation(state, reserved)
+	c.startReservation(state, buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos))
 }
 
 // startReservation is startCommit with a preceding round that stores reserved. That round uses commitPending and holders as a commit does.
@@ -111,7 +137,7 @@ func (c *committer) hasSentMarker() bool {
 
 func (c *committer) sendReservations(slots SlotSet) {
 	request := c.prepareRequest(RequestReserve)
-	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive()
+	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive() && !c.omitsCommit
 	for slot := range slots.All() {
 		if c.sendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)
@@ -137,6 +163,8 @@ func (c *committer) advanceReservation() {
 		c.end(ErrUncommitted)
 	case c.holders.Count() < requiredCount || c.lacksFragments:
 		c.probe = clientProbe{}
+	case c.omitsCommit:
+		c.end(nil)
 	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
 		// A change that has followed the disconnection may have missed the reservation.
 		if c.hasSentMarker() {

@@ -137,3 +137,61 @@ func TestCopyingCompletionOutlastsARollingRestart(t *testing.T) {
 		s.requireData(u.write)
 	})
 }
+
+// requireHeadersAfterRepair requires that HEAD returns the headers of expected once all slots have one state.
+func (s *script) requireHeadersAfterRepair(expected *clientRequest) {
+	s.t.Helper()
+	s.requireConvergence()
+	require.Equal(s.t, expected.id, s.change(1, requestHead).observedValues[protocol.RegisterHeaders])
+}
+
+//mutation:requires a reserved header timestamp stays under its confirmed version
+//mutation:requires a header update exceeds the reserved date of a retry
+func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
+	for _, reservesNewerVersion := range []bool{false, true} {
+		runUploadScript(t, func(s *script, u *upload) {
+			s.enableReservations()
+			s.decideWithoutCommit()
+			s.stepServerClocks(time.Minute)
+			_, links := s.holdClaimedWrite()
+			commits := s.hold(commitsTo(span(4, 13)))
+			links.release()
+			s.crashProxy(0)
+			commits.discard()
+			require.Equal(s.t, span(0, 3), s.findSlots(func(_ *server, state *protocol.KeyState) bool {
+				return state.State.ID.GetLatestTime() != state.State.ID.Version.Timestamp
+			}))
+			s.stepServerClocks(-time.Minute)
+			s.stop(span(0, 3))
+			s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+			if reservesNewerVersion {
+				s.interrupt(requestDelete, allSlots, 0)
+			}
+			tags, headers := s.change(1, requestUpdateTags), s.change(1, requestUpdateHeaders)
+			s.restart(span(0, 3))
+			s.requireHeadersAfterRepair(headers)
+			s.requireVersion(u.write, tags)
+		})
+	}
+}
+
+//mutation:requires a retry reserves its date before it reads the key
+func TestRunningRetryWithWrongClocksUndoesNoHeaderUpdate(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.enableReservations()
+		s.decideWithoutCommit()
+		s.stepServerClocks(time.Minute)
+		retry, links := s.holdClaimedWrite()
+		s.stepServerClocks(-time.Minute)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
+		reservations := s.hold(s.via(0, reservationsTo(allSlots)))
+		links.release()
+		headers := s.change(1, requestUpdateHeaders)
+		reservations.release()
+		s.requireOutcome(retry, outcomeSuccess)
+		s.requireHeadersAfterRepair(headers)
+		require.Zero(s.t, s.findSlots(func(_ *server, state *protocol.KeyState) bool {
+			return state.Consensus != nil && !state.Consensus.Reserved.IsZero()
+		}))
+	})
+}
