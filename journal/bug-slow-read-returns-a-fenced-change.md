@@ -8,8 +8,9 @@ The HEAD returned the failed PUT, which thus took effect after a write that bega
 **Cause.** The read took the newer markers as proof that the failed version was committed. They had replaced every fence, so it saw none.
 
 **Fix.** A read skips an unconditional version that no slot has confirmed and fewer than 10 hold, if it has the marker of a committed version that is over 2 s later.
+It returns the skipped version only instead of a refusal, since that version is usually valid.
 
-**Cost.** Such a read fetches the newer version. No format changes, and 25,000 fresh seeds had no avoidable refusal.
+**Cost.** Such a read also fetches the newer version. No format changes.
 
 **Failed attempts.** Each wider rule refused reads of objects that were readable:
 
@@ -18,7 +19,8 @@ The HEAD returned the failed PUT, which thus took effect after a write that bega
 | Whenever only newer markers prove it committed | 4 of 5,000 |
 | Beside any version over 2 s later, committed or not | 2 of 25,000 |
 | Beside a confirm over 2 s later, even without its marker | 1 of 5,000 |
+| As the fix, but also if the later version cannot be fetched | 2 among the first 42,015, with all servers up: the read had spent its requests on the older version |
 
-**Open.** The same wrong answer remains if the overwrite is not committed yet, or, by reasoning, has a timestamp within 2 s of the failed change.
+**Open.** The same wrong answer remains if the overwrite is not committed yet, or, by reasoning, cannot be fetched within 28 requests or has a timestamp within 2 s of the failed change.
 
 **Tests.** `TestSlowReadSkipsFencedChangeAfterAnOverwrite`, and the expected failure `TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite`.

@@ -88,7 +88,9 @@ type Read struct {
 	// targets is the buffer for decideResult.
 	targets   []target
 	hasHedged bool
-	result    State
+	// ignoresReplacedFences disables mayLackFence, once the read has failed to get the later version.
+	ignoresReplacedFences bool
+	result                State
 }
 
 // Init prepares r, which may have been used before, for Start.
@@ -221,10 +223,12 @@ func (r *Read) advance() {
 			r.finish(nil)
 		} else if batch := r.planRequests(r.targets); batch.sources != 0 && r.sources.getBudget() > 0 {
 			r.sendBatch(&batch)
-		} else if r.sources.getOutstanding() == 0 {
-			r.finish(chooseRefusal(r.targets))
-		} else {
+		} else if r.sources.getOutstanding() != 0 {
 			return
+		} else if !r.ignoresReplacedFences && !mutation.IsDisabled("a read returns a skipped version instead of a refusal") {
+			r.ignoresReplacedFences = true
+		} else {
+			r.finish(chooseRefusal(r.targets))
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 // fenceMargin later. That one can have replaced every fence against it after the votes of the read.
 func (r *Read) mayLackFence(index int) bool {
 	version := r.candidates[index].described.ID.Version
-	if r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
+	if r.ignoresReplacedFences || r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
 		return false
 	}
 	for i := index + 1; i < len(r.candidates); i++ {

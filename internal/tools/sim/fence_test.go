@@ -114,6 +114,29 @@ func TestSlowReadSkipsFencedChangeAfterAnOverwrite(t *testing.T) {
 	})
 }
 
+// The read gets all fragments of the unconfirmed version, and only 9 of the later one.
+//
+//mutation:requires a read returns a skipped version instead of a refusal
+func TestReadReturnsUnconfirmedVersionIfTheLaterOneIsUnreachable(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.enableReservations()
+		failed := s.interrupt(requestPut, allSlots, span(0, 6))
+		s.wait(fenceWindow)
+		commits := s.hold(s.via(0, commitsTo(span(0, 6))))
+		put := s.begin(0, requestPut)
+		s.waitUntil("seven slots have the marker", func() bool { return s.findMarkers(put) == span(7, 13) })
+		fetches := s.hold(func(m *message) bool {
+			return fetchesFrom(allSlots)(m) && m.call.request.Fetch.Version == failed.version.ID
+		})
+		read := s.begin(1, requestGet)
+		commits.release()
+		s.requireOutcome(put, outcomeSuccess)
+		s.stop(span(0, 4))
+		fetches.release()
+		s.requireOutcome(read, outcomeSuccess)
+	})
+}
+
 // The overwrite has replaced the fences of slots 4 to 9, which have no confirm. The read reaches no other fence.
 func TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite(t *testing.T) {
 	runScript(t, func(s *script) {
