@@ -20,7 +20,7 @@ The first probe stays. It is the only one below cluster version 3, and keeps a r
 
 **Cost.** One round trip to the client in each unconditional change, and the [30% of proxy CPU](bug-client-leaves-unseen.md) of the earlier variant, which was not measured again.
 A DeleteObjects of 1,000 keys took 11.6 s at a round trip of 300 ms. Conditional changes wait for a reservation: 16 beside the PUT of an unreachable client all succeeded, within 3 s.
-In two runs of 16 simultaneous changes of one bucket through 2 proxies, 1 and 2 got 503 for lack of a fifth probe.
+In two runs of 16 simultaneous changes of one bucket through 2 proxies, 1 and 2 got 503 for lack of a fifth probe, which was [fixed later](bug-bucket-change-exhausts-its-probes.md).
 
 These are runs of 10 s on one key, on `ecstore dev` with delayed packets. The machine of 32 cores was saturated by other work.
 

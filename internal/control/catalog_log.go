@@ -150,10 +150,18 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 				return 0, err
 			}
 			continue
-		} else if err := d.renewProof(ctx, edit, s); err != nil {
+		}
+		needsProbe, err := d.isProofOutdated(ctx, edit, s)
+		if err != nil {
 			return 0, err
 		}
-		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0), hasRevision(reservationKey, 0))
+		repeatProbe := func() error { return edit.proof.repeatProbe(ctx, s.catalogRevision) }
+		if needsProbe && !usesReservation {
+			if err := repeatProbe(); err != nil {
+				return 0, err
+			}
+		}
+		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0))
 		change := catalog.Change{Contents: catalog.Contents{Buckets: s.catalog.Buckets, AccessKeys: s.catalog.AccessKeys}}
 		if err := edit.apply(change.Contents); err != nil {
 			return 0, err
@@ -169,9 +177,13 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 				change.AccessKeys[id] = nil
 			}
 			conditions = append(conditions, hasRevision(catalogRevisionKey, s.catalogRevision), hasKey(logSequenceKey), hasRevision(outboxPrefix, 0).WithPrefix())
-			revision, err = d.commitWithReservation(ctx, log, conditions, reservation{Change: change, DeletedPrefix: edit.deletedPrefix})
+			if r := (reservation{Change: change, DeletedPrefix: edit.deletedPrefix}); needsProbe {
+				revision, err = d.commitAfterProbe(ctx, log, conditions, r, repeatProbe)
+			} else {
+				revision, err = d.commitWithReservation(ctx, log, conditions, r)
+			}
 		} else {
-			revision, err = d.commitWithOutbox(ctx, conditions, change, edit.deletedPrefix)
+			revision, err = d.commitWithOutbox(ctx, append(conditions, hasRevision(reservationKey, 0)), change, edit.deletedPrefix)
 		}
 		if err != nil || revision != 0 {
 			return revision, err

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -60,14 +61,22 @@ func putReservation(r reservation) clientv3.Op {
 	return clientv3.OpPut(reservationKey, encodeWithChecksum(reservationKey, r, format.Version3))
 }
 
+// storeReservation replaces the reservation with r.modRevision, which is 0 for none, and updates the revisions of r.
+func (d database) storeReservation(ctx context.Context, conditions []clientv3.Cmp, r *reservation) (isStored bool, _ error) {
+	response, err := d.commit(ctx, append([]clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, conditions...), putReservation(*r))
+	if err != nil || !response.Succeeded {
+		return false, err
+	}
+	r.createRevision, r.modRevision = cmp.Or(r.createRevision, response.Header.Revision), response.Header.Revision
+	return true, nil
+}
+
 // commitWithReservation returns a catalog revision that has the change of r, or 0 if one of conditions is false.
 // It cancels a reservation that it cannot complete.
 func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r reservation) (int64, error) {
-	response, err := d.commit(ctx, conditions, putReservation(r))
-	if err != nil || !response.Succeeded {
+	if isStored, err := d.storeReservation(ctx, conditions, &r); !isStored {
 		return 0, err
 	}
-	r.createRevision, r.modRevision = response.Header.Revision, response.Header.Revision
 	if err := d.completeReservation(ctx, log, r); err != nil {
 		r.IsCanceled, r.IsReleased = true, true
 		response, cancelError := d.commit(context.WithoutCancel(ctx), []clientv3.Cmp{r.isPending()}, putReservation(r))

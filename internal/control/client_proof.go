@@ -1,16 +1,18 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
 )
 
-// A repeated probe has the shorter timeout, because the other changes of the process wait for it.
+// A repeated probe has the shorter timeout, because the other changes of the catalog wait for it.
 const firstProbeTimeout, repeatedProbeTimeout = 5 * time.Second, time.Second
 
 // clientProof says that the client of a change still waited after catalogRevision. A change that begins after that client has left
@@ -25,24 +27,49 @@ func probeClient(ctx context.Context, catalogRevision int64) (*clientProof, erro
 	probe := catalog.GetProbe(ctx)
 	if probe == nil {
 		return nil, nil
+	} else if catalog.HasRepeatedProbe(ctx) {
+		// The entry is contended, and the response has too few bytes for two probes in each change of a request.
+		return &clientProof{probe: probe}, nil
 	} else if !probe(firstProbeTimeout) {
 		return nil, object.ErrAbandoned
 	}
 	return &clientProof{probe, catalogRevision}, nil
 }
 
-// renewProof probes the client again if the entry of edit has changed since edit.proof. s has only that entry.
-func (d database) renewProof(ctx context.Context, edit catalogEdit, s *state) error {
+// isProofOutdated reports whether the entry of edit has changed since edit.proof. s has only that entry.
+func (d database) isProofOutdated(ctx context.Context, edit catalogEdit, s *state) (bool, error) {
 	if edit.proof == nil || edit.proof.catalogRevision == s.catalogRevision {
-		return nil
+		return false, nil
 	}
 	// etcd treats a transaction without operations as a serializable read.
 	response, err := d.commit(ctx, isEntryUnchanged(edit.key, &state{catalog: s.catalog, catalogRevision: edit.proof.catalogRevision}), clientv3.OpGet(catalogRevisionKey))
-	if err != nil {
-		return err
-	} else if !response.Succeeded && !edit.proof.probe(repeatedProbeTimeout) {
+	return err == nil && !response.Succeeded, err
+}
+
+// repeatProbe advances p to catalogRevision, which must have been committed.
+func (p *clientProof) repeatProbe(ctx context.Context, catalogRevision int64) error {
+	catalog.RecordRepeatedProbe(ctx)
+	if !p.probe(repeatedProbeTimeout) {
 		return object.ErrAbandoned
 	}
-	edit.proof.catalogRevision = s.catalogRevision
-	return nil
+	p.catalogRevision = catalogRevision
+	return catalog.CheckClient(ctx)
+}
+
+// commitAfterProbe is commitWithReservation for a change with an outdated proof. It reserves the entry for an empty change
+// while repeatProbe runs, so no other change outdates that probe, and a takeover cannot apply the change of r.
+func (d database) commitAfterProbe(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r reservation, repeatProbe func() error) (revision int64, _ error) {
+	placeholder := reservation{Change: r.buildEmptyChange()}
+	if isStored, err := d.storeReservation(ctx, conditions, &placeholder); !isStored {
+		return 0, err
+	}
+	err := repeatProbe()
+	if err == nil {
+		r.createRevision, r.modRevision = placeholder.createRevision, placeholder.modRevision
+		revision, err = d.commitWithReservation(ctx, log, conditions, r)
+	}
+	if revision == 0 {
+		err = cmp.Or(err, d.takeOverReservation(context.WithoutCancel(ctx), log, placeholder))
+	}
+	return revision, err
 }

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // withLostFIN returns the context of a client that answers one probe and leaves. laterChange precedes the next step of its change.
@@ -45,4 +48,89 @@ func TestBucketChangeWhoseFINIsLostUndoesNoLaterOne(t *testing.T) {
 	require.NoError(t, setPolicy(withLostFIN(ctx, func() {
 		require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "other", ID: "B"}))
 	}), "open"), "a change of another bucket needs no second probe")
+}
+
+// withContention returns the context of a request on a new connection, whose response has bytes for three more probes.
+// Another change of bucket commits during each probe, unless a reservation blocks it.
+func (c *testCluster) withContention(bucket catalog.Bucket, clusterVersion format.Version) context.Context {
+	ctx, probeCount := c.t.Context(), 0
+	return catalog.WithProbe(ctx, func(time.Duration) bool {
+		position, err := c.readLogPosition(ctx)
+		require.NoError(c.t, err)
+		if position.reservation == nil {
+			_, err = c.changeCatalog(ctx, c.log, clusterVersion, newEmptyEdit(bucket))
+			require.NoError(c.t, err)
+		}
+		probeCount++
+		return probeCount <= 3
+	})
+}
+
+func newEmptyEdit(bucket catalog.Bucket) catalogEdit {
+	return catalogEdit{key: bucketPrefix + bucket.Name, apply: func(catalog.Contents) error { return nil }}
+}
+
+func TestContendedBucketIsMarkedAndDeletedWithThreeProbes(t *testing.T) {
+	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "A"}
+	proxy := c.connect(t.TempDir(), true)
+	require.NoError(t, proxy.CreateBucket(t.Context(), bucket))
+	ctx := c.withContention(bucket, format.Latest)
+	bucket.DeletionToken = "token"
+	require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(current *catalog.Bucket) { current.DeletionToken = bucket.DeletionToken }))
+	require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
+	require.NotContains(t, c.readContents().Buckets, bucket.Name)
+	c.requireNoReplay()
+}
+
+func TestKnownIssueContendedBucketChangeExhaustsProbesAtVersion2(t *testing.T) {
+	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "A"}
+	require.NoError(t, c.InsertBucket(t.Context(), bucket))
+	ctx, edit := c.withContention(bucket, format.Version2), newEmptyEdit(bucket)
+	edit.proof = &clientProof{probe: catalog.GetProbe(ctx)}
+	_, err := c.changeCatalog(ctx, c.log, format.Version2, edit)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, object.ErrAbandoned) })
+}
+
+// setPolicyWithOutdatedProof creates the bucket "tiles", and checks that the change of its policy leaves no reservation.
+func (c *testCluster) setPolicyWithOutdatedProof(ctx context.Context, probe catalog.Probe) error {
+	require.NoError(c.t, c.InsertBucket(ctx, catalog.Bucket{Name: "tiles", ID: "A"}))
+	_, changeError := c.changeCatalog(catalog.WithProbe(ctx, probe), c.log, format.Latest, catalogEdit{key: bucketPrefix + "tiles", proof: &clientProof{probe: probe},
+		apply: func(contents catalog.Contents) error {
+			contents.Buckets["tiles"].Policy = "open"
+			return nil
+		}})
+	position, err := c.readLogPosition(ctx)
+	require.NoError(c.t, err)
+	require.Nil(c.t, position.reservation)
+	require.Equal(c.t, changeError == nil, c.readContents().Buckets["tiles"].Policy == "open")
+	c.requireNoReplay()
+	return changeError
+}
+
+func TestKnownIssueContendedBucketChangeNeedsARoundTripBelowOneSecond(t *testing.T) {
+	const roundTripTime = 1500 * time.Millisecond
+	err := startLoggingCluster(t).setPolicyWithOutdatedProof(t.Context(), func(timeout time.Duration) bool { return timeout > roundTripTime })
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, object.ErrAbandoned) })
+}
+
+func TestClientIsCheckedAfterARepeatedProbe(t *testing.T) {
+	c, isRevoked := startLoggingCluster(t), false
+	ctx := catalog.WithClient(t.Context(), func() bool { return isRevoked })
+	require.ErrorIs(t, c.setPolicyWithOutdatedProof(ctx, func(time.Duration) bool {
+		isRevoked = true
+		return true
+	}), object.ErrAbandoned)
+}
+
+func TestTakeoverDuringARepeatedProbeOutdatesIt(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	probe := catalog.GetProbe(withLostFIN(ctx, func() {
+		position, err := c.readLogPosition(ctx)
+		require.NoError(t, err)
+		require.NotNil(t, position.reservation)
+		require.NoError(t, c.takeOverReservation(ctx, c.log, *position.reservation))
+		_, err = c.changeCatalog(ctx, c.log, format.Latest, newEmptyEdit(catalog.Bucket{Name: "tiles"}))
+		require.NoError(t, err)
+	}))
+	require.ErrorIs(t, c.setPolicyWithOutdatedProof(ctx, probe), object.ErrAbandoned)
 }

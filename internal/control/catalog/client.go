@@ -25,16 +25,31 @@ func CheckClient(ctx context.Context) error {
 
 type probeKey struct{}
 
+type probeState struct {
+	probe      Probe
+	isRepeated bool
+}
+
 // Probe reports whether a client has acknowledged, within timeout, bytes that were sent after the call began.
 type Probe func(timeout time.Duration) (isAnswered bool)
 
 // WithProbe adds to WithClient for a client whose disconnection the network can hide. Only the goroutine of the change calls probe.
 func WithProbe(ctx context.Context, probe Probe) context.Context {
-	return context.WithValue(ctx, probeKey{}, probe)
+	return context.WithValue(ctx, probeKey{}, &probeState{probe: probe})
 }
 
 // GetProbe returns the Probe of ctx, or nil.
 func GetProbe(ctx context.Context) Probe {
-	probe, _ := ctx.Value(probeKey{}).(Probe)
-	return probe
+	if state, hasProbe := ctx.Value(probeKey{}).(*probeState); hasProbe {
+		return state.probe
+	}
+	return nil
+}
+
+// RecordRepeatedProbe requires that ctx has a Probe.
+func RecordRepeatedProbe(ctx context.Context) { ctx.Value(probeKey{}).(*probeState).isRepeated = true }
+
+// HasRepeatedProbe reports whether a change with ctx, which must have a Probe, has called RecordRepeatedProbe.
+func HasRepeatedProbe(ctx context.Context) bool {
+	return ctx.Value(probeKey{}).(*probeState).isRepeated
 }

@@ -33,25 +33,44 @@ func (s *Server) createBucket(r *request) error {
 	if s.config.Catalog.GetClusterVersion() >= format.Version2 {
 		bucket.ID = rand.Text()[:bucketIDLength]
 	}
-	if isAllowedByKey(r.accessKey, bucket.Name, policy.CreateBucket, "") {
-		err = s.config.Catalog.CreateBucket(r.newChangeContext(), bucket)
+	if err := s.ensureBucket(r.newChangeContext(), r.accessKey, bucket); err != nil {
+		return err
+	}
+	r.AddHeader("Location", "/"+r.bucketName)
+	return r.sendStatus(http.StatusOK)
+}
+
+// ensureBucket creates bucket, or accepts an equivalent one.
+func (s *Server) ensureBucket(ctx context.Context, accessKey *catalog.AccessKey, bucket catalog.Bucket) (err error) {
+	if isAllowedByKey(accessKey, bucket.Name, policy.CreateBucket, "") {
+		err = s.config.Catalog.CreateBucket(ctx, bucket)
 	} else if _, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name); err == nil {
 		err = catalog.ErrBucketExists
 	} else if errors.Is(err, catalog.ErrNoSuchBucket) {
 		return errAccessDenied
 	}
-	if errors.Is(err, catalog.ErrBucketExists) && s.config.Region == DefaultRegion {
-		// In this region AWS accepts the repeated creation of a bucket. It would also reset the
-		// ACL; the request is refused instead if it would change anything.
-		if existing, getError := s.getBucket(r.bucketName); getError == nil && existing.PublicRead == bucket.PublicRead && (tags == "" || tags == existing.Tags) {
-			err = nil
-		}
-	}
-	if err != nil {
+	if !errors.Is(err, catalog.ErrBucketExists) {
 		return convertCatalogError(err)
 	}
-	r.AddHeader("Location", "/"+r.bucketName)
-	return r.sendStatus(http.StatusOK)
+	existing, err := s.getBucket(bucket.Name)
+	if err == nil && accessKey != nil && !accessKey.ReadOnly {
+		// The new revision makes a pending DeleteBucket probe its client again, which may have left before this request.
+		err = s.updateMarkedBucket(existing, func(*catalog.Bucket) {})
+	}
+	if err != nil {
+		if classifyError(err).Code != s3err.NoSuchBucket {
+			return err
+		} else if err := catalog.CheckClient(ctx); err != nil {
+			return err
+		}
+		return s.ensureBucket(ctx, accessKey, bucket)
+	}
+	// In DefaultRegion AWS accepts the repeated creation of a bucket. It would also reset the
+	// ACL; the request is refused instead if it would change anything.
+	if s.config.Region == DefaultRegion && existing.PublicRead == bucket.PublicRead && (bucket.Tags == "" || bucket.Tags == existing.Tags) {
+		return nil
+	}
+	return convertCatalogError(catalog.ErrBucketExists)
 }
 
 // parseBucketConfiguration checks the body of CreateBucket, and returns the value of catalog.Bucket.Tags.

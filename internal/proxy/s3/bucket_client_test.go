@@ -69,3 +69,41 @@ func TestPolicyThatVersion1CannotParseAwaitsTheUpgrade(t *testing.T) {
 	f = newFixture(t)
 	f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", attributesPolicy))
 }
+
+// markForDeletion returns the bucket "tiles" with a pending deletion.
+func markForDeletion(t *testing.T, buckets catalog.Catalog) *catalog.Bucket {
+	require.NoError(t, buckets.UpdateBucket(t.Context(), getTilesBucket(t, buckets), func(bucket *catalog.Bucket) { bucket.DeletionToken = "token" }))
+	return getTilesBucket(t, buckets)
+}
+
+func getTilesBucket(t *testing.T, buckets catalog.Catalog) *catalog.Bucket {
+	bucket, err := buckets.GetBucket(t.Context(), "tiles")
+	require.NoError(t, err)
+	return bucket
+}
+
+func TestRepeatedCreateBucketOutdatesTheProbeOfAPendingDeletion(t *testing.T) {
+	f := newFixture(t)
+	unmarked := getTilesBucket(t, f.catalog)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles", ""))
+	require.Same(t, unmarked, getTilesBucket(t, f.catalog))
+
+	marked := markForDeletion(t, f.catalog)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles", ""))
+	require.NotSame(t, marked, getTilesBucket(t, f.catalog), "the entry needs a new revision")
+	require.Equal(t, marked, getTilesBucket(t, f.catalog), "the deletion continues if its client still waits")
+}
+
+func TestCreateBucketReplacesAConcurrentlyDeletedBucket(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) {
+		buckets := config.Catalog
+		config.Catalog = hookedCatalog{buckets, func(method string) {
+			if method == "UpdateBucket" {
+				require.NoError(t, buckets.DeleteBucket(t.Context(), getTilesBucket(t, buckets)))
+			}
+		}}
+	})
+	marked := markForDeletion(t, f.catalog)
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles", ""))
+	require.False(t, marked.HasSameIdentity(getTilesBucket(t, f.catalog)))
+}

@@ -23,7 +23,8 @@ func (s *Server) deleteBucket(r *request) error {
 		return err
 	}
 	var marked catalog.Bucket
-	if err := s.config.Catalog.UpdateBucket(r.newChangeContext(), r.bucket, func(bucket *catalog.Bucket) {
+	ctx := r.newChangeContext()
+	if err := s.config.Catalog.UpdateBucket(ctx, r.bucket, func(bucket *catalog.Bucket) {
 		if bucket.DeletionToken == "" {
 			bucket.DeletionToken, bucket.DeletionCount = rand.Text(), bucket.DeletionCount+1
 		}
@@ -31,7 +32,7 @@ func (s *Server) deleteBucket(r *request) error {
 	}); err != nil {
 		return convertCatalogError(err)
 	}
-	if err := s.deleteMarkedBucket(r.newChangeContext(), &marked); err != nil {
+	if err := s.deleteMarkedBucket(ctx, &marked); err != nil {
 		// A mark that stays is cleared by the next write, which then depends on the control plane.
 		_ = s.retainBucket(r.bucket)
 		return err
@@ -73,13 +74,18 @@ func (s *Server) checkBucketEmpty(bucket *catalog.Bucket) error {
 // retainBucket fails if requested was deleted, and cancels a pending deletion. Without one it reads
 // only local memory, as long as the catalog has its lease.
 func (s *Server) retainBucket(requested *catalog.Bucket) error {
+	return s.updateMarkedBucket(requested, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
+}
+
+// updateMarkedBucket fails if requested was deleted, and applies update if its deletion is pending.
+func (s *Server) updateMarkedBucket(requested *catalog.Bucket, update func(*catalog.Bucket)) error {
 	hasLease := s.config.Catalog.HasLease()
 	bucket, err := s.config.Catalog.GetBucket(context.Background(), requested.Name)
 	if err == nil && !requested.HasSameIdentity(bucket) {
 		err = catalog.ErrNoSuchBucket
 	}
 	if err == nil && bucket.DeletionToken != "" {
-		err = s.config.Catalog.UpdateBucket(context.Background(), bucket, func(bucket *catalog.Bucket) { bucket.DeletionToken = "" })
+		err = s.config.Catalog.UpdateBucket(context.Background(), bucket, update)
 	} else if err == nil && !hasLease {
 		return s.checkFence(bucket)
 	}

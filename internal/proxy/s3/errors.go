@@ -37,6 +37,8 @@ func classifyError(err error) *s3err.Error {
 		return errSlowDown
 	case errors.Is(err, object.ErrUndecided):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "the outcome of the conditional write is unknown; read the object before a retry"}
+	case errors.Is(err, errProbeUnanswered):
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "the proxy could not confirm in time that the client is still connected; retry with backoff"}
 	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
 	case errors.Is(err, object.ErrNotFound):
