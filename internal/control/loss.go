@@ -43,9 +43,12 @@ type Loss struct {
 	RequiredServers []string `json:"required_servers,omitempty"`
 	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
 	HiddenKeys []string `json:"-"`
+
+	// passedComparisons lets checkMarkers scan a partition again only if its servers have changed.
+	passedComparisons map[protocol.PartitionID]markerComparison
 }
 
-// FindLoss fails if it finds no loss only because servers are down that may return.
+// FindLoss fails if it finds no loss only because servers are down that may return, or if a write is known only to failing servers.
 func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials, store object.Store) (*Loss, error) {
 	cluster, err := o.queryCluster(ctx, credentials)
 	if err != nil {
@@ -82,7 +85,10 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 	if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
 		return loss, errAwaited
 	}
-	return loss, cluster.Map.ClusterVersion.Require(format.Version2, "accepting a loss")
+	if err := cluster.Map.ClusterVersion.Require(format.Version2, "accepting a loss"); err != nil {
+		return loss, err
+	}
+	return loss, prober.checkMarkers(ctx, cluster, loss)
 }
 
 func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.PartitionID, keys []string) {
@@ -115,18 +121,39 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 		if err != nil {
 			return err
 		}
-		blocked := slices.DeleteFunc(slices.Clone(loss.Partitions), func(partition protocol.PartitionID) bool { return !cluster.IsBlocked(partition) })
-		if len(blocked) == 0 {
+		// A quorum of promoted witnesses would not wait for the markers that a new holder inherits.
+		var blocked, promotable []protocol.PartitionID
+		var pendingCount int
+		for _, partition := range loss.Partitions {
+			isInheriting, err := prober.isInheriting(ctx, cluster, partition)
+			if err != nil {
+				return err
+			}
+			isBlocked := cluster.IsBlocked(partition)
+			if isBlocked {
+				blocked = append(blocked, partition)
+			}
+			if isBlocked && !isInheriting {
+				promotable = append(promotable, partition)
+			}
+			if isBlocked || isInheriting {
+				pendingCount++
+			}
+		}
+		if pendingCount == 0 {
 			return prober.promoteWitnesses(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
 		}
 		if time.Now().After(deadline) {
-			return errors.Join(fmt.Errorf("%d partitions still refuse writes after %s", len(blocked), lossTimeout), errPrevious)
+			return errors.Join(fmt.Errorf("%d partitions still refuse writes after %s", pendingCount, lossTimeout), errPrevious)
+		}
+		if err := prober.checkMarkers(ctx, cluster, loss); err != nil {
+			return err
 		}
 		m, err := o.abandonRemovedHolders(ctx, prober, cluster, blocked)
 		if errPrevious = err; err == errNotChosen {
 			continue
 		} else if err == nil && m.Version == cluster.Map.Version {
-			err = prober.promoteWitnesses(ctx, cluster, blocked, (*health.Partition).SelectNewWitnesses)
+			err = prober.promoteWitnesses(ctx, cluster, promotable, (*health.Partition).SelectNewWitnesses)
 		}
 		if err != nil {
 			return err

@@ -129,7 +129,7 @@ func (p *prober) scanKeys(ctx context.Context, cluster *health.Cluster, partitio
 			if s.isRemoved = append(s.isRemoved, isRemoved); isRemoved && visitDependent != nil && index < protocol.SlotCount {
 				voters &^= 1 << index
 			}
-			if s.peers = append(s.peers, p.getClient(s.m.ClusterID).GetPeer(uint32(id), node.Address)); index < protocol.SlotCount {
+			if s.peers = append(s.peers, p.getNodePeer(s.m, id)); index < protocol.SlotCount {
 				s.holderCount++
 			}
 		}
@@ -303,10 +303,14 @@ func (s *partitionScanner) queryKeys(ctx context.Context, peerIndex int, keys []
 }
 
 // scanPartition sends request with its assignment in m, and fails unless the reply has protocol.StatusOK.
-func scanPartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, request *protocol.ScanRequest) (reply *protocol.ScanReply, err error) {
+func scanPartition(ctx context.Context, peer *rpc.Peer, m *placement.Map, request *protocol.ScanRequest) (*protocol.ScanReply, error) {
+	request.Assignment = m.Partitions[request.Partition]
+	return exchangeScan(ctx, peer, request)
+}
+
+func exchangeScan(ctx context.Context, peer *rpc.Peer, request *protocol.ScanRequest) (reply *protocol.ScanReply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	request.Assignment = m.Partitions[request.Partition]
 	payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendScanRequest(nil, request)))
 	if err == nil {
 		reply, err = wire.DecodeScanReply(payload)

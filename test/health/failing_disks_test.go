@@ -49,17 +49,37 @@ func TestRemovedServersStartAgainOnDisksThatFailWrites(t *testing.T) {
 	require.Empty(t, h.listRefusedKeys())
 }
 
+func TestAcceptLossRefusesToDiscardTheKeysOfFailingServers(t *testing.T) {
+	h := startHarness(t, 19)
+	holders := h.listHolders("0")
+	failing, wiped := holders[:5], holders[5:]
+	h.setFaults(fault.Settings{SyncError: true}, failing...)
+	h.Kill(failing...)
+	h.RunCommand(append([]string{"node", "replace"}, failing...)...)
+	h.Kill(wiped...)
+	h.removeDirectories(wiped...)
+	h.Restart(holders...)
+	h.waitUntil("the refusal of accept-loss", func() bool {
+		return strings.Contains(fmt.Sprint(h.tryCommand("repair", "accept-loss")), "only these failing servers know")
+	})
+}
+
+// listHolders returns the names of the servers of key, in the order of their slots.
+func (h *harness) listHolders(key string) (names []string) {
+	var report inspect.Report
+	require.NoError(h.t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, key, "--json")), &report))
+	for _, slot := range report.Slots {
+		names = append(names, slot.Node)
+	}
+	return names
+}
+
 // putLargeObjectsAndSelectHolders returns the sorted names of five servers of one partition.
 func (h *harness) putLargeObjectsAndSelectHolders() []string {
 	h.repeatCount = 10_000
 	h.putAllObjects()
 	h.RunCommand("repair", "status", "--wait")
-	var report inspect.Report
-	require.NoError(h.t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, "0", "--json")), &report))
-	var names []string
-	for _, slot := range report.Slots[:5] {
-		names = append(names, slot.Node)
-	}
+	names := h.listHolders("0")[:5]
 	slices.Sort(names)
 	return names
 }
