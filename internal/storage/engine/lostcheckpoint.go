@@ -3,8 +3,10 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -37,7 +39,10 @@ func (x *index) findUnlistedCheckpoint(opened logPosition) (latest *logPosition,
 			continue
 		}
 		// Any other error means that a crash has interrupted the write of the table.
-		if header, err := x.readTableCheckpoint(name); isDiskFailure(err) {
+		if header, err := x.readTableCheckpoint(name); errors.Is(err, syscall.EIO) {
+			// A torn sector fails every read, and the table may hold a checkpoint. %v hides the errno, so that the index is rebuilt.
+			return nil, fmt.Errorf("read the unlisted table=%q: %v", name, err)
+		} else if isDiskFailure(err) {
 			return nil, err
 		} else if err == nil && header != nil && !opened.isAfter(header.position.logPosition) {
 			opened, latest = header.position.logPosition, &header.position.logPosition

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
@@ -97,6 +99,28 @@ func TestTruncatedManifestLosesNoFragment(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestReadErrorInAnUnlistedTableRebuildsTheIndex(t *testing.T) {
+	const tableName = "999999" + indexTableSuffix
+	for _, version := range []format.Version{format.Version2, format.Version3} {
+		options := newManualOptions(vfs.NewMem())
+		options.InitialFormat = version
+		s := openStore(t, options)
+		writeVersion(t, s, "key", 1, 1000)
+		require.NoError(t, s.Close())
+		require.NoError(t, directory{s.fs, s.index.directory}.writeFile(tableName, strings.Repeat("x", 4096)))
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableName) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+
+		s = openStoppedStore(t, options)
+		require.ErrorContains(t, s.GetRecovery().Damage, tableName)
+		requireVersion(t, s, "key", 1, 1000)
 	}
 }
 
