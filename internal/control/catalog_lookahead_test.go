@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
@@ -74,6 +75,51 @@ func TestLookaheadPassesNoCompletedBucketChange(t *testing.T) {
 			require.ErrorIs(t, err, errCatalogUnconfirmed)
 		})
 	}
+}
+
+// queueEmptyEntry returns the result of a call of storeEmptyEntry that writeLogExclusively admits only after releaseQueue.
+func (c *testCluster) queueEmptyEntry() (_ <-chan error, releaseQueue func()) {
+	author, result := c.connect(c.t.TempDir(), true), make(chan error, 1)
+	require.NoError(c.t, author.flushSemaphore.Acquire(c.t.Context(), 1))
+	go func() { result <- author.storeEmptyEntry() }()
+	return result, func() { author.flushSemaphore.Release(1) }
+}
+
+func TestLaterChangeReplacesAQueuedSecondEntry(t *testing.T) {
+	c := startLoggingCluster(t)
+	result, releaseQueue := c.queueEmptyEntry()
+	defer releaseQueue()
+	waitUntil(t, "the result of storeEmptyEntry", func() bool {
+		_, err := c.changeCatalog(t.Context(), c.log, format.Version3, emptyEdit)
+		return err == nil && len(result) > 0
+	})
+	require.NoError(t, <-result)
+}
+
+func TestChangeInTheOutboxReplacesNoSecondEntry(t *testing.T) {
+	c := startLoggingCluster(t)
+	result, releaseQueue := c.queueEmptyEntry()
+	for range 5 {
+		_, err := c.changeCatalog(t.Context(), nil, format.Version2, emptyEdit)
+		require.NoError(t, err)
+	}
+	releaseQueue()
+	require.NoError(t, <-result)
+	position, err := c.readLogPosition(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, position.outboxCount)
+}
+
+func TestReuseOfANameStoresTheSecondEntryOfAnInterruptedDeletion(t *testing.T) {
+	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "FIRST"}
+	author := c.connect(t.TempDir(), true)
+	require.NoError(t, author.CreateBucket(t.Context(), bucket))
+	require.NoError(t, author.changeBucket(t.Context(), &bucket, bucket.FormatKey(""), func(*catalog.Bucket) (*catalog.Bucket, error) { return nil, nil }))
+	deletionSequence := c.readContents().LogSequence
+	require.NoError(t, author.CreateBucket(t.Context(), catalog.Bucket{Name: bucket.Name, ID: "SECOND"}))
+	secondEntry, err := c.log.ReadChange(deletionSequence + 1)
+	require.NoError(t, err)
+	require.Empty(t, secondEntry.Buckets)
 }
 
 func TestSlowReadOfAnEntryPostponesNoChange(t *testing.T) {

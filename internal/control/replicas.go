@@ -120,8 +120,33 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 func (c *Client) WaitForAllProxies(ctx context.Context) error { return c.waitForProbes(ctx) }
 
 // storeEmptyEntry is storeSecondEntry for a change of a bucket. That has taken effect, so its client is not checked again.
+// Any later entry can be the second one, so it leaves the queue of writeLogExclusively once another change has stored one.
 func (c *Client) storeEmptyEntry() error {
-	return c.writeLogExclusively(c.lifetime, func() error { return c.storeSecondEntry(c.lifetime, c.log, c.GetClusterVersion(), emptyEdit) })
+	storeEntry := func() error { return c.storeSecondEntry(c.lifetime, c.log, c.GetClusterVersion(), emptyEdit) }
+	if initial, err := c.readLogPosition(c.lifetime); err == nil && initial.sequence > 0 {
+		ctx, cancel := context.WithCancel(c.lifetime)
+		defer cancel()
+		go c.cancelAfterSequence(ctx, cancel, initial.sequence)
+		if err := c.writeLogExclusively(ctx, storeEntry); err != context.Canceled {
+			return err
+		} else if current, err := c.readLogPosition(c.lifetime); err != nil || current.sequence-current.outboxCount > initial.sequence {
+			return err
+		}
+	}
+	return c.writeLogExclusively(c.lifetime, storeEntry)
+}
+
+// cancelAfterSequence calls cancel when ctx ends, or once the copy of the catalog has a change after sequence.
+func (c *Client) cancelAfterSequence(ctx context.Context, cancel func(), sequence int64) {
+	defer cancel()
+	changes, unsubscribe := c.Subscribe()
+	defer unsubscribe()
+	for ctx.Err() == nil && c.state.Load().catalog.LogSequence <= sequence {
+		select {
+		case <-changes:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // storeSecondEntry must follow every change of an existing bucket or access key, because Client.lookAhead ignores the last entry
