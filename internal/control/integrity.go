@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,10 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -47,6 +51,8 @@ type revisionChecksums struct {
 	Revision int64 `json:"revision"`
 	// Checksums has the result of computeEntryChecksum for each key, in ascending order.
 	Checksums []uint32 `json:"checksums"`
+	// ConsistentIndex, unless 0, is an index of the raft log at which the database has Revision.
+	ConsistentIndex uint64 `json:"consistent_index,omitempty"`
 }
 
 func computeEntryChecksum(entry *mvccpb.KeyValue) uint32 {
@@ -116,15 +122,38 @@ func newDatabaseVerifier(etcdDirectory string) *databaseVerifier {
 	return v
 }
 
-// loadChecksums ignores a file that is damaged, or newer than store, as in a copy of a running member's directory.
-func (v *databaseVerifier) loadChecksums(store mvcc.KV) {
+// readConsistentIndex returns the index of the last raft entry that a stopped member has applied to its database.
+// It returns 0 for a database that it cannot open, which etcd then creates or reports.
+func readConsistentIndex(etcdDirectory string) (index uint64) {
+	file, err := bbolt.Open(datadir.ToBackendFileName(etcdDirectory), 0, &bbolt.Options{ReadOnly: true, Timeout: requestTimeout})
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	_ = file.View(func(transaction *bbolt.Tx) error {
+		if bucket := transaction.Bucket(schema.Meta.Name()); bucket != nil {
+			if value := bucket.Get(schema.MetaConsistentIndexKeyName); len(value) == 8 {
+				index = binary.BigEndian.Uint64(value)
+			}
+		}
+		return nil
+	})
+	return index
+}
+
+// loadChecksums ignores a file that is damaged, or newer than store, as in a copy of a running member's directory. It fails if
+// store has lost a revision that raft will not apply again. initialIndex is the result of readConsistentIndex before the start.
+func (v *databaseVerifier) loadChecksums(store mvcc.KV, initialIndex uint64) error {
 	var stored *revisionChecksums
 	data, err := os.ReadFile(v.path)
 	if err == nil {
 		stored, err = decodeJSON[revisionChecksums]([]byte(checksumsFileName), data)
 	}
-	if err == nil && stored.Revision > store.Rev() {
-		err = fmt.Errorf("the file has revision=%d and the database has revision=%d", stored.Revision, store.Rev())
+	if revision := store.Rev(); err == nil && stored.Revision > revision {
+		err = fmt.Errorf("%s has revision=%d and the database has revision=%d", checksumsFileName, stored.Revision, revision)
+		if stored.ConsistentIndex != 0 && initialIndex >= stored.ConsistentIndex {
+			return v.addRecoveryInstructions(fmt.Errorf("%w: %w", errDatabaseDamaged, err))
+		}
 	}
 	if err == nil {
 		v.storedRevision = stored.Revision
@@ -133,6 +162,11 @@ func (v *databaseVerifier) loadChecksums(store mvcc.KV) {
 		// The database may reach the file's revision with other changes.
 		slog.Warn("discarding the checksums of the control database", "error", errors.Join(err, os.Remove(v.path)))
 	}
+	return nil
+}
+
+func (v *databaseVerifier) addRecoveryInstructions(err error) error {
+	return fmt.Errorf("%w: remove %s, and add the member again or restore a backup", err, filepath.Dir(v.path))
 }
 
 // readAllKeys reads the current revision if revision is 0.
@@ -140,9 +174,9 @@ func readAllKeys(store mvcc.KV, revision int64) (*mvcc.RangeResult, error) {
 	return store.Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{Rev: revision})
 }
 
-// verifyDatabase compares store with the latest checksums, and then records those of its current revision.
-func (v *databaseVerifier) verifyDatabase(store mvcc.KV) error {
-	latest := v.latest.Load()
+// verifyDatabase compares the database of server with the latest checksums, and then records those of its current revision.
+func (v *databaseVerifier) verifyDatabase(server *etcdserver.EtcdServer) error {
+	store, latest := server.KV(), v.latest.Load()
 	current, err := readAllKeys(store, 0)
 	if err != nil {
 		return err
@@ -154,10 +188,10 @@ func (v *databaseVerifier) verifyDatabase(store mvcc.KV) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w: remove %s, and add the member again or restore a backup", err, filepath.Dir(v.path))
+		return v.addRecoveryInstructions(err)
 	}
 	if current.Rev != v.storedRevision && slices.ContainsFunc(current.KVs, requiresVersion3) {
-		v.recordChecksums(store, current)
+		v.recordChecksums(server, current)
 	}
 	return nil
 }
@@ -167,14 +201,15 @@ func requiresVersion3(entry mvccpb.KeyValue) bool {
 }
 
 // recordChecksums only logs a failure, which leaves the file of an earlier revision.
-func (v *databaseVerifier) recordChecksums(store mvcc.KV, current *mvcc.RangeResult) {
+func (v *databaseVerifier) recordChecksums(server *etcdserver.EtcdServer, current *mvcc.RangeResult) {
 	next := &revisionChecksums{Revision: current.Rev}
 	for index := range current.KVs {
 		next.Checksums = append(next.Checksums, computeEntryChecksum(&current.KVs[index]))
 	}
 	slices.Sort(next.Checksums)
-	v.latest.Store(next)
-	store.Commit() // After a crash, the database must have the file's revision.
+	v.latest.Store(new(*next))
+	server.KV().Commit() // After a crash, the database must have the file's revision.
+	next.ConsistentIndex, _ = schema.ReadConsistentIndex(server.Backend().ReadTx())
 	if err := fsutil.WriteFile(v.path, []byte(encodeWithChecksum(checksumsFileName, next, format.Version3)), 0o600); err != nil {
 		v.logLimiter.Do(func() { slog.Warn("cannot write the checksums of the control database", "error", err) })
 		return
@@ -196,7 +231,7 @@ func (v *databaseVerifier) runVerifications(server *etcdserver.EtcdServer) {
 			continue
 		}
 		started, revision = time.Now(), server.KV().Rev()
-		if err := v.verifyDatabase(server.KV()); err != nil {
+		if err := v.verifyDatabase(server); err != nil {
 			v.failures <- err
 			return
 		}

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/testutil/knownissue"
@@ -111,6 +115,49 @@ func TestMemberStartsWithUnusableChecksums(t *testing.T) {
 		require.NoError(t, os.WriteFile(member.getChecksumsPath(), []byte(content), 0o600))
 		require.NoError(t, member.checkStart(t))
 	}
+}
+
+func TestMemberThatHasLostItsLastRevisionDoesNotStart(t *testing.T) {
+	member := startLoggingCluster(t).members[0]
+	member.stop()
+	firstLostKey := mvcc.RevToBytes(mvcc.Revision{Main: member.server.verifier.storedRevision}, mvcc.NewRevBytes())
+	file, err := bbolt.Open(datadir.ToBackendFileName(member.getEtcdDirectory()), 0, nil)
+	require.NoError(t, err)
+	require.NoError(t, file.Update(func(transaction *bbolt.Tx) (err error) {
+		cursor := transaction.Bucket(schema.Key.Name()).Cursor()
+		for key, _ := cursor.Seek(firstLostKey); key != nil && err == nil; key, _ = cursor.Seek(firstLostKey) {
+			err = cursor.Delete()
+		}
+		return err
+	}))
+	require.NoError(t, file.Close())
+	require.ErrorIs(t, member.checkStart(t), errDatabaseDamaged)
+}
+
+func TestMemberStartsFromACopyWithNewerChecksums(t *testing.T) {
+	c := startLoggingCluster(t)
+	member, directory := c.members[0], t.TempDir()
+	member.stop()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(member.options.Directory)))
+	member.start(t)
+	waitUntil(t, "a write", func() bool { _, err := c.commit(t.Context(), nil, touchCatalog()); return err == nil })
+	member.stop()
+	newerPath := member.getChecksumsPath()
+	member.options.Directory = directory
+	require.NoError(t, os.Rename(newerPath, member.getChecksumsPath()))
+	require.NoError(t, member.checkStart(t))
+}
+
+func TestMissingKeyIsDetectedAfterALaterWrite(t *testing.T) {
+	c := startLoggingCluster(t)
+	server, verifier := c.members[0].server.etcd.Server, newDatabaseVerifier(t.TempDir())
+	require.NoError(t, verifier.verifyDatabase(server))
+	// The additional checksum represents a key that the database has lost.
+	recorded := verifier.latest.Load()
+	recorded.Checksums = append(recorded.Checksums, math.MaxUint32)
+	_, err := c.commit(t.Context(), nil, touchCatalog())
+	require.NoError(t, err)
+	require.ErrorIs(t, verifier.verifyDatabase(server), errDatabaseDamaged)
 }
 
 // crashAfterChange stops the first member as if it had crashed before it recorded the checksums of change.

@@ -82,14 +82,16 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, verifier.filterResponse)}
 	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
+	initialIndex := readConsistentIndex(config.Dir)
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
 	_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read while etcd has a log.
 	filter.local = database{etcd: v3client.New(etcd.Server)}
-	verifier.loadChecksums(etcd.Server.KV())
-	filter.startError = verifier.verifyDatabase(etcd.Server.KV())
+	if filter.startError = verifier.loadChecksums(etcd.Server.KV(), initialIndex); filter.startError == nil {
+		filter.startError = verifier.verifyDatabase(etcd.Server)
+	}
 	close(filter.started)
 	s.etcd, s.local = etcd, filter.local
 	if filter.startError != nil {
