@@ -83,7 +83,7 @@ func dialDatabase(access Access) (database, error) {
 // would hold a request until its timeout. It refuses before it does anything, so a write can be repeated too.
 func skipLeaderlessMembers(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	switch request.(type) {
-	case *etcdserverpb.RangeRequest, *etcdserverpb.TxnRequest:
+	case *etcdserverpb.RangeRequest, *etcdserverpb.TxnRequest, *etcdserverpb.LeaseGrantRequest, *etcdserverpb.LeaseRevokeRequest:
 		ctx = clientv3.WithRequireLeader(ctx)
 	default:
 		return invoke(ctx, method, request, reply, connection, options...)

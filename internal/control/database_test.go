@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"io"
 	"net"
 	"slices"
@@ -78,4 +79,12 @@ func TestRequestsAvoidAMemberWithoutALeader(t *testing.T) {
 	require.NoError(t, err)
 	defer operator.Close()
 	waitForConsecutiveReads(t, operator)
+	for range 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		lease, err := operator.etcd.Grant(ctx, registrationTTLSeconds)
+		require.NoError(t, err)
+		_, err = operator.etcd.Revoke(ctx, lease.ID)
+		require.NoError(t, err)
+	}
 }

@@ -33,7 +33,13 @@ func (o *Operator) addNodes(ctx context.Context, changes NodeChanges) (*placemen
 	if err != nil {
 		return nil, o.wrapError(err)
 	}
-	defer session.Close()
+	defer func() {
+		// After a cancellation of ctx, session.Close would leave the lock until its lease expires.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		session.Orphan()
+		_, _ = o.etcd.Revoke(ctx, session.Lease())
+	}()
 	if err := concurrency.NewMutex(session, nodeAdditionLockPrefix).Lock(ctx); err != nil {
 		return nil, o.wrapError(err)
 	}

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/placement"
@@ -70,6 +72,20 @@ func TestRefusedAndConcurrentAdditionsSkipNoNodeID(t *testing.T) {
 	m, err := c.readMap(t.Context())
 	require.NoError(t, err)
 	require.Len(t, m.Nodes, len(c.servers))
+}
+
+func TestCanceledAdditionReleasesItsLock(t *testing.T) {
+	c := startLoggingCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, server := range c.servers {
+		server.registry.PutRecord = func(string, []byte) error { cancel(); return nil }
+	}
+	_, err := c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})
+	require.Error(t, err)
+	locks, err := c.readKeys(t.Context(), nodeAdditionLockPrefix, clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Empty(t, locks.Kvs)
 }
 
 func TestKnownIssueCopiesWithoutACommonServerAssignOneNodeIDTwice(t *testing.T) {
