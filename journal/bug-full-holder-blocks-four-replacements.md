@@ -11,6 +11,6 @@
 Each quorum omits at most 4 of the remaining holders and has at least 5, so any two intersect. The controller cannot do this alone, because a join also needs 10 servers that store the epoch.
 
 **Cost.** The operator must run the command. Each omitted holder lowers by one the number of wiped disks that an unpublished choice survives.
-If the full holder can still store a vote, `status` reports the partition as blocked until the controller has replaced the lost holders.
+If the full holder can still store a vote, `status` reports [`full-quorum`](bug-one-lost-disk-is-reported-as-too-many.md) until the controller has replaced the lost holders.
 
 **Tests.** `TestAcceptedLossOmitsUpToFourFullHoldersOfTen`, `TestFullHolderAndFourLostHoldersBlockAPartition`. The tester's script passed with 4 and with 5 lost disks.

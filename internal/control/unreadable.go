@@ -78,7 +78,7 @@ func (p *prober) describeLoss(ctx context.Context, cluster *health.Cluster) (des
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
 	for index := 0; description == "" && index < len(cluster.Partitions); index++ {
-		if partition := protocol.PartitionID(index); cluster.IsBlocked(partition) {
+		if partition := protocol.PartitionID(index); cluster.HasLostTooManyDisks(partition) {
 			description = fmt.Sprintf("partition %d has lost too many disks to recover: see `ecstore repair accept-loss`", partition)
 		} else if cluster.MayHaveLostObjects(partition) && errors.Is(p.scanUnreadable(ctx, cluster, partition, nil, func(UnreadableKey) bool { return false }), errScanStopped) {
 			description = fmt.Sprintf("partition %d has objects that cannot be rebuilt: see `ecstore object list-unreadable`", partition)

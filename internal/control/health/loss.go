@@ -14,11 +14,16 @@ func (c *Cluster) MayHaveLostObjects(partition protocol.PartitionID) bool {
 	return p.countUnfoundObjects() > 0 && p.Voters == protocol.AllSlots && c.FormatAwaitedServers(partition) == ""
 }
 
-// IsBlocked reports whether the partition can neither replace its removed holders nor catch up, although
-// all its other servers respond.
+// IsBlocked reports whether the acceptance of a loss applies to the partition.
 func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
+	return c.HasLostTooManyDisks(partition) || c.needsFullHolder(partition)
+}
+
+// HasLostTooManyDisks reports whether the partition can neither replace its removed holders nor catch up, although
+// all its other servers respond.
+func (c *Cluster) HasLostTooManyDisks(partition protocol.PartitionID) bool {
 	p, assignment := &c.Partitions[partition], &c.Map.Partitions[partition]
-	if c.isReplacementBlocked(partition) {
+	if lostCount, _ := c.countImpairedHolders(partition); lostCount > 0 && len(p.AwaitedDestinations) > 0 {
 		return c.FormatAwaitedServers(partition) == ""
 	}
 	if p.Counted.Count() >= protocol.CommitQuorum && p.HasQuorum() || c.FormatAwaitedServers(partition) != "" {
@@ -35,10 +40,15 @@ func (c *Cluster) IsBlocked(partition protocol.PartitionID) bool {
 	return assignment.Joining == 0 || slices.ContainsFunc(ListServers(assignment), func(id protocol.NodeID) bool { return !c.Nodes[id-1].IsWorking() })
 }
 
-// isReplacementBlocked reports whether a removed, failed holder keeps its slot because of a failed destination, or because
-// full holders, which may be unable to store an epoch, complete the quorum. With more than 4 of those, no replacement restores writes.
-func (c *Cluster) isReplacementBlocked(partition protocol.PartitionID) bool {
-	var lostCount, fullCount int
+// needsFullHolder reports whether the replacement of a lost holder needs the vote of a full one, which may be unable to store it.
+// With more than 4 full holders, no replacement restores writes.
+func (c *Cluster) needsFullHolder(partition protocol.PartitionID) bool {
+	lostCount, fullCount := c.countImpairedHolders(partition)
+	return fullCount > 0 && fullCount <= protocol.MaxUnavailableSlots && lostCount+fullCount > protocol.MaxUnavailableSlots && c.FormatAwaitedServers(partition) == ""
+}
+
+// countImpairedHolders counts a holder as lost if it is removed and has failed.
+func (c *Cluster) countImpairedHolders(partition protocol.PartitionID) (lostCount, fullCount int) {
 	for _, id := range c.Map.Partitions[partition].Nodes {
 		if n := &c.Nodes[id-1]; n.State == placement.StateRemoved && !n.IsWorking() {
 			lostCount++
@@ -46,8 +56,7 @@ func (c *Cluster) isReplacementBlocked(partition protocol.PartitionID) bool {
 			fullCount++
 		}
 	}
-	needsFullHolder := fullCount > 0 && fullCount <= protocol.MaxUnavailableSlots && lostCount+fullCount > protocol.MaxUnavailableSlots
-	return lostCount > 0 && (needsFullHolder || len(c.Partitions[partition].AwaitedDestinations) > 0)
+	return lostCount, fullCount
 }
 
 // FormatAwaitedServers names the servers that the partition lists or awaits as destinations, and that are neither removed nor known to work.

@@ -45,3 +45,20 @@ func TestFailedDestinationIsAwaitedUntilItIsRemoved(t *testing.T) {
 	destination.State = placement.StateRemoved
 	require.True(t, assessCluster().IsBlocked(0))
 }
+
+func TestOneLostHolderBesideFourFullOnesIsNotReportedAsALoss(t *testing.T) {
+	m := buildTestMap(t, 18)
+	probes, holders := newHealthyProbes(m), m.Partitions[0].Nodes
+	m.GetNode(holders[0]).State = placement.StateRemoved
+	stopServer(&probes[holders[0]-1])
+	for _, id := range holders[1:5] {
+		probes[id-1].Report.Status.Full = true
+	}
+	c := Assess(m, probes)
+	var codes []string
+	for _, problem := range c.ListProblems(new(c.Summarize())) {
+		codes = append(codes, problem.Code)
+	}
+	require.NotContains(t, codes, "blocked")
+	require.Contains(t, codes, "full-quorum")
+}

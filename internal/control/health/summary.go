@@ -40,7 +40,7 @@ type Summary struct {
 	Partitions            int `json:"partitions"`
 	DegradedPartitions    int `json:"degraded_partitions"`
 	UnavailablePartitions int `json:"unavailable_partitions"`
-	// BlockedPartitions are those of Cluster.IsBlocked.
+	// BlockedPartitions have lost too many disks to recover.
 	BlockedPartitions int `json:"blocked_partitions"`
 	// PartitionsBySlots is indexed by the size of Partition.GetAvailable.
 	PartitionsBySlots [protocol.SlotCount + 1]int `json:"partitions_by_available_slots"`
@@ -77,7 +77,7 @@ func (c *Cluster) Summarize() Summary {
 		p := &c.Partitions[index]
 		countIf(&s.DegradedPartitions, p.IsDegraded())
 		countIf(&s.UnavailablePartitions, p.IsUnavailable())
-		countIf(&s.BlockedPartitions, c.IsBlocked(protocol.PartitionID(index)))
+		countIf(&s.BlockedPartitions, c.HasLostTooManyDisks(protocol.PartitionID(index)))
 		s.PartitionsBySlots[p.GetAvailable().Count()]++
 		s.MissingFragments += p.countMissingFragments()
 		s.UnfoundObjects += p.countUnfoundObjects()
@@ -125,6 +125,14 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 		summary.UnfoundObjects, protocol.DataFragmentCount)
 	addIf(summary.BlockedPartitions > 0, "blocked", "%d partitions have lost too many disks to recover: see `ecstore repair accept-loss`", summary.BlockedPartitions)
 	addIf(summary.UnavailablePartitions > 0, "unavailable", "%d partitions refuse writes", summary.UnavailablePartitions)
+	fullQuorumCount := 0
+	for partition := range protocol.PartitionID(len(c.Partitions)) {
+		if c.needsFullHolder(partition) && !c.HasLostTooManyDisks(partition) {
+			fullQuorumCount++
+		}
+	}
+	addIf(fullQuorumCount > 0, "full-quorum", "%d partitions need votes from full servers to replace their lost servers: "+
+		"if this persists while the replacements run, free space on the full servers or see `ecstore repair accept-loss`", fullQuorumCount)
 	awaited := c.formatAwaitedDestinations()
 	addIf(awaited != "", "pending-epoch", "partitions cannot change holders without the destinations of their chosen moves: %s. "+
 		"Start these servers, or run `ecstore node replace` on all lost servers and then `ecstore repair accept-loss`", awaited)
