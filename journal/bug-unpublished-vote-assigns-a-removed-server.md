@@ -13,7 +13,9 @@ The move thus takes effect as if it had preceded the drain.
 
 **Second fix.** A restore between an accept round and its publication lost the record. A new or resumed controller now reads the holders' votes, with ballot 0, and records the accepted ones.
 That costs one message per server, and no write in a partition without a vote. A choice that it finds later is [published only if its new holders can join](bug-postponed-vote-assigns-a-stopped-server.md).
-A server that was removed in between can still get the slot, since a choice cannot be withdrawn, and is then replaced again.
+
+**Open.** A server that was removed in between can still get the slot, since a choice cannot be withdrawn, and is then replaced again.
 
 **Tests.** `TestControllerPublishesTheChoiceOfAnInterruptedStep`, `TestUnrecordedProposalBindsNoLaterChange`, `TestPendingVoteWaitsForTenWorkingHolders`,
-`TestRestoredControllerPublishesAnEarlierChoice`, `TestRecoveryOfPendingVotesContinuesUntilAQuorumReplies`.
+`TestRestoredControllerPublishesAnEarlierChoice`, `TestRecoveryOfPendingVotesContinuesUntilAQuorumReplies`,
+`TestControllerRepeatsTheRecoveryOfVotesAfterAPause`, and the expected failure `TestKnownIssuePendingVoteAssignsARemovedServer`.

@@ -33,6 +33,20 @@ func TestRestoredControllerPublishesAnEarlierChoice(t *testing.T) {
 	c.waitForMap("the chosen epoch", func(m *placement.Map) bool { return m.Partitions[0].Epoch == next.Partitions[0].Epoch })
 }
 
+func TestControllerRepeatsTheRecoveryOfVotesAfterAPause(t *testing.T) {
+	c := startLoggingCluster(t)
+	server := c.members[0].server
+	waitUntil(t, "an observation", func() bool { m := server.monitor.Load(); return m != nil && m.latest.Load() != nil })
+	pause, err := c.pauseMembership(t.Context())
+	require.NoError(t, err)
+	_, err = c.commit(t.Context(), nil, pause)
+	require.NoError(t, err)
+	paused := &controller{database: c.database, monitor: server.monitor.Load(), recoveredPartitions: map[protocol.PartitionID]bool{0: true}}
+	_, err = paused.runStep(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, paused.recoveredPartitions)
+}
+
 func TestDestinationOfAPendingVoteIsNotSafeToDestroy(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
 	m, err := c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})

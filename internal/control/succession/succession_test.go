@@ -9,12 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/knownissue"
 )
 
 const firstSpareNode, lastSpareNode = protocol.SlotCount + 1, protocol.SlotCount + 6
@@ -197,6 +199,14 @@ func TestPendingVoteWaitsForTenWorkingHolders(t *testing.T) {
 	require.Equal(t, expected.Partitions, m.Partitions)
 	p.IsWorking = isAnyNode
 	require.Zero(t, p.CompletePendingVotes(m))
+}
+
+func TestKnownIssuePendingVoteAssignsARemovedServer(t *testing.T) {
+	c := newTestCluster()
+	replaceHolder(c.newProposer(5, 14), c.base, 5)
+	c.base.GetNode(firstSpareNode + 5).State = placement.StateRemoved
+	holders := replaceHolder(c.newProposer(5, 14), c.base, 0).Partitions[0].Nodes
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, holders, protocol.NodeID(firstSpareNode+5)) })
 }
 
 func TestRecoveryOfPendingVotesContinuesUntilAQuorumReplies(t *testing.T) {
