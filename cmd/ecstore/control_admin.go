@@ -12,6 +12,8 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/placement"
+	"ecstore/internal/rpc"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -30,6 +32,9 @@ func newBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	command := newOperatorCommand("restore FILE", "Load a backup, or a proxy's control-cache.json, into an empty control plane", cobra.ExactArgs(1),
 		func(ctx context.Context, s *operatorSession, arguments []string) error {
+			if err := s.checkBackup(arguments[0]); err != nil {
+				return err
+			}
 			if err := s.Restore(ctx, arguments[0]); err != nil {
 				return err
 			}
@@ -41,6 +46,17 @@ func newRestoreCommand() *cobra.Command {
 		})
 	command.ValidArgsFunction = nil
 	return command
+}
+
+// checkBackup calls control.CheckBackup with the log on the storage servers of the file's map.
+func (s *operatorSession) checkBackup(path string) error {
+	closeClient := func() {}
+	defer func() { closeClient() }()
+	return control.CheckBackup(path, func(m *placement.Map) *mirror.Log {
+		client := rpc.NewClient(rpc.ClientConfig{ClusterID: m.ClusterID, Name: "operator", Credentials: s.credentials})
+		closeClient = func() { client.Close() }
+		return openCatalogLog(client, func() *placement.Map { return m }, s.credentials)
+	})
 }
 
 func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error {

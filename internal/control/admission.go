@@ -25,11 +25,13 @@ const (
 	clusterIDHeader  = "ecstore-cluster-id"
 	mapVersionHeader = "ecstore-map-version"
 	proxyHeader      = "ecstore-proxy"
+	// nameHeader has the suffix with which gRPC accepts any bytes.
+	nameHeader = "ecstore-name-bin"
 )
 
 // addIdentityHeaders is a grpc.UnaryClientInterceptor.
 func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)))
+	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)), nameHeader, a.processName)
 	if a.getClusterID != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, clusterIDHeader, a.getClusterID())
 	}
@@ -75,7 +77,7 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 	err := f.checkVersion(ctx, isWrite)
 	if err == nil {
 		mapVersion, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)
-		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), mapVersion, getHeader(ctx, proxyHeader) != "")
+		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), getHeader(ctx, nameHeader), mapVersion, getHeader(ctx, proxyHeader) != "")
 	}
 	// A process of another cluster may read, which is how it finds that out.
 	if err == nil && isWrite {

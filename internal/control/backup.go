@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/base/security"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
@@ -50,6 +51,24 @@ func (o *Operator) Backup(ctx context.Context, path string) error {
 		}
 	}
 	return writeSnapshot(path, s)
+}
+
+// CheckBackup fails if the replay of the file at path is known to end with mirror.ErrUnknownSeries. It precedes Restore,
+// after which the processes adopt the file's map. It accepts the file if the log cannot be read with that map.
+func CheckBackup(path string, openLog func(*placement.Map) *mirror.Log) error {
+	s, err := readSnapshot(path)
+	if err != nil {
+		return err
+	}
+	if sequence := s.catalog.LogSequence; mirror.IsSeriesStart(sequence) && openLog(s.clusterMap).CheckSeries(sequence) == mirror.ErrUnknownSeries {
+		return newUnknownSeriesError(sequence)
+	}
+	return nil
+}
+
+func newUnknownSeriesError(sequence int64) error {
+	return fmt.Errorf("the backup has log_sequence=%d from a `control resume --force` without the storage servers, as in a rehearsal: repeat the restore with another backup: %w",
+		sequence, mirror.ErrUnknownSeries)
 }
 
 // Restore loads a backup, or the cache file of a proxy, into an empty control plane. The servers

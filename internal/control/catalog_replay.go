@@ -90,7 +90,9 @@ func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.
 func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue, force bool) error {
 	contents, completion := restored.catalog.Clone(), []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
-	if err := recoverContents(ctx, log, &contents); err != nil && !force {
+	if err := recoverContents(ctx, log, &contents); errors.Is(err, mirror.ErrUnknownSeries) {
+		return newUnknownSeriesError(contents.LogSequence)
+	} else if err != nil && !force {
 		return err
 	} else if err != nil {
 		slog.Warn("abandoning the unreadable entries of the catalog's log: repeat later revocations and changes of buckets", "error", err)
@@ -164,6 +166,12 @@ func applyWholeLog(log *mirror.Log, contents *catalog.Contents) (firstError erro
 }
 
 func recoverContents(ctx context.Context, log *mirror.Log, contents *catalog.Contents) error {
+	// A rehearsal and a real restore can begin the same series with different contents, so the log's checkpoint is applied again.
+	if contents.LogSequence > 1 && mirror.IsSeriesStart(contents.LogSequence) {
+		if checkpoint, err := log.ReadChange(contents.LogSequence); err == nil && checkpoint != nil {
+			contents.LogSequence--
+		}
+	}
 	if err := applyWholeLog(log, contents); err != nil {
 		return err
 	} else if contents.LogSequence > 0 {

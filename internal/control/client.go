@@ -100,6 +100,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 		logChecks: make(chan struct{}, 1),
 	}
 	options.getClusterID, options.getMapVersion, options.isProxy = c.getClusterID, c.getMapVersion, options.WithCatalog
+	options.processName = options.Name
 	var err error
 	if c.database, err = dialDatabase(options.Access); err != nil {
 		return nil, err

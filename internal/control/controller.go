@@ -78,8 +78,8 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 		return m, err
 	}
 	// The servers were probed before the read, so a newer map is not from this control plane's history.
-	if newest := findNewestMapVersion(latest.cluster.Nodes); newest > m.Version {
-		return m, c.fence.checkGeneration(ctx, c.database, m.ClusterID, newest, false)
+	if findNewestMapVersion(latest.cluster.Nodes) > m.Version {
+		return m, c.fence.checkServers(ctx, c.database, m, latest.cluster.Nodes)
 	}
 	settings, err := c.readSettings(ctx)
 	if err != nil || settings.MembershipPaused {

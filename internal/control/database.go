@@ -45,6 +45,8 @@ type Access struct {
 	getMapVersion func() uint64
 	// isProxy shortens the delay before a reconnection.
 	isProxy bool
+	// processName is ClientOptions.Name.
+	processName string
 }
 
 // database holds the etcd operations that Client, Operator and the controller share.

@@ -15,12 +15,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/fsutil"
+	"ecstore/internal/control/health"
+	"ecstore/internal/placement"
 )
 
 // supersededFileName is in etcd's directory, so that it lasts as long as the state that it describes.
 const supersededFileName = "SUPERSEDED"
 
-// generationFence stops a member for good once a storage server shows it a map of a later generation: the member has
+// generationFence stops a member for good once a holder of a slot shows it a map of a later generation: the member has
 // missed a restore, and its control plane would act beside the restored one.
 type generationFence struct {
 	path string
@@ -46,9 +48,21 @@ func (f *generationFence) newSupersededError() error {
 	return fmt.Errorf("this member has missed a restore of the control plane: remove %s, and add the member again or repeat the restore", filepath.Dir(f.path))
 }
 
+// checkServers calls checkGeneration for each of nodes that has reported a newer map than m.
+func (f *generationFence) checkServers(ctx context.Context, local database, m *placement.Map, nodes []health.Node) (lastError error) {
+	for index := range nodes {
+		if node := &nodes[index]; node.MapVersion > m.Version {
+			if err := f.checkGeneration(ctx, local, m.ClusterID, node.Name, node.MapVersion, false); err != nil {
+				lastError = fmt.Errorf("server %q has map_version=%d, and the control plane has %d: %w", node.Name, node.MapVersion, m.Version, err)
+			}
+		}
+	}
+	return lastError
+}
+
 // checkGeneration takes the map of a process. Its error for a superseded member makes a client ask the next one.
-// A proxy of a later generation is only refused, because its directory may be from the rehearsal of a restore.
-func (f *generationFence) checkGeneration(ctx context.Context, local database, clusterID string, mapVersion uint64, isProxy bool) error {
+// A proxy or a server without slots is only refused for a later generation, because its directory may be from the rehearsal of a restore.
+func (f *generationFence) checkGeneration(ctx context.Context, local database, clusterID, processName string, mapVersion uint64, isProxy bool) error {
 	if f.superseded.Err() != nil {
 		return rpctypes.ErrGRPCNoLeader
 	} else if getGeneration(mapVersion) <= f.confirmed.Load() {
@@ -71,9 +85,18 @@ func (f *generationFence) checkGeneration(ctx context.Context, local database, c
 		f.confirmed.Store(generation)
 		return nil
 	}
-	if isProxy {
+	isHolder := !isProxy
+	if isHolder && processName != "" {
+		m, err := local.readMap(ctx)
+		if err != nil {
+			return err
+		}
+		node := m.FindNode(processName)
+		isHolder = node != nil && m.CountSlots()[node.ID] > 0
+	}
+	if !isHolder {
 		f.logLimiter.Do(func() {
-			slog.Warn("refusing a proxy whose directory is from another restore of this cluster: empty it, unless this member has missed that restore", "map_version", mapVersion)
+			slog.Warn("refusing a process whose directory is from another restore of this cluster: empty it, unless this member has missed that restore", "name", processName, "map_version", mapVersion)
 		})
 		return rpctypes.ErrGRPCNoLeader
 	}

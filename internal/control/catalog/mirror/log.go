@@ -230,9 +230,13 @@ func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd])
 }
 
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
-// hold changes that its control plane had not copied to the log yet.
+// hold changes that its control plane had not copied to the log yet. It returns ErrUnknownSeries instead of beginning
+// a later series, whose checkpoint would replace the changes of the current one.
 func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) error {
 	lastSequence, err := l.findLastEntry(ctx, contents.LogSequence, true)
+	if err == nil && lastSequence%seriesLength == 0 {
+		err = l.CheckSeries(contents.LogSequence)
+	}
 	if err != nil {
 		return err
 	}

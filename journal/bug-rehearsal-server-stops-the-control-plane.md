@@ -1,0 +1,20 @@
+# A server's directory from a rehearsal stopped the real control plane
+
+**Found by** a tester (a model), on real processes: 2 of 2 runs, and 0 of 1 with an emptied directory.
+
+**Symptom.** A spare server of a rehearsal was added to the real cluster. Two of three members wrote `SUPERSEDED` and exited.
+
+**Cause.** A later generation in the request of any storage process counted as evidence of a missed restore, before that process had checked its identity.
+
+**Fix.** A process sends its name. Only a server that has slots in the member's own map supersedes it, by a request or a probe. Any other is refused.
+
+**Cost.** One gRPC header, and one read of the map per refused request. A member that has missed a real restore runs until it meets one of its own holders.
+
+**Test.** `TestOnlyAHolderSupersedesAMember`.
+
+## Open
+
+Under the name of a holder, the directory still stops the members: `TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember`. A member sees the same after a real forced resume of which it reaches only one server.
+Requiring several holders would let it act beside the restored control plane, so that was not attempted.
+
+By reading, a proxy without a lease can fetch the rehearsal's map from a refused server that answers as a node of the real map. The members then refuse that proxy until its directory is emptied.
