@@ -17,4 +17,4 @@
 Under the name of a holder, the directory still stops the members: `TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember`. A member sees the same after a real forced resume of which it reaches only one server.
 Requiring several holders would let it act beside the restored control plane, so that was not attempted.
 
-By reading, a proxy without a lease can fetch the rehearsal's map from a refused server that answers as a node of the real map. The members then refuse that proxy until its directory is emptied.
+A proxy without a lease can fetch the rehearsal's map from a refused server that answers as a node of the real map: `TestKnownIssueProxyFetchesTheMapOfARehearsal`. No fix was attempted. The members then refuse that proxy until its directory is emptied.

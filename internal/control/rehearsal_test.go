@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
+	"ecstore/internal/rpc"
 	"ecstore/internal/testutil/knownissue"
 )
 
@@ -125,4 +127,26 @@ func TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, fence.checkGeneration(t.Context(), c.database, m.ClusterID, "storage-1", m.Version+resumeVersionIncrement, false))
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, fence.superseded.Err()) })
+}
+
+func TestKnownIssueProxyFetchesTheMapOfARehearsal(t *testing.T) {
+	c := startLoggingCluster(t)
+	rehearsed, err := readSnapshot(c.writeRehearsalBackup())
+	require.NoError(t, err)
+	spare, clusterID := new(Client), rehearsed.clusterMap.ClusterID
+	spare.state.Store(rehearsed)
+	listener, err := net.Listen("tcp", c.allocateAddress())
+	require.NoError(t, err)
+	transport := rpc.NewServer(rpc.ServerConfig{ClusterID: clusterID, NodeID: 1, Credentials: testCredentials}, rpc.HandlerFunc(spare.HandleMapRequest))
+	go transport.Serve(listener)
+	defer transport.Close()
+
+	proxy := &Client{lifetime: t.Context(), servers: rpc.NewClient(rpc.ClientConfig{ClusterID: clusterID, Name: "proxy", Credentials: testCredentials})}
+	defer proxy.servers.Close()
+	proxy.state.Store(&state{clusterMap: &placement.Map{ClusterID: clusterID, Version: 1, Nodes: []placement.Node{{ID: 1, Name: "spare", Address: listener.Addr().String()}}}})
+	// A fetch can exceed logPollInterval under load.
+	for attempt := 0; attempt < 30 && proxy.GetMap().Version == 1; attempt++ {
+		proxy.fetchNewerMap()
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, getGeneration(proxy.GetMap().Version)) })
 }
