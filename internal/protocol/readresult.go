@@ -56,7 +56,8 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 }
 
 // mayLackFence reports whether only newer markers prove candidates[index] committed, and a committed candidate is over
-// fenceMargin later. That one can have replaced every fence against it after the votes of the read.
+// fenceMargin later. That one can have replaced every fence against it after the votes of the read. From the second reply
+// timeout on, it counts only if the read has its bytes.
 func (r *Read) mayLackFence(index int) bool {
 	version := r.candidates[index].described.ID.Version
 	if r.ignoresReplacedFences || r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
@@ -66,7 +67,8 @@ func (r *Read) mayLackFence(index int) bool {
 		id := &r.candidates[i].described.ID
 		isLater := version.Timestamp.dataNanos+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).dataNanos
 		if isLater && r.candidates[i].describers != 0 && r.isCommitted(&StateID{Version: id.Version}) {
-			return !version.IsZero() && r.mayBeFenced(version)
+			isTimedOut := r.sources.timeoutCount > 1 && !mutation.IsDisabled("a read skips no version after its second reply timeout")
+			return !version.IsZero() && r.mayBeFenced(version) && !(isTimedOut && r.lacksBytes(&r.candidates[i], &r.candidates[i].described))
 		}
 	}
 	return false

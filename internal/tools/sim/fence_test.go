@@ -117,24 +117,30 @@ func TestSlowReadSkipsFencedChangeAfterAnOverwrite(t *testing.T) {
 // The read gets all fragments of the unconfirmed version, and only 9 of the later one.
 //
 //mutation:requires a read returns a skipped version instead of a refusal
+//mutation:requires a read skips no version after its second reply timeout
 func TestReadReturnsUnconfirmedVersionIfTheLaterOneIsUnreachable(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.enableReservations()
-		failed := s.interrupt(requestPut, allSlots, span(0, 6))
-		s.wait(fenceWindow)
-		commits := s.hold(s.via(0, commitsTo(span(0, 6))))
-		put := s.begin(0, requestPut)
-		s.waitUntil("seven slots have the marker", func() bool { return s.findMarkers(put) == span(7, 13) })
-		fetches := s.hold(func(m *message) bool {
-			return fetchesFrom(allSlots)(m) && m.call.request.Fetch.Version == failed.version.ID
+	for _, cutOff := range []func(*script){
+		func(s *script) { s.stop(span(0, 4)) },
+		func(s *script) { s.hold(repliesFrom(span(0, 4))) },
+	} {
+		runScript(t, func(s *script) {
+			s.enableReservations()
+			failed := s.interrupt(requestPut, allSlots, span(0, 6))
+			s.wait(fenceWindow)
+			commits := s.hold(s.via(0, commitsTo(span(0, 6))))
+			put := s.begin(0, requestPut)
+			s.waitUntil("seven slots have the marker", func() bool { return s.findMarkers(put) == span(7, 13) })
+			fetches := s.hold(func(m *message) bool {
+				return fetchesFrom(allSlots)(m) && m.call.request.Fetch.Version == failed.version.ID
+			})
+			read := s.begin(1, requestGet)
+			commits.release()
+			s.requireOutcome(put, outcomeSuccess)
+			cutOff(s)
+			fetches.release()
+			s.requireOutcome(read, outcomeSuccess)
 		})
-		read := s.begin(1, requestGet)
-		commits.release()
-		s.requireOutcome(put, outcomeSuccess)
-		s.stop(span(0, 4))
-		fetches.release()
-		s.requireOutcome(read, outcomeSuccess)
-	})
+	}
 }
 
 // The overwrite has replaced the fences of slots 4 to 9, which have no confirm. The read reaches no other fence.
