@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
@@ -168,10 +169,14 @@ func (c *Cluster) Restart(names ...string) {
 	require.NoError(c.t, clusterfile.Write(filepath.Join(c.Directory, clusterfile.FileName), c.Cluster))
 	for _, name := range names {
 		address := c.GetAdminAddress(name)
-		require.Eventually(c.t, func() bool {
+		isReady := assert.Eventually(c.t, func() bool {
 			err := admin.CheckReady(c.t.Context(), address)
 			return err == nil || strings.Contains(err.Error(), coordinator.ErrTooFewServers.Error())
 		}, waitTimeout, pollInterval, "%s is not ready", name)
+		if !isReady {
+			content, _ := os.ReadFile(c.GetProcess(name).GetLogPath())
+			c.t.Fatalf("the log of %s ends with:\n%s", name, content[max(0, len(content)-8<<10):])
+		}
 	}
 }
 
