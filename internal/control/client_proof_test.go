@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,4 +134,22 @@ func TestTakeoverDuringARepeatedProbeOutdatesIt(t *testing.T) {
 		require.NoError(t, err)
 	}))
 	require.ErrorIs(t, c.setPolicyWithOutdatedProof(ctx, probe), object.ErrAbandoned)
+}
+
+func TestKnownIssueCreationBesideDeletionsExhaustsProbes(t *testing.T) {
+	c, ctx, probeCount := startLoggingCluster(t), t.Context(), 0
+	proxy := c.connect(t.TempDir(), true)
+	err := proxy.CreateBucket(catalog.WithProbe(ctx, func(time.Duration) bool {
+		if probeCount++; probeCount > 3 {
+			return false
+		}
+		position, err := c.readLogPosition(ctx)
+		require.NoError(t, err)
+		if other := (catalog.Bucket{Name: "tiles", ID: strings.Repeat("B", probeCount)}); position.reservation == nil {
+			require.NoError(t, proxy.CreateBucket(ctx, other))
+			require.NoError(t, proxy.DeleteBucket(ctx, &other))
+		}
+		return true
+	}), catalog.Bucket{Name: "tiles", ID: "A"})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, object.ErrAbandoned) })
 }

@@ -150,3 +150,15 @@ func TestKnownIssueProxyFetchesTheMapOfARehearsal(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, getGeneration(proxy.GetMap().Version)) })
 }
+
+func TestKnownIssueRefusedRehearsalBackupStopsProxies(t *testing.T) {
+	c := startLoggingCluster(t)
+	proxy := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir(), WithCatalog: true}}
+	_, err := proxy.loadState()
+	require.NoError(t, err)
+	require.NoError(t, proxy.checkKnownChanges())
+	c.restoreBackup(c.writeRehearsalBackup())
+	_, err = proxy.loadState()
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, proxy.checkKnownChanges()) })
+}

@@ -1,0 +1,9 @@
+# A control member did not start again
+
+**Found by** the 30-minute soak at commit 5146324, on a saturated machine.
+
+**How it showed.** After one of 20 kills, the only control member was not ready within 3 minutes, and commands could not reach it. No request had a wrong answer.
+
+**Cause.** Unknown, because the test deleted the member's log. It may lie in the member, whose check of its database was new, or in the test's wait for the killed process's ports and locks.
+
+**Open.** 1,136 kills and restarts under changes of the map and the catalog did not reproduce it, 290 of them with a compaction every second. The tests now print the log of a process that does not become ready.
