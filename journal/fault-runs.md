@@ -278,3 +278,8 @@ garbage in its segments, which is 1,470 bytes per object at this size.
 **Wrong guess:** samples of 13 to 23 times the coded size looked like a leak. They were taken 15 s after the load, and with the default timeout the rounds settled within 18 s.
 
 The later runs are in [the journal of the audit](audit.md).
+
+## After the correctness fixes
+
+The documented 30-minute run at commit 39a73ae, on tmpfs and beside other work that saturated the machine, had 190 faults and 18 million operations. The history had no violation, and the audit passed.
+The run still failed, with 758,482 refusals that no fault permits. They began before the first fault. It was not repeated on an idle machine.
