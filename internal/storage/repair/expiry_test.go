@@ -73,9 +73,10 @@ func TestSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 		_, err := cluster.DeleteUnchanged(key, expected, nil)
 		require.ErrorAs(t, err, &refusal)
 	})
-	c.retry(func() error {
+	// Each attempt needs 14 promises, so one late reply refuses it.
+	c.waitUntil(func(t require.TestingT) {
 		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates)
-		return err
+		require.NoError(t, err)
 	})
 	c.waitUntil(func(t require.TestingT) {
 		require.NotEqual(t, expected.Version, getState(t, holders[0], key).State.ID.Version)
