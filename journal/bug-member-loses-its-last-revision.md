@@ -12,3 +12,6 @@ It reads the index before etcd starts, because an election in an older copy rais
 **Cost.** One read of the index per start and per renewal of the file. A file without the index is discarded as before.
 
 **Tests.** `TestMemberThatHasLostItsLastRevisionDoesNotStart`, and `TestMemberStartsFromACopyWithNewerChecksums` for the opposite case.
+
+**Open.** A flipped bit in the consistent index itself is not detected: `TestKnownIssueDamagedConsistentIndexIsAccepted`. etcd skips the raft entries up to a raised index, and applies those after a lowered one again.
+The index in `CHECKSUMS` is no bound, because an undamaged database is ahead of it after a crash and behind it in a copy. An exact check needs a checksum in etcd's own transaction.

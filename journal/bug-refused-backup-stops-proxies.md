@@ -6,6 +6,8 @@
 
 **Cause.** A proxy takes the backup's sequence as a change that it has missed, and nothing refutes that while the replay is pending.
 
-**Open.** No fix was tried.
+**Fix.** A proxy that has a copy does not take the start of a later series in a backup as a known change. It has no lease during the replay, so its probes find that series if the log has it.
 
-**Test.** The expected failure `TestKnownIssueRefusedRehearsalBackupStopsProxies`.
+**Cost.** After a real forced resume whose checkpoint never reached the log, such a proxy keeps serving what the log confirms, as it did before the restore.
+
+**Test.** `TestRefusedRehearsalBackupStopsNoProxy`. On real processes a GET got 503 without the fix and 200 with it, in one run each.

@@ -17,6 +17,8 @@ If a real forced resume has begun the same series, the replay applies the log's 
 
 A rehearsal runs the same commands as a real restore, so only the log tells their files apart.
 
-- If the log is unreadable, `resume --force` accepts the file. Preferring a proxy's copy with a lower number would undo a real forced resume. `TestKnownIssueForcedReplayWithoutTheLogAcceptsARehearsal`.
+- If the log is unreadable, `resume --force` accepts the file. `TestKnownIssueForcedReplayWithoutTheLogAcceptsARehearsal`.
+  Two fixes were implemented for a file that begins an unconfirmed series while a proxy has a copy of an earlier one. A real forced resume that a proxy has missed gives the same input, and both fail
+  `TestForcedReplayIgnoresACopyFromBeforeARealForcedResume`. Uploading the proxy's copy keeps the later changes after a rehearsal, but revives a revoked key in that test. Refusing the replay blocks that test's legitimate restore.
 - A restore adopts the map of the latest generation. That is a rehearsal's if a server has it, or if the file has it and the check before the load passes: the log is unreadable with that map, or has the series.
   A refusal in step 4 then comes after the servers have adopted the map. Refusing a generation that few servers have would also refuse that of a real forced resume, and lose its epochs. No fix was attempted. `TestKnownIssueRestoreAdoptsTheMapOfARehearsal`.

@@ -12,9 +12,13 @@
 
 **Test.** `TestOnlyAHolderSupersedesAMember`.
 
+## Proxies
+
+A proxy without a lease fetched the rehearsal's map from a refused server that answered as a node of the real map, and the members then refused that proxy too.
+It now applies the members' rule: only a server with slots in its own map can give it a later generation. A proxy that has missed a real restore and reaches none of its holders therefore waits for the control plane.
+`TestProxyFetchesALaterGenerationOnlyFromAHolder` shows it.
+
 ## Open
 
 Under the name of a holder, the directory still stops the members: `TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember`. A member sees the same after a real forced resume of which it reaches only one server.
 Requiring several holders would let it act beside the restored control plane, so that was not attempted.
-
-A proxy without a lease can fetch the rehearsal's map from a refused server that answers as a node of the real map: `TestKnownIssueProxyFetchesTheMapOfARehearsal`. No fix was attempted. The members then refuse that proxy until its directory is emptied.

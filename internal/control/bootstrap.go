@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
 
 	"ecstore/internal/base/fsutil"
@@ -58,6 +59,18 @@ type tokenElection struct {
 	ballot  atomic.Pointer[ballot]
 	// tokens has every token seen, by the etcd cluster ID that it yields.
 	tokens map[string]string
+}
+
+// removeEmptyWAL undoes a first start that was killed after etcd had created its WAL, and before raft wrote to it.
+// etcd would restart from that WAL without any voter, and never elect a leader.
+func removeEmptyWAL(etcdDirectory string) error {
+	directory := datadir.ToWALDir(etcdDirectory)
+	if !wal.Exist(directory) || readConsistentIndex(etcdDirectory) != 0 {
+		return nil
+	} else if state, err := wal.Verify(zap.NewNop(), directory, walpb.Snapshot{}); err != nil || state.Term != 0 {
+		return nil // etcd reports a damaged WAL.
+	}
+	return os.RemoveAll(directory)
 }
 
 // chooseInitialCluster sets the token or the cluster state of config, if its directory is empty. It waits

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"math"
 	"os"
 	"path/filepath"
@@ -12,11 +13,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/testutil/knownissue"
@@ -190,4 +194,38 @@ func TestKnownIssueDamageToTheLastWriteBeforeACrashIsAccepted(t *testing.T) {
 	c.damageEntry(entry, flipLastDigit)
 	err := c.members[0].checkStart(t)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errDatabaseDamaged) })
+}
+
+func TestKnownIssueDamagedConsistentIndexIsAccepted(t *testing.T) {
+	member := startLoggingCluster(t).members[0]
+	member.stop()
+	damagedIndex := readConsistentIndex(member.getEtcdDirectory()) ^ 1<<40
+	file, err := bbolt.Open(datadir.ToBackendFileName(member.getEtcdDirectory()), 0, nil)
+	require.NoError(t, err)
+	require.NoError(t, file.Update(func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(schema.Meta.Name()).Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, damagedIndex))
+	}))
+	require.NoError(t, file.Close())
+	err = member.checkStart(t)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errDatabaseDamaged) })
+}
+
+func TestSoleMemberStartsWithAnEmptyWAL(t *testing.T) {
+	c := startTestCluster(t, 1, 14)
+	member := c.members[0]
+	member.stop()
+	// The WAL of a member that has run stays, even without its database.
+	require.NoError(t, os.Remove(datadir.ToBackendFileName(member.getEtcdDirectory())))
+	require.NoError(t, removeEmptyWAL(member.getEtcdDirectory()))
+	require.True(t, wal.Exist(datadir.ToWALDir(member.getEtcdDirectory())))
+
+	member.options.Directory = t.TempDir()
+	metadata, err := (&etcdserverpb.Metadata{NodeID: 1, ClusterID: 1}).Marshal()
+	require.NoError(t, err)
+	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(member.getEtcdDirectory()), metadata)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	member.start(t)
+	require.Len(t, member.server.etcd.Server.Cluster().Members(), 1)
+	c.waitForQuorum()
 }

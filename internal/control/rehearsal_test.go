@@ -2,6 +2,7 @@ package control
 
 import (
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -108,6 +109,20 @@ func TestKnownIssueForcedReplayWithoutTheLogAcceptsARehearsal(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, keys, key.ID) })
 }
 
+// The backup of a real forced resume has the same sequence as a rehearsal's, but is later than a copy of the previous series.
+func TestForcedReplayIgnoresACopyFromBeforeARealForcedResume(t *testing.T) {
+	c, ctx, key := startLoggingCluster(t), t.Context(), GenerateAccessKey("revoked")
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, key))
+	replica := c.readContents()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, key.ID))
+	c.isUnavailable.Store(true)
+	for range 2 {
+		c.restoreBackup(c.takeBackup())
+		waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, replica, true) == nil })
+		require.NotContains(t, c.readContents().AccessKeys, key.ID)
+	}
+}
+
 func TestKnownIssueRestoreAdoptsTheMapOfARehearsal(t *testing.T) {
 	c := startLoggingCluster(t)
 	server := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir()}}
@@ -129,7 +144,7 @@ func TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, fence.superseded.Err()) })
 }
 
-func TestKnownIssueProxyFetchesTheMapOfARehearsal(t *testing.T) {
+func TestProxyFetchesALaterGenerationOnlyFromAHolder(t *testing.T) {
 	c := startLoggingCluster(t)
 	rehearsed, err := readSnapshot(c.writeRehearsalBackup())
 	require.NoError(t, err)
@@ -148,10 +163,21 @@ func TestKnownIssueProxyFetchesTheMapOfARehearsal(t *testing.T) {
 	for attempt := 0; attempt < 30 && proxy.GetMap().Version == 1; attempt++ {
 		proxy.fetchNewerMap()
 	}
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, getGeneration(proxy.GetMap().Version)) })
+	require.Zero(t, getGeneration(proxy.GetMap().Version))
+
+	withHolder := proxy.GetMap().Clone()
+	withHolder.Partitions = slices.Clone(rehearsed.clusterMap.Partitions[:1])
+	for slot := range withHolder.Partitions[0].Nodes {
+		withHolder.Partitions[0].Nodes[slot] = 1
+	}
+	proxy.state.Store(&state{clusterMap: withHolder})
+	waitUntil(t, "the holder's map", func() bool {
+		proxy.fetchNewerMap()
+		return proxy.GetMap().Version == rehearsed.clusterMap.Version
+	})
 }
 
-func TestKnownIssueRefusedRehearsalBackupStopsProxies(t *testing.T) {
+func TestRefusedRehearsalBackupStopsNoProxy(t *testing.T) {
 	c := startLoggingCluster(t)
 	proxy := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir(), WithCatalog: true}}
 	_, err := proxy.loadState()
@@ -160,5 +186,13 @@ func TestKnownIssueRefusedRehearsalBackupStopsProxies(t *testing.T) {
 	c.restoreBackup(c.writeRehearsalBackup())
 	_, err = proxy.loadState()
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, proxy.checkKnownChanges()) })
+	require.NoError(t, proxy.checkKnownChanges())
+
+	// After a real forced resume the log has the series, and the proxy must not confirm its earlier copy.
+	resumed := c.readContents()
+	delete(resumed.AccessKeys, c.accessKey.ID)
+	require.NoError(t, c.log.StoreChange(resumed.LogSequence, resumed.BuildCheckpoint()))
+	proxy.log, proxy.readClocks = c.log, readSystemClocks
+	require.NoError(t, proxy.probeLog())
+	require.NotContains(t, proxy.state.Load().catalog.AccessKeys, c.accessKey.ID)
 }

@@ -64,6 +64,10 @@ type Server struct {
 // On an empty directory it first waits, until ctx ends, for a majority of the members to be started.
 func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config, err := newEtcdConfig(options)
+	// One of several members keeps its WAL, which has the elected cluster ID.
+	if err == nil && !options.Join && len(options.Members) <= 1 {
+		err = removeEmptyWAL(config.Dir)
+	}
 	if err == nil {
 		err = chooseInitialCluster(ctx, config)
 	}

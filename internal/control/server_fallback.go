@@ -40,6 +40,7 @@ func (c *Client) HandleMapRequest(call rpc.Call, payload []byte) {
 }
 
 // fetchNewerMap adopts the newest map of a few random servers. One of an older release refuses the message.
+// A later generation needs a server that has slots in the client's map, as in generationFence.checkGeneration.
 func (c *Client) fetchNewerMap() {
 	current := c.GetMap()
 	nodes := slices.DeleteFunc(health.ListNodes(current), func(node health.Node) bool { return node.Condition == health.ConditionUnused })
@@ -47,7 +48,7 @@ func (c *Client) fetchNewerMap() {
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), mapQueryCount)] {
 		ids = append(ids, nodes[index].ID)
 	}
-	c.queryServers(c.lifetime, current, ids, func(ctx context.Context, peer *rpc.Peer) {
+	c.queryServers(c.lifetime, current, ids, func(ctx context.Context, id protocol.NodeID, peer *rpc.Peer) {
 		payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendMapRequest(nil, current.Version)))
 		if err == nil {
 			payload, err = wire.DecodeMapReply(payload)
@@ -55,7 +56,8 @@ func (c *Client) fetchNewerMap() {
 		if err != nil || len(payload) == 0 {
 			return
 		}
-		if fetched, err := placement.Decode(payload); err == nil {
+		fetched, err := placement.Decode(payload)
+		if err == nil && (getGeneration(fetched.Version) == getGeneration(current.Version) || current.CountSlots()[id] > 0) {
 			c.updateState(func(s *state) bool {
 				isNewer := fetched.ClusterID == s.clusterMap.ClusterID && fetched.Version > s.clusterMap.Version
 				s.clusterMap = fetched
@@ -66,13 +68,13 @@ func (c *Client) fetchNewerMap() {
 }
 
 // queryServers calls query for each of ids at once, with a timeout of logPollInterval.
-func (c *Client) queryServers(ctx context.Context, m *placement.Map, ids []protocol.NodeID, query func(context.Context, *rpc.Peer)) {
+func (c *Client) queryServers(ctx context.Context, m *placement.Map, ids []protocol.NodeID, query func(context.Context, protocol.NodeID, *rpc.Peer)) {
 	ctx, cancel := context.WithTimeout(ctx, logPollInterval)
 	defer cancel()
 	var queries sync.WaitGroup
 	for _, id := range ids {
 		if node := m.GetNode(id); node != nil && c.servers != nil {
-			queries.Go(func() { query(ctx, c.servers.GetPeer(uint32(id), node.Address)) })
+			queries.Go(func() { query(ctx, id, c.servers.GetPeer(uint32(id), node.Address)) })
 		}
 	}
 	queries.Wait()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 )
 
@@ -99,7 +100,11 @@ func (c *Client) loadState() (int64, error) {
 	next.requiredVersion = max(next.requiredVersion, local.requiredVersion)
 	// The catalog in etcd may grant access that has been withdrawn since.
 	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
-		next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
+		next.knownSequence = local.knownSequence
+		// A backup that begins a later series may be from a rehearsal. A probe finds that series if the log has it.
+		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) {
+			next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
+		}
 		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
 		c.leaseEnd.Store(nil)
 	}
