@@ -25,4 +25,12 @@ It returns the skipped version only instead of a refusal, or if it lacks the lat
 **Open.** The same wrong answer remains if the overwrite is not committed yet, or, by reasoning, cannot be fetched within 28 requests or has a timestamp within 2 s of the failed change.
 One of 240,000 seeds also fails the same check because repair confirms the failed version, below an overwrite that was already acknowledged. No client saw it there.
 
-**Tests.** `TestSlowReadSkipsFencedChangeAfterAnOverwrite`, and the expected failure `TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite`.
+Two of a million seeds fail that check:
+
+- In 970982776 a GET learns of the committed overwrite only from the reply to a write-back, which has no marker, so the rule does not apply.
+  Applying it without the marker did not help: the read spent its 28 requests before it had 10 fragments of the overwrite, and then returned the skipped version.
+  A refusal there is the fourth failed attempt above.
+- In 970166914 the proxy of an abandoned PUT counts the markers of a later DELETE for its commit, and confirms the PUT. No read returned it.
+
+**Tests.** `TestSlowReadSkipsFencedChangeAfterAnOverwrite`, and the expected failures `TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite`,
+`TestKnownIssueWriteBackReplyMakesReadReturnFencedChange` and `TestKnownIssueAbandonedPutCountsNewerMarkersAsItsCommit`.

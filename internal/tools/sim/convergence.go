@@ -64,6 +64,9 @@ func (c *cluster) overwriteUnreadableKeys() {
 		c.counters.addIf(k.mayBeUnreadable, "end: overwrote a key that faults may have destroyed")
 		c.counters.addIf(isFenced, "end: overwrote a key with a fenced version that restarts left undecidable")
 		c.counters.addIf(!k.mayBeUnreadable && !isFenced, "end: overwrote a deleted key that old disks left undecidable")
+		if c.upload != nil && k == c.upload.recordKey {
+			c.waitForProcedures()
+		}
 		// The write must be newer than every unfinished one, which it need not see.
 		c.proxies[0].wallSkew = 2 * time.Hour
 		for end := c.now + convergenceTimeout; c.runRequest(c.proxies[0], c.newRequest(requestPut, k)).outcome != outcomeSuccess; {
@@ -71,6 +74,19 @@ func (c *cluster) overwriteUnreadableKeys() {
 				c.fail(CheckConvergence, "key %s cannot be overwritten", k.name)
 				return
 			}
+		}
+	}
+}
+
+// waitForProcedures precedes a PUT of the upload's record. No client can send that PUT. It erases the outcome of the
+// upload, so a running completion would publish the object a second time.
+func (c *cluster) waitForProcedures() {
+	for _, p := range c.proxies {
+		isIdle := func() bool {
+			return !slices.ContainsFunc(p.pending, func(r *clientRequest) bool { return r.procedure != nil })
+		}
+		if !isIdle() && !c.runUntil(roundTimeout, isIdle) {
+			c.fail(CheckProgress, "a procedure is still running after %v", roundTimeout)
 		}
 	}
 }
