@@ -147,8 +147,10 @@ func (c *Cluster) endProcesses(signal syscall.Signal, names []string) {
 	for _, name := range names {
 		// The kernel can release the directory lock of a killed process before its ports.
 		process := c.GetProcess(name)
+		peerAddress, hasPeerAddress := process.LookupFlag("--peer-address")
 		require.Eventually(c.t, func() bool {
-			return fsutil.FindLockHolder(process.DataDirectory) == 0 && isPortFree(process.Address) && isPortFree(c.GetAdminAddress(name))
+			return fsutil.FindLockHolder(process.DataDirectory) == 0 && isPortFree(process.Address) && isPortFree(c.GetAdminAddress(name)) &&
+				(!hasPeerAddress || isPortFree(peerAddress))
 		}, waitTimeout, pollInterval)
 	}
 }
