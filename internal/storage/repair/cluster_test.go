@@ -186,9 +186,13 @@ func startCluster(t *testing.T, partitionCount int, timing protocol.Timing, stor
 	return startClusterOfSize(t, protocol.SlotCount, partitionCount, timing, storeOverrides...)
 }
 
-// startClusterOfSize fills 14 racks round-robin.
 func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
-	if serverCount == protocol.SlotCount || !invariants.Enabled {
+	return startTestCluster(t, serverCount != protocol.SlotCount, serverCount, partitionCount, timing, storeOverrides...)
+}
+
+// startTestCluster fills 14 racks round-robin. With isCPUBound and the race detector, no other test runs in parallel.
+func startTestCluster(t *testing.T, isCPUBound bool, serverCount, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
+	if !isCPUBound || !invariants.Enabled {
 		t.Parallel()
 	}
 	c := &testCluster{

@@ -31,7 +31,9 @@ func TestServerAtItsKeyLimitCatchesUp(t *testing.T) {
 }
 
 func TestServerAtItsKeyLimitDoesNotStopReclamation(t *testing.T) {
-	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
+	// 13 servers repeat their passes over a backlog that never shrinks, while each survey needs 14 replies within a deadline.
+	const isCPUBound = true
+	c := startTestCluster(t, isCPUBound, protocol.SlotCount, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	c.putObject("b/first", 1)
 	c.restartWithKeyLimit(c.servers[0], 1)
 	c.waitForRepair()
