@@ -5,21 +5,23 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 // startCDNWithOrigin runs deploy/nginx/cdn.conf with handler in place of both proxies.
-func startCDNWithOrigin(t *testing.T, handler http.HandlerFunc) (objectURL string) {
+func startCDNWithOrigin(t *testing.T, handler http.HandlerFunc, httpDirectives ...string) (objectURL string) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("/{$}", func(http.ResponseWriter, *http.Request) {})
 	routes.Handle("/tiles/object", handler)
 	origin := httptest.NewServer(routes)
 	t.Cleanup(origin.Close)
-	return startNginx(t, origin.Listener.Addr().String(), origin.Listener.Addr().String()) + "/tiles/object"
+	return startNginx(t, origin.Listener.Addr().String(), origin.Listener.Addr().String(), httpDirectives...) + "/tiles/object"
 }
 
 func fetchURL(t *testing.T, method, url string, header http.Header) (_ *http.Response, body string) {
@@ -60,6 +62,39 @@ func TestCDNKeepsTheDateOfTheOrigin(t *testing.T) {
 		response, _ := fetchURL(t, http.MethodGet, url, nil)
 		require.Equal(t, []string{expected}, response.Header["Date"])
 	}
+}
+
+func TestCDNInheritsNoResponseFilters(t *testing.T) {
+	expected := strings.Repeat("<p>viewer</p>", 100)
+	url := startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "max-age=3600")
+		w.Header().Set("Content-Type", "text/html")
+		io.WriteString(w, expected)
+	}, "gzip on;", "charset utf-8;", "expires 1d;")
+	for _, encoding := range []string{"gzip", "identity"} {
+		response, body := fetchURL(t, http.MethodGet, url, http.Header{"Accept-Encoding": {encoding}})
+		assert.Equal(t, expected, body, encoding)
+		assert.Equal(t, "text/html", response.Header.Get("Content-Type"))
+		assert.Equal(t, "max-age=3600", response.Header.Get("Cache-Control"))
+	}
+}
+
+func TestCDNAbortsAnAbandonedLayerDownload(t *testing.T) {
+	// The size exceeds the socket buffers of all three connections.
+	const chunkSize, chunkCount = 1 << 20, 256
+	writeErrors := make(chan error, 1)
+	response, err := http.Get(startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(chunkSize*chunkCount))
+		chunk := make([]byte, chunkSize)
+		var err error
+		for index := 0; index < chunkCount && err == nil; index++ {
+			_, err = w.Write(chunk)
+		}
+		writeErrors <- err
+	}))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Error(t, <-writeErrors)
 }
 
 // A download that shows a shorter timeout takes minutes, so this test reads the settings.

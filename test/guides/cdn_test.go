@@ -24,11 +24,12 @@ func startCDN(t *testing.T, cluster *devclustertest.Cluster, otherAddress string
 	return startNginx(t, strings.TrimPrefix(cluster.Endpoints[0], "http://"), otherAddress)
 }
 
-func startNginx(t *testing.T, firstAddress, otherAddress string) (endpoint string) {
+// startNginx runs deploy/nginx/cdn.conf in an http block that also has httpDirectives.
+func startNginx(t *testing.T, firstAddress, otherAddress string, httpDirectives ...string) (endpoint string) {
 	directory, port := t.TempDir(), testport.Reserve(t, 2)
 	site, err := os.ReadFile("../../deploy/nginx/cdn.conf")
 	require.NoError(t, err)
-	configuration := "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
+	configuration := "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n" + strings.Join(httpDirectives, "\n")
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
 		configuration += fmt.Sprintf("%s_temp_path %s;\n", kind, filepath.Join(directory, kind))
 	}
@@ -78,6 +79,7 @@ func testCDN(t *testing.T, cluster *devclustertest.Cluster) {
 	response, body := sendRequest(http.MethodGet, "public/layer.tif", http.Header{"Range": {"bytes=0-3"}})
 	require.Equal(t, []any{http.StatusPartialContent, "0123"}, []any{response.StatusCode, body})
 	waitForTile("public/layer.tif", "MISS", "0123456789")
+	waitForTile("public/layer.tif", "HIT", "0123456789")
 
 	// The cached entry stays valid for an hour, and must not answer what only the proxy can decide.
 	origin.putObject("public/layer.tif", []byte("abcdefghij"), s3.PutObjectInput{})

@@ -1,0 +1,15 @@
+# Abandoned downloads filled nginx's disk
+
+**Found by** a tester (a model), with 8 anonymous GETs per second of a 64 MiB layer, each closed after the head, and a cache disk of 384 MiB.
+
+**How it showed.** The disk was full, and 386 of 1,444 tile reads of other viewers failed.
+
+**Cause.** nginx completes a cacheable download after its client has left. `proxy_max_temp_file_size` does not apply to it,
+and `max_size` does not count its temporary file. Both servers of `cdn.conf` wrote one.
+
+**Fix.** Neither server caches a response of 10 MB or more, so it is read at the viewer's rate and ends with the viewer's connection.
+In the same run, 0 of 1,608 reads failed, and the cache used at most 91 MiB.
+
+**Cost.** Every download of such an object reaches a proxy. Smaller responses still take temporary space beyond `max_size`, up to 20 MB for each concurrent request.
+
+**Test.** `TestCDNAbortsAnAbandonedLayerDownload`.
