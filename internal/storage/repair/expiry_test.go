@@ -76,6 +76,10 @@ func TestSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 	// Each attempt needs 14 promises, so one late reply refuses it.
 	c.waitUntil(func(t require.TestingT) {
 		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates)
+		assert.NotErrorAs(c.t, err, new(*protocol.ReservedError))
+		if err != nil {
+			assert.ErrorAs(c.t, err, new(protocol.Refusal))
+		}
 		require.NoError(t, err)
 	})
 	c.waitUntil(func(t require.TestingT) {
