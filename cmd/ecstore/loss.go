@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,35 +30,57 @@ type unreadableObject struct {
 	Partition protocol.PartitionID `json:"partition"`
 	Fragments int                  `json:"fragments"`
 	HasQuorum bool                 `json:"has_quorum"`
+	// MayRecover is true only with --include-recoverable.
+	MayRecover bool `json:"may_recover"`
 }
 
 func newListUnreadableCommand() *cobra.Command {
-	return newOperatorCommand("list-unreadable", "List the objects that the servers which are up cannot serve, one per line", cobra.NoArgs, listUnreadable)
-}
-
-func listUnreadable(ctx context.Context, s *operatorSession, _ []string) error {
-	return s.useStore(ctx, func(store object.Store) error { return printUnreadable(ctx, s, store) })
+	var includeRecoverable bool
+	command := newOperatorCommand("list-unreadable", "List the lost objects, one per line, and fail if others are unreadable but may recover", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+		return s.useStore(ctx, func(store object.Store) error {
+			return printUnreadable(s, s.ListUnreadable(ctx, s.credentials, store), includeRecoverable)
+		})
+	})
+	command.Flags().BoolVar(&includeRecoverable, "include-recoverable", false, "also list the objects that may become readable again, which must not be deleted")
+	return command
 }
 
 // printUnreadable prints as it goes, because the list can have millions of lines.
-func printUnreadable(ctx context.Context, s *operatorSession, store object.Store) error {
-	count := 0
-	for key, err := range s.ListUnreadable(ctx, s.credentials, store) {
+// A pipeline deletes before it sees the exit status, so recoverable keys are omitted unless includeRecoverable is set.
+func printUnreadable(s *operatorSession, keys iter.Seq2[control.UnreadableKey, error], includeRecoverable bool) error {
+	var count, omittedCount int
+	var recoveryStep string
+	abandonedServers := map[string]bool{}
+	for key, err := range keys {
 		if err != nil {
 			return fmt.Errorf("the list is incomplete: %w", err)
 		}
-		line := unreadableObject{Key: strconv.Quote(key.Key), Partition: key.Partition, Fragments: key.FragmentCount, HasQuorum: key.HasQuorum}
+		line := unreadableObject{Key: strconv.Quote(key.Key), Partition: key.Partition, Fragments: key.FragmentCount, HasQuorum: key.HasQuorum, MayRecover: key.RecoveryStep != ""}
+		if line.MayRecover && !includeRecoverable {
+			omittedCount, recoveryStep = omittedCount+1, key.RecoveryStep
+			continue
+		}
+		for _, name := range key.AbandonedServers {
+			abandonedServers[name] = true
+		}
 		if bucket, objectKey, isObject := catalog.ParseKey(key.Key); isObject {
 			line.Bucket, line.Key = bucket, objectKey
 		}
 		if count++; s.useJSON {
 			err = json.NewEncoder(s.output).Encode(line)
 		} else {
-			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t\n", line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum)
+			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t may_recover=%t\n", line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if len(abandonedServers) > 0 {
+		fmt.Fprintf(s.errorOutput, "The disks of these removed servers count as lost: %s. If one can still be read, start its server and repeat the command before you delete an object.\n",
+			strings.Join(slices.Sorted(maps.Keys(abandonedServers)), " "))
+	}
+	if omittedCount > 0 {
+		return fmt.Errorf("the list omits %d unreadable objects that may recover, which --include-recoverable shows. For example, %s", omittedCount, recoveryStep)
 	}
 	fmt.Fprintf(s.errorOutput, "%d objects are unreadable.\n", count)
 	return nil
@@ -95,14 +120,23 @@ func newAcceptLossCommand() *cobra.Command {
 		if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
-		if loss.DependentObjects > 0 {
-			return s.printMessage(loss, "The loss is accepted. Keep the removed servers running, and delete no object of `ecstore object list-unreadable`, until `ecstore node safe-to-destroy %s` succeeds.",
-				strings.Join(loss.RequiredServers, " "))
-		}
-		return s.printMessage(loss, "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`.")
+		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))
 	})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command
+}
+
+// formatAcceptedLoss names the next steps. A lost object keeps the former holders of its partition in use,
+// so its deletion has to precede `node safe-to-destroy`.
+func formatAcceptedLoss(loss *control.Loss) string {
+	message := "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`."
+	if len(loss.SkippedPartitions) > 0 {
+		message = fmt.Sprintf("The loss is accepted, except in %d skipped partitions. For example, %s. Then repeat this command.", len(loss.SkippedPartitions), loss.SkipReason)
+	}
+	if loss.DependentObjects > 0 {
+		message += fmt.Sprintf(" Keep the removed servers running meanwhile, and afterwards until `ecstore node safe-to-destroy %s` succeeds.", strings.Join(loss.RequiredServers, " "))
+	}
+	return message
 }
 
 func printDependentObjects(s *operatorSession, loss *control.Loss) {

@@ -41,6 +41,10 @@ type Loss struct {
 	DependentKeys []string `json:"dependent_keys,omitempty"`
 	// RequiredServers names the running, removed servers of the partitions that have DependentObjects, in sorted order.
 	RequiredServers []string `json:"required_servers,omitempty"`
+	// SkippedPartitions holds the partitions that refuse writes and have a server that is neither working nor removed.
+	SkippedPartitions []protocol.PartitionID `json:"skipped_partitions,omitempty"`
+	// SkipReason names those servers for the last of SkippedPartitions.
+	SkipReason string `json:"skip_reason,omitempty"`
 	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
 	HiddenKeys []string `json:"-"`
 
@@ -61,7 +65,8 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 	for partition := range protocol.PartitionID(len(cluster.Partitions)) {
 		if awaited := cluster.FormatAwaitedServers(partition); awaited != "" {
 			if cluster.Partitions[partition].IsUnavailable() {
-				errAwaited = fmt.Errorf("partition %d waits for %s: start these servers, or run `ecstore node replace` on those whose disks are lost", partition, awaited)
+				loss.SkippedPartitions, loss.SkipReason = append(loss.SkippedPartitions, partition), describeAwaitedServers(partition, awaited)
+				errAwaited = errors.New(loss.SkipReason)
 			}
 			continue
 		}

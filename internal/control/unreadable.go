@@ -34,6 +34,29 @@ type UnreadableKey struct {
 	Key       string
 	Partition protocol.PartitionID
 	health.KeyCondition
+	// RecoveryStep says what may make the key readable again, and is empty for a lost key. Only ListUnreadable sets it.
+	RecoveryStep string
+	// AbandonedServers names the removed servers of Partition that do not report, whose disks count as lost. Only ListUnreadable sets it.
+	AbandonedServers []string
+}
+
+// assessRecovery returns key with its RecoveryStep and AbandonedServers.
+func assessRecovery(cluster *health.Cluster, key UnreadableKey) UnreadableKey {
+	if awaited := cluster.FormatAwaitedServers(key.Partition); awaited != "" {
+		key.RecoveryStep = describeAwaitedServers(key.Partition, awaited)
+	} else if !key.HasQuorum || key.FragmentCount >= protocol.DataFragmentCount && cluster.Partitions[key.Partition].Voters != protocol.AllSlots {
+		key.RecoveryStep = fmt.Sprintf("partition %d cannot establish the current version: wait until its servers have caught up, and run `ecstore repair accept-loss` if this persists", key.Partition)
+	}
+	for _, id := range health.ListServers(&cluster.Map.Partitions[key.Partition]) {
+		if node := &cluster.Nodes[id-1]; node.State == placement.StateRemoved && node.Status == nil {
+			key.AbandonedServers = append(key.AbandonedServers, node.Name)
+		}
+	}
+	return key
+}
+
+func describeAwaitedServers(partition protocol.PartitionID, awaited string) string {
+	return fmt.Sprintf("partition %d waits for %s: start these servers, or run `ecstore node replace` on those whose disks are lost", partition, awaited)
 }
 
 // ListUnreadable yields the unreadable keys of all partitions, and ends with an error if it cannot
@@ -44,7 +67,7 @@ func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Cre
 		prober := newOperatorProber(credentials)
 		defer prober.close()
 		for index := 0; cluster != nil && index < len(cluster.Partitions); index++ {
-			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), store, func(key UnreadableKey) bool { return yield(key, nil) })
+			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), store, func(key UnreadableKey) bool { return yield(assessRecovery(cluster, key), nil) })
 			if errors.Is(scanErr, errScanStopped) {
 				return
 			}
@@ -174,6 +197,23 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 			keys, s.examined[key] = append(keys, key), true
 		}
 	}
+	// A server that is unavailable only during a read makes a whole copy look lost, and passes the query before it.
+	// The second examination fails if the server is still unavailable, and reads the object otherwise.
+	if s.store != nil {
+		var failedKeys []string
+		if err := s.visitUnreadable(ctx, keys, func(key UnreadableKey) bool {
+			failedKeys = append(failedKeys, key.Key)
+			return true
+		}); err != nil {
+			return err
+		}
+		keys = failedKeys
+	}
+	return s.visitUnreadable(ctx, keys, visit)
+}
+
+// visitUnreadable examines each of keys once.
+func (s *partitionScanner) visitUnreadable(ctx context.Context, keys []string, visit func(UnreadableKey) bool) error {
 	reportsByKey, err := s.queryPeers(ctx, keys)
 	if err != nil {
 		return err
@@ -211,7 +251,7 @@ func (s *partitionScanner) examineKeys(ctx context.Context, entries []protocol.S
 				continue
 			}
 		}
-		if !visit(UnreadableKey{keys[index], s.partition, condition}) {
+		if !visit(UnreadableKey{Key: keys[index], Partition: s.partition, KeyCondition: condition}) {
 			return errScanStopped
 		}
 	}

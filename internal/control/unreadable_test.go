@@ -2,6 +2,7 @@ package control
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -112,5 +113,37 @@ func TestScanFindsTheKeysThatDependOnRemovedServers(t *testing.T) {
 		require.NoError(t, prober.scanKeys(t.Context(), cluster, 0, nil, func(UnreadableKey) bool { return false },
 			func(key string) { loss.addDependentKeys(cluster, 0, []string{key}) }))
 		require.Equal(t, expected, loss, "removed_count=%d", removedCount)
+	}
+}
+
+func TestKeyWhoseServerPausesDuringOneReadIsNotUnreadable(t *testing.T) {
+	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
+	entries := []protocol.ScanEntry{{Key: "key", State: protocol.State{ID: id, Marker: &protocol.Marker{Size: 1}}}}
+	store := &failingStore{errs: append(slices.Repeat([]error{protocol.ErrDeadline}, maxReadAttempts), nil)}
+	scanner := partitionScanner{examined: map[string]bool{}, store: store}
+	require.NoError(t, scanner.examineKeys(t.Context(), entries, func(UnreadableKey) bool { return false }))
+}
+
+func TestKeyIsLostOnlyIfNoServerCanRecoverIt(t *testing.T) {
+	m := startFakeServers(t, nil)
+	for name, test := range map[string]struct {
+		downState    placement.NodeState
+		condition    health.KeyCondition
+		expectedStep string
+	}{
+		"active server":            {placement.StateActive, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "waits for a "},
+		"dead server":              {placement.StateDead, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "waits for a "},
+		"no quorum":                {placement.StateRemoved, health.KeyCondition{FragmentCount: 9}, "caught up"},
+		"undecided intact version": {placement.StateRemoved, health.KeyCondition{HasQuorum: true, FragmentCount: 10}, "caught up"},
+		"lost":                     {placement.StateRemoved, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "^$"},
+	} {
+		cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
+		cluster.Nodes[0].State = test.downState
+		for index := 1; index < len(cluster.Nodes); index++ {
+			cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
+		}
+		key := assessRecovery(cluster, UnreadableKey{KeyCondition: test.condition})
+		require.Regexp(t, test.expectedStep, key.RecoveryStep, name)
+		require.Equal(t, test.downState == placement.StateRemoved, slices.Contains(key.AbandonedServers, "a"), name)
 	}
 }

@@ -87,9 +87,9 @@ func TestDrainWaitFailsWhileTheServerKeepsItsSlots(t *testing.T) {
 	require.ErrorContains(t, h.tryCommand("node", "drain", "storage-0", "--wait"), "add a node")
 }
 
-func (h *harness) listUnreadableKeys() []string {
+func (h *harness) listUnreadableKeys(flags ...string) []string {
 	keys := []string{}
-	for line := range strings.Lines(h.RunCommand("object", "list-unreadable", "--json")) {
+	for line := range strings.Lines(h.RunCommand(append([]string{"object", "list-unreadable", "--json"}, flags...)...)) {
 		var object struct{ Bucket, Key string }
 		require.NoError(h.t, json.Unmarshal([]byte(line), &object))
 		if object.Bucket == bucket {
@@ -151,6 +151,9 @@ func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 	}
 	h.Kill(names...)
 	require.ErrorContains(t, h.tryCommand("repair", "accept-loss", "--yes"), "ecstore node replace")
+	errOutage := h.tryCommand("object", "list-unreadable")
+	require.ErrorContains(t, errOutage, "may recover")
+	require.NotContains(t, errOutage.Error(), "key=", "an object is listed before its servers are removed")
 	require.ErrorContains(t, h.tryCommand(append([]string{"node", "replace", "--wait"}, names...)...), "accept-loss")
 	require.Contains(t, h.listUnreadableKeys(), "0")
 	require.ErrorContains(t, h.tryCommand("repair", "accept-loss"), "nothing was changed")
@@ -191,7 +194,7 @@ func TestServerThatReturnsAfterItsTimeoutKeepsItsFragments(t *testing.T) {
 func TestObjectsWithAWholeCopyAreNotListedAsUnreadable(t *testing.T) {
 	h := startHarness(t, 14)
 	h.Kill(formatNames(0, 5)...)
-	listed := h.listUnreadableKeys()
+	listed := h.listUnreadableKeys("--include-recoverable")
 	require.Less(t, len(listed), objectCount)
 	// A retired handoff fragment keeps an object readable for some seconds, and a whole copy for good.
 	h.waitUntil(fmt.Sprint("the refusal of the listed keys ", listed), func() bool {
