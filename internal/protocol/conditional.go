@@ -410,6 +410,9 @@ func (c *ConditionalChange) accept(proposal *Proposal, next func()) {
 }
 
 func (c *ConditionalChange) proposeOwn() {
+	if c.own == nil {
+		c.write.resetProposal()
+	}
 	c.awaitLanding(func() {
 		if c.own == nil && c.hasMissedHeaderUpdate() {
 			c.readBase(c.evaluateBase)
@@ -425,7 +428,7 @@ func (c *ConditionalChange) proposeOwn() {
 		if c.own == nil {
 			c.own, c.ownRound, c.decisions = c.buildProposal(), c.ballot.Round, nil
 		}
-		c.ownBallot = c.ballot
+		c.ownBallot, c.write.isProposed = c.ballot, true
 		c.accept(c.own, c.commitOwn)
 	})
 }

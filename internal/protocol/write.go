@@ -80,6 +80,9 @@ type Write struct {
 	copySlot    Slot
 	// defersCommit leaves the commit to a ConditionalChange.
 	defersCommit bool
+	// isProposed is set once that has sent the version in an accept. movedSinceProposal holds the slots that have changed their server since.
+	isProposed         bool
+	movedSinceProposal SlotSet
 }
 
 // Init prepares w, which may have been used before, for Start.
@@ -160,6 +163,9 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 func (w *Write) followReroute() {
 	changed := w.reroute()
 	w.discardVotes(changed)
+	if w.isProposed && w.options.NeedsAllSlots && !mutation.IsDisabled("a proposed completion needs no link on a new holder") {
+		w.movedSinceProposal |= changed
+	}
 	for slot := range changed.All() {
 		if w.committing && mutation.IsDisabled("success counts no fragment of a replaced server") {
 			break
@@ -298,9 +304,19 @@ func (w *Write) hasLanded() bool {
 		// These fragments cannot be handed off. Their losses since the start of the commit are among the four.
 		return w.landed.SurvivesTwoLosses()
 	case w.options.NeedsAllSlots:
-		return w.landed.findHomes() == AllSlots
+		// A copy cannot replace a proposal that may be chosen, so a move after the proposal counts as one during the commit.
+		return w.landed.findHomes()|w.movedSinceProposal == AllSlots && w.landed.SurvivesTwoLosses()
 	}
 	return w.landed.SurvivesFourLosses()
+}
+
+// resetProposal precedes a new proposal of the version, for which NeedsAllSlots applies to the current servers again.
+func (w *Write) resetProposal() {
+	w.isProposed = false
+	if w.movedSinceProposal != 0 && !mutation.IsDisabled("each new proposal of a completion needs all links") {
+		w.movedSinceProposal = 0
+		w.advanceLanding()
+	}
 }
 
 func (w *Write) advanceLanding() {
