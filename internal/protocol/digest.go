@@ -67,7 +67,8 @@ func (d *Digest) Report(request *Request, index Slot, reply *Reply) bool {
 	switch {
 	case d.matches(request.Key, &request.Known):
 		reply.State.ID, reply.Confirmed = request.Known, request.Known
-	case request.AllowsDigest && request.Fetch.Mode == FetchNothing && reply.ReplicaState == ReplicaVoter && reply.Epoch == request.Epoch:
+	case request.AllowsDigest && request.Fetch.Mode == FetchNothing && reply.ReplicaState == ReplicaVoter && reply.Epoch == request.Epoch && reply.Assignment == nil:
+		// A Read ignores the assignment of a reply with a digest.
 		reply.Digest = *d
 	default:
 		return false

@@ -174,7 +174,7 @@ type Reply struct {
 	// Clock is the server's clock, read no later than the reply was sent.
 	Clock Instant
 	Epoch Epoch
-	// Assignment is set when the request carried an older epoch.
+	// Assignment is set when the request carried an older epoch. It is newer than Epoch if the server has not stored it.
 	Assignment *Assignment
 
 	// State has no marker and no values unless the request had Describe.

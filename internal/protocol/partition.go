@@ -93,6 +93,13 @@ func (p *Partition) BeginReply(reply *Reply, request *Request, status Status, no
 	}
 }
 
+// MustForward reports whether a, the newest assignment that a server has received, replaces the stored one in its reply to a
+// request of requestEpoch. An accepted loss begins an epoch without a join, so servers that cannot store it would
+// otherwise remain a quorum of the previous one. a may be nil.
+func (a *Assignment) MustForward(requestEpoch, storedEpoch Epoch) bool {
+	return a != nil && a.Epoch > max(requestEpoch, storedEpoch) && !mutation.IsDisabled("a server forwards an epoch that it has not stored")
+}
+
 // NewFirstPartition returns the view of a server at its first start in a new cluster. An initial
 // holder has acknowledged nothing yet, so it has nothing to catch up on.
 func NewFirstPartition(self NodeID, assignment *Assignment) *Partition {

@@ -61,7 +61,11 @@ func (c *scan) run() {
 		err = keys.Close()
 	}
 	for _, requested := range c.request.Partitions {
-		if exception, exists := protocol.FindListException(requested, c.views[requested.Partition], c.server.GetPartition(requested.Partition)); exists {
+		exception, exists := protocol.FindListException(requested, c.views[requested.Partition], c.server.GetPartition(requested.Partition))
+		if unstored := c.server.FindUnstoredAssignment(requested.Partition, requested.Epoch, exception.Epoch); unstored != nil {
+			exception.Assignment, exists = unstored, true
+		}
+		if exists {
 			c.reply.Exceptions = append(c.reply.Exceptions, exception)
 		}
 	}

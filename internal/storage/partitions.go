@@ -13,10 +13,13 @@ type partitionTable struct {
 	// counts has the number of held partitions in its high half and of voting ones in its low half,
 	// so that one load returns a consistent pair.
 	counts atomic.Int64
+	// getNewestAssignment returns nil unless SetAssignmentSource has been called.
+	getNewestAssignment func(protocol.PartitionID) *protocol.Assignment
 }
 
 func (t *partitionTable) initialize(partitionCount int) {
 	t.views = make([]atomic.Pointer[protocol.Partition], partitionCount)
+	t.getNewestAssignment = func(protocol.PartitionID) *protocol.Assignment { return nil }
 }
 
 func (t *partitionTable) getCounts() (held, voting int) {
@@ -41,6 +44,22 @@ func (s *Server) GetPartition(id protocol.PartitionID) *protocol.Partition {
 		return nil
 	}
 	return s.partitions.views[id].Load()
+}
+
+// SetAssignmentSource makes replies forward the result of getNewest: the newest assignment that the server has received, stored
+// or not. getNewest must not block. It must be called before the server gets a message.
+func (s *Server) SetAssignmentSource(getNewest func(protocol.PartitionID) *protocol.Assignment) {
+	s.partitions.getNewestAssignment = getNewest
+}
+
+// FindUnstoredAssignment returns the assignment with protocol.Assignment.MustForward, or nil. storedEpoch is 0 for an unknown partition.
+func (s *Server) FindUnstoredAssignment(id protocol.PartitionID, requestEpoch, storedEpoch protocol.Epoch) *protocol.Assignment {
+	if storedEpoch != 0 {
+		if newest := s.partitions.getNewestAssignment(id); newest.MustForward(requestEpoch, storedEpoch) {
+			return newest
+		}
+	}
+	return nil
 }
 
 // PublishPartition replaces the view of a partition by a new, immutable value, or by nil. When it

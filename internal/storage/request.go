@@ -191,9 +191,16 @@ func (e *exchange) reportDigest() bool {
 	return true
 }
 
+func (e *exchange) beginReply(view *protocol.Partition, status protocol.Status) {
+	view.BeginReply(&e.reply, &e.request, status, e.server.Now())
+	if unstored := e.server.FindUnstoredAssignment(e.request.Partition, e.request.Epoch, e.reply.Epoch); unstored != nil {
+		e.reply.Assignment = unstored
+	}
+}
+
 func (e *exchange) beginReport() {
 	s := e.server
-	e.view.BeginReply(&e.reply, &e.request, protocol.StatusOK, s.Now())
+	e.beginReply(e.view, protocol.StatusOK)
 	if e.request.NeedsWallClock {
 		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
 	}
@@ -203,7 +210,7 @@ func (e *exchange) beginReport() {
 func (e *exchange) endReport() { e.hasReport = e.server.GetPartition(e.request.Partition) == e.view }
 
 func (e *exchange) refuse(status protocol.Status) {
-	e.server.GetPartition(e.request.Partition).BeginReply(&e.reply, &e.request, status, e.server.Now())
+	e.beginReply(e.server.GetPartition(e.request.Partition), status)
 	e.finish()
 }
 

@@ -222,11 +222,31 @@ func (s *Service) adoptAssignment(id protocol.PartitionID, assignment *protocol.
 
 // startAdoption adopts, in the background, the assignment that a request has carried.
 func (s *Service) startAdoption(id protocol.PartitionID, assignment *protocol.Assignment) {
+	s.recordPeerAssignment(id, assignment)
 	s.startTask(func() {
 		if err := s.adoptAssignment(id, assignment); err != nil {
 			s.recordFailure(fmt.Sprintf("adoption of epoch %d", assignment.Epoch), err)
 		}
 	})
+}
+
+// recordPeerAssignment precedes the adoption of assignment, which may fail or block.
+func (s *Service) recordPeerAssignment(id protocol.PartitionID, assignment *protocol.Assignment) {
+	for {
+		known := s.peerAssignments[id].Load()
+		if known != nil && known.Epoch >= assignment.Epoch || s.peerAssignments[id].CompareAndSwap(known, new(*assignment)) {
+			return
+		}
+	}
+}
+
+// getNewestAssignment returns the assignment of the map, or a newer one that a request has carried.
+func (s *Service) getNewestAssignment(id protocol.PartitionID) *protocol.Assignment {
+	newest := &s.Control.GetMap().Partitions[id]
+	if carried := s.peerAssignments[id].Load(); carried != nil && carried.Epoch > newest.Epoch {
+		return carried
+	}
+	return newest
 }
 
 // findMoves returns the slots that clusterMap plans to move to node.

@@ -37,6 +37,7 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		sendReply(&protocol.ScanReply{Status: protocol.StatusFailed})
 		return
 	}
+	s.recordPeerAssignment(request.Partition, &request.Assignment)
 	host := s.getWorker(request.Partition).newHost(background.UrgencyCatchUp)
 	if request.Phase == protocol.ScanKeys {
 		host.processor.Urgency = background.UrgencyRepair
@@ -44,6 +45,9 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	answerScan := func(context.Context) {
 		defer host.processor.Release()
 		reply := recovery.AnswerScan(host, request)
+		if unstored := s.Server.FindUnstoredAssignment(request.Partition, request.Assignment.Epoch, reply.Assignment.Epoch); unstored != nil {
+			reply.Assignment = *unstored
+		}
 		if request.IsProbe() {
 			reply.Readiness = host.getOwnReadiness()
 		}

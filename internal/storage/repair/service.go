@@ -78,6 +78,8 @@ type Service struct {
 
 	// workers is indexed by partition. Entries are created on first use.
 	workers []atomic.Pointer[worker]
+	// peerAssignments holds, by partition, the newest assignment that a request has carried. It is not stored.
+	peerAssignments []atomic.Pointer[protocol.Assignment]
 	// moves holds the slots that the map plans to move to this server.
 	moves atomic.Pointer[map[protocol.PartitionID]protocol.Slot]
 	// adoptedMap and adoptedFormat are the inputs of the latest adoptMap.
@@ -116,6 +118,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		scrubDue:     make(chan struct{}, 1),
 		logLimiter:   rate.Sometimes{Interval: 5 * time.Second},
 	}
+	s.peerAssignments = make([]atomic.Pointer[protocol.Assignment], len(s.workers))
 	s.scheduler.SetRate(config.Control.GetSettings().RepairBytesPerSecond)
 	s.moves.Store(new(findMoves(config.Control.GetMap(), config.Node)))
 	if err := s.loadPartitions(ctx); err != nil {
@@ -131,6 +134,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.Server.RegisterHandler(wire.MessageUsage, rpc.HandlerFunc(s.handleUsage))
 	reporter := newHealthReporter(s)
 	s.Server.RegisterHandler(wire.MessageHealth, reporter)
+	s.Server.SetAssignmentSource(s.getNewestAssignment)
 	s.Server.HoldJoiningRequests(s.Timing.GetJoinWait(), s.startAdoption)
 	s.recordHistory()
 	changes, unsubscribe := s.Control.Subscribe()

@@ -105,6 +105,9 @@ func (s *server) fetchMap() {
 	}
 	assignment, move, version := c.assignment, c.move, c.clusterMap.Version
 	s.startTimer(c.drawMapDelay(), func() {
+		if s.mapAssignment == nil || s.mapAssignment.Epoch < assignment.Epoch {
+			s.mapAssignment = &assignment
+		}
 		s.appendToLog(logEntry{apply: func() {
 			if version >= s.knownMapVersion {
 				s.editDisk().move, s.knownMapVersion = move, version

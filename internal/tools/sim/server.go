@@ -49,6 +49,8 @@ type memory struct {
 	held []*call
 
 	knownMapVersion uint64
+	// mapAssignment is that of the newest map that has arrived, stored or not. It is nil before the first.
+	mapAssignment *protocol.Assignment
 
 	changeHistory               recovery.ChangeHistory
 	changeCount                 int
@@ -213,6 +215,10 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 	request, k := &call.request, call.driver.key
 	reply := new(protocol.Reply)
 	s.disk.partition.BeginReply(reply, request, status, s.getInstant())
+	if s.disk.partition != nil && s.mapAssignment.MustForward(request.Epoch, reply.Epoch) {
+		s.cluster.counters.add("membership: server forwarded an unstored epoch")
+		reply.Assignment = s.mapAssignment
+	}
 	if state := &s.records[k.index].KeyState; status == protocol.StatusOK && !s.reportDigest(state, request, reply) {
 		state.Report(request, reply)
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
