@@ -6,6 +6,6 @@
 
 **Cause.** The ballot was only in memory. The member no longer knew the elected token, and could have elected another with the third member.
 
-**Fix.** Each step is synced to `etcd/BALLOT` before it is published. The member deletes the file once etcd has started. That costs two syncs per round.
+**Fix.** Each step is synced to `etcd/BALLOT` before it is published. The member deletes the file once etcd is ready. That costs two syncs per round.
 
 **Test.** `TestMemberThatRestartsDuringTheElectionKeepsItsVotes`.

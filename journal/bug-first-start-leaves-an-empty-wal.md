@@ -7,7 +7,7 @@
 **Cause.** etcd creates its WAL before raft writes the initial members to it. A start that finds a WAL takes the members from there, so it had no voter.
 
 **Fix.** A sole member removes a WAL without a raft term if its database has applied no entry, and bootstraps again. All 326 copies then became ready.
-One of several members keeps such a WAL, because it has the elected cluster ID; their kill points were not enumerated.
+One of several members [also needs its ballot](bug-three-members-with-empty-wals.md).
 
 **Cost.** One more read of the consistent index per start of a sole member.
 

@@ -11,3 +11,5 @@
 **Cost.** After a real forced resume whose checkpoint never reached the log, such a proxy keeps serving what the log confirms, as it did before the restore.
 
 **Test.** `TestRefusedRehearsalBackupStopsNoProxy`. On real processes a GET got 503 without the fix and 200 with it, in one run each.
+
+This fix had [a regression](bug-proxy-ignores-revocation-in-a-refused-backup.md), whose fix restores the 503 for a backup with a revocation that the proxy lacks.

@@ -61,6 +61,11 @@ type tokenElection struct {
 	tokens map[string]string
 }
 
+func hasBallot(etcdDirectory string) bool {
+	_, err := os.Stat(filepath.Join(etcdDirectory, ballotFileName))
+	return err == nil
+}
+
 // removeEmptyWAL undoes a first start that was killed after etcd had created its WAL, and before raft wrote to it.
 // etcd would restart from that WAL without any voter, and never elect a leader.
 func removeEmptyWAL(etcdDirectory string) error {

@@ -3,12 +3,19 @@ package control
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 )
 
 func TestMemberWithOldDirectoryCannotJoinRestoredControlPlane(t *testing.T) {
@@ -123,5 +130,31 @@ func TestMemberThatRestartsDuringTheElectionKeepsItsVotes(t *testing.T) {
 	restarted.start(t)
 	<-started
 	c.members = c.members[:2]
+	c.waitForQuorum()
+}
+
+func TestThreeMembersStartWithEmptyWALs(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, 14)
+	elected := encodeJSON(ballot{Proposal: "token", Steps: []string{"token", "token"}})
+	for index, member := range c.members {
+		member.stop()
+		member.options.Directory = t.TempDir()
+		metadata, err := (&etcdserverpb.Metadata{NodeID: uint64(index + 1), ClusterID: 1}).Marshal()
+		require.NoError(t, err)
+		log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(member.getEtcdDirectory()), metadata)
+		require.NoError(t, err)
+		require.NoError(t, log.Close())
+		require.NoError(t, os.WriteFile(filepath.Join(member.getEtcdDirectory(), ballotFileName), []byte(elected), 0o600))
+	}
+	var starts sync.WaitGroup
+	for _, member := range c.members {
+		starts.Go(func() { member.start(t) })
+	}
+	starts.Wait()
+	for _, member := range c.members {
+		require.NotEqualValues(t, 1, member.server.etcd.Server.Cluster().ID())
+		waitUntil(t, "the removal of the ballot", func() bool { return !hasBallot(member.getEtcdDirectory()) })
+	}
 	c.waitForQuorum()
 }

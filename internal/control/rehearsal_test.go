@@ -177,6 +177,31 @@ func TestProxyFetchesALaterGenerationOnlyFromAHolder(t *testing.T) {
 	})
 }
 
+func TestProxyDoesNotServeAKeyThatARefusedBackupRevokes(t *testing.T) {
+	c := startLoggingCluster(t)
+	proxy := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir(), WithCatalog: true}}
+	_, err := proxy.loadState()
+	require.NoError(t, err)
+	require.NoError(t, c.CreateAccessKey(t.Context(), c.log, GenerateAccessKey("remaining"))) // Restore refuses an empty catalog.
+	require.NoError(t, c.commitRevocation(t.Context(), c.accessKey.ID))
+	c.restoreBackup(c.writeRehearsalBackup())
+	_, err = proxy.loadState()
+	require.NoError(t, err)
+	require.Error(t, proxy.checkKnownChanges())
+}
+
+func TestKnownIssueSpareOfAnEarlierRehearsalRemovesAServer(t *testing.T) {
+	c := startLoggingCluster(t)
+	rehearsed, err := readSnapshot(c.writeRehearsalBackup())
+	require.NoError(t, err)
+	restored, err := c.readMap(t.Context())
+	require.NoError(t, err)
+	restored.Version += 2 * resumeVersionIncrement
+	spare := &Client{options: ClientOptions{Name: "spare"}}
+	merged := spare.mergeMaps(rehearsed.clusterMap, restored)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, placement.StateActive, merged.Nodes[0].State) })
+}
+
 func TestRefusedRehearsalBackupStopsNoProxy(t *testing.T) {
 	c := startLoggingCluster(t)
 	proxy := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir(), WithCatalog: true}}

@@ -64,8 +64,8 @@ type Server struct {
 // On an empty directory it first waits, until ctx ends, for a majority of the members to be started.
 func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config, err := newEtcdConfig(options)
-	// One of several members keeps its WAL, which has the elected cluster ID.
-	if err == nil && !options.Join && len(options.Members) <= 1 {
+	// Without a ballot, one of several members keeps its WAL, which has the elected cluster ID.
+	if err == nil && !options.Join && (len(options.Members) <= 1 || hasBallot(config.Dir)) {
 		err = removeEmptyWAL(config.Dir)
 	}
 	if err == nil {
@@ -91,7 +91,13 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
 	}
-	_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read while etcd has a log.
+	etcd.Server.GoAttach(func() {
+		select {
+		case <-etcd.Server.ReadyNotify():
+			_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read once raft has written to the WAL.
+		case <-etcd.Server.StoppingNotify():
+		}
+	})
 	filter.local = database{etcd: v3client.New(etcd.Server)}
 	if filter.startError = verifier.loadChecksums(etcd.Server.KV(), initialIndex); filter.startError == nil {
 		filter.startError = verifier.verifyDatabase(etcd.Server)

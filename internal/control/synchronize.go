@@ -101,8 +101,9 @@ func (c *Client) loadState() (int64, error) {
 	// The catalog in etcd may grant access that has been withdrawn since.
 	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
 		next.knownSequence = local.knownSequence
-		// A backup that begins a later series may be from a rehearsal. A probe finds that series if the log has it.
-		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) {
+		// A backup that begins a later series may be from a rehearsal. A probe finds that series if the log has it,
+		// but finds no unlogged revocation.
+		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) || hasMissedRevocation(local, next) {
 			next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
 		}
 		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
@@ -111,6 +112,16 @@ func (c *Client) loadState() (int64, error) {
 	next.updateLookahead(local)
 	defer notify(c.logChecks)
 	return response.Header.Revision, c.replaceState(previous, next)
+}
+
+// hasMissedRevocation reports whether local has an access key that is in stored.unloggedRevocations.
+func hasMissedRevocation(local, stored *state) bool {
+	for id := range stored.unloggedRevocations {
+		if local.catalog.AccessKeys[id] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // getCatalogEnd returns the end of the range of catalog keys to load, which may be empty.
