@@ -35,6 +35,7 @@ const (
 // FollowCatalogLog returns once the catalog is current, or after logTimeout.
 func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	c.log = log
+	beforeSeries := c.state.Load()
 	startCtx, reportStart := context.WithTimeout(ctx, logTimeout)
 	firstCheck, reportCheck := context.WithTimeout(ctx, logPollInterval)
 	c.goroutines.Go(c.runProbes)
@@ -54,6 +55,11 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		schedule := flushSchedule{sequence: c.state.Load().catalogRevision}
 		for sleep(c.lifetime, logPollInterval) {
 			current := c.state.Load()
+			if !mirror.IsLaterSeriesStart(current.catalog.LogSequence) {
+				beforeSeries = current
+			} else if current.isReplayPending && !mirror.IsLaterSeriesStart(beforeSeries.catalog.LogSequence) {
+				c.uploadEarlierCopy(beforeSeries, current)
+			}
 			if isDue := schedule.isDue(current.getLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
 			} else if isDue && c.GetClusterVersion() >= format.Version2 {
@@ -162,6 +168,16 @@ func (c *Client) pollLog() {
 	}
 }
 
+// uploadEarlierCopy offers the catalog of earlier, which a forced resume has replaced by that of current, to a repeated
+// restore. Without the log, canUploadReplica rejects the catalog of current.
+func (c *Client) uploadEarlierCopy(earlier, current *state) {
+	offered := earlier.clone()
+	maps.Copy(offered.unloggedRevocations, current.unloggedRevocations)
+	if err := c.replayCatalogLog(c.lifetime, c.log, offered.catalog, false, putUnloggedRevocations(offered)...); err != nil {
+		slog.Debug("cannot complete the restore with the copy from before a forced resume", "error", err)
+	}
+}
+
 // reconcileCatalog handles a control plane that was behind the client's copy, which has sequence.
 func (c *Client) reconcileCatalog(sequence int64) error {
 	defer c.RequestRefresh()
@@ -180,6 +196,11 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 	return err
 }
 
+// needsSeriesCheckpoint reports whether the catalog of s may be from a rehearsal that has begun the same series as a real restore.
+func (s *state) needsSeriesCheckpoint() bool {
+	return s.catalogRevision == 0 && mirror.IsLaterSeriesStart(s.catalog.LogSequence)
+}
+
 // applyLog changes only the client's copy of the catalog, and yields to a concurrent change with errStateChanged.
 func (c *Client) applyLog() error { return c.applyLogUntil(math.MaxInt64) }
 
@@ -187,6 +208,11 @@ func (c *Client) applyLog() error { return c.applyLogUntil(math.MaxInt64) }
 func (c *Client) applyLogUntil(lastSequence int64) error {
 	current := c.state.Load()
 	next := current.clone()
+	if current.needsSeriesCheckpoint() {
+		if err := c.log.ApplySeriesCheckpoint(&next.catalog, maps.Keys(next.unloggedRevocations)); err != nil {
+			return err
+		}
+	}
 	err := c.log.UpdateContentsUntil(&next.catalog, lastSequence)
 	if err != nil && len(current.catalog.AccessKeys)+len(current.catalog.Buckets) == 0 {
 		return err // A part of the log would give a new proxy a catalog of any age.

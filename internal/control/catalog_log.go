@@ -303,6 +303,9 @@ func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int6
 	if conflict, isConflict := errors.AsType[*mirror.ConflictError](err); isConflict {
 		err = d.resolveConflict(ctx, conflict, entry)
 	}
+	if err == nil {
+		err = log.FillSkippedSeries(sequence, change.Contents)
+	}
 	if err != nil {
 		return err
 	}

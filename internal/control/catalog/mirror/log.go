@@ -245,7 +245,7 @@ func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) e
 			return err
 		}
 	}
-	return nil
+	return l.FillSkippedSeries(lastSequence, contents)
 }
 
 // findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops

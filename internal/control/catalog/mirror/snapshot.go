@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"strconv"
 
 	"ecstore/internal/control/catalog"
@@ -120,4 +121,53 @@ func (l *Log) CheckSeries(sequence int64) error {
 		return nil
 	}
 	return cmp.Or(entryError, snapshotError, ErrUnknownSeries)
+}
+
+// IsLaterSeriesStart reports whether sequence is the first of a series that a forced resume has begun.
+func IsLaterSeriesStart(sequence int64) bool { return sequence > 1 && IsSeriesStart(sequence) }
+
+// FillSkippedSeries does nothing unless sequence, whose entry must be stored, begins a series. It stores a checkpoint of
+// contents at the start of each directly preceding series that the log lacks, because a reader looks only for the next series.
+func (l *Log) FillSkippedSeries(sequence int64, contents catalog.Contents) error {
+	if !IsLaterSeriesStart(sequence) {
+		return nil
+	}
+	start := sequence
+	for {
+		if err := l.CheckSeries(start - seriesLength); err == nil {
+			break
+		} else if err != ErrUnknownSeries {
+			return err
+		}
+		start -= seriesLength
+	}
+	// The order is ascending, so that the next call continues a failed one.
+	for ; start < sequence; start += seriesLength {
+		err := l.StoreChange(start, contents.BuildCheckpoint())
+		if _, isConflict := errors.AsType[*ConflictError](err); err != nil && !isConflict {
+			return err
+		}
+	}
+	return nil
+}
+
+// ApplySeriesCheckpoint replaces contents, which begins a series, by the log's checkpoint of that series, or by the snapshot
+// after a trim. It omits the access keys with revokedIDs, and does nothing if the log lacks the series.
+func (l *Log) ApplySeriesCheckpoint(contents *catalog.Contents, revokedIDs iter.Seq[string]) error {
+	checkpoint, err := l.ReadChange(contents.LogSequence)
+	var snapshotError error
+	if checkpoint == nil {
+		checkpoint, snapshotError = l.readSnapshotAfter(contents.LogSequence - 1)
+	}
+	if checkpoint == nil {
+		return cmp.Or(err, snapshotError)
+	}
+	for id := range revokedIDs {
+		delete(checkpoint.AccessKeys, id)
+	}
+	if !IsSameChange(*checkpoint, contents.BuildCheckpoint()) {
+		l.decryptSecrets(checkpoint)
+		contents.ApplyChange(checkpoint)
+	}
+	return nil
 }

@@ -1,0 +1,14 @@
+# A skipped series hid later revocations from a stale proxy
+
+**Found by** a tester (a model), on real processes.
+
+**Symptoms.** With 10 servers and one proxy down, two forced restores ran, the second from a proxy's cache file. A key was revoked after the recovery. The stopped proxy then started without the control plane, and accepted that key.
+
+**Cause.** The second resume began series 2, although series 1 was never stored. A reader of series 0, including a replay, looks only for series 1.
+
+**Fix.** The flush of a series' first checkpoint also stores it at the start of each skipped series, before any later change. A replay that ends at that checkpoint completes an interrupted flush.
+Advancing the snapshot instead would not cover cluster version 2. A log that already has such a gap and later entries is not repaired.
+
+**Cost.** That flush, or replay, needs one more readable entry from the second forced resume on, and one write per skipped series.
+
+**Test.** `TestRevocationAfterSkippedSeriesReachesOlderCopies`.
