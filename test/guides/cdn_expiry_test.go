@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 // maxExpiryAttempts allows for attempts whose requests span two seconds, or exceed the timeout of the cache's lock.
@@ -95,7 +97,7 @@ func TestCDNGivesALateResponseAnAbsoluteExpiry(t *testing.T) {
 	startSecond := time.Now().Unix()
 	fetcherURL := getFetcherURL(t, startCDNWithOrigin(t, serveAfterOneSecond))
 	var viewers sync.WaitGroup
-	for lifetime, interval := range map[int]int64{1: 1, 9: 1, 10: 10, 99: 10, 100: 100, 999: 100, 1000: 1000, 31536000: 1000} {
+	for lifetime, interval := range map[int]int64{1: 1, 2: 2, 4: 2, 5: 5, 9: 5, 10: 10, 99: 10, 100: 100, 999: 100, 1000: 1000, 31536000: 1000} {
 		viewers.Go(func() {
 			getExpectedExpiry := func(requestSecond int64) string {
 				return fmt.Sprint("@", requestSecond/interval*interval+interval-1)
@@ -118,6 +120,47 @@ func TestCDNCachesALateResponseWithALongLifetime(t *testing.T) {
 		}
 	}
 	t.Errorf("none of %d requests was a cache hit", maxExpiryAttempts)
+}
+
+func TestKnownIssueSlowFetchIsNotCachedWithinItsLifetime(t *testing.T) {
+	t.Parallel()
+	objectURL := startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(2 * time.Second)
+		w.Header().Set("Cache-Control", "max-age=4")
+	})
+	fetchURL(t, http.MethodGet, objectURL, nil)
+	response, _ := fetchURL(t, http.MethodGet, objectURL, nil)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "HIT", response.Header.Get("X-Cache-Status")) })
+}
+
+func TestCDNGivesALateUncacheableResponseNoExpiry(t *testing.T) {
+	t.Parallel()
+	for cacheControl, statusCode := range map[string]int{"private,max-age=3600": http.StatusOK, "max-age=3600": http.StatusNotModified} {
+		fetcherURL := getFetcherURL(t, startCDNWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
+			serveAfterOneSecond(w, r)
+			w.WriteHeader(statusCode)
+		}))
+		response, _ := fetchURL(t, http.MethodGet, fetcherURL+"?"+cacheControl, nil)
+		assert.Equal(t, "0", response.Header.Get("X-Accel-Expires"), cacheControl)
+	}
+}
+
+func TestCDNCachesOnlyResponsesBelow10MB(t *testing.T) {
+	t.Parallel()
+	for size, expectsHit := range map[int]bool{9_999_999: true, 10_000_000: false} {
+		objectURL := startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Cache-Control", "max-age=3600")
+			w.Header().Set("Content-Length", fmt.Sprint(size))
+			w.Write(make([]byte, size))
+		})
+		isHit := false
+		for attempt := 0; attempt < maxExpiryAttempts && !isHit; attempt++ {
+			response, _ := fetchURL(t, http.MethodGet, objectURL, nil)
+			isHit = response.Header.Get("X-Cache-Status") == "HIT"
+		}
+		assert.Equal(t, expectsHit, isHit, "Content-Length: %d", size)
+	}
 }
 
 func TestCDNDoesNotInheritUseStale(t *testing.T) {
