@@ -283,3 +283,6 @@ The later runs are in [the journal of the audit](audit.md).
 
 The documented 30-minute run at commit 39a73ae, on tmpfs and beside other work that saturated the machine, had 190 faults and 18 million operations. The history had no violation, and the audit passed.
 The run still failed, with 758,482 refusals that no fault permits. They began before the first fault. It was not repeated on an idle machine.
+
+The 25-minute run at commit b7f9d67, on 8 cores, had 160 faults and 6.3 million operations, no violation, and no refusal that no fault permits. The audit passed.
+The run failed because the generator [did not restart a server](bug-fault-run-takes-a-reused-pid-for-its-server.md) after 16 minutes, which also ended the faults.

@@ -35,12 +35,14 @@ type target struct {
 	// replacedDiskCount counts the times that corruption made the process exit.
 	replacedDiskCount atomic.Int64
 
-	mutex sync.Mutex // protects PID; the other fields of Process never change
+	mutex sync.Mutex // protects PID and startTime; the other fields of Process never change
 	clusterfile.Process
+	// startTime, in clock ticks since boot, distinguishes the process from a later process or thread with its PID.
+	startTime uint64
 }
 
 func newTarget(process clusterfile.Process, clusterPath string) *target {
-	result := &target{Process: process, clusterPath: clusterPath}
+	result := &target{Process: process, clusterPath: clusterPath, startTime: readProcessStat(process.PID).Starttime}
 	result.adminAddress = process.ListServers()[0].AdminAddress
 	result.faultFile, _ = process.LookupFlag("--fault-file")
 	return result
@@ -55,7 +57,17 @@ func (t *target) getProcess() *clusterfile.Process {
 
 // readStat returns the zero value if the process does not exist.
 func (t *target) readStat() procfs.ProcStat {
-	process, err := procfs.NewProc(t.getProcess().PID)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if stat := readProcessStat(t.PID); stat.Starttime == t.startTime {
+		return stat
+	}
+	return procfs.ProcStat{}
+}
+
+// readProcessStat returns the zero value if pid is not in use.
+func readProcessStat(pid int) procfs.ProcStat {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return procfs.ProcStat{}
 	}
@@ -66,7 +78,7 @@ func (t *target) readStat() procfs.ProcStat {
 // isRunning reports whether the PID belongs to a process with a live thread.
 func (t *target) isRunning() bool {
 	stat := t.readStat()
-	return stat.NumThreads > 1 || (stat.NumThreads == 1 && stat.State != "Z")
+	return stat.NumThreads > 1 || (stat.NumThreads == 1 && stat.State != "Z" && stat.State != "X")
 }
 
 func (t *target) isPaused() bool { return t.readStat().State == "T" }
@@ -128,7 +140,7 @@ func (t *target) start() error {
 	}
 	go command.Wait() // only reaps; isRunning detects an exit
 	t.mutex.Lock()
-	t.PID = process.PID
+	t.PID, t.startTime = process.PID, readProcessStat(process.PID).Starttime
 	t.mutex.Unlock()
 	if err := publishPID(t.clusterPath, process); err != nil {
 		return err
