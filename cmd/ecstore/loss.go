@@ -7,19 +7,28 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/coordinator"
+	"ecstore/internal/erasure"
+	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/rpc"
 )
 
 // unreadableObject is one line of `object list-unreadable`.
@@ -34,10 +43,90 @@ type unreadableObject struct {
 	MayRecover bool `json:"may_recover"`
 }
 
+// useRemainingServers is useStore with a store that sends nothing to the servers of control.Operator.FindAbandonedServers.
+// Each timeout or connection error of a read is then caused by a server whose disk does not count as lost.
+func (s *operatorSession) useRemainingServers(ctx context.Context, use func(object.Store) error) error {
+	mapCache, err := s.LoadMapCache(ctx)
+	if err != nil {
+		return err
+	}
+	abandoned, err := s.FindAbandonedServers(ctx, s.credentials, mapCache.GetMap())
+	if err != nil {
+		return err
+	}
+	config := rpc.ClientConfig{ClusterID: mapCache.GetMap().ClusterID, Name: "operator", Credentials: s.credentials}
+	client, closedClient := rpc.NewClient(config), rpc.NewClient(config)
+	defer client.Close()
+	closedClient.Close()
+	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: mapCache.GetMap, Timing: protocol.DefaultTiming})
+	for _, id := range abandoned {
+		// Each call to a peer of closedClient fails synchronously with rpc.ErrClosed.
+		node := cluster.GetNode(id)
+		node.Peer = closedClient.GetPeer(uint32(id), node.Peer.Address())
+	}
+	store := proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
+	return use(verifyingStore{operatorStore{store, mapCache}, cluster})
+}
+
+// verifyingStore adds control.RefusalVerifier to an operatorStore of cluster.
+type verifyingStore struct {
+	operatorStore
+	cluster *coordinator.Cluster
+}
+
+// VerifyRefusal implements control.RefusalVerifier.
+func (s verifyingStore) VerifyRefusal(key string) bool {
+	var run coordinator.Run
+	var read verifyingRead
+	read.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
+		protocol.ReadOptions{Sink: &read, Conditional: true, UsesFormat2: s.cluster.GetMap().ClusterVersion >= format.Version2})
+	return read.confirmsRefusal(run.Execute(&read))
+}
+
+// verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, and retains no bytes.
+type verifyingRead struct {
+	protocol.Read
+	hasUnavailableSource bool
+}
+
+// HandleReply implements protocol.Operation.
+func (r *verifyingRead) HandleReply(source protocol.Slot, tag protocol.Tag, reply *protocol.Reply) {
+	r.hasUnavailableSource = r.hasUnavailableSource || reply.Status == protocol.StatusOverloaded
+	r.Read.HandleReply(source, tag, reply)
+}
+
+// HandleError implements protocol.Operation.
+func (r *verifyingRead) HandleError(source protocol.Slot, tag protocol.Tag) {
+	r.hasUnavailableSource = true
+	r.Read.HandleError(source, tag)
+}
+
+// NeedsBytes implements protocol.FragmentSink. A version that is not inline has no whole copy.
+func (r *verifyingRead) NeedsBytes(state protocol.State) bool { return transfer.IsInline(state.Marker) }
+
+// AcceptFragment implements protocol.FragmentSink.
+func (r *verifyingRead) AcceptFragment(_ protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
+	if !transfer.IsInline(state.Marker) {
+		return false
+	}
+	layout := erasure.NewLayout(state.Marker)
+	buffer := fetch.Buffer{Stripe: layout.GetFirstStripe()}
+	return buffer.StoreChunk(fragment.Index, fragment.Data)
+}
+
+// confirmsRefusal takes the error of the finished read.
+func (r *verifyingRead) confirmsRefusal(err error) bool {
+	if err == nil {
+		return r.Result().IsLive() && !r.NeedsBytes(*r.Result())
+	}
+	refusal, isRefusal := errors.AsType[protocol.Refusal](err)
+	return isRefusal && refusal != protocol.ErrDeadline && !r.hasUnavailableSource
+}
+
 func newListUnreadableCommand() *cobra.Command {
 	var includeRecoverable bool
 	command := newOperatorCommand("list-unreadable", "List the lost objects, one per line, and fail if others are unreadable but may recover", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		return s.useStore(ctx, func(store object.Store) error {
+		return s.useRemainingServers(ctx, func(store object.Store) error {
 			return printUnreadable(s, s.ListUnreadable(ctx, s.credentials, store), includeRecoverable)
 		})
 	})
@@ -90,7 +179,7 @@ func newAcceptLossCommand() *cobra.Command {
 	var isConfirmed bool
 	command := newOperatorCommand("accept-loss", "Make partitions that have lost more than four disks writable again", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
 		var loss *control.Loss
-		err := s.useStore(ctx, func(store object.Store) (err error) {
+		err := s.useRemainingServers(ctx, func(store object.Store) (err error) {
 			loss, err = s.FindLoss(ctx, s.credentials, store)
 			return err
 		})
@@ -102,7 +191,7 @@ func newAcceptLossCommand() *cobra.Command {
 		}
 		if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
 			// An interrupted run may have left a gap in the catalog's log, which FindLoss does not see.
-			if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
+			if err := s.useRemainingServers(ctx, replaceHiddenRecords); err != nil {
 				return err
 			}
 			return s.printMessage(loss, "No partition is blocked by lost disks.")
@@ -117,7 +206,7 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useStore(ctx, replaceHiddenRecords); err != nil {
+		if err := s.useRemainingServers(ctx, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))

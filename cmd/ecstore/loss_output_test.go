@@ -28,6 +28,31 @@ func TestListUnreadableOmitsRecoverableObjects(t *testing.T) {
 	require.Regexp(t, `key="intact" .* may_recover=true`, output.String())
 }
 
+// recordingSender accepts every request, and queues its slot and tag.
+type recordingSender struct {
+	protocol.Sender
+	slots []protocol.Slot
+	tags  []protocol.Tag
+}
+
+func (s *recordingSender) Send(slot protocol.Slot, tag protocol.Tag, _ *protocol.Request) bool {
+	s.slots, s.tags = append(s.slots, slot), append(s.tags, tag)
+	return true
+}
+
+func TestOverloadedServerConfirmsNoRefusal(t *testing.T) {
+	for firstStatus, expected := range map[protocol.Status]bool{protocol.StatusFailed: true, protocol.StatusOverloaded: false} {
+		var sender recordingSender
+		var read verifyingRead
+		read.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &read, Conditional: true})
+		read.Start()
+		for index, status := 0, firstStatus; !read.IsFinished(); index, status = index+1, protocol.StatusFailed {
+			read.HandleReply(sender.slots[index], sender.tags[index], &protocol.Reply{Status: status})
+		}
+		require.Equal(t, expected, read.confirmsRefusal(read.Err()), "first_status=%s", firstStatus)
+	}
+}
+
 func TestAcceptLossAdvisesDeletionBeforeSafeToDestroy(t *testing.T) {
 	message := formatAcceptedLoss(&control.Loss{DependentObjects: 1, RequiredServers: []string{"storage-0"}})
 	require.Regexp(t, "Overwrite or delete .* afterwards until `ecstore node safe-to-destroy storage-0`", message)

@@ -1,12 +1,15 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -31,12 +34,19 @@ func TestOnlyAConclusiveRefusalMakesAKeyUnreadable(t *testing.T) {
 		{[]error{timeoutErr, object.ErrOverloaded, nil}, true, false},
 		{[]error{object.ErrNotFound}, true, false},
 		{[]error{protocol.ErrFewFragments}, false, false},
-		{[]error{timeoutErr, timeoutErr, timeoutErr}, false, false},
+		{[]error{timeoutErr, timeoutErr, timeoutErr}, false, true},
+		{[]error{timeoutErr, timeoutErr, errors.Join(protocol.ErrFewFragments, fetch.ErrSourceUnavailable)}, false, true},
 		{[]error{object.ErrOverloaded, object.ErrOverloaded, object.ErrOverloaded}, false, true},
 	} {
 		isReadable, err := checkReadable(t.Context(), &failingStore{errs: test.errs}, "key")
 		require.Equal(t, [2]bool{test.isReadable, test.hasError}, [2]bool{isReadable, err != nil}, "%v", test.errs)
 	}
+}
+
+func TestHiddenRecordWhoseReadsTimeOutIsNotReplaced(t *testing.T) {
+	c := startLoggingCluster(t)
+	store := &failingStore{errs: slices.Repeat([]error{protocol.ErrDeadline}, maxReadAttempts)}
+	require.ErrorIs(t, c.ReplaceHiddenRecords(t.Context(), store, c.log, &Loss{HiddenKeys: []string{object.LogSnapshotKey}}), protocol.ErrDeadline)
 }
 
 // loseEntryBeforeRevocation deletes the entry of a new key from the log, after the first key was revoked.

@@ -8,6 +8,8 @@ import (
 	"io"
 	"iter"
 	"reflect"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +36,7 @@ type UnreadableKey struct {
 	Key       string
 	Partition protocol.PartitionID
 	health.KeyCondition
-	// RecoveryStep says what may make the key readable again, and is empty for a lost key. Only ListUnreadable sets it.
+	// RecoveryStep says what may make the key readable again, and is empty for a lost key. A scan sets it after a timeout, and ListUnreadable for all other causes.
 	RecoveryStep string
 	// AbandonedServers names the removed servers of Partition that do not report, whose disks count as lost. Only ListUnreadable sets it.
 	AbandonedServers []string
@@ -57,6 +59,42 @@ func assessRecovery(cluster *health.Cluster, key UnreadableKey) UnreadableKey {
 
 func describeAwaitedServers(partition protocol.PartitionID, awaited string) string {
 	return fmt.Sprintf("partition %d waits for %s: start these servers, or run `ecstore node replace` on those whose disks are lost", partition, awaited)
+}
+
+// FindAbandonedServers returns the removed holders and former holders of m that neither answer a ping within the deadline
+// of a read nor report to the leader. The store of ListUnreadable, FindLoss and ReplaceHiddenRecords must fail
+// its calls to them without waiting, because a read that times out does not establish a loss.
+func (o *Operator) FindAbandonedServers(ctx context.Context, credentials *security.Credentials, m *placement.Map) ([]protocol.NodeID, error) {
+	var removed []protocol.NodeID
+	for index := range m.Partitions {
+		for _, id := range health.ListServers(&m.Partitions[index]) {
+			if m.GetNode(id).State == placement.StateRemoved && !slices.Contains(removed, id) {
+				removed = append(removed, id)
+			}
+		}
+	}
+	if len(removed) == 0 {
+		return nil, nil
+	}
+	prober := newOperatorProber(credentials)
+	defer prober.close()
+	pingContext, cancel := context.WithTimeout(ctx, protocol.DefaultTiming.Deadline)
+	defer cancel()
+	pingErrors := make([]error, len(m.Nodes))
+	var pings sync.WaitGroup
+	for _, id := range removed {
+		pings.Go(func() {
+			_, pingErrors[id-1] = prober.getNodePeer(m, id).Exchange(pingContext, rpc.LaneInteractive, rpc.Bytes(wire.AppendPing(nil)))
+		})
+	}
+	pings.Wait()
+	cluster, err := o.queryCluster(ctx, credentials)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(removed, func(id protocol.NodeID) bool {
+		return pingErrors[id-1] == nil || int(id) > len(cluster.Nodes) || cluster.Nodes[id-1].Status != nil
+	}), nil
 }
 
 // ListUnreadable yields the unreadable keys of all partitions, and ends with an error if it cannot
@@ -114,6 +152,7 @@ var (
 	errScanStopped = errors.New("the scan was stopped by its caller")
 	errNoHolder    = errors.New("no holder responds, so the keys cannot be listed")
 	errScanFailed  = fmt.Errorf("the reply has status=%s", protocol.StatusFailed)
+	errReadTimeout = errors.New("a server is slow or unreachable: repeat the command once it responds in time, or replace and stop it if its disk is lost")
 )
 
 // partitionScanner reads one partition on the servers that have reported to the leader.
@@ -223,12 +262,16 @@ func (s *partitionScanner) visitUnreadable(ctx context.Context, keys []string, v
 		conditions[index] = health.AssessKey(reportsByKey[index])
 	}
 	// The replies are of different instants, so a concurrent write can make an intact key look unreadable.
+	recoverySteps := make([]string, len(keys))
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
 	for index, key := range keys {
 		if condition := &conditions[index]; s.store != nil && !condition.IsReadable {
 			reads.Go(func() (err error) {
-				condition.IsReadable, err = checkReadable(ctx, s.store, key)
+				if condition.IsReadable, err = checkReadable(ctx, s.store, key); errors.Is(err, errReadTimeout) {
+					recoverySteps[index] = fmt.Sprintf("a read in partition %d failed because %v", s.partition, errReadTimeout)
+					return nil
+				}
 				return err
 			})
 		}
@@ -251,7 +294,7 @@ func (s *partitionScanner) visitUnreadable(ctx context.Context, keys []string, v
 				continue
 			}
 		}
-		if !visit(UnreadableKey{Key: keys[index], Partition: s.partition, KeyCondition: condition}) {
+		if !visit(UnreadableKey{Key: keys[index], Partition: s.partition, KeyCondition: condition, RecoveryStep: recoverySteps[index]}) {
 			return errScanStopped
 		}
 	}
@@ -293,7 +336,15 @@ type MapRefresher interface {
 	RefreshMap(ctx context.Context) error
 }
 
-// checkReadable reports whether a GET of key returns all its bytes, or finds it deleted. It repeats one that a timeout may have failed.
+// RefusalVerifier is implemented by an object.Store that can tell missing fragments from those of overloaded or
+// disconnected servers. Get returns protocol.ErrFewFragments for both.
+type RefusalVerifier interface {
+	// VerifyRefusal follows a refused Get of key, and returns false if another one may succeed.
+	VerifyRefusal(key string) bool
+}
+
+// checkReadable reports whether a GET of key returns all its bytes, or finds it deleted. It repeats one that a timeout may have failed,
+// and returns errReadTimeout if that also holds for the last of maxReadAttempts.
 func checkReadable(ctx context.Context, store object.Store, key string) (bool, error) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		// The fragments may have moved to servers that an older map lacks.
@@ -311,11 +362,16 @@ func checkReadable(ctx context.Context, store object.Store, key string) (bool, e
 		}
 		refusal, isRefusal := errors.AsType[protocol.Refusal](err)
 		isFinal := isRefusal && refusal != protocol.ErrDeadline && !errors.Is(err, fetch.ErrSourceUnavailable)
+		if verifier, isVerifier := store.(RefusalVerifier); isFinal && isVerifier {
+			isFinal = verifier.VerifyRefusal(key)
+		}
 		switch {
 		case err == nil || errors.Is(err, object.ErrNotFound):
 			return true, nil
-		case isFinal || isRefusal && attempt == maxReadAttempts:
+		case isFinal:
 			return false, nil
+		case isRefusal && attempt == maxReadAttempts:
+			return false, fmt.Errorf("read key %q: %w: %w", key, err, errReadTimeout)
 		case attempt == maxReadAttempts:
 			return false, fmt.Errorf("read key %q: %w", key, err)
 		}

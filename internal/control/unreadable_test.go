@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
@@ -15,6 +16,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // startFakeServers returns a map of one partition, whose holders answer all requests with buildReply.
@@ -122,6 +124,50 @@ func TestKeyWhoseServerPausesDuringOneReadIsNotUnreadable(t *testing.T) {
 	store := &failingStore{errs: append(slices.Repeat([]error{protocol.ErrDeadline}, maxReadAttempts), nil)}
 	scanner := partitionScanner{examined: map[string]bool{}, store: store}
 	require.NoError(t, scanner.examineKeys(t.Context(), entries, func(UnreadableKey) bool { return false }))
+}
+
+func TestKeyWhoseReadsTimeOutMayRecover(t *testing.T) {
+	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
+	entries := []protocol.ScanEntry{{Key: "key", State: protocol.State{ID: id, Marker: &protocol.Marker{Size: 1}}}}
+	for refusal, expectedStep := range map[protocol.Refusal]string{protocol.ErrDeadline: "slow or unreachable", protocol.ErrFewFragments: "^$"} {
+		scanner := partitionScanner{examined: map[string]bool{}, store: &failingStore{errs: slices.Repeat([]error{refusal}, 2*maxReadAttempts)}}
+		require.ErrorIs(t, scanner.examineKeys(t.Context(), entries, func(key UnreadableKey) bool {
+			require.Regexp(t, expectedStep, key.RecoveryStep)
+			return false
+		}), errScanStopped)
+	}
+}
+
+func TestKnownIssueStoppedRemovedServerCountsAsLost(t *testing.T) {
+	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
+	// Only the first 10 servers have a fragment.
+	m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
+		entry := protocol.ScanEntry{Key: "tiles/key", State: protocol.State{ID: id, Marker: &protocol.Marker{Size: protocol.MaxCopySize + 1}}, Confirmed: id}
+		if serverIndex < protocol.DataFragmentCount {
+			entry.Held = 1 << serverIndex
+		}
+		return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0], Entries: []protocol.ScanEntry{entry}})
+	})
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
+	}
+	listLostKeys := func() (keys []string) {
+		require.NoError(t, prober.scanUnreadable(t.Context(), cluster, 0, nil, func(key UnreadableKey) bool {
+			if assessRecovery(cluster, key).RecoveryStep == "" {
+				keys = append(keys, key.Key)
+			}
+			return true
+		}))
+		return keys
+	}
+	cluster.Nodes[0].State = placement.StateRemoved
+	require.Empty(t, listLostKeys())
+	cluster.Nodes[0].Status = nil
+	lostKeys := listLostKeys()
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, lostKeys) })
 }
 
 func TestKeyIsLostOnlyIfNoServerCanRecoverIt(t *testing.T) {
