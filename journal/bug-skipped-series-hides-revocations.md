@@ -9,6 +9,8 @@
 **Fix.** The flush of a series' first checkpoint also stores it at the start of each skipped series, before any later change. A replay that ends at that checkpoint completes an interrupted flush.
 Advancing the snapshot instead would not cover cluster version 2. A log that already has such a gap and later entries is not repaired.
 
-**Cost.** That flush, or replay, needs one more readable entry from the second forced resume on, and one write per skipped series.
+**Cost.** That flush, or replay, takes one more read from the second forced resume on, and one write per skipped series. A skipped series whose first entry is unreadable at that moment stays unfilled.
+
+**Failed attempt.** Failing the flush in that case made `key create` and `key revoke` fail, as a second tester found (`TestUnreadablePreviousSeriesDoesNotFailAFlush`).
 
 **Test.** `TestRevocationAfterSkippedSeriesReachesOlderCopies`.

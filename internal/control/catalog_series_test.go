@@ -96,3 +96,9 @@ func TestProbeReplacesACachedSeriesStartByTheCheckpoint(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadablePreviousSeriesDoesNotFailAFlush(t *testing.T) {
+	l := newTestLog()
+	l.isUnavailable.Store(true)
+	require.NoError(t, l.log.FillSkippedSeries(mirror.GetNextSeriesStart(mirror.GetNextSeriesStart(1)), catalog.Contents{}))
+}

@@ -190,6 +190,20 @@ func TestProxyDoesNotServeAKeyThatARefusedBackupRevokes(t *testing.T) {
 	require.Error(t, proxy.checkKnownChanges())
 }
 
+func TestProxyDoesNotServeALaterKeyThatARefusedBackupRevokes(t *testing.T) {
+	c := startLoggingCluster(t)
+	proxy := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir(), WithCatalog: true}}
+	_, err := proxy.loadState()
+	require.NoError(t, err)
+	laterKey := GenerateAccessKey("later")
+	require.NoError(t, c.CreateAccessKey(t.Context(), c.log, laterKey))
+	require.NoError(t, c.commitRevocation(t.Context(), laterKey.ID))
+	c.restoreBackup(c.writeRehearsalBackup())
+	_, err = proxy.loadState()
+	require.NoError(t, err)
+	require.Error(t, proxy.checkKnownChanges())
+}
+
 func TestKnownIssueSpareOfAnEarlierRehearsalRemovesAServer(t *testing.T) {
 	c := startLoggingCluster(t)
 	rehearsed, err := readSnapshot(c.writeRehearsalBackup())

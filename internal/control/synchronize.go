@@ -103,7 +103,7 @@ func (c *Client) loadState() (int64, error) {
 		next.knownSequence = local.knownSequence
 		// A backup that begins a later series may be from a rehearsal. A probe finds that series if the log has it,
 		// but finds no unlogged revocation.
-		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) || hasMissedRevocation(local, next) {
+		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) || len(next.unloggedRevocations) > 0 {
 			next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
 		}
 		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
@@ -112,16 +112,6 @@ func (c *Client) loadState() (int64, error) {
 	next.updateLookahead(local)
 	defer notify(c.logChecks)
 	return response.Header.Revision, c.replaceState(previous, next)
-}
-
-// hasMissedRevocation reports whether local has an access key that is in stored.unloggedRevocations.
-func hasMissedRevocation(local, stored *state) bool {
-	for id := range stored.unloggedRevocations {
-		if local.catalog.AccessKeys[id] != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // getCatalogEnd returns the end of the range of catalog keys to load, which may be empty.

@@ -170,6 +170,26 @@ func TestKnownIssueStoppedRemovedServerCountsAsLost(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, lostKeys) })
 }
 
+func TestKnownIssueHungRemovedServerFailsTheScan(t *testing.T) {
+	t.Parallel()
+	m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
+		if serverIndex == 0 {
+			<-t.Context().Done()
+		}
+		return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0]})
+	})
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
+	}
+	cluster.Nodes[0].State, cluster.Nodes[0].Condition = placement.StateRemoved, health.ConditionFailing
+	err := prober.scanUnreadable(t.Context(), cluster, 0, nil, func(UnreadableKey) bool { return true })
+	require.ErrorContains(t, err, m.Nodes[0].Address)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+}
+
 func TestKeyIsLostOnlyIfNoServerCanRecoverIt(t *testing.T) {
 	m := startFakeServers(t, nil)
 	for name, test := range map[string]struct {

@@ -3,9 +3,11 @@ package sim
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // moveSlotsDuringAccept begins a conditional completion, holds the accepts of its proposal, and changes the holders of slots.
@@ -55,5 +57,18 @@ func TestSecondProposalAfterMoveCopiesThePart(t *testing.T) {
 		s.requireOutcome(completion, outcomeSuccess)
 		require.Positive(s.t, s.counters["upload: copied the part"])
 		s.requireRepaired(u.conditionalWrites[0])
+	})
+}
+
+func TestKnownIssueRestartFailsASlowConditionalCompletion(t *testing.T) {
+	runUploadScript(t, func(s *script, _ *upload) {
+		completion, accepts := s.moveSlotsDuringAccept(0)
+		s.stop(only(0))
+		s.restart(only(0))
+		s.setLag(span(1, 13), timing.GetReplyTimeout()*3/5)
+		s.wait(timing.GetReplyTimeout())
+		accepts.release()
+		s.requireFailure(completion, protocol.ErrUndecided)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, completion.outcome) })
 	})
 }

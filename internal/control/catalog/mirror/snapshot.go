@@ -133,12 +133,7 @@ func (l *Log) FillSkippedSeries(sequence int64, contents catalog.Contents) error
 		return nil
 	}
 	start := sequence
-	for {
-		if err := l.CheckSeries(start - seriesLength); err == nil {
-			break
-		} else if err != ErrUnknownSeries {
-			return err
-		}
+	for l.CheckSeries(start-seriesLength) == ErrUnknownSeries {
 		start -= seriesLength
 	}
 	// The order is ascending, so that the next call continues a failed one.
