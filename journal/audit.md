@@ -2,7 +2,7 @@
 
 **Problem.** The simulator and the load generator's checker were written together with the protocol, and the count of
 backend requests came from the proxy itself. `test/audit` was written from the stated promises and the documents, before
-its author (a model) read either checker. [docs/design/audit.md](../docs/design/audit.md) describes it.
+its author (a model) read either checker. [docs/development/audit.md](../docs/development/audit.md) describes it.
 
 ## Choices
 
@@ -37,7 +37,7 @@ No run showed a stale or mixed object. One lost an object.
 | A rolling restart aborted a 48 MiB download with all 14 servers up, after 18 of its 28 requests. A restart loses the stream, and a source's second request was never used. | The download reopens the stream. The same test now takes 22 to 26 requests. |
 | The guarantees promised 28 requests for every read, and did not mention windows. That download takes 780 to 832. | Documented |
 | `X-Ecstore-Backend-Requests` said 10 or 14 where the servers counted 14 to 26, because a download opens streams after its headers. | Documented |
-| A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented, and [fixed later](bug-third-failure-refuses-long-put.md). |
+| A PUT or UploadPart above 2.5 MiB gets 503 if a third server fails during it, which the list of refusals omitted. | Documented, and [fixed later](bugs/third-failure-refuses-long-put.md). |
 | "Others get 503" with 5 servers down was not exact. A GET succeeded with 9 servers shortly after the PUT; once handoff fragments and their retention were waited out, it was refused in 3 of 3 runs. | Documented, and the test waits |
 | The test launcher restarted a killed proxy while its port was still bound. | `Kill` waits for the ports |
 
@@ -55,7 +55,7 @@ so a 2 MB layer costs about 10 requests and 40 windows. The documents have to sa
 | `TestCorruptIndexBlockIsAnErrorUntilRebuilt` | As strict, but it still failed in at least 6 of 150 runs on two busy cores. Log compaction had put the intact block into Pebble's cache, and all answers were right. Without compaction it passed 210 of 210. |
 | `TestMissingTailSegmentIsReported` | Unchanged since its first commit; 700 of 700 runs passed. |
 | Refusal rules of `bench/faults` | `classify.go` is unchanged. A server counts as recovering for up to 2 s longer, which matters only with more than 4 impaired. |
-| Refusal rules of `sim` | Looser than at first, in five ways: fragments that land after the first replies; a corrupt fragment between two requests; an epoch that a holder adopts during the request, or an unknown tenure; old disks that outlive a tombstone; write-backs that count a scrubbed fragment. `docs/guarantees.md` lists each as a limit. The check of the voters was added. |
+| Refusal rules of `sim` | Looser than at first, in five ways: fragments that land after the first replies; a corrupt fragment between two requests; an epoch that a holder adopts during the request, or an unknown tenure; old disks that outlive a tombstone; write-backs that count a scrubbed fragment. `docs/user/guarantees.md` lists each as a limit. The check of the voters was added. |
 
 The first and the last of those five are cases in which an unfinished write can fail a read, which the promises exclude.
 The first needs 3 unreachable servers and a race, and a retry ends it. The last needs 3 corrupt fragments of one unfinished write.
@@ -117,7 +117,7 @@ change, so it now does so only before the faults.
 | 4b36618 | 523,977 | 0 | 5,099 | 3,334 | 14 |
 
 The last 14 are GETs of `OneWayCuts`, in the phase in which each proxy loses 4 other servers. Two windows cover them, and the
-log names the inner one, so `docs/design/audit.md` counts them as beyond 4 faults.
+log names the inner one, so `docs/development/audit.md` counts them as beyond 4 faults.
 
 ## Refusals on a starved machine
 

@@ -75,4 +75,4 @@ A backup omits the records, so none can contradict a restored catalog. Each prox
 is not a bucket's, it lists the objects, then reads the record, and then deletes each on the condition that it still has the listed version. In that order, nothing that is written to a
 revived bucket can be hit. The usage counters would show the same prefixes without a listing, but only the control leader sums them, and it has no client of the store.
 
-A [second record](bug-restore-forgets-deleted-buckets.md) now outlasts a restore. Each deletion leaves one etcd key of about 60 bytes.
+A [second record](bugs/restore-forgets-deleted-buckets.md) now outlasts a restore. Each deletion leaves one etcd key of about 60 bytes.

@@ -30,7 +30,7 @@ change of that secret, only a newer backup has the older keys.
 
 ## Costs
 
-The first two ended with cluster version 3, which [stores the entry first](bug-catalog-change-precedes-its-entry.md).
+The first two ended with cluster version 3, which [stores the entry first](bugs/catalog-change-precedes-its-entry.md).
 
 - Entries are stored in order. While the partition of the next entry refuses writes, every change of the catalog takes effect but
   is answered with an error.
@@ -76,4 +76,4 @@ restore was accepted, and won the election with its longer log.
 | **Each empty member votes once, and a majority decides** | Chosen |
 
 A member that comes later joins the running cluster without the token. Five members could split their votes for good,
-so the election [got further rounds](bug-catalog-burst-and-split-bootstrap.md).
+so the election [got further rounds](bugs/catalog-burst-and-split-bootstrap.md).

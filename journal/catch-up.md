@@ -125,7 +125,7 @@ were collected, and the server came back. The key stayed in its backlog, and tha
 The server abstains as empty and not as stale, because an operator cannot count this loss among the five. The holders go one at a
 time: nine that abstain together would leave the key without any quorum after one restart.
 
-A read could still write back a returned marker while its fragments were being dropped. [A later fix](bug-write-back-races-with-collection.md) closed that window.
+A read could still write back a returned marker while its fragments were being dropped. [A later fix](bugs/write-back-races-with-collection.md) closed that window.
 
 ## Sequential code in place of state machines
 

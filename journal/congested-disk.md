@@ -22,7 +22,7 @@ The disk counts as congested while the commit interval yields to slow reads, so 
 ## Measurements
 
 `BenchmarkLargeStore` with 47 million keys and `-disk-operations 1200`, one run per row. Its garbage never reaches the limits of compaction, so the last four rows
-were built with limits near zero. [Sizing](../docs/sizing.md#a-server-with-47-million-keys) has the runs of the final code.
+were built with limits near zero. [Sizing](../docs/operator/sizing.md#a-server-with-47-million-keys) has the runs of the final code.
 
 | Rules | Background work | p99 of a read, ms | Of a land |
 |---|---|---|---|

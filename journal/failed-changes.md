@@ -26,7 +26,7 @@ the first requests of changes ask for the clock: 1 byte, and 9 in the reply. No 
 Waiting for 9 replies refuses nothing, since the commit needs 10.
 
 A key that already has a timestamp in the future keeps counting from there, and two changes that do not see each other tie. An increment
-that grows with the time would break one tie, but not a chain of failed changes, so this stayed a stated limit until [reservations](bug-failed-change-with-wrong-clocks.md). The date no longer follows such
+that grows with the time would break one tie, but not a chain of failed changes, so this stayed a stated limit until [reservations](bugs/failed-change-with-wrong-clocks.md). The date no longer follows such
 a timestamp. It is the servers' time, with every second up to the timestamp ambiguous, and the stored count of 255 now means "all".
 
 ## When to look at the client

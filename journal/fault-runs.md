@@ -248,7 +248,7 @@ ecstore bench --cluster $CLUSTER --rate 4000 --duration 20s --mix get=76,head=4,
 ```
 
 Its history shows the cause. The 13 were changes, sent 1.3 s after the cut ended, at most 2 ms late, and refused in 2 to 29 ms. Their proxy then had 1,537 to 1,670 requests in flight,
-of which 1,361 to 1,549 were late. The generator had caught up, but the backlog was now in the proxy, which shed it as [documented](../docs/overload.md#queues).
+of which 1,361 to 1,549 were late. The generator had caught up, but the backlog was now in the proxy, which shed it as [documented](../docs/operator/overload.md#queues).
 The checker permitted the refusal of a late request only, and no proxy can know which those are. The original runs saved no history, so their cause is inferred from the same signature.
 
 | Option | Outcome |
@@ -285,4 +285,4 @@ The documented 30-minute run at commit 39a73ae, on tmpfs and beside other work t
 The run still failed, with 758,482 refusals that no fault permits. They began before the first fault. It was not repeated on an idle machine.
 
 The 25-minute run at commit b7f9d67, on 8 cores, had 160 faults and 6.3 million operations, no violation, and no refusal that no fault permits. The audit passed.
-The run failed because the generator [did not restart a server](bug-fault-run-takes-a-reused-pid-for-its-server.md) after 16 minutes, which also ended the faults.
+The run failed because the generator [did not restart a server](bugs/fault-run-takes-a-reused-pid-for-its-server.md) after 16 minutes, which also ended the faults.

@@ -121,7 +121,7 @@ Bounding a flood's rate by twice its current rate is a precaution. We first took
 
 ## Still open
 
-- **A flood of the busiest bucket** is not limited: the trap did occur, and [the bound is removed](bug-flood-limit-traps-main-bucket.md). Proxies that shared or saved their usual rates would know the viewers after a restart. That was not built.
+- **A flood of the busiest bucket** is not limited: the trap did occur, and [the bound is removed](bugs/flood-limit-traps-main-bucket.md). Proxies that shared or saved their usual rates would know the viewers after a restart. That was not built.
 - **The 1,707 refusals** did not recur in ten runs with a bound, nor in two without, so their cause is unknown. The queue of operations can still shed a smaller bucket whose own queue grows.
 - **Handshakes from 75%** had late refusals in three of twelve runs of the sweeps. That cell shows no regression: tripled, in five alternating runs, it took 1, 5, 3 and 5 s and once
   kept a high p99, against 4, 3, 1 and 4 s and one such run at ebf5e02. The sweep needs a machine whose speed is constant.

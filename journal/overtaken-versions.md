@@ -42,7 +42,7 @@ instead of 15 s, because they remove their markers in turn.
 
 ## What remains
 
-The [fence](bug-failed-change-above-conditional-write.md) has since replaced these losses by refusals.
+The [fence](bugs/failed-change-above-conditional-write.md) has since replaced these losses by refusals.
 
 A later build had 9 such seeds in that range. In one, the crashed writer's own commit spent 3.9 s in the network. In the other 8 the last commit was the write-back of a read, in 5 of them a read of catch-up.
 The one that was followed in detail had all 14 servers restarted, and F on 8.

@@ -187,7 +187,7 @@ Reads that fill the budget within those 0.5 s still delay the others, once. So d
 
 ## Left as it is
 
-- A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB ([fixed later](bug-large-cache-leaves-no-overhead.md)).
+- A storage server has no cache that yields. The runtime's 3% take all of its 192 MiB of overhead at a cache of about 14 GiB ([fixed later](bugs/large-cache-leaves-no-overhead.md)).
 - The handover is in `internal/repair`, so the simulator does not run it.
 - A key that needs an overwrite can now hold up a join until it gets one, or until the previous holder is removed.
 

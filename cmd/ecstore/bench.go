@@ -102,7 +102,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 
 func (o *benchOptions) addFaultFlags(flags *pflag.FlagSet) {
 	options := &o.config.Faults
-	flags.Func("fault", "inject a `fault`, such as at=10s,for=20s,kind=pause,servers=3 (repeatable; see docs/benchmarking.md)", func(text string) error {
+	flags.Func("fault", "inject a `fault`, such as at=10s,for=20s,kind=pause,servers=3 (repeatable; see docs/development/benchmarking.md)", func(text string) error {
 		scripted, err := faults.Parse(text)
 		options.Script = append(options.Script, scripted)
 		return err

@@ -40,7 +40,7 @@ func TestBackupOfARehearsalBeginsNoSeries(t *testing.T) {
 		require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, force), mirror.ErrUnknownSeries)
 	}
 
-	// docs/deployment.md describes this edit for an operator who has no other backup.
+	// docs/operator/deployment.md describes this edit for an operator who has no other backup.
 	edited, err := readSnapshot(backup)
 	require.NoError(t, err)
 	edited.catalog.LogSequence = 0

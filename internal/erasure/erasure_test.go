@@ -174,7 +174,7 @@ func TestChunkVerifiesOnlyAtItsPosition(t *testing.T) {
 	}
 }
 
-// TestStoredFormat builds a stripe from the definition in docs/design/erasure-coding.md.
+// TestStoredFormat builds a stripe from the definition in docs/formats/erasure-coding.md.
 func TestStoredFormat(t *testing.T) {
 	data := generateBytes(4, 995)
 	reference, err := reedsolomon.New(10, 4)

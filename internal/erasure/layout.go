@@ -1,5 +1,5 @@
 // Package erasure turns an object into 14 checksummed fragments and back, one stripe at a time, in
-// buffers that the caller owns. docs/design/erasure-coding.md describes the layout.
+// buffers that the caller owns. docs/formats/erasure-coding.md describes the layout.
 package erasure
 
 import (

@@ -1,6 +1,6 @@
 // Package rpc carries multiplexed, checksummed request/reply and one-way
 // messages over authenticated TCP connections. Payloads are opaque bytes.
-// docs/design/wire-format.md specifies the protocol.
+// docs/formats/wire.md specifies the protocol.
 //
 // Messages to one peer on one lane are handled in the order in which they were
 // accepted, while the peer uses one connection. Nothing is retransmitted: a

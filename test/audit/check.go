@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// The numbers of docs/guarantees.md.
+// The numbers of docs/user/guarantees.md.
 const (
 	// MaxBackendRequests is the promised limit of one read.
 	MaxBackendRequests = 28

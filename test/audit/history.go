@@ -1,6 +1,6 @@
-// Package audit checks the promises of docs/guarantees.md from outside: it records what S3 clients
+// Package audit checks the promises of docs/user/guarantees.md from outside: it records what S3 clients
 // send and receive while a cluster fails, and checks the record. It shares no code with package bench,
-// so that a defect of one checker cannot hide in the other. See docs/design/audit.md.
+// so that a defect of one checker cannot hide in the other. See docs/development/audit.md.
 package audit
 
 import (
@@ -123,7 +123,7 @@ func (r *Request) String() string {
 // AllProxies is the ProxyIndex of a Window that applies to every proxy.
 const AllProxies = -1
 
-// Window is a period in which docs/guarantees.md permits refusals. It covers every request that
+// Window is a period in which docs/user/guarantees.md permits refusals. It covers every request that
 // overlaps it.
 type Window struct {
 	Reason     string

@@ -152,7 +152,7 @@ func (c *cluster) backUpControlPlane() (path string) {
 	return path
 }
 
-// restoreControlPlane follows docs/deployment.md.
+// restoreControlPlane follows docs/operator/deployment.md.
 func (c *cluster) restoreControlPlane(backup string, resumeFlags ...string) {
 	c.Kill("control-0")
 	require.NoError(c.t, os.RemoveAll(filepath.Join(c.GetProcess("control-0").DataDirectory, "etcd")))

@@ -11,7 +11,7 @@ import (
 
 // readRendererExample returns the block in language from the section "Two renderers", for the session's bucket.
 func (s *session) readRendererExample(language string) string {
-	page, err := os.ReadFile("../../docs/clients.md")
+	page, err := os.ReadFile("../../docs/user/clients.md")
 	require.NoError(s.t, err)
 	match := regexp.MustCompile("(?s)## Two renderers\n.*?```" + language + "\n(.*?)```").FindSubmatch(page)
 	require.NotNil(s.t, match, "no %s example", language)

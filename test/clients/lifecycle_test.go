@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lifecycleRules has the example of docs/lifecycle.md.
+// lifecycleRules has the example of docs/user/lifecycle.md.
 const lifecycleRules = `{"Rules": [
   {"ID": "previews", "Status": "Enabled", "Filter": {"Prefix": "previews/"},
    "Expiration": {"Days": 30}, "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2}},

@@ -18,5 +18,5 @@ func RequireInstalled(t testing.TB, program string, err error) {
 	if os.Getenv("CI") == "true" {
 		report = t.Fatalf
 	}
-	report("install %s and add it to PATH to run this test (see docs/clients.md): %v", program, err)
+	report("install %s and add it to PATH to run this test (see docs/user/clients.md): %v", program, err)
 }

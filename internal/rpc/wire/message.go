@@ -1,5 +1,5 @@
 // Package wire is the binary encoding of the messages between proxies and storage servers.
-// docs/design/wire-format.md describes the bytes.
+// docs/formats/wire.md describes the bytes.
 //
 // Append functions extend a buffer and cannot fail. Decoders check every length, count and slot, so
 // a decoded value is safe to pass to package protocol.

@@ -6,7 +6,7 @@
 // appends the changed states to the state log, where in-memory hash tables find the state of any key
 // with one read. It commits by a write to a Pebble index, which has the order of the keys, the blobs
 // and the counters. A restart replays only the segment log after the last checkpoint. A segment is
-// recycled once a checkpoint has recorded that nothing refers to it. docs/design/disk-format.md describes the
+// recycled once a checkpoint has recorded that nothing refers to it. docs/formats/disk.md describes the
 // files.
 //
 // All methods are safe for concurrent use. No method retains a key, a name or a byte slice of its

@@ -5,5 +5,5 @@
 // The simulated processes hold no consistency rule of their own. The checks, in contrast, use no
 // rule and no constant of package protocol, so that a broken rule cannot also break its check.
 //
-// docs/design/simulator.md describes the model and the checks.
+// docs/development/simulator.md describes the model and the checks.
 package sim

@@ -1,7 +1,7 @@
 """A migration from MinIO exits 0 without the objects whose keys continue another object's key after a slash.
 
 Trigger: MinIO holds the object "14" (a directory marker without a slash) besides "14/0/0.png". It serves both, but lists only "14".
-Expected: the run copies the tiles, or exits 1 and names "14" (docs/migration.md: "When it exits with status 0, switch the clients").
+Expected: the run copies the tiles, or exits 1 and names "14" (docs/user/migration.md: "When it exits with status 0, switch the clients").
 Observed: "0 failed", exit status 0, and ecstore has none of the tiles.
 Without the trigger the marker is "14/".
 """

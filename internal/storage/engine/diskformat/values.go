@@ -1,5 +1,5 @@
 // Package diskformat encodes the values of package protocol in log records and index values, as
-// docs/design/disk-format.md describes. Its bytes are frozen, whereas those of package wire may change with
+// docs/formats/disk.md describes. Its bytes are frozen, whereas those of package wire may change with
 // every version: a new element needs a flag or a form that store format 1 never wrote.
 package diskformat
 

@@ -16,7 +16,7 @@ import (
 // Kind is a type of fault.
 type Kind string
 
-// The kinds of fault. docs/benchmarking.md describes them.
+// The kinds of fault. docs/development/benchmarking.md describes them.
 const (
 	Lag      Kind = "lag"
 	Pause    Kind = "pause"

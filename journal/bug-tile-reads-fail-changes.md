@@ -1,27 +1,0 @@
-# Tile reads on a saturated link failed every change
-
-**Found by** a tester (a model).
-
-**How it showed.** Beside 64 readers of uncached tiles of 500 KiB at 100 Mbit/s, all 12 PUTs and tag updates got 503.
-
-**Cause.** Their replies shared a connection with the fetched fragments, so each of their round trips took about 3 s.
-
-**Fix.** For 5 s after a fetch has taken over 250 ms, operations without fetches use a second connection, which servers see as another interactive one. The same load then had 304 changes and no failure.
-Choosing the connection once per operation still failed those that began with the readers. Cost: one more connection per storage process, without the shared batches, also while a disk is slow.
-
-**Test.** `TestChangeDoesNotWaitBehindTheRepliesOfTileReads`.
-
-## The reads themselves
-
-**How it showed.** Of 64 concurrent reads of 500 KiB at 20 Mbit/s, most got `ServiceUnavailable`.
-
-**Cause.** Only memory bounded the fetches in flight, and the link also carries the replies to reads that have timed out.
-
-**Fix.** Such a timeout is a `SlowDown`, and starts a [limit](../docs/overload.md#tile-reads-on-a-slow-link) that follows the durations of reads.
-A first version started it at any fragment that took 3 s. That would have throttled servers with a constant lag, whose reads all succeed.
-
-**Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 19 to 29 in each later 10 s.
-
-**Open.** That drain is an outage after a burst (`issue_refusals_outlast_a_burst.py`). Ending it takes a window before the first timeout, or servers that drop queued replies after their deadline. Neither was tried.
-
-**Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`.
