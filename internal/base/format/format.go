@@ -15,6 +15,7 @@ const (
 	Version1 Version = iota + 1
 	Version2
 	Version3
+	Version4
 	// Latest is the version of a new cluster.
 	Latest = Version3
 )
