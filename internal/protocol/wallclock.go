@@ -45,6 +45,8 @@ type Origin struct {
 	UsesReservations bool
 	// UsesFormat3 says that the cluster is at version 3.
 	UsesFormat3 bool
+	// UsesFormat4 says that the cluster version is at least 4. Without it, the change sends and stores no element of that version.
+	UsesFormat4 bool
 	// Client may be nil.
 	Client Client
 }

@@ -21,7 +21,7 @@ func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Reco
 	if s.peers.reachable.Count() < protocol.CommitQuorum {
 		return
 	}
-	origin := protocol.Origin{UsesServerClocks: true}
+	origin := protocol.Origin{UsesServerClocks: true, UsesFormat4: r.host.GetClusterVersion() >= format.Version4}
 	origin.UsesFormat3 = r.host.GetClusterVersion() >= format.Version3 && !mutation.IsDisabled("the ballots of repair start a list of decisions")
 	for batch := range slices.Chunk(open, maxConcurrentReads) {
 		now := r.host.Now()

@@ -60,7 +60,7 @@ func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.O
 
 // GetOrigin relies on cluster version 2, without which no bucket has rules.
 func (c expiryCluster) GetOrigin() protocol.Origin {
-	return protocol.Origin{UsesServerClocks: true, UsesFormat3: c.Control.GetMap().ClusterVersion >= format.Version3}
+	return protocol.Origin{UsesServerClocks: true, UsesFormat3: c.Control.GetMap().ClusterVersion >= format.Version3, UsesFormat4: c.Control.GetMap().ClusterVersion >= format.Version4}
 }
 
 func (expiryCluster) GenerateNonce() uint64 { return mathrand.Uint64() }

@@ -37,6 +37,8 @@ type cluster struct {
 	// upload is nil unless clients.uploadRate is positive.
 	upload *upload
 
+	upgrade upgrade
+
 	controller controller
 	clusterMap *placement.Map
 	// assignment and move are those of clusterMap. slotEpochs says when each slot last changed its holder.

@@ -33,9 +33,10 @@ func newRandomCluster(seed uint64, random *rand.Rand, trace io.Writer) *cluster 
 		clients.clockStepRate = 0.2
 	}
 	c := newCluster(random, config, trace)
+	c.upgrade = drawUpgrade(seed, len(c.servers)+len(c.proxies))
 	c.configureClients(clients)
 	c.config.lacksHedgeBudget = seed%4 == 3
-	c.log("seed %d: %+v %+v", seed, c.config, clients)
+	c.log("seed %d: %+v %+v %+v", seed, c.config, clients, c.upgrade)
 	return c
 }
 

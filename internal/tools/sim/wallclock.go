@@ -43,7 +43,7 @@ func (c *cluster) getOrderWindow(version2Window time.Duration) time.Duration {
 func (r *clientRequest) getOrigin() protocol.Origin {
 	c := r.cluster
 	usesFormat3 := !c.omitsDecisions && (c.upload == nil || c.now >= c.upload.upgradedAt)
-	origin := protocol.Origin{UsesServerClocks: c.clients.usesServerClocks, UsesReservations: c.clients.usesReservations, UsesFormat3: usesFormat3, WallNanos: r.proxy.getWallNanos(), Client: r}
+	origin := protocol.Origin{UsesServerClocks: c.clients.usesServerClocks, UsesReservations: c.clients.usesReservations, UsesFormat3: usesFormat3, UsesFormat4: r.proxy.usesFormat4(), WallNanos: r.proxy.getWallNanos(), Client: r}
 	if isExpiry := r.kind == requestDelete && r.condition != nil && r.condition.tags != 0; isExpiry && origin.UsesServerClocks {
 		origin.WallNanos = 0
 	}
