@@ -12,12 +12,11 @@ import (
 	"time"
 )
 
-// Tests use the ports above Linux's ephemeral range, where no outgoing connection takes one.
-const (
-	firstPort     = 61000
-	portBlockSize = 50
-	blockCount    = (65536 - firstPort) / portBlockSize
-)
+const portBlockSize = 50
+
+// portRanges lie outside Linux's ephemeral range, so no outgoing connection takes one of their ports.
+// Together they hold about 80 dev clusters. A range includes first and excludes end.
+var portRanges = []struct{ first, end int }{{12000, 20000}, {61000, 65500}}
 
 // LockSharedFile locks a file that all test processes of this user share. flags are added
 // to LOCK_EX.
@@ -43,46 +42,54 @@ func LockSharedFile(name string, flags int) (*os.File, error) {
 // Reserve returns the first of count consecutive free loopback ports, which no other test
 // receives until this one ends.
 func Reserve(t testing.TB, count int) int {
-	neededBlocks := (count + portBlockSize - 1) / portBlockSize
 	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-		// Concurrent searches would take blocks from each other's ranges, and could all fail in every attempt.
-		search, err := LockSharedFile("port-search", 0)
-		if err != nil {
-			t.Fatal(err)
+		if firstPort, isReserved := tryReserve(t, count); isReserved {
+			return firstPort
 		}
-		var locks []*os.File
-		releaseLocks := func() {
-			for _, lock := range locks {
-				lock.Close()
-			}
-			locks = nil
+	}
+	t.Fatalf("found no %d consecutive free ports in the ranges %v", count, portRanges)
+	return 0
+}
+
+func tryReserve(t testing.TB, count int) (firstPort int, isReserved bool) {
+	// Concurrent searches would take blocks from each other's ranges, and could all fail in every attempt.
+	search, err := LockSharedFile("port-search", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer search.Close()
+	var locks []*os.File
+	releaseLocks := func() {
+		for _, lock := range locks {
+			lock.Close()
 		}
-		for block := range blockCount {
-			lock, err := reserveBlock(block)
+		locks = nil
+	}
+	for _, portRange := range portRanges {
+		for port := portRange.first; port < portRange.end; port += portBlockSize {
+			lock, err := reserveBlock(port)
 			if err != nil {
 				releaseLocks()
 				continue
 			}
-			if locks = append(locks, lock); len(locks) == neededBlocks {
+			locks = append(locks, lock)
+			if len(locks)*portBlockSize >= count {
 				t.Cleanup(releaseLocks)
-				search.Close()
-				return firstPort + (block+1-neededBlocks)*portBlockSize
+				return port - (len(locks)-1)*portBlockSize, true
 			}
 		}
 		releaseLocks()
-		search.Close()
 	}
-	t.Fatalf("found no %d consecutive free ports from port %d", count, firstPort)
-	return 0
+	return 0, false
 }
 
-func reserveBlock(block int) (*os.File, error) {
-	lock, err := LockSharedFile("ports-"+strconv.Itoa(block), syscall.LOCK_NB)
+func reserveBlock(firstPort int) (*os.File, error) {
+	lock, err := LockSharedFile("ports-"+strconv.Itoa(firstPort), syscall.LOCK_NB)
 	if err != nil {
 		return nil, err
 	}
 	for offset := range portBlockSize {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(firstPort+block*portBlockSize+offset))
+		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(firstPort+offset))
 		if err != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
