@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -80,22 +79,7 @@ func (o *Operator) Restore(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if len(s.catalog.AccessKeys)+len(s.catalog.Buckets) == 0 {
-		return fmt.Errorf("%s has no buckets or access keys: expected a backup or the cache file of a proxy", path)
-	} else if ids := s.catalog.ListUndecryptedKeys(); len(ids) > 0 {
-		return fmt.Errorf("%s lacks the secrets of the access keys %v: restore another file, or delete those keys and the checksum from this one", path, ids)
-	}
-	// An interrupted restore may have left the entries of another file.
-	if err := o.commitIfUninitialized(ctx, []clientv3.Op{clientv3.OpDelete(watchedPrefix, clientv3.WithPrefix())}); err != nil {
-		return err
-	}
-	// Clients ignore the catalog until there is a map, so it can be written in parts.
-	for _, batch := range splitOperations(slices.Concat(putEntries(s.catalog, s.clusterMap.ClusterVersion), putUnloggedRevocations(s), putIncarnations(s.incarnations, nil))) {
-		if err := o.commitIfUninitialized(ctx, batch); err != nil {
-			return err
-		}
-	}
-	replay, err := o.beginReplay(ctx, s.catalog.LogSequence)
+	replay, err := o.loadCatalog(ctx, path, s, s.clusterMap)
 	if err != nil {
 		return err
 	}
