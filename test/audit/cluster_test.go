@@ -56,6 +56,8 @@ type cluster struct {
 	*Recorder
 	load
 	t *testing.T
+	// faultRandom selects the victims, kinds and durations of faults. Only the goroutine that injects them uses it.
+	faultRandom *rand.Rand
 	// servers names the storage servers that hold slots, in random order.
 	servers []string
 	// repairWaitStart is set during waitUntilRepaired.
@@ -64,7 +66,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, nodeCount int) *cluster {
 	t.Parallel()
-	c := &cluster{t: t}
+	c := &cluster{t: t, faultRandom: newFaultRandom(t)}
 	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", fmt.Sprint(partitionCount)}})
 	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
 		c.servers = append(c.servers, process.ID)
@@ -79,7 +81,7 @@ func startCluster(t *testing.T, nodeCount int) *cluster {
 
 // createBucket returns the same processes with the clients and the empty history of a new bucket.
 func (c *cluster) createBucket(bucket string) *cluster {
-	c = &cluster{Cluster: c.Cluster, Recorder: NewRecorder(), t: c.t, servers: c.servers}
+	c = &cluster{Cluster: c.Cluster, Recorder: NewRecorder(), t: c.t, faultRandom: c.faultRandom, servers: c.servers}
 	for index := range proxyCount {
 		transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 		c.t.Cleanup(transport.CloseIdleConnections)
@@ -104,12 +106,6 @@ func (c *cluster) killProxy(index int) {
 }
 
 func formatProxyName(index int) string { return fmt.Sprint("proxy-", index) }
-
-func (c *cluster) shuffleServers() { shuffleNames(c.servers) }
-
-func shuffleNames(names []string) {
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-}
 
 func (c *cluster) logEvent(format string, arguments ...any) {
 	c.t.Helper()
@@ -158,19 +154,21 @@ func (c *cluster) copyDisks(names ...string) (backup string) {
 // corruptDisks inverts bytes at random offsets of the servers' log segments.
 func (c *cluster) corruptDisks(names ...string) {
 	c.logEvent("corrupt %v", names)
+	// The number of offsets depends on the file sizes, and must not shift the later draws of faultRandom.
+	offsetRandom := rand.New(rand.NewPCG(c.faultRandom.Uint64(), 0))
 	for _, name := range names {
 		paths, err := filepath.Glob(filepath.Join(c.GetProcess(name).DataDirectory, "store", "segments", "*"))
 		require.NoError(c.t, err)
 		require.NotEmpty(c.t, paths)
 		for _, path := range paths {
-			if err := invertBytes(path); !errors.Is(err, fs.ErrNotExist) {
+			if err := invertBytes(path, offsetRandom); !errors.Is(err, fs.ErrNotExist) {
 				require.NoError(c.t, err)
 			}
 		}
 	}
 }
 
-func invertBytes(path string) error {
+func invertBytes(path string, random *rand.Rand) error {
 	const meanDistance = 32 << 10
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -178,7 +176,7 @@ func invertBytes(path string) error {
 	}
 	defer file.Close()
 	for offset, data := int64(0), []byte{0}; err == nil; {
-		offset += 1 + rand.Int64N(2*meanDistance)
+		offset += 1 + random.Int64N(2*meanDistance)
 		if _, err = file.ReadAt(data, offset); err == nil {
 			_, err = file.WriteAt([]byte{^data[0]}, offset)
 		}

@@ -70,10 +70,10 @@ func TestCommonPrefixIsListedExactlyWhileItHasAKey(t *testing.T) {
 	})
 	for range 12 {
 		c.shuffleServers()
-		undo := c.injectRandomFault(c.servers[:1+rand.N(maxOutageCount)])
-		time.Sleep(rand.N(4 * time.Second))
+		undo := c.injectRandomFault(c.servers[:1+c.faultRandom.IntN(maxOutageCount)])
+		time.Sleep(c.pickDuration(4 * time.Second))
 		undo()
-		time.Sleep(rand.N(2 * time.Second))
+		time.Sleep(c.pickDuration(2 * time.Second))
 	}
 	workers.stopWorkers()
 	t.Logf("RESULT listings of empty prefixes=%d, of others=%d", emptyCount.Load(), nonemptyCount.Load())

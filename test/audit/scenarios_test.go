@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -348,14 +347,14 @@ func changeMembershipUnderFaults(c *cluster) {
 		c.RunCommand("node", "replace", replaced)
 		for round := range 15 {
 			c.shuffleServers()
-			undo := c.injectRandomFault(c.servers[:1+rand.N(4)])
+			undo := c.injectRandomFault(c.servers[:1+c.faultRandom.IntN(4)])
 			if round%5 == 2 {
 				c.Kill("control-0")
 				c.Restart("control-0")
 			}
-			time.Sleep(rand.N(2 * time.Second))
+			time.Sleep(c.pickDuration(2 * time.Second))
 			undo()
-			time.Sleep(rand.N(2 * time.Second))
+			time.Sleep(c.pickDuration(2 * time.Second))
 		}
 		c.RunCommand("node", "wait")
 		c.Kill(append(drained, replaced)...)
@@ -375,8 +374,8 @@ func failProxies(c *cluster) {
 		c.setFaults(fault.Settings{ReplyDelayMilliseconds: int64(10 + index)}, name)
 	}
 	for range 30 {
-		c.crashProxy(rand.N(proxyCount))
-		time.Sleep(rand.N(500 * time.Millisecond))
+		c.crashProxy(c.faultRandom.IntN(proxyCount))
+		time.Sleep(c.pickDuration(500 * time.Millisecond))
 	}
 	for index := range proxyCount {
 		c.PermitRefusals(reasonProxyFault, index, func() {
@@ -395,15 +394,15 @@ func injectRandomFaults(c *cluster) {
 		for round := range 8 {
 			c.shuffleServers()
 			c.exceedTolerance(func() {
-				undo := c.injectRandomFault(c.servers[:1+rand.N(7)])
+				undo := c.injectRandomFault(c.servers[:1+c.faultRandom.IntN(7)])
 				if round == 4 {
 					c.Kill(c.servers[7:9]...)
 					c.replaceDisks("", c.servers[7:9]...)
 					c.Restart(c.servers[7:9]...)
 				}
-				time.Sleep(rand.N(time.Second))
-				c.crashProxy(rand.N(proxyCount))
-				time.Sleep(rand.N(time.Second))
+				time.Sleep(c.pickDuration(time.Second))
+				c.crashProxy(c.faultRandom.IntN(proxyCount))
+				time.Sleep(c.pickDuration(time.Second))
 				undo()
 			})
 			time.Sleep(500 * time.Millisecond)
@@ -414,7 +413,7 @@ func injectRandomFaults(c *cluster) {
 
 func (c *cluster) injectRandomFault(names []string) (undo func()) {
 	var settings fault.Settings
-	switch rand.N(6) {
+	switch c.faultRandom.IntN(6) {
 	case 0:
 		c.logEvent("kill %v", names)
 		c.Kill(names...)
@@ -424,13 +423,13 @@ func (c *cluster) injectRandomFault(names []string) (undo func()) {
 		c.sendSignal(syscall.SIGSTOP, names...)
 		return func() { c.sendSignal(syscall.SIGCONT, names...) }
 	case 2:
-		settings.ReplyDelayMilliseconds = rand.Int64N(3000)
+		settings.ReplyDelayMilliseconds = c.faultRandom.Int64N(3000)
 	case 3:
 		settings.BlockInbound = allPeers
 	case 4:
 		settings.BlockOutbound = allPeers
 	case 5:
-		settings.BlockInbound = []string{fmt.Sprint("proxy-", rand.N(proxyCount))}
+		settings.BlockInbound = []string{fmt.Sprint("proxy-", c.faultRandom.IntN(proxyCount))}
 	}
 	c.setFaults(settings, names...)
 	return func() { c.clearFaults(names...) }

@@ -75,7 +75,7 @@ func TestChangesThatShareARoundAreLinearizable(t *testing.T) {
 
 			defer c.startSharedChanges(putPercent, false)()
 			for range 15 {
-				time.Sleep(rand.N(500 * time.Millisecond))
+				time.Sleep(c.pickDuration(500 * time.Millisecond))
 				c.crashProxy(sharingProxy)
 			}
 			// Rounds fail before and during their commits, while the other proxies can read the key.

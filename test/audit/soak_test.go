@@ -98,14 +98,14 @@ func (s *soak) runRound(kind roundKind) time.Duration {
 	s.logEvent("bucket=%s kind=%q time=%v", s.clients[0].Bucket, kind, s.started.Format(time.StampMilli))
 	s.writeColdObjects()
 	s.waitUntilHealthy()
-	r := &soakRound{soak: s, kind: kind, partition: rand.N[protocol.PartitionID](partitionCount), outages: map[string]func(){}}
+	r := &soakRound{soak: s, kind: kind, partition: protocol.PartitionID(s.faultRandom.IntN(partitionCount)), outages: map[string]func(){}}
 	holders := r.listHolders(r.partition)
-	shuffleNames(holders)
+	s.shuffleNames(holders)
 	rates := []string{"1KiB", "256KiB", "off"}
 	if kind == roundTenFragments {
 		rates = rates[:1]
 	}
-	s.RunCommand("repair", "throttle", pickElement(rates))
+	s.RunCommand("repair", "throttle", s.pickElement(rates))
 	// These losses precede every write of the load, so only complete objects lose four disks.
 	for _, name := range holders[:maxDiskLossCount] {
 		r.loseDisk(name)
@@ -139,8 +139,6 @@ func (c *cluster) writeColdObjects() {
 	}
 }
 
-func pickElement[T any](elements []T) T { return elements[rand.N(len(elements))] }
-
 // moveLastFragments takes the slots of two of the ten servers that still have fragments. Repair cannot
 // decode while the second is down, so it needs no throttle, which would also delay a wrong drop.
 func (r *soakRound) moveLastFragments(holders []string) {
@@ -152,7 +150,7 @@ func (r *soakRound) moveLastFragments(holders []string) {
 	r.diskLossCount = maxDiskLossCount
 	r.RunCommand("repair", "throttle", "off")
 	r.removeServer("replace", replaced)
-	time.Sleep(faultDuration + rand.N(3*faultDuration))
+	time.Sleep(faultDuration + r.pickDuration(3*faultDuration))
 	r.outages[dead] = func() { r.Restart(dead) }
 }
 
@@ -165,22 +163,22 @@ func (r *soakRound) runSteps() {
 		if r.kind != roundTolerated {
 			r.addVictims()
 		}
-		for name := range r.outages {
-			if rand.N(4) == 0 {
+		for _, name := range slices.Sorted(maps.Keys(r.outages)) {
+			if r.faultRandom.IntN(4) == 0 {
 				r.endOutage(name)
 			}
 		}
-		switch name := pickElement(r.victims); rand.N(12) {
+		switch name := r.pickElement(r.victims); r.faultRandom.IntN(12) {
 		case 0, 1, 2, 3, 4:
-			for range 1 + rand.N(3) {
-				r.beginOutage(pickElement(r.victims))
+			for range 1 + r.faultRandom.IntN(3) {
+				r.beginOutage(r.pickElement(r.victims))
 			}
 		case 5, 6, 7:
 			if r.diskLossCount++; r.diskLossCount <= maxDiskLossCount {
 				r.loseDisk(name)
 			}
 		case 8:
-			r.removeServer("drain", pickElement(r.listHolders(r.partition)))
+			r.removeServer("drain", r.pickElement(r.listHolders(r.partition)))
 		case 9:
 			r.removeServer("replace", name)
 		case 10:
@@ -190,9 +188,9 @@ func (r *soakRound) runSteps() {
 			r.Kill("control-0")
 			r.Restart("control-0")
 		}
-		time.Sleep(rand.N(2 * soakDeadTimeout))
+		time.Sleep(r.pickDuration(2 * soakDeadTimeout))
 	}
-	for _, name := range slices.Collect(maps.Keys(r.outages)) {
+	for _, name := range slices.Sorted(maps.Keys(r.outages)) {
 		r.endOutage(name)
 	}
 	r.addRemovedServers()
@@ -212,7 +210,7 @@ func (r *soakRound) beginOutage(name string) {
 		return
 	}
 	r.eventCounts["outage"]++
-	if rand.N(2) == 0 {
+	if r.faultRandom.IntN(2) == 0 {
 		r.outages[name] = r.injectRandomFault([]string{name})
 	} else {
 		r.killServers(name)
@@ -229,7 +227,7 @@ func (r *soakRound) endOutage(name string) {
 }
 
 func (r *soakRound) loseDisk(name string) {
-	if r.kind != roundTenFragments && rand.N(2) == 0 {
+	if r.kind != roundTenFragments && r.faultRandom.IntN(2) == 0 {
 		r.eventCounts["damage"]++
 		r.corruptDisks(name)
 		return
