@@ -13,7 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seedCount = flag.Uint64("seeds", 4500, "number of seeds that TestSeedsPass runs")
+// coverageSeedCount seeds reach every fault and every rare branch.
+const coverageSeedCount = 4500
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeedsPass")
+	seedCount = flag.Uint64("seeds", coverageSeedCount, "number of seeds of TestSeedsPass; with fewer than the default, it does not check their coverage")
+)
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
@@ -21,11 +27,14 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeedsPass(t *testing.T) {
-	summary := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailures: 1}.Run(t.Context())
+	summary := Batch{FirstSeed: *firstSeed, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailures: 1}.Run(t.Context())
 	for _, failure := range summary.Failures {
 		t.Errorf("seed %d: %v\nreplay: %s", failure.Seed, failure.Violation, failure.FormatReplayCommand())
 	}
 	require.Equal(t, *seedCount, summary.SeedCount)
+	if *seedCount < coverageSeedCount {
+		return
+	}
 
 	// A simulation that no longer reaches the rare branches would pass for the wrong reason.
 	expected := []string{
