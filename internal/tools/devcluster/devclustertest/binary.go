@@ -17,13 +17,14 @@ import (
 	"ecstore/internal/testutil/testport"
 )
 
-// buildOnce keeps one binary per checkout, which `go build` relinks only after a change.
+// buildOnce keeps one binary per checkout and value of GOFLAGS, which `go build` relinks only after a change.
+// Concurrent test runs with different build tags therefore do not replace each other's binary.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	settings, err := exec.Command("go", "env", "GOMOD", "GOFLAGS").Output()
 	if err != nil {
 		return "", err
 	}
-	return buildSharedBinary(fmt.Sprintf("ecstore-%.8x", sha256.Sum256(moduleFile)), "")
+	return buildSharedBinary(fmt.Sprintf("ecstore-%.8x", sha256.Sum256(settings)), "")
 })
 
 // buildSharedBinary builds the module that contains directory, into a file that all test processes share.
