@@ -6,11 +6,23 @@
 
 **Cause.** The first heartbeat sends status 200, as in AWS. GDAL reads only the status.
 
-**Fix.** If the `User-Agent` contains `GDAL` or is absent, a copy or a completion gets its status only with its outcome. `haproxy.cfg` asks for `100 Continue` as the heartbeat.
-Through HAProxy, both moves of the tester now exit with 1 and keep their source.
+**First fix.** A `User-Agent` that contained `GDAL`, or none, got the status only with the outcome. That missed a GDAL with its own `GDAL_HTTP_USERAGENT`, and every other client that ignores the body.
 
-**Cost.** Any other load balancer needs a timeout above the longest such call.
+**Fix.** The test is inverted: only clients that are known to parse the body get the early 200. Each client was run against a mock server that answers 200 with an `Error` document:
 
-**What remains.** The proxy cannot tell a GDAL with another `User-Agent` from an SDK. Interim responses cannot replace the early 200 for all clients: after unrequested ones, nginx 1.31 over HTTP/1.1 forwarded no response.
+| Client | Sends `amz-sdk-invocation-id` | Reports the error |
+|---|---|---|
+| aws CLI 2.36 | Yes | For CopyObject, UploadPartCopy and the completion |
+| boto3 1.43, rclone 1.73 | Yes | For CopyObject, the only call that was run |
+| AWS SDK for Go 1.55 | No | For all three calls |
+| minio-go 7.4.1 | No | For the completion and `Client.CopyObject`, but not for `Core.CopyObject` or UploadPartCopy |
+| GDAL 3.13 | No | No. `gdal vsi move` exits with 0 and deletes the source |
 
-**Tests.** `TestGDALGetsTheStatusOfACopyAfterHeartbeats`. `TestKnownIssueRenamedGDALGetsAnEarlyStatus` is an expected failure.
+minio-go therefore gets the early 200 only for a completion. It needs it there, because it waits only one minute for a status.
+
+DeleteObjects keeps the early 200 for every client. Its status is 200 even if every key fails, so a later status would say nothing more, and its spaces are the probes of the client, which a request with 1,000 keys needs.
+
+**Cost.** Other clients need a timeout above their longest copy or completion, and so does a load balancer, unless it asks for `100 Continue` as the heartbeat as `haproxy.cfg` does.
+Interim responses cannot be the default: after unrequested ones, nginx 1.31 over HTTP/1.1 forwarded no response.
+
+**Test.** `TestOnlyClientsThatParseTheBodyGetAnEarlyStatus`.

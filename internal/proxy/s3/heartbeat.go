@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 )
@@ -13,6 +12,7 @@ const interimResponsesHeader = "x-ecstore-interim-responses"
 
 // heartbeat prevents a client's read timeout during a long operation. As in AWS, the response
 // starts with 200 and the XML declaration, continues with spaces, and ends with a result or an error.
+// Without acceptsEarlyStatus, the only heartbeats are the interim responses that a load balancer asks for.
 type heartbeat struct {
 	// mutex gives the timer's goroutine the response until isStopped is set.
 	mutex     sync.Mutex
@@ -42,16 +42,9 @@ func (r *request) startHeartbeat(interval time.Duration) {
 	})
 }
 
-// needsFinalStatus reports whether the client would take an early 200 for the success of its copy or completion. GDAL does,
-// and may then delete the source. A client without a User-Agent may be an older GDAL.
-func (r *request) needsFinalStatus() bool {
-	userAgent := r.Headers.Get("user-agent")
-	return r.key != "" && (userAgent == "" || strings.Contains(userAgent, "GDAL"))
-}
-
 // sendHeartbeat requires the mutex of r.heartbeat.
 func (r *request) sendHeartbeat() (isSent bool) {
-	if r.needsFinalStatus() {
+	if !r.acceptsEarlyStatus() {
 		return r.Headers.Get(interimResponsesHeader) != "" && r.SendInterim()
 	}
 	data := " "

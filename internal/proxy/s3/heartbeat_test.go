@@ -12,12 +12,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
-	"ecstore/internal/testutil/knownissue"
 )
 
 func useShortHeartbeat(config *s3.Config) { config.HeartbeatInterval = time.Millisecond }
@@ -54,6 +52,7 @@ func TestLongOperationsSendHeartbeats(t *testing.T) {
 		// The store call blocks until the client has received heartbeats.
 		results := make(chan error, 1)
 		f.interceptCalls(c.storeMethod, func() error { return <-results })
+		c.request.Header.Set("Amz-Sdk-Invocation-Id", "1")
 		response, err := f.httpClient.Do(signRequest(t, c.request, time.Now()))
 		require.NoError(t, err)
 		start := make([]byte, 64)
@@ -69,16 +68,17 @@ func TestLongOperationsSendHeartbeats(t *testing.T) {
 	f.requireContent("joined", []byte("data"))
 }
 
-// getLongCopyStatus returns the status of a copy whose store call returns storeError once the client has received 3 interim responses, or a final one.
-func getLongCopyStatus(t *testing.T, userAgent string, storeError error) int {
-	f := newFixture(t, useShortHeartbeat)
-	f.putObject("source", []byte("data"))
+// getLongRequestStatus returns the status of request, whose call of storeMethod returns storeError once the client has
+// received 3 interim responses, or a final one.
+func (f *fixture) getLongRequestStatus(t *testing.T, request *http.Request, userAgent, storeMethod string, storeError error) int {
 	results, interimCount := make(chan error, 2), 0
-	f.interceptCalls("Put", func() error { return <-results })
-	request := signRequest(t, f.newRequest("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/source", "X-Ecstore-Interim-Responses: 1"), time.Now())
+	f.interceptCalls(storeMethod, func() error { return <-results })
+	request.Header.Set("X-Ecstore-Interim-Responses", "1")
+	request = signRequest(t, request, time.Now())
 	request.Header.Set("User-Agent", userAgent)
 	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		if interimCount++; interimCount == 3 {
+		interimCount++
+		if interimCount == 3 {
 			results <- storeError
 		}
 		return nil
@@ -86,32 +86,54 @@ func getLongCopyStatus(t *testing.T, userAgent string, storeError error) int {
 	response, err := f.httpClient.Do(request.WithContext(httptrace.WithClientTrace(t.Context(), trace)))
 	results <- storeError
 	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	return response.StatusCode
 }
 
-func TestGDALGetsTheStatusOfACopyAfterHeartbeats(t *testing.T) {
-	for _, userAgent := range []string{"GDAL/3.11.0", ""} {
-		require.Equal(t, 200, getLongCopyStatus(t, userAgent, nil), "User-Agent %q", userAgent)
-		require.Equal(t, 503, getLongCopyStatus(t, userAgent, object.ErrUnavailable), "User-Agent %q", userAgent)
+func TestOnlyClientsThatParseTheBodyGetAnEarlyStatus(t *testing.T) {
+	f := newFixture(t, useShortHeartbeat)
+	partETag := f.putObject("source", []byte("data")).ETag
+	upload, err := f.client.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: bucket, Key: aws.String("joined")})
+	require.NoError(t, err)
+	const source = "x-amz-copy-source: tiles/source"
+	partPath := "/tiles/joined?partNumber=1&uploadId=" + *upload.UploadId
+	require.Equal(t, 200, f.getLongRequestStatus(t, f.newRequest("PUT", partPath, "", source), "tiler/1.0", "Put", nil))
+	completion := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", *partETag)
+
+	// Every request fails, so 200 is an early status.
+	for _, c := range []struct {
+		userAgent                                    string
+		expectedCopyStatus, expectedCompletionStatus int
+	}{
+		{"GDAL/3.11.0", 503, 503},
+		{"tiler/1.0", 503, 503},
+		{"", 503, 503},
+		{"MinIO (linux; amd64) minio-go/v7.4.1", 503, 200},
+		{"aws-sdk-go/1.55.5 (go1.22.0; linux; amd64)", 200, 200},
+		{"rclone/v1.60.1", 200, 200},
+	} {
+		for _, path := range []string{"/tiles/copy", partPath} {
+			status := f.getLongRequestStatus(t, f.newRequest("PUT", path, "", source), c.userAgent, "Put", object.ErrUnavailable)
+			require.Equal(t, c.expectedCopyStatus, status, "User-Agent %q, path %s", c.userAgent, path)
+		}
+		request := f.newRequest("POST", "/tiles/joined?uploadId="+*upload.UploadId, completion)
+		status := f.getLongRequestStatus(t, request, c.userAgent, "Compose", object.ErrUnavailable)
+		require.Equal(t, c.expectedCompletionStatus, status, "User-Agent %q", c.userAgent)
 	}
 }
 
-func TestGDALGetsNoUnrequestedInterimResponse(t *testing.T) {
+func TestUnknownClientGetsNoUnrequestedInterimResponse(t *testing.T) {
 	f := newFixture(t, useShortHeartbeat)
 	f.putObject("source", []byte("data"))
 	f.interceptCalls("Put", func() error {
 		time.Sleep(50 * time.Millisecond)
 		return object.ErrUnavailable
 	})
-	request := signRequest(t, f.newRequest("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/source", "User-Agent: GDAL/3.11.0"), time.Now())
+	request := signRequest(t, f.newRequest("PUT", "/tiles/copy", "", "x-amz-copy-source: tiles/source", "User-Agent: tiler/1.0"), time.Now())
 	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error { return fmt.Errorf("interim status %d", status) }}
 	f.requireStatus(503, f.sendRequest(request.WithContext(httptrace.WithClientTrace(t.Context(), trace))))
-}
-
-func TestKnownIssueRenamedGDALGetsAnEarlyStatus(t *testing.T) {
-	status := getLongCopyStatus(t, "tiler/1.0", object.ErrUnavailable)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 503, status) })
 }
 
 func TestSDKParsesResponseAfterHeartbeats(t *testing.T) {
