@@ -38,4 +38,4 @@ process connects to that, or the original hears from the control plane. A wrong 
 
 That proxy receives the same messages as one whose other nine servers and control plane are merely down, where a read of a whole copy must succeed. A lease, or a larger read quorum without
 the control plane, would close the gap only by refusing that read too.
-The five servers cannot tell either: their clocks may have stopped with them, and no message reaches them. `TestKnownIssueIsolatedProxyReadsFromResumedServers` shows the wrong 404 on real processes.
+The five servers cannot tell either: their clocks may have stopped with them, and no message reaches them. `TestIsolatedProxyBelievesFiveResumedServers` shows the wrong 404 on real processes.

@@ -23,4 +23,4 @@ A server whose comparison has failed, as while it abstains on a key, has a lower
 
 **Tests:** `TestOldDisksBringBackNoDeletedObject` and `TestSixOrSevenOldDisksBringBackNoDeletedObject` in the simulator, which also checks every floor after each disk write of every seed. `TestEightOldDisksBringBackNoDeletedObject`
 runs real servers and stores in one process. The reclaim age of an hour cannot be configured, so there is none with separate processes.
-`TestKnownIssueTenOldDisksBringBackADeletedObject` is the expected failure for 10 old disks.
+`TestTenOldDisksBringBackADeletedObjectOnlyIfNoOtherReplies` shows the [limit](../stated-limits.md) of 10 old disks.

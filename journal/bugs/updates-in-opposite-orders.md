@@ -1,6 +1,6 @@
 # Two reads see a tag update and a header update in opposite orders
 
-This bug is open. `test/knownissues/testdata/issue_updates_in_opposite_orders.py` shows it without a fault.
+This is a [stated limit](../stated-limits.md). A script in commit ba600c4, `test/knownissues/testdata/issue_updates_in_opposite_orders.py`, shows it without a fault.
 
 **Found by** reading the design, and shown by a tester (a model).
 

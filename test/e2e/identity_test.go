@@ -24,7 +24,6 @@ import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/fsutil"
-	"ecstore/internal/testutil/knownissue"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -313,7 +312,9 @@ func (h *harness) writeThroughCopies(originals []string, keyCount int, otherVict
 	return resume
 }
 
-func TestKnownIssueIsolatedProxyReadsFromResumedServers(t *testing.T) {
+// Five servers whose memory is restored vote as current ones do, which is a stated limit. This test fails if the limit moves,
+// so that the guarantees are then corrected.
+func TestIsolatedProxyBelievesFiveResumedServers(t *testing.T) {
 	h := startSmallHarness(t, 14)
 	h.Kill(controlName)
 	resumeProxy := h.pauseServers("proxy-1")
@@ -327,5 +328,5 @@ func TestKnownIssueIsolatedProxyReadsFromResumedServers(t *testing.T) {
 			break
 		}
 	}
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusNotFound, statusCode) })
+	require.Equal(t, http.StatusNotFound, statusCode)
 }

@@ -17,7 +17,9 @@ func (s *script) expectOtherOutcome(kind requestKind, promised, actual outcome) 
 	r.outcome = outcomeRefused // This excludes the read from the linearizability check.
 }
 
-func TestKnownIssueTenOldDisksBringBackADeletedObject(t *testing.T) {
+// Ten disks from before a DELETE are a consistent earlier cluster, which is a stated limit. One newer disk that replies
+// must prevent the wrong answer.
+func TestTenOldDisksBringBackADeletedObjectOnlyIfNoOtherReplies(t *testing.T) {
 	for name, test := range map[string]struct {
 		stopped protocol.SlotSet
 		actual  outcome
@@ -29,7 +31,8 @@ func TestKnownIssueTenOldDisksBringBackADeletedObject(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.restoreAfterReclaim(span(0, 9))
 				s.stop(test.stopped)
-				s.expectOtherOutcome(requestHead, outcomeNotFound, test.actual)
+				head := s.requireOutcome(s.begin(1, requestHead), test.actual)
+				head.outcome = outcomeRefused // This excludes the read from the linearizability check.
 			})
 		})
 	}

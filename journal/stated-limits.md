@@ -1,0 +1,30 @@
+# Limits that are stated instead of fixed
+
+## Problem
+
+Some known issues had been open through several attempts at a fix. For each, an argument said that no system can avoid it, or that it
+breaks none of the customer's promises. A reader (a model) who had written neither the arguments nor the code checked each against the
+promises and the protocol. A limit whose argument holds is stated once in the [guarantees](../docs/user/guarantees.md).
+
+## Ten old disks undo a DELETE
+
+**Argument.** Ten disks from before a DELETE, with the other four servers down, send the same replies as a cluster in which the DELETE never happened.
+In that cluster the object can be rebuilt from reachable servers, so the read must succeed.
+
+**Check.** It holds. Only state outside the partition could tell the two cases apart. The control plane could store a watermark for each partition, but
+reads must work without it, so the wrong answer would remain whenever it is down too. One newer disk that replies already turns the answer into 503.
+
+## Five servers resume after their copies
+
+**Argument.** A server whose memory is restored replies exactly as a current voter does.
+
+**Check.** It holds, but as a trade-off. A proxy that reaches only five servers cannot rebuild an object from fragments, so the promises would allow
+it to refuse. Requiring ten votes would do that. It would only move the limit from five such servers to six, because six of them and the four that missed a write
+again make a quorum. It would double the requests of every cached read, and refuse all reads with five to nine servers down. No quorum removes the limit.
+
+## Tags and headers in opposite orders
+
+**Argument.** Both reads carry every acknowledged update, which is all that is promised of metadata.
+
+**Check.** It holds. The two updates overlap both reads, so neither was acknowledged when a read began. Each register is linearizable together with
+the data, and the simulator checks that in every seed. [The attempts](bugs/updates-in-opposite-orders.md) at one order for both exceeded the 28 requests or refused updates.
