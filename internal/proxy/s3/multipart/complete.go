@@ -56,12 +56,15 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 	attributes, err := u.composeObject(store, completion, digest)
 	if err != nil {
 		// An earlier or concurrent copy of this request may have removed the record or the parts.
-		var isPublished bool
-		var readError error
-		if attributes, isPublished, readError = u.findPublished(store, digest); readError != nil && !errors.Is(err, object.ErrOverloaded) {
+		published, readError := u.findPublished(store, digest)
+		if readError != nil && !errors.Is(err, object.ErrOverloaded) {
 			return attributes, reportPossibleEffect(readError)
-		} else if !isPublished {
+		} else if published == nil {
 			return attributes, u.classifyFailure(store, err)
+		}
+		attributes, _ = metadata.DecodeAttributes(published.Attributes) // findPublished has decoded them.
+		if err := completion.checkPublished(published, attributes); err != nil {
+			return attributes, err
 		}
 	}
 	if errors.Is(err, object.ErrUnavailable) {
@@ -78,25 +81,24 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 	return attributes, u.deleteUpload(store)
 }
 
-// findPublished reports whether the current object has digest. It opens the bytes of such an object, because the marker
-// of a write that has failed for lost fragments can be current too.
-func (u Upload) findPublished(store object.Store, digest [16]byte) (_ metadata.Attributes, isPublished bool, _ error) {
-	decodeAttributes := func(info object.Info) (_ metadata.Attributes, hasDigest bool) {
+// findPublished returns the current object if it has digest, and otherwise nil. It opens the bytes of such an object, because
+// the marker of a write that has failed for lost fragments can be current too.
+func (u Upload) findPublished(store object.Store, digest [16]byte) (*object.Info, error) {
+	hasDigest := func(info object.Info) bool {
 		attributes, err := metadata.DecodeAttributes(info.Attributes)
-		return attributes, err == nil && attributes.UploadDigest == digest
+		return err == nil && attributes.UploadDigest == digest
 	}
-	current, err := store.Get(object.GetRequest{Key: u.Key, NeedsBody: func(info object.Info) bool {
-		_, hasDigest := decodeAttributes(info)
-		return hasDigest
-	}})
+	current, err := store.Get(object.GetRequest{Key: u.Key, NeedsBody: hasDigest})
 	if errors.Is(err, object.ErrNotFound) {
-		return metadata.Attributes{}, false, nil
+		return nil, nil
 	} else if err != nil {
-		return metadata.Attributes{}, false, err
+		return nil, err
 	}
 	defer current.Close()
-	attributes, isPublished := decodeAttributes(current.Info)
-	return attributes, isPublished, nil
+	if !hasDigest(current.Info) {
+		return nil, nil
+	}
+	return &current.Info, nil
 }
 
 // classifyFailure converts the error of a completion whose object is not current.
@@ -146,7 +148,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	if err != nil {
 		return attributes, err
 	}
-	if err := checkSizes(parts, completion.ExpectedSize); err != nil {
+	if err := checkSizes(parts, &completion); err != nil {
 		return attributes, err
 	}
 	if attributes, err = buildAttributes(record, parts, completion); err != nil {
@@ -196,7 +198,7 @@ func (u Upload) getPart(store object.Store, reference PartReference) (Part, erro
 	}
 	for _, expected := range reference.Checksums {
 		if part.getChecksum(expected.Algorithm) != expected {
-			return part, s3err.InvalidPart.Errorf("part %d does not have the %s checksum %s", part.Number, expected.Algorithm, expected)
+			return part, newPartChecksumError(part.Number, expected)
 		}
 	}
 	return part, nil
@@ -218,7 +220,7 @@ func joinChecksums(parts []Part, algorithm checksum.Algorithm) checksum.Value {
 	return metadata.JoinPartChecksums(checksums)
 }
 
-func checkSizes(parts []Part, expectedSize int64) error {
+func checkSizes(parts []Part, completion *Completion) error {
 	var size int64
 	for index, part := range parts {
 		if size += part.Size; part.Size < minPartSize && index < len(parts)-1 {
@@ -228,10 +230,7 @@ func checkSizes(parts []Part, expectedSize int64) error {
 	if size > maxObjectSize {
 		return s3err.EntityTooLarge.Errorf("object size %d exceeds the limit of %d bytes", size, int64(maxObjectSize))
 	}
-	if expectedSize >= 0 && size != expectedSize {
-		return s3err.InvalidRequest.Errorf("the parts have %d bytes, but x-amz-mp-object-size is %d", size, expectedSize)
-	}
-	return nil
+	return completion.checkSize(size)
 }
 
 func buildAttributes(record Record, parts []Part, completion Completion) (metadata.Attributes, error) {
@@ -248,15 +247,13 @@ func buildAttributes(record Record, parts []Part, completion Completion) (metada
 		}
 		record.IsComposite = !record.Algorithm.IsCRC() || completion.ExpectedChecksumType == metadata.FormatChecksumType(true)
 	}
-	if expectedType := completion.ExpectedChecksumType; expectedType != "" && expectedType != record.GetChecksumType() {
-		return attributes, s3err.BadDigest.Errorf("x-amz-checksum-type is %.64q, but the upload has %s", expectedType, record.GetChecksumType())
-	}
 	var err error
 	attributes.IsComposite = record.IsComposite
-	if attributes.Checksum, err = combineChecksums(record, parts); err != nil || expected.Algorithm == checksum.None {
+	attributes.Checksum, err = combineChecksums(record, parts)
+	if err != nil {
 		return attributes, err
 	}
-	return attributes, attributes.Checksum.Verify(expected)
+	return attributes, completion.checkChecksum(&attributes)
 }
 
 func combineChecksums(record Record, parts []Part) (combined checksum.Value, err error) {

@@ -1,0 +1,53 @@
+package multipart
+
+import (
+	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/proxy/s3/s3err"
+)
+
+// This file compares an object with the size and the checksums that a Completion expects.
+
+// checkPublished makes the checks of a first request for a repeated one, whose parts may be deleted. The object of info
+// was completed with the same part numbers and ETags, which do not cover the other expectations.
+func (c *Completion) checkPublished(info *object.Info, attributes metadata.Attributes) error {
+	for index, reference := range c.Parts {
+		stored := attributes.GetPartChecksum(index + 1)
+		for _, expected := range reference.Checksums {
+			if expected.Algorithm == stored.Algorithm && expected != stored {
+				return newPartChecksumError(reference.Number, expected)
+			}
+		}
+	}
+	if err := c.checkSize(info.Size); err != nil {
+		return err
+	}
+	if attributes.Checksum.Algorithm == checksum.None && c.ExpectedChecksum.Algorithm != checksum.None {
+		attributes.Checksum = checksum.FromCRC64NVME(info.Checksum)
+	}
+	return c.checkChecksum(&attributes)
+}
+
+func (c *Completion) checkSize(size int64) error {
+	if c.ExpectedSize >= 0 && size != c.ExpectedSize {
+		return s3err.InvalidRequest.Errorf("the parts have %d bytes, but x-amz-mp-object-size is %d", size, c.ExpectedSize)
+	}
+	return nil
+}
+
+// checkChecksum ignores ExpectedChecksumType for an object without a checksum.
+func (c *Completion) checkChecksum(attributes *metadata.Attributes) error {
+	hasChecksum := attributes.Checksum.Algorithm != checksum.None
+	if hasChecksum && c.ExpectedChecksumType != "" && c.ExpectedChecksumType != attributes.GetChecksumType() {
+		return s3err.BadDigest.Errorf("x-amz-checksum-type is %.64q, but the upload has %s", c.ExpectedChecksumType, attributes.GetChecksumType())
+	}
+	if c.ExpectedChecksum.Algorithm == checksum.None {
+		return nil
+	}
+	return attributes.Checksum.Verify(c.ExpectedChecksum)
+}
+
+func newPartChecksumError(partNumber int, expected checksum.Value) error {
+	return s3err.InvalidPart.Errorf("part %d does not have the %s checksum %s", partNumber, expected.Algorithm, expected)
+}
