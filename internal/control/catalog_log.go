@@ -101,6 +101,17 @@ func (d database) readCatalog(ctx context.Context) (*state, error) {
 	return d.readState(ctx, clientv3.OpGet(catalogPrefix, clientv3.WithPrefix()))
 }
 
+// readCurrentContents returns the catalog, or errReplayPending while it may lack changes that the log has.
+func (d database) readCurrentContents(ctx context.Context) (catalog.Contents, error) {
+	current, err := d.readCatalog(ctx)
+	if err != nil {
+		return catalog.Contents{}, err
+	} else if current.isReplayPending {
+		return catalog.Contents{}, errReplayPending
+	}
+	return current.catalog, nil
+}
+
 // catalogEdit is a change of the entry under key.
 type catalogEdit struct {
 	key string
@@ -262,15 +273,7 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 
 // trimLog fails no change of the catalog: the next one repeats it.
 func (d database) trimLog(ctx context.Context, log *mirror.Log, lastSequence int64) {
-	err := log.Trim(ctx, lastSequence, func() (catalog.Contents, error) {
-		current, err := d.readCatalog(ctx)
-		if err != nil {
-			return catalog.Contents{}, err
-		} else if current.isReplayPending {
-			return catalog.Contents{}, errReplayPending
-		}
-		return current.catalog, nil
-	})
+	err := log.Trim(ctx, lastSequence, func() (catalog.Contents, error) { return d.readCurrentContents(ctx) })
 	if err != nil {
 		slog.Warn("cannot trim the catalog's log", "last_sequence", lastSequence, "error", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
 	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
@@ -72,6 +73,7 @@ func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 		options := ServerOptions{
 			Name: fmt.Sprint("control-", index), Directory: t.TempDir(), Credentials: testCredentials,
 			Address: c.allocateAddress(), PeerAddress: c.allocateAddress(),
+			OpenLog: func(*placement.Map) (*mirror.Log, func()) { return c.log, func() {} },
 		}
 		c.members = append(c.members, &testMember{options: options})
 		c.access.Endpoints = append(c.access.Endpoints, options.Address)

@@ -42,6 +42,8 @@ type ServerOptions struct {
 	// Join adds this member to a running control plane, after Operator.AddMember.
 	Join        bool
 	Credentials *security.Credentials
+	// OpenLog is called only during an upgrade.
+	OpenLog LogOpener
 	// quotaBytes defaults to defaultQuotaBytes.
 	quotaBytes int64
 }
@@ -56,6 +58,7 @@ type Server struct {
 	etcdLogLevel             zap.AtomicLevel
 	name, address, directory string
 	credentials              *security.Credentials
+	openLog                  LogOpener
 	// monitor is nil unless the member leads.
 	monitor atomic.Pointer[monitor]
 }
@@ -84,7 +87,7 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	filter := &clientFilter{started: make(chan struct{}), fence: fence}
 	verifier := newDatabaseVerifier(config.Dir)
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, verifier.filterResponse)}
-	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials}
+	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials, openLog: options.OpenLog}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	initialIndex := readConsistentIndex(config.Dir)
 	etcd, err := embed.StartEtcd(config)

@@ -13,6 +13,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/fsutil"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 
@@ -20,9 +21,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// An upgrade has two steps. Once every process has registered and no old one sends requests, the required version rises, and servers
-// and control members refuse older clients. Once every server has made that durable, the cluster
-// version rises, and the new formats may be written.
+// An upgrade has three steps. Once every process has registered and no old one sends requests, the required version rises, and servers
+// and control members refuse older clients. Once every server has made that durable, the cluster version rises to 3, at which the
+// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4.
 
 // UpgradeStatus is the progress towards the newest version that this program supports.
 type UpgradeStatus struct {
@@ -40,8 +41,10 @@ func (s UpgradeStatus) String() string {
 		return fmt.Sprint(s.ClusterVersion)
 	}
 	text := fmt.Sprintf("%d, upgrading to %d", s.ClusterVersion, format.Latest)
-	if s.ClusterVersion < format.Version2 {
-		text += ", and no slot moves until then"
+	if s.ClusterVersion < format.Version3 {
+		text += ", and no request is served until then"
+	} else if s.RequiredVersion == format.Latest && len(s.AwaitedProcesses) == 0 {
+		text += "; waiting until the storage servers have stored a snapshot of the catalog"
 	}
 	if count := len(s.AwaitedProcesses); count > 0 {
 		text += fmt.Sprintf("; waiting for %d old or stopped processes: %s", count, strings.Join(s.AwaitedProcesses[:min(count, maxListedCount)], ", "))
@@ -140,7 +143,7 @@ func decodeVersion(value []byte) (format.Version, error) {
 // runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
 // ends or the cluster has format.Latest.
 func (s *Server) runUpgrade(ctx context.Context) {
-	u := upgrader{database: s.local}
+	u := upgrader{database: s.local, openLog: s.openLog}
 	u.maintainRegistration(ctx, formatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
 		if !s.GetStatus().Leader {
 			u.silentSteps = nil
@@ -164,20 +167,29 @@ func (s *Server) runUpgrade(ctx context.Context) {
 	}
 }
 
-// blockOlderReleases keeps the releases of versions 1 and 2, which would admit old clients, from starting a member in
+// blockOlderReleases keeps the releases of versions 1 to 3, which would admit old clients, from starting a member in
 // directory. They check no version there, but exit if they cannot write their ca.pem.
 func blockOlderReleases(directory string) error {
-	path := filepath.Join(directory, tlsDirectoryName, "ca.pem")
-	if info, err := os.Stat(path); err == nil && !info.IsDir() {
-		if err := os.Remove(path); err != nil {
+	for _, releasePath := range []string{"ca.pem", "3/ca.pem"} {
+		path := filepath.Join(directory, tlsDirectoryName, releasePath)
+		if info, err := os.Stat(path); err == nil && !info.IsDir() {
+			if err := os.Remove(path); err != nil {
+				return err
+			}
+		}
+		if err := fsutil.CreateDirectory(path); err != nil {
 			return err
 		}
 	}
-	return fsutil.CreateDirectory(path)
+	return nil
 }
+
+// LogOpener connects to the catalog's log on the storage servers of m.
+type LogOpener func(m *placement.Map) (log *mirror.Log, disconnect func())
 
 type upgrader struct {
 	database
+	openLog LogOpener
 	// silentSteps counts the steps for which each reset of a proxy's report has been unanswered, by its revision.
 	silentSteps map[int64]int
 }
@@ -192,14 +204,48 @@ func (u *upgrader) advanceUpgrade(ctx context.Context, status UpgradeStatus, old
 	case status.RequiredVersion < format.Latest:
 		slog.Info("every process is upgraded; refusing older ones", "required_version", format.Latest)
 		_, err = u.commit(ctx, nil, putMaximum(versionKey, uint64(format.Latest)))
+	case status.ClusterVersion < format.Version3:
+		return u.raiseClusterVersion(ctx, format.Version3)
 	default:
-		slog.Info("raising the cluster version", "cluster_version", format.Latest)
-		_, err = u.updateMap(ctx, func(m *placement.Map) error {
-			m.ClusterVersion = format.Latest
-			return nil
-		})
+		if err := u.storeLogSnapshot(ctx); err != nil {
+			return fmt.Errorf("store a snapshot of the catalog on the storage servers: %w", err)
+		}
+		return u.raiseClusterVersion(ctx, format.Version4)
 	}
 	return err
+}
+
+func (u *upgrader) raiseClusterVersion(ctx context.Context, version format.Version) error {
+	slog.Info("raising the cluster version", "cluster_version", version)
+	_, err := u.updateMap(ctx, func(m *placement.Map) error {
+		m.ClusterVersion = max(m.ClusterVersion, version)
+		return nil
+	})
+	return err
+}
+
+// storeLogSnapshot lets a reader of the log reach the current catalog without a copy of an older format, which version 4 does not trust.
+func (u *upgrader) storeLogSnapshot(ctx context.Context) error {
+	m, err := u.readMap(ctx)
+	if err != nil {
+		return err
+	}
+	log, disconnect := u.openLog(m)
+	defer disconnect()
+	if err := u.ReplayCatalogLog(ctx, log, false); err != nil {
+		return err
+	}
+	if err := u.flushChanges(ctx, log, m.ClusterVersion); err != nil {
+		return err
+	}
+	if _, err := u.checkLogEnd(ctx, log); err != nil {
+		return err
+	}
+	current, err := u.readCurrentContents(ctx)
+	if err != nil {
+		return err
+	}
+	return log.StoreSnapshot(current)
 }
 
 // removeStoppedProxies deletes the reports that killed proxies have left. It first resets each one to
@@ -224,15 +270,15 @@ func (u *upgrader) removeStoppedProxies(ctx context.Context, reports []*mvccpb.K
 	return err
 }
 
-// validateMapChange refuses what the cluster version does not allow. A server of version 1 drops a
-// whole partition once it has lost its slot, so no holder may change.
+// validateMapChange refuses what the cluster version does not allow. No holder changes below version 3, at which the holders
+// begin to vote on each epoch.
 func validateMapChange(current, next *placement.Map) error {
 	if err := next.Validate(); err != nil || next.ClusterVersion == format.Latest {
 		return err
 	}
 	hasSameHolders := slices.EqualFunc(current.Partitions, next.Partitions, func(a, b protocol.Assignment) bool { return a.Nodes == b.Nodes })
-	if !hasSameHolders || len(next.Moves) > len(current.Moves) {
-		return next.ClusterVersion.Require(format.Version2, "moving a slot")
+	if next.ClusterVersion < format.Version3 && (!hasSameHolders || len(next.Moves) > len(current.Moves)) {
+		return next.ClusterVersion.Require(format.Version3, "moving a slot")
 	}
 	decoded, err := placement.Decode(next.Encode())
 	if err == nil && !decoded.HasSameContent(next) {

@@ -14,6 +14,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
@@ -48,7 +49,7 @@ func TestUnknownFieldIsRejected(t *testing.T) {
 	require.ErrorContains(t, err, `unknown field "restriction"`)
 }
 
-func TestHolderChangeRequiresVersion2(t *testing.T) {
+func TestHolderChangeRequiresVersion3(t *testing.T) {
 	var nodes []placement.Node
 	for index := range protocol.SlotCount {
 		nodes = append(nodes, placement.Node{Name: fmt.Sprint(index), Address: fmt.Sprintf("host-%d.invalid:1", index)})
@@ -58,7 +59,7 @@ func TestHolderChangeRequiresVersion2(t *testing.T) {
 	next := current.Clone()
 	slices.Reverse(next.Partitions[0].Nodes[:])
 	require.NoError(t, validateMapChange(current, next))
-	current.ClusterVersion, next.ClusterVersion = format.Version1, format.Version1
+	current.ClusterVersion, next.ClusterVersion = format.Version2, format.Version2
 	require.NoError(t, validateMapChange(current, current))
 	require.ErrorIs(t, validateMapChange(current, next), format.ErrUpgradePending)
 }
@@ -90,7 +91,7 @@ func (c *testCluster) waitForAwaitedProcesses(expected ...string) {
 
 func TestOldClientHoldsTheUpgrade(t *testing.T) {
 	t.Parallel()
-	for _, version := range []format.Version{format.Version1, format.Version2} {
+	for _, version := range []format.Version{format.Version1, format.Version2, format.Version3} {
 		c := startClusterAtVersion(t, version)
 		old := c.dialWithoutHeaders()
 		waitUntil(t, "the member reports its old client", func() bool {
@@ -100,6 +101,29 @@ func TestOldClientHoldsTheUpgrade(t *testing.T) {
 		go c.connect(t.TempDir(), false).RegisterServer(t.Context(), 1, func() format.Version { return version }, func() string { return "proxy-7" })
 		c.waitForAwaitedProcesses("the recent client 127.0.0.1", "the recent client proxy-7")
 	}
+}
+
+func TestVersion4FollowsTheSnapshotOfTheLog(t *testing.T) {
+	t.Parallel()
+	c, ctx := startClusterAtVersion(t, format.Version2), t.Context()
+	c.lostKey.Store(object.LogSnapshotKey)
+	server := c.connect(t.TempDir(), false)
+	go server.RegisterServer(ctx, 1, func() format.Version { return format.Latest }, func() string { return "" })
+	waitUntil(t, "cluster_version=3", func() bool { return server.GetClusterVersion() == format.Version3 })
+	u := upgrader{database: c.database, openLog: c.members[0].options.OpenLog}
+	status, err := c.ReadUpgradeStatus(ctx)
+	require.NoError(t, err)
+	require.Contains(t, status.String(), "snapshot of the catalog")
+	require.ErrorIs(t, u.advanceUpgrade(ctx, status, nil), object.ErrUnavailable)
+	require.Equal(t, format.Version3, server.GetClusterVersion())
+
+	c.lostKey.Store("")
+	waitUntil(t, "cluster_version=4", func() bool { return server.GetClusterVersion() == format.Version4 })
+	require.NoError(t, c.store.Delete(object.FormatLogKey(1), nil))
+	replayed := catalog.NewContents()
+	require.NoError(t, c.log.UpdateContents(&replayed))
+	require.Equal(t, c.readContents(), replayed)
+	require.Contains(t, replayed.AccessKeys, c.accessKey.ID)
 }
 
 func TestOldClientIsForgottenOnlyAfterItsSilence(t *testing.T) {
@@ -136,11 +160,13 @@ func TestOlderReleaseCannotStartAnUpgradedMember(t *testing.T) {
 	t.Parallel()
 	member := startTestCluster(t, 1, protocol.SlotCount).members[0]
 	waitUntil(t, "the failure of an older release's first step", func() bool {
-		_, err := os.Stat(filepath.Join(member.options.Directory, "tls", "ca.pem"))
+		_, err := os.Stat(filepath.Join(member.options.Directory, "tls", "3", "ca.pem"))
 		return err == nil
 	})
-	_, err := testCredentials.WriteTLSFiles(filepath.Join(member.options.Directory, "tls"))
-	require.Error(t, err)
+	for _, releaseDirectory := range []string{"tls", "tls/3"} {
+		_, err := testCredentials.WriteTLSFiles(filepath.Join(member.options.Directory, releaseDirectory))
+		require.Error(t, err)
+	}
 	member.stop()
 	member.start(t)
 }

@@ -44,8 +44,8 @@ func (m *Map) hasEpoch(partition protocol.PartitionID, epoch protocol.Epoch) boo
 // dead and removed nodes, and plans moves that drain nodes and even out the load. down holds the
 // nodes that do not respond, and full those that refuse fragments. Repeated calls reach a map that no longer changes.
 func (m *Map) Advance(down, full map[protocol.NodeID]bool) {
-	// A server of version 1 drops a whole partition once it has lost its slot.
-	if m.ClusterVersion < format.Version2 {
+	// The holders vote on each epoch only from version 3 on.
+	if m.ClusterVersion < format.Version3 {
 		return
 	}
 	p := newPlanner(m, down, full)

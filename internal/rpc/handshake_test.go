@@ -167,7 +167,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
-		"wire versions 4 to 5": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 4, MaxVersion: 5}),
+		"wire versions 5 to 6": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 5, MaxVersion: 6}),
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {
 		address := startMockServer(t, func(tcp net.Conn) { tcp.Write(encoded) })

@@ -281,7 +281,7 @@ func testRollingUpgrade(t *testing.T, version format.Version) {
 	for _, server := range u.FilterByRole(clusterfile.RoleStorage) {
 		content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
 		require.NoError(t, err)
-		require.Equal(t, "ecstore store format 3\n", string(content))
+		require.Equal(t, "ecstore store format 4\n", string(content))
 	}
 }
 

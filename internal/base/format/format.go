@@ -17,7 +17,7 @@ const (
 	Version3
 	Version4
 	// Latest is the version of a new cluster.
-	Latest = Version3
+	Latest = Version4
 )
 
 // ErrUpgradePending means that a feature is unavailable until every process has been upgraded.

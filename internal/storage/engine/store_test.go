@@ -168,7 +168,7 @@ func TestDirectoryIsLockedAndVersioned(t *testing.T) {
 	require.ErrorContains(t, err, "lock")
 	require.NoError(t, s.Close())
 
-	require.NoError(t, s.root.writeFile(formatFileName, "ecstore store format 4\n"))
+	require.NoError(t, s.root.writeFile(formatFileName, "ecstore store format 5\n"))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
 	require.NoError(t, s.root.removeFile(formatFileName))

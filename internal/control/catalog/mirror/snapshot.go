@@ -48,6 +48,15 @@ func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (
 // LacksSnapshotSpace reports whether the latest Trim has failed with object.ErrNoSpace.
 func (l *Log) LacksSnapshotSpace() bool { return l.lacksSnapshotSpace.Load() }
 
+// StoreSnapshot replaces the snapshot by contents, unless it has a later change.
+func (l *Log) StoreSnapshot(contents catalog.Contents) error {
+	previousSequence, err := l.readSnapshotSequence()
+	if err != nil || previousSequence > contents.LogSequence {
+		return err
+	}
+	return l.advanceSnapshot(previousSequence, contents.LogSequence, func() (catalog.Contents, error) { return contents, nil })
+}
+
 // advanceSnapshot replaces the snapshot if it still has previousSequence, which is 0 if it does not exist.
 func (l *Log) advanceSnapshot(previousSequence, minSequence int64, readCatalog func() (catalog.Contents, error)) error {
 	contents, err := readCatalog()
